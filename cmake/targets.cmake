@@ -1,0 +1,52 @@
+# Compiler options, and the functions that declare one target for each directory.
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
+find_program(MOLD_PROGRAM mold)
+if(MOLD_PROGRAM)
+  add_link_options(-fuse-ld=mold)
+endif()
+add_link_options(-Wl,--as-needed)
+if(PICKET_SANITIZERS)
+  add_compile_options(-fsanitize=${PICKET_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${PICKET_SANITIZERS})
+endif()
+if(PICKET_TEST_HOOKS)
+  add_compile_definitions(PICKET_TEST_HOOKS)
+endif()
+
+set(PICKET_WARNINGS -Wall -Wextra -Werror -Wno-missing-field-initializers
+    # g++ 12 reports these inside libstdc++ for correct code (GCC bugs 105329 and 80635).
+    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized>)
+
+function(picket_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# Declares the static library picket_<name> from every .cc file of the current directory. The
+# other arguments are its dependencies.
+function(picket_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_library(picket_${name} STATIC ${sources})
+  target_include_directories(picket_${name} PUBLIC
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_compile_options(picket_${name} PRIVATE ${PICKET_WARNINGS})
+  target_link_libraries(picket_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Declares the GoogleTest program <name>_test from every .cc file of the current directory.
+function(picket_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${name}_test PRIVATE ${PICKET_WARNINGS})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

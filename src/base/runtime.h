@@ -1,0 +1,89 @@
+// The boundary between protocol logic and the world. Monitors, nodes, stores and clients are
+// single-threaded state machines that get time, randomness, the network and the disk only from
+// here and from Disk, so the simulator runs the same code as production.
+//
+// No call blocks, and none runs a callback or a handler before it returns.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "base/types.h"
+#include "picket/buffer.h"
+
+namespace picket {
+
+namespace proto {
+class Envelope;
+}
+
+enum class Role : uint8_t { kMonitor, kNode, kClient };
+
+// An authenticated party. A client's id is assigned by the transport of the server that it calls.
+struct Endpoint {
+  Role role = Role::kClient;
+  uint64_t id = 0;
+  // For Role::kClient: the credential allows administrative commands and reading access keys.
+  bool is_admin = false;
+
+  auto operator<=>(const Endpoint&) const = default;
+};
+
+inline Endpoint make_endpoint(NodeId node) { return {Role::kNode, to_number(node)}; }
+
+// Messages of one lane never queue behind those of a later lane.
+enum class Lane : uint8_t { kControl, kData, kBackground };
+
+class MessageHandler {
+ public:
+  virtual ~MessageHandler() = default;
+  // `envelope` and `bodies` are valid during the call. The handler may copy or keep any Buffer.
+  virtual void on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                          std::span<const Buffer> bodies) = 0;
+  // A connection to `peer` broke, so messages may have been lost. `refused` means that its host
+  // answered that no process listens at the address.
+  virtual void on_connection_lost(const Endpoint& peer, bool refused) = 0;
+};
+
+enum class TimerId : uint64_t {};
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  // Reads CLOCK_BOOTTIME. It is never cached: leases depend on that.
+  virtual TimePoint get_time() = 0;
+  // For display only.
+  virtual std::chrono::system_clock::time_point get_wall_time() = 0;
+  virtual uint64_t get_random() = 0;
+
+  virtual TimerId start_timer(Duration delay, std::function<void()> callback) = 0;
+  // Ignores a timer that has fired, and TimerId{}.
+  virtual void cancel_timer(TimerId timer) = 0;
+  // Runs `callback` after the events that are ready now, and before the loop writes to its sockets
+  // and sleeps. This batches work without adding delay.
+  virtual void defer(std::function<void()> callback) = 0;
+  // Runs `work` on another thread, then `done` on the loop. Work of one `queue` (below
+  // kWorkQueueCount) runs and completes in order; that of kUnorderedQueue runs in parallel.
+  static constexpr uint32_t kUnorderedQueue = 0;
+  static constexpr uint32_t kWorkQueueCount = 4;
+  virtual void run_in_background(uint32_t queue, std::function<void()> work,
+                                 std::function<void()> done) = 0;
+
+  virtual void set_handler(MessageHandler* handler) = 0;
+  // Tells the transport where a server listens ("host:port"). Clients are reached over the
+  // connections that they opened.
+  virtual void set_address(const Endpoint& server, const std::string& address) = 0;
+  // Serializes `envelope` before it returns. The message may be lost, delayed, duplicated or
+  // reordered; it is dropped if the queue for `receiver` is over its bound.
+  virtual void send(const Endpoint& receiver, Lane lane, const proto::Envelope& envelope,
+                    std::span<const Buffer> bodies) = 0;
+
+  // Ends the process after the current event: normally if `error` is empty.
+  virtual void stop(const std::string& error) = 0;
+};
+
+}  // namespace picket

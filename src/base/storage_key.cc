@@ -1,0 +1,70 @@
+#include "base/storage_key.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "base/checksum.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kReclaimKeyBytes = kStorageKeyPrefixBytes + 16;
+
+void append_number(std::string& key, uint64_t number) {
+  key.resize(key.size() + sizeof(number));
+  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[key.size() - sizeof(number)]),
+                               number);
+}
+
+uint64_t read_prefix_number(std::string_view storage_key) {
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&storage_key[1]));
+}
+
+}  // namespace
+
+std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name) {
+  std::string key;
+  key.reserve(kStorageKeyPrefixBytes + name.size());
+  key.push_back(to_number(space));
+  append_number(key, to_number(bucket));
+  key.append(name);
+  return key;
+}
+
+std::string make_reclaim_key(std::string_view storage_key, Version version) {
+  std::string key(1, to_number(KeySpace::kReclaim));
+  append_number(key, get_placement_hash(storage_key));
+  append_number(key, to_number(version.epoch));
+  append_number(key, version.sequence);
+  return key;
+}
+
+bool is_valid_storage_key(std::string_view storage_key) {
+  if (storage_key.size() <= kStorageKeyPrefixBytes || storage_key.size() > kMaxStorageKeyBytes) {
+    return false;
+  }
+  switch (get_key_space(storage_key)) {
+    case KeySpace::kObject:
+    case KeySpace::kPart:
+      return true;
+    case KeySpace::kUpload:
+      return storage_key.size() > kStorageKeyPrefixBytes + kUploadIdBytes;
+    case KeySpace::kReclaim:
+      return storage_key.size() == kReclaimKeyBytes;
+  }
+  return false;
+}
+
+KeySpace get_key_space(std::string_view storage_key) { return KeySpace{storage_key.front()}; }
+
+BucketId get_bucket_id(std::string_view storage_key) {
+  return BucketId{read_prefix_number(storage_key)};
+}
+
+uint64_t get_placement_hash(std::string_view storage_key) {
+  const KeySpace space = get_key_space(storage_key);
+  if (space == KeySpace::kReclaim) return read_prefix_number(storage_key);
+  if (space == KeySpace::kUpload) storage_key.remove_suffix(kUploadIdBytes);
+  return compute_checksum(storage_key.substr(1));
+}
+
+}  // namespace picket

@@ -1,0 +1,33 @@
+// The keys that nodes store. A storage key is one KeySpace byte, then:
+//
+//   kObject   bucket id (8 bytes, big-endian), the user's key
+//   kUpload   bucket id, the user's key, upload id (16 bytes). It lives in the object's group.
+//   kPart     bucket id, bytes of the client library's choice (chunks and part records)
+//   kReclaim  placement hash (8 bytes) and version (16 bytes) of the record that was removed
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace picket {
+
+enum class KeySpace : char { kObject = 'o', kUpload = 'u', kPart = 'p', kReclaim = 'r' };
+
+inline constexpr size_t kStorageKeyPrefixBytes = 9;
+inline constexpr size_t kUploadIdBytes = 16;
+
+std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name);
+// Returns the key of the reclaim record for `version` of `storage_key`, which is in the same group.
+std::string make_reclaim_key(std::string_view storage_key, Version version);
+
+bool is_valid_storage_key(std::string_view storage_key);
+
+// These require a valid key. A reclaim key has no bucket.
+KeySpace get_key_space(std::string_view storage_key);
+BucketId get_bucket_id(std::string_view storage_key);
+uint64_t get_placement_hash(std::string_view storage_key);
+
+}  // namespace picket

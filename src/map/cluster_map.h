@@ -1,0 +1,94 @@
+// The cluster map: the numbered record of nodes, placement groups and buckets.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace picket {
+
+namespace proto {
+class GroupRecord;
+}
+
+// S1: a disk that was emptied is a new incarnation, and so not the same member.
+struct Member {
+  NodeId node{};
+  uint32_t incarnation = 0;
+
+  auto operator<=>(const Member&) const = default;
+};
+
+struct NodeRecord {
+  uint32_t incarnation = 0;  // 0 if no node has this id.
+  BootId boot_id{};
+  std::string address;
+  uint32_t rack = 0;
+  double weight = 1;
+  bool up = false;
+  bool in = false;
+  bool slow = false;
+  bool long_down = false;
+  Epoch down_since_epoch{};  // Set while !up.
+};
+
+struct GroupRecord {
+  NodeId primary{};  // Always one of `members`, and of `next_members` if that is set.
+  // S1: changes whenever the primary, its boot_id, `members` or `next_members` does.
+  Epoch interval_epoch{};
+  // The epoch at which an operator last accepted the loss of this group. `members` then shrinks to
+  // one replica, which serves reads only until the group has members again.
+  Epoch loss_epoch{};
+  boost::container::static_vector<Member, kReplicaCount> members;
+  std::vector<Member> next_members;
+  std::vector<Member> learners;
+  // Keep and serve their bodies. A node that no list names, in any incarnation, erases its replica.
+  std::vector<Member> former_members;
+};
+
+struct BucketRecord {
+  std::string name;
+  std::chrono::system_clock::time_point creation_time;
+  bool deleting = false;  // Primaries refuse puts, so that a listing can prove it empty.
+};
+
+struct ClusterMap {
+  uint64_t cluster_id = 0;
+  Epoch epoch{};
+  std::vector<NodeRecord> nodes;    // Indexed by NodeId.
+  std::vector<GroupRecord> groups;  // Indexed by GroupId. Empty until the groups are created.
+  std::map<BucketId, BucketRecord> buckets;  // An id is never used twice.
+  std::map<std::string, BucketId, std::less<>> bucket_ids;
+  std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
+  bool recovery_paused = false;
+  uint64_t scrub_id = 0;  // Incremented to request a scrub of every node.
+
+  // Each group owns a contiguous range of the hash. Requires that the groups exist.
+  [[nodiscard]] GroupId find_group(uint64_t placement_hash) const {
+    return GroupId{static_cast<uint32_t>((__uint128_t{placement_hash} * groups.size()) >> 64)};
+  }
+  [[nodiscard]] const GroupRecord& get_group(GroupId group) const {
+    return groups[to_number(group)];
+  }
+  // Every node that a group names is in the table.
+  [[nodiscard]] const NodeRecord& get_node(NodeId node) const { return nodes[to_number(node)]; }
+  [[nodiscard]] bool is_retired(Member member) const {
+    return get_node(member.node).incarnation != member.incarnation;
+  }
+};
+
+// What differs between a map and the one that it replaced. It may name unchanged records too.
+struct MapChange {
+  std::vector<NodeId> nodes;
+  std::vector<GroupId> groups;
+};
+
+void encode_group_record(GroupId group, const GroupRecord& record, proto::GroupRecord& output);
+
+}  // namespace picket

@@ -1,0 +1,51 @@
+// A node's or client's link to the monitors. It follows the leader, keeps the cluster map current,
+// gives the runtime the address of every server, and (on a node) serves maps to others.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "map/cluster_map.h"
+#include "picket/result.h"
+#include "proto/admin.pb.h"
+#include "proto/monitor.pb.h"
+
+namespace picket {
+
+class MonitorClient {
+ public:
+  struct Options {
+    Role role = Role::kClient;
+    std::vector<std::string> monitor_addresses;  // Indexed by monitor id.
+    // Runs after get_map() has advanced, before any other event.
+    std::function<void(const MapChange&)> on_map;
+    // Runs when messages for the leader may have been lost: a new leader, or a new connection.
+    std::function<void()> on_leader_change;
+  };
+
+  static std::unique_ptr<MonitorClient> create(Runtime& runtime, Options options);
+  virtual ~MonitorClient() = default;
+
+  // The reference stays valid. Its epoch is 0 until the first map arrives, and never decreases.
+  [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+  // Reports that `source` holds the map of `epoch`. If that map does not arrive soon, it is
+  // requested from the monitors and from `source`. Cheap enough to call for every message.
+  virtual void note_epoch(Epoch epoch, const Endpoint& source) = 0;
+
+  // Sends once, to the monitor that is believed to lead.
+  virtual void send_to_leader(const proto::MonitorMessage& message) = 0;
+  // Retries until the leader answers or `timeout` passes. A command is applied at most once. When
+  // `done` reports success, get_map() includes the command's effect.
+  virtual void run_command(const proto::AdminRequest& request, Duration timeout,
+                           std::function<void(Result<proto::AdminResult>)> done) = 0;
+
+  // The owner passes on every MonitorMessage but BootReply, and every lost connection.
+  virtual void on_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                          std::span<const Buffer> bodies) = 0;
+  virtual void on_connection_lost(const Endpoint& peer, bool refused) = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,79 @@
+// The monitors' replicated state machine: Raft (with the rules of S16), its durable log and its
+// snapshots, behind one interface.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/disk.h"
+#include "base/runtime.h"
+#include "base/settings.h"
+#include "picket/result.h"
+#include "proto/raft.pb.h"
+
+namespace picket {
+
+class ReplicatedStateMachine {
+ public:
+  virtual ~ReplicatedStateMachine() = default;
+  // Receives each committed command once, in order, on every monitor.
+  virtual void apply_command(std::string_view command) = 0;
+  virtual std::string save_snapshot() = 0;
+  virtual Status load_snapshot(std::string_view snapshot) = 0;
+  // ReplicatedLog::is_leader() or get_leader() changed.
+  virtual void on_leader_change() = 0;
+};
+
+struct RaftSettings {
+  void register_settings(SettingRegistry& registry);
+};
+
+struct MonitorAddress {
+  uint32_t id = 0;
+  std::string address;
+  bool is_voter = true;
+};
+
+class ReplicatedLog {
+ public:
+  struct Options {
+    uint32_t id = 0;
+    std::vector<std::string> monitor_addresses;  // Indexed by monitor id.
+    // S16: only with this does an empty monitor take part in creating a cluster.
+    bool bootstrap = false;
+  };
+
+  // Recovers from `disk`. Calls `state_machine` only from later events. All must outlive the log.
+  static Result<std::unique_ptr<ReplicatedLog>> open(Runtime& runtime, Disk& disk,
+                                                     const RaftSettings& settings, Options options,
+                                                     ReplicatedStateMachine& state_machine);
+  virtual ~ReplicatedLog() = default;
+
+  // True once this monitor leads and has applied every command of earlier terms.
+  [[nodiscard]] virtual bool is_leader() const = 0;
+  [[nodiscard]] virtual std::optional<uint32_t> get_leader() const = 0;
+  [[nodiscard]] virtual uint64_t get_term() const = 0;
+  [[nodiscard]] virtual std::vector<MonitorAddress> get_monitors() const = 0;
+
+  // Requires is_leader(). The command is applied in order of proposal, unless is_leader() becomes
+  // false first; it then may or may not be applied. The leader's own disk does not delay it.
+  virtual void propose(std::string command) = 0;
+  // Calls done(true) once a quorum has confirmed, after this call, that this monitor leads.
+  virtual void confirm_leadership(std::function<void(bool)> done) = 0;
+  // Adds a monitor (as a learner first), changes its address, or with an empty `address` removes it.
+  virtual void change_monitor(uint32_t id, std::string address,
+                              std::function<void(Status)> done) = 0;
+  // Hands leadership to an up-to-date follower, if this monitor leads.
+  virtual void transfer_leadership() = 0;
+
+  virtual void on_message(const Endpoint& sender, const proto::RaftMessage& message,
+                          std::span<const Buffer> bodies) = 0;
+};
+
+}  // namespace picket

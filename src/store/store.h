@@ -1,0 +1,191 @@
+// A node's storage: one segment log shared by all groups, and the object index.
+//
+// Threading: every call is made on the node's loop and none blocks. Unlike the Runtime, a read may
+// call back before it returns (when memory has the answer); no other call does.
+//
+// Durability: calls that return a StorePosition are durable once get_durable_position() reaches
+// it. Positions increase in call order, also across restarts, and recovery yields a prefix of
+// those calls that includes every durable one. The store batches them itself (group commit).
+//
+// Failure: after a failed write or sync the store calls Runtime::stop() and confirms nothing more.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/types.h"
+#include "picket/buffer.h"
+#include "picket/result.h"
+#include "proto/object.pb.h"
+#include "proto/report.pb.h"
+
+namespace picket {
+
+using StorePosition = uint64_t;
+
+// All zero on an empty disk.
+struct BootRecord {
+  uint64_t cluster_id = 0;
+  NodeId node{};
+  uint32_t incarnation = 0;
+  BootId boot_id{};
+};
+
+struct RecoveredEntry {
+  proto::LogEntry entry;
+  Buffer body;  // Loaded and verified for every put above commit_sequence; otherwise empty.
+};
+
+struct RecoveredGroup {
+  GroupId group{};
+  proto::LogBase base;              // The index reflects exactly the entries up to here.
+  std::vector<RecoveredEntry> log;  // Gapless from base.sequence + 1. None is applied yet.
+  uint64_t commit_sequence = 0;     // From base.sequence to the end of `log`.
+  std::vector<proto::RequestRecord> requests;  // Of entries up to `base`, oldest first.
+  // S14: set_rolled_back(true) is in force, or synced data of this group may have been lost to
+  // damage. `log` then ends before the first damaged entry or uncommitted body. Damage that the
+  // store finds stays reported, across restarts, until set_rolled_back(false).
+  bool rolled_back = false;
+};
+
+struct RecoveredState {
+  BootRecord boot;
+  StorePosition position = 0;  // The durable position that recovery reached.
+  // Synced data of unknown groups may have been lost: a group that is not in `groups` is rolled
+  // back too. It stays set, across restarts, until the next write_boot_record() is durable.
+  bool damaged = false;
+  std::vector<RecoveredGroup> groups;
+};
+
+struct ReadResult {
+  std::optional<proto::ObjectRecord> record;  // Empty if the key does not exist.
+  // Empty if it was not requested, is missing, or failed its checksum (it is then missing).
+  std::optional<Buffer> body;
+};
+
+struct ScanRequest {
+  std::vector<GroupId> groups;
+  std::string prefix;
+  std::string start_after;
+  uint32_t limit = 0;
+};
+
+// At most about 1 MiB. `truncated` implies that `records` is not empty.
+struct RecordPage {
+  std::vector<proto::ObjectRecord> records;  // In key order.
+  bool truncated = false;
+};
+
+struct GroupDigest {
+  uint64_t object_count = 0;
+  uint64_t digest = 0;  // Of every record's key, version, size, checksum and attributes.
+};
+
+struct VerifyProgress {
+  uint64_t verified_bytes = 0;
+  uint64_t damaged_count = 0;  // These bodies are now missing.
+  std::optional<std::string> next_start_after;
+};
+
+enum class SnapshotId : uint64_t {};
+
+class Store {
+ public:
+  template <class T>
+  using Done = std::function<void(Result<T>)>;
+
+  struct Listener {
+    std::function<void()> on_durable;  // get_durable_position() advanced.
+    // get_missing_body_count() or is_missing_body_count_exact() of the group may have changed.
+    std::function<void(GroupId)> on_missing_bodies_change;
+  };
+
+  virtual ~Store() = default;
+
+  // Call once, first. What it returns is durable (S3).
+  virtual RecoveredState start(Listener listener) = 0;
+  [[nodiscard]] virtual StorePosition get_durable_position() const = 0;
+  virtual StorePosition write_boot_record(const BootRecord& boot) = 0;
+
+  // The log. A group is created by its first use.
+
+  // Stores `entry`, which replaces any entries at and after its sequence; those are never applied
+  // or committed ones. `commit_sequence` (at most the entry's sequence) is stored with it. A put
+  // without `body` is committed, and its body is missing once it is applied.
+  virtual StorePosition append(GroupId group, const proto::LogEntry& entry,
+                               std::optional<Buffer> body, uint64_t commit_sequence) = 0;
+  // Applies the group's next entry, which is committed and durable, to the index, and adds its
+  // request id to the persistent table. Every later read, scan and snapshot reflects it (a reclaim
+  // record that it creates may appear later in reads and scans, but not in snapshots). `body` is
+  // the appended body, or empty if the caller no longer has it; it only feeds the cache.
+  virtual void apply(GroupId group, const proto::LogEntry& entry, const Buffer& body) = 0;
+  // The request records up to `sequence` need not be recovered any more.
+  virtual void trim_requests(GroupId group, uint64_t sequence) = 0;
+  virtual StorePosition set_rolled_back(GroupId group, bool rolled_back) = 0;
+  // Erases all state of the group. It may be used again at once, and is then empty.
+  virtual void remove_group(GroupId group) = 0;
+
+  // Reads. Each reflects the index at one instant between the call and its callback.
+
+  // If the record's version equals `known_version`, the body is not read.
+  virtual void read(GroupId group, std::string_view key, bool include_body, Version known_version,
+                    Done<ReadResult> done) = 0;
+  // Merges the groups. Each key reflects one instant between the call and its callback.
+  virtual void scan(ScanRequest request, Done<RecordPage> done) = 0;
+
+  // Snapshots (S12).
+
+  // Freezes the group's index as it is now. It must be closed.
+  virtual SnapshotId open_snapshot(GroupId group) = 0;
+  virtual void read_snapshot(SnapshotId snapshot, std::string start_after,
+                             Done<RecordPage> done) = 0;
+  virtual void compute_digest(SnapshotId snapshot, Done<GroupDigest> done) = 0;
+  virtual void close_snapshot(SnapshotId snapshot) = 0;
+  // Discards what was staged for the group. Staged records are invisible, and lost in a crash.
+  virtual void reset_staging(GroupId group) = 0;
+  virtual void stage_records(GroupId group, std::vector<proto::ObjectRecord> records,
+                             std::function<void()> done) = 0;
+  // Atomically replaces the group's index, request table and whole log with the staged records,
+  // `requests` and an empty log at `base`. A record keeps the body that the old index held for the
+  // same key and version; the others are missing. `done` runs when that is durable, and
+  // get_durable_position() has then advanced. Until `done`, the caller does not append, apply,
+  // stage or remove in this group, and reads may see either state.
+  virtual void install_snapshot(GroupId group, const proto::LogBase& base,
+                                std::vector<proto::RequestRecord> requests,
+                                std::function<void()> done) = 0;
+
+  // Missing bodies: records of the index whose body this node lacks.
+
+  [[nodiscard]] virtual uint64_t get_missing_body_count(GroupId group) const = 0;
+  // False while an applied entry without a body is not yet counted.
+  [[nodiscard]] virtual bool is_missing_body_count_exact(GroupId group) const = 0;
+  virtual void list_missing_bodies(GroupId group, std::string start_after, uint32_t limit,
+                                   Done<RecordPage> done) = 0;
+  // Stores a body whose checksum the caller verified, unless the key has another version by now.
+  // The body stops counting as missing, and `done` runs, only once it would survive a power loss.
+  virtual void restore_body(GroupId group, const proto::ObjectRecord& record, Buffer body,
+                            std::function<void()> done) = 0;
+  // Reads about `byte_limit` bytes of the group's bodies from the disk and verifies them.
+  virtual void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
+                             Done<VerifyProgress> done) = 0;
+
+  // Space and health.
+
+  // Bytes that new bodies may take. The store keeps a reserve beyond this for deletes, peering,
+  // in-flight entries and compaction, and append() uses it; if that runs out too, appends wait.
+  [[nodiscard]] virtual uint64_t get_available_bytes() const = 0;
+  // Sets the rate that compaction may use while space is not short.
+  virtual void set_compaction_rate(uint64_t bytes_per_s) = 0;
+  // The store probes an idle disk itself.
+  virtual proto::DiskReport get_disk_report() = 0;
+  virtual void collect_metrics(MetricSink& sink) const = 0;
+  // Writes a checkpoint, so that the next start replays nothing.
+  virtual void write_checkpoint(std::function<void()> done) = 0;
+};
+
+}  // namespace picket

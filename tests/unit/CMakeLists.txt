@@ -1,0 +1,1 @@
+picket_add_subdirectories(tests/unit)
