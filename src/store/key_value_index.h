@@ -1,0 +1,57 @@
+// The ordered key-value map under the object index. Every call may block, so the store makes them
+// only during start-up and through Runtime::run_in_background(). Reads may run on any thread,
+// concurrently with each other and with one write and one flush.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "picket/result.h"
+
+namespace picket {
+
+// One change to the index. `value` is the exclusive end key of kRemoveRange.
+struct IndexChange {
+  enum class Type : uint8_t { kPut, kRemove, kRemoveRange };
+  Type type = Type::kPut;
+  std::string key;
+  std::string value;
+};
+
+// Every failure that means damaged or missing index files has the code kCorruption.
+class IndexReader {
+ public:
+  using Values = std::vector<std::optional<std::string>>;
+  // Returns false to end the scan.
+  using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  virtual ~IndexReader() = default;
+  // Returns one element for each of `keys`, all from one instant.
+  virtual Result<Values> get_values(std::span<const std::string_view> keys) = 0;
+  // Visits the keys in [begin, end) in order, as of one instant.
+  virtual Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) = 0;
+};
+
+class KeyValueIndex : public IndexReader {
+ public:
+  // Call first. Creates an empty index if there is none.
+  virtual Status open() = 0;
+  // Replaces the index, open or not, with an empty and open one.
+  virtual Status reset() = 0;
+  // Applies `changes` atomically and in order. A crash keeps a prefix of the calls that includes
+  // every call that returned before a successful flush() began.
+  virtual Status write(std::span<const IndexChange> changes) = 0;
+  virtual Status flush() = 0;
+  // The result must not outlive the index. Destroying it does not block.
+  virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
+  // Does not block. It may lag behind the truth.
+  [[nodiscard]] virtual uint64_t get_disk_bytes() const = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,25 @@
+// A deterministic, single-threaded index for the simulator.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "store/key_value_index.h"
+
+namespace picket {
+
+// What survives a crash. It belongs to the simulated disk: copy it with a disk image, and assign
+// an empty one to lose the index.
+struct MemoryIndexState {
+  using Entries = std::map<std::string, std::string, std::less<>>;
+  Entries entries;
+  // Makes open() and every read fail with kCorruption, until the store resets the index.
+  bool is_corrupt = false;
+};
+
+// flush() updates `durable_state`, which must outlive the index. Other writes are lost with it.
+std::unique_ptr<KeyValueIndex> create_memory_index(MemoryIndexState& durable_state);
+
+}  // namespace picket

@@ -1,0 +1,16 @@
+// The production index: RocksDB without its own write-ahead log.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "store/key_value_index.h"
+#include "store/store_settings.h"
+
+namespace picket {
+
+// The index lives in the subdirectory `index` of `data_directory`. This call does no I/O.
+std::unique_ptr<KeyValueIndex> create_rocksdb_index(const std::string& data_directory,
+                                                    const StoreSettings& settings);
+
+}  // namespace picket

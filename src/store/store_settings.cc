@@ -1,0 +1,45 @@
+#include "store/store_settings.h"
+
+#include "base/disk.h"
+
+namespace picket {
+
+void StoreSettings::register_settings(SettingRegistry& registry) {
+  constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+  constexpr uint64_t kMaxBytes = uint64_t{1} << 60;
+  registry.add("store_capacity_bytes", capacity_bytes, 0, kMaxBytes,
+               "Most disk space that the store uses; 0 allows the whole file system");
+  registry.add("store_reserve_bytes", reserve_bytes, 0, kMaxBytes,
+               "Space that puts leave free for deletes and entries in flight, besides the "
+               "segments that compaction needs");
+  registry.add("store_min_segment_bytes", min_segment_bytes, 4 * kDiskBlockBytes, kGibibyte,
+               "Size of a segment file while the store is small");
+  registry.add("store_max_segment_bytes", max_segment_bytes, 4 * kDiskBlockBytes, kGibibyte,
+               "Size of a segment file once the store is large");
+  registry.add("store_max_write_bytes", max_write_bytes, 1, kGibibyte / 16,
+               "Size at which a batch of log records is closed");
+  registry.add("store_max_concurrent_writes", max_concurrent_writes, 1, 16,
+               "Most log writes in flight");
+  registry.add("store_checkpoint_bytes", checkpoint_bytes, 1, kMaxBytes,
+               "Log bytes between checkpoints, which bounds the replay after a crash");
+  registry.add("store_checkpoint_entries", checkpoint_entries, 1, kGibibyte,
+               "Log records between checkpoints, which bounds the replay after a crash");
+  registry.add("store_index_batch_entries", index_batch_entries, 1, 65536,
+               "Number of applied entries that starts an index write");
+  registry.add("store_index_batch_delay_ms", index_batch_delay, 0, 10'000,
+               "Longest time that an applied entry waits for an index write");
+  registry.add("store_cache_bytes", cache_bytes, 0, kMaxBytes,
+               "Memory for recently used records and bodies");
+  registry
+      .add("store_index_cache_bytes", index_cache_bytes, 0, kMaxBytes,
+           "Memory for recently used blocks of the index")
+      .is_tunable = false;
+  registry.add("store_page_bytes", page_bytes, 1, uint64_t{1} << 20,
+               "Size at which a page of a scan or a snapshot ends");
+  registry.add("store_max_space_amplification", max_space_amplification, 1.05, 10.0,
+               "Ratio of segment bytes to live bytes above which compaction runs");
+  registry.add("store_probe_interval_ms", probe_interval, 10, 60'000,
+               "Time between probes of an idle disk");
+}
+
+}  // namespace picket

@@ -1,0 +1,33 @@
+// The store's settings. register_settings() describes each one.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/settings.h"
+#include "base/types.h"
+
+namespace picket {
+
+struct StoreSettings {
+  uint64_t capacity_bytes = 0;  // 0: the file system's.
+  uint64_t reserve_bytes = uint64_t{64} << 20;
+  // Segment sizes are rounded up to 4 KiB. A larger record gets a segment of its own size.
+  uint64_t min_segment_bytes = uint64_t{8} << 20;
+  uint64_t max_segment_bytes = uint64_t{64} << 20;
+  uint64_t max_write_bytes = uint64_t{1} << 20;
+  uint64_t max_concurrent_writes = 4;
+  uint64_t checkpoint_bytes = uint64_t{256} << 20;
+  uint64_t checkpoint_entries = 200'000;
+  uint64_t index_batch_entries = 1024;
+  Duration index_batch_delay = std::chrono::milliseconds(50);
+  uint64_t cache_bytes = uint64_t{384} << 20;
+  uint64_t index_cache_bytes = uint64_t{128} << 20;
+  uint64_t page_bytes = uint64_t{1} << 20;
+  double max_space_amplification = 1.35;
+  Duration probe_interval = std::chrono::milliseconds(500);
+
+  void register_settings(SettingRegistry& registry);
+};
+
+}  // namespace picket
