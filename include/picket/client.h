@@ -23,6 +23,12 @@ template <class T>
 using Callback = std::function<void(Result<T>)>;
 using StatusCallback = std::function<void(Status)>;
 
+// Limits. Keys are 1 to 1,024 bytes. Metadata counts its names, its values and the etag.
+inline constexpr size_t kMaxMetadataBytes = size_t{8} << 10;
+inline constexpr size_t kMaxMetadataEntryCount = 256;
+inline constexpr uint32_t kMaxPartCount = 10'000;
+inline constexpr uint64_t kMaxObjectBytes = uint64_t{5} << 40;
+
 struct ObjectInfo {
   std::string key;
   Version version;
@@ -30,6 +36,7 @@ struct ObjectInfo {
   std::chrono::system_clock::time_point modified_time;
   std::string etag;
   std::map<std::string, std::string> metadata;
+  uint32_t part_count = 0;  // 0 unless complete_upload() made the object.
 };
 
 struct Object {
@@ -49,21 +56,100 @@ struct ByteRange {
   uint64_t length = 0;
 };
 
+// At most one field may be set. A range is cut at the end of the object; a range or a part that
+// starts at or after the end fails with kInvalidRange.
 struct ReadOptions {
   std::optional<ByteRange> range;
+  std::optional<uint64_t> suffix_length;  // The last bytes of the object.
+  std::optional<uint32_t> part_number;    // Counted from 1. An object without parts has one.
 };
 
 struct ListOptions {
   std::string prefix;
   std::string start_after;
   std::string delimiter;
-  uint32_t limit = 1000;
+  uint32_t limit = 1000;  // Objects and common prefixes together: 1 to 1,000.
 };
 
 struct ListPage {
   std::vector<ObjectInfo> objects;  // In byte order of their keys.
   std::vector<std::string> common_prefixes;
   std::optional<std::string> next_start_after;  // Set if more may follow.
+};
+
+// Names one multipart upload.
+struct UploadRef {
+  std::string bucket;
+  std::string key;
+  std::string upload_id;  // 32 hexadecimal digits. Those of one key sort by creation time.
+};
+
+struct UploadInfo {
+  std::string key;
+  std::string upload_id;
+  std::chrono::system_clock::time_point creation_time;
+  std::map<std::string, std::string> metadata;
+};
+
+struct UploadListOptions {
+  std::string prefix;
+  std::string delimiter;
+  std::string start_after_key;
+  std::string start_after_upload_id;  // If empty, all uploads of `start_after_key` are skipped.
+  uint32_t limit = 1000;
+};
+
+struct UploadPage {
+  std::vector<UploadInfo> uploads;  // By key, then by upload id.
+  std::vector<std::string> common_prefixes;
+  bool truncated = false;  // If set, the next two fields continue the listing.
+  std::string next_key;
+  std::string next_upload_id;
+};
+
+struct PartInfo {
+  uint32_t number = 0;
+  Version version;
+  uint64_t size = 0;
+  std::chrono::system_clock::time_point modified_time;
+  std::string etag;
+  std::map<std::string, std::string> metadata;  // For example, the part's checksums.
+};
+
+struct PartPage {
+  UploadInfo upload;
+  std::vector<PartInfo> parts;  // By number.
+  bool truncated = false;
+};
+
+// Selects a part for complete_upload(), as PartInfo or the part's commit() reported it.
+struct PartRef {
+  uint32_t number = 0;
+  Version version;
+};
+
+// Writes one object or part of any length, in bounded memory. Nothing is visible before commit().
+// Start a call only after the previous one's callback. Releasing the writer before commit()
+// discards what was written.
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+  // `done` runs when the writer has room for more. After a failure, every later call fails.
+  virtual void write(Buffer bytes, StatusCallback done) = 0;
+  // Conditions are evaluated atomically with the commit. A part takes no conditions.
+  virtual void commit(WriteOptions options, Callback<Version> done) = 0;
+};
+
+// Reads a range of one version of an object, in bounded memory.
+class ObjectReader {
+ public:
+  virtual ~ObjectReader() = default;
+  [[nodiscard]] virtual const ObjectInfo& get_info() const = 0;
+  // The bytes that read() delivers: the requested range, resolved against the object's size.
+  [[nodiscard]] virtual ByteRange get_range() const = 0;
+  // Delivers the next bytes (at most 4 MiB), or an empty buffer at the end. Start a call only after
+  // the previous one's callback. Fails with kUnavailable if the version was replaced and reclaimed.
+  virtual void read(Callback<Buffer> done) = 0;
 };
 
 struct BucketInfo {
@@ -84,7 +170,8 @@ struct ClientOptions {
 };
 
 // The asynchronous client. It is thread-safe. Each callback runs exactly once, on the client's own
-// thread, and must not block; it may start further calls.
+// thread, never before the call returns to that thread, and must not block; it may start further
+// calls. Destroying the client waits for the calls in progress. Release writers and readers first.
 class Client {
  public:
   // Returns once the cluster map is known.
@@ -94,7 +181,9 @@ class Client {
   virtual void create_bucket(std::string bucket, StatusCallback done) = 0;
   virtual void delete_bucket(std::string bucket, StatusCallback done) = 0;
   virtual void list_buckets(Callback<std::vector<BucketInfo>> done) = 0;
+  virtual void stat_bucket(std::string bucket, Callback<BucketInfo> done) = 0;
 
+  // put() and get() take objects of any size that fits in memory.
   virtual void put(std::string bucket, std::string key, Buffer body, WriteOptions options,
                    Callback<Version> done) = 0;
   virtual void get(std::string bucket, std::string key, ReadOptions options,
@@ -105,6 +194,32 @@ class Client {
                       StatusCallback done) = 0;
   virtual void list(std::string bucket, ListOptions options, Callback<ListPage> done) = 0;
   virtual void locate(std::string bucket, std::string key, Callback<Location> done) = 0;
+
+  // Invalid arguments and a missing bucket are reported by write() or commit().
+  virtual std::shared_ptr<ObjectWriter> open_writer(std::string bucket, std::string key) = 0;
+  virtual void open_reader(std::string bucket, std::string key, ReadOptions options,
+                           Callback<std::shared_ptr<ObjectReader>> done) = 0;
+
+  // Multipart uploads, which any number of clients may share. Calls on an upload that was
+  // completed, aborted or never created fail with kNotFound.
+  virtual void create_upload(std::string bucket, std::string key,
+                             std::map<std::string, std::string> metadata,
+                             Callback<UploadInfo> done) = 0;
+  virtual void stat_upload(UploadRef upload, Callback<UploadInfo> done) = 0;
+  // `part_number` is 1 to kMaxPartCount. A commit replaces the earlier part of that number.
+  virtual std::shared_ptr<ObjectWriter> open_part_writer(UploadRef upload,
+                                                         uint32_t part_number) = 0;
+  // `limit` is 1 to kMaxPartCount.
+  virtual void list_parts(UploadRef upload, uint32_t start_after_number, uint32_t limit,
+                          Callback<PartPage> done) = 0;
+  virtual void list_uploads(std::string bucket, UploadListOptions options,
+                            Callback<UploadPage> done) = 0;
+  // Atomically makes the object from `parts`, in ascending order of number, and ends the upload.
+  // The object gets the etag and metadata of `options`, not those of create_upload(). A part that
+  // is missing or has another version is kInvalidArgument. A failed condition keeps the upload.
+  virtual void complete_upload(UploadRef upload, std::vector<PartRef> parts, WriteOptions options,
+                               Callback<Version> done) = 0;
+  virtual void abort_upload(UploadRef upload, StatusCallback done) = 0;
 };
 
 }  // namespace picket

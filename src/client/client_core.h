@@ -1,0 +1,59 @@
+// The client library as an I/O-free state machine over Runtime. It has every operation of Client,
+// but is not thread-safe: call it, and its writers and readers, only on the runtime's thread.
+// Callbacks run there too, never before the call returns.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/runtime.h"
+#include "client/client_settings.h"
+#include "map/cluster_map.h"
+#include "picket/client.h"
+
+namespace picket {
+
+namespace proto {
+class AdminRequest;
+class AdminResult;
+}  // namespace proto
+
+struct ClientCounters {
+  uint64_t read_count = 0;
+  uint64_t write_count = 0;
+  uint64_t retry_count = 0;
+  uint64_t overloaded_count = 0;
+  uint64_t hedge_count = 0;
+  uint64_t hedge_win_count = 0;
+  uint64_t cache_hit_count = 0;
+  uint64_t shared_read_count = 0;
+  uint64_t checksum_failure_count = 0;
+};
+
+class ClientCore : public Client, public MessageHandler {
+ public:
+  // Registers as the runtime's handler. Operations may start at once; they wait for the first map.
+  // The runtime must run no callback after the core is destroyed, which drops pending callbacks.
+  static std::unique_ptr<ClientCore> create(Runtime& runtime, const ClientSettings& settings,
+                                            std::vector<std::string> monitor_addresses);
+
+  // Succeeds once the first map has arrived, or fails after the request timeout.
+  virtual void wait_for_map(StatusCallback done) = 0;
+  // Connects to every node at a paced rate, and from then on keeps idle links warm. `done` may be
+  // empty; it runs when each node that is up has answered, or the request timeout after the last
+  // was contacted.
+  virtual void warm_up(std::function<void()> done) = 0;
+  // Runs an administrative command as MonitorClient::run_command() does, with the request timeout.
+  virtual void run_command(const proto::AdminRequest& request,
+                           Callback<proto::AdminResult> done) = 0;
+
+  [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+  [[nodiscard]] virtual const ClientCounters& get_counters() const = 0;
+  virtual void collect_metrics(MetricSink& sink) const = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,27 @@
+// Deletes the chunks of replaced, deleted, aborted and abandoned large objects. Each node process
+// runs one Reclaimer, which handles the groups that its node is primary for.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "base/runtime.h"
+#include "client/client_settings.h"
+
+namespace picket {
+
+class Reclaimer {
+ public:
+  // The reclaimer is a client of the cluster: `runtime` is a client's runtime of its own, not the
+  // node's, and gets the reclaimer as its handler. It must run no callback after the reclaimer is
+  // destroyed.
+  static std::unique_ptr<Reclaimer> start(Runtime& runtime, const ClientSettings& settings,
+                                          std::vector<std::string> monitor_addresses, NodeId node);
+  virtual ~Reclaimer() = default;
+
+  virtual void collect_metrics(MetricSink& sink) const = 0;
+};
+
+}  // namespace picket
