@@ -67,7 +67,8 @@ struct ClusterMap {
   std::map<std::string, BucketId, std::less<>> bucket_ids;
   std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
   bool recovery_paused = false;
-  uint64_t scrub_id = 0;  // Incremented to request a scrub of every node.
+  uint64_t scrub_id = 0;            // Incremented to request a scrub of every node.
+  uint64_t access_key_version = 0;  // Changes whenever the monitors' access keys do.
 
   // Each group owns a contiguous range of the hash. Requires that the groups exist.
   [[nodiscard]] GroupId find_group(uint64_t placement_hash) const {

@@ -1,0 +1,1 @@
+picket_add_library(map picket_base)
