@@ -1,0 +1,49 @@
+// Blocking access to the small files of a deployment: configuration, secrets and certificates.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "picket/result.h"
+
+namespace picket {
+
+inline constexpr size_t kMaxSmallFileBytes = size_t{16} << 20;
+inline constexpr mode_t kPublicFileMode = 0644;
+inline constexpr mode_t kSecretFileMode = 0600;
+
+// Describes errno after `action` (such as "open") failed for `path`.
+Status make_file_error(std::string_view action, const std::string& path);
+
+// Fails for more than kMaxSmallFileBytes.
+Result<std::string> read_small_file(const std::string& path);
+
+// Returns the content without surrounding white space. Fails if the file is empty, or if users
+// outside its owner and group have access to it.
+Result<std::string> read_secret_file(const std::string& path);
+
+// Replaces the file atomically. With kSecretFileMode it is also synced, because a secret cannot be
+// generated again.
+Status write_small_file(const std::string& path, std::string_view content, mode_t mode);
+
+// Writes all of `bytes`. `path` names the file in a failure.
+Status write_fully(int descriptor, std::string_view bytes, const std::string& path);
+
+// Owns a file descriptor, which is negative if the call that returned it failed.
+class ScopedDescriptor {
+ public:
+  explicit ScopedDescriptor(int descriptor) : descriptor_(descriptor) {}
+  ScopedDescriptor(ScopedDescriptor&& other) noexcept;
+  ~ScopedDescriptor();
+
+  [[nodiscard]] int get() const { return descriptor_; }
+  [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace picket
