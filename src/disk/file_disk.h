@@ -1,0 +1,47 @@
+// The production Disk: a directory of files, written with O_DIRECT and RWF_DSYNC through io_uring.
+//
+// It keeps no unsynced data: a write is either not yet issued, or on its way to stable storage.
+// Names that start with '.' are reserved for it, and list_files() omits them and subdirectories.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/disk.h"
+#include "base/metrics.h"
+#include "base/settings.h"
+#include "net/event_loop.h"
+
+namespace picket {
+
+struct DiskSettings {
+  std::string marker_path;  // If empty, get_default_marker_path().
+  // Off, reads use the page cache, which serves a repeated read without the device. Turn it on to
+  // keep a node's memory use fixed, or to measure cold reads (journal/disk-io.md).
+  bool direct_reads = false;
+  bool use_io_uring = true;  // A thread pool serves if this is off, or if the kernel refuses.
+  uint64_t max_open_files = 4096;
+
+  void register_settings(SettingRegistry& registry);
+};
+
+class FileDisk : public Disk {
+ public:
+  // Creates `directory` if needed, and locks it against other processes. `loop` must outlive the
+  // disk, and supplies the injected faults. Destruction waits for the operations that the kernel
+  // has, and runs no callback.
+  static Result<std::unique_ptr<FileDisk>> open(EventLoop& loop, const std::string& directory,
+                                                const DiskSettings& settings);
+
+  virtual void collect_metrics(MetricSink& sink) const = 0;
+};
+
+// A path under /dev/shm that depends only on the user and the absolute path of `directory`.
+std::string get_default_marker_path(const std::string& directory);
+
+// Leaves `directory` and its marker as a power loss would, after their process has been killed:
+// removes the marker and the files that were never synced. Also cleans up after a deleted cluster.
+Status discard_volatile_state(const std::string& directory, const DiskSettings& settings);
+
+}  // namespace picket

@@ -1,0 +1,23 @@
+// Generates a cluster's certificate authority and its servers' TLS certificates.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "picket/result.h"
+
+namespace picket {
+
+// Both are PEM text. The key is ECDSA P-256, and the certificate is valid for 10 years.
+struct CertifiedKey {
+  std::string certificate;
+  std::string private_key;
+};
+
+CertifiedKey generate_certificate_authority();
+// `hosts` are the server's DNS names or IP addresses. Picket's transport checks only the issuer;
+// the names let HTTPS clients accept the same certificate from a gateway.
+Result<CertifiedKey> issue_certificate(const CertifiedKey& authority,
+                                       const std::vector<std::string>& hosts);
+
+}  // namespace picket

@@ -1,0 +1,61 @@
+// The production Runtime: one thread that runs timers, callbacks and the TCP transport.
+//
+// Only post() is thread-safe. Call everything else from the thread in run(), or while no thread is
+// in run(). Destroy the loop after the objects that use it; it runs no callback outside run().
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/metrics.h"
+#include "base/runtime.h"
+#include "net/credential.h"
+#include "net/net_settings.h"
+#include "picket/result.h"
+
+namespace picket {
+
+class FaultControl;
+class Reactor;
+
+struct EventLoopOptions {
+  // From derive_credential(). It decides the role. If empty, the loop has no transport, and drops
+  // every message.
+  std::string credential;
+  uint64_t server_id = 0;      // The id of this monitor or node.
+  std::string listen_address;  // "host:port", for servers. Port 0 picks a free port.
+  NetSettings settings;
+};
+
+class EventLoop : public Runtime {
+ public:
+  // Loads the certificates and, for a server, starts to listen.
+  static Result<std::unique_ptr<EventLoop>> create(EventLoopOptions options);
+
+  // Runs until stop(), waits for the work that run_in_background() accepted, and returns stop()'s
+  // error. It may be called again.
+  virtual Status run() = 0;
+  // Runs `callback` on the loop. Callbacks of one thread run in order.
+  virtual void post(std::function<void()> callback) = 0;
+  // Runs `callback` on the loop for each SIGINT or SIGTERM. One loop in a process may call this.
+  virtual void handle_stop_signals(std::function<void()> callback) = 0;
+
+  [[nodiscard]] virtual CredentialRole get_credential_role() const = 0;
+  // The bound "host:port", or empty for a client.
+  [[nodiscard]] virtual std::string get_listen_address() const = 0;
+  // Why the latest failed attempt to reach a server failed, for error messages. Its code is
+  // kPermissionDenied if authentication or TLS failed, and kOk if no attempt has failed.
+  [[nodiscard]] virtual Status get_last_connect_error() const = 0;
+  virtual void collect_metrics(MetricSink& sink) const = 0;
+
+  // For other sources of events, such as the disk.
+  virtual Reactor& get_reactor() = 0;
+  // Null unless fault injection is enabled.
+  [[nodiscard]] virtual const FaultControl* get_fault_control() const = 0;
+};
+
+// Raises the process's soft limit on open files to its hard limit. Call it at the start of main().
+void raise_descriptor_limit();
+
+}  // namespace picket
