@@ -1,0 +1,101 @@
+// The simulated network. Each lane between two processes is FIFO, as a TCP connection is, unless
+// NetworkConditions or a filter reorders it. A partition drops messages silently.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/runtime.h"
+#include "support/process.h"
+#include "support/random.h"
+
+namespace picket::sim {
+
+struct NetworkConditions {
+  DurationRange latency{std::chrono::microseconds(100), std::chrono::microseconds(500)};
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  // A reordered message, like a duplicate, takes `reorder_delay` longer, and others overtake it.
+  double reorder_probability = 0;
+  DurationRange reorder_delay{std::chrono::milliseconds(1), std::chrono::milliseconds(100)};
+};
+
+// A message as it is being sent.
+struct MessageView {
+  Endpoint sender;
+  Endpoint receiver;
+  Lane lane;
+  const proto::Envelope& envelope;
+  std::span<const Buffer> bodies;
+};
+
+enum class Verdict : uint8_t { kDeliver, kDrop, kHold };
+using MessageFilter = std::function<Verdict(const MessageView&)>;
+
+class Network {
+ public:
+  explicit Network(World& world);
+  ~Network();
+
+  NetworkConditions conditions;
+
+  // Drops what `from` sends to `to`, but not the reverse.
+  void block(const Host& from, const Host& to);
+  void unblock(const Host& from, const Host& to);
+  void partition(const std::vector<Host*>& one_side, const std::vector<Host*>& other_side);
+  // Drops everything to and from `host`.
+  void isolate(const Host& host);
+  void reconnect(const Host& host);
+  // Ends all of the above.
+  void heal();
+  [[nodiscard]] bool is_reachable(const Host& from, const Host& to) const;
+
+  // The filter sees each message that no partition drops. An empty function removes it.
+  void set_filter(MessageFilter filter) { filter_ = std::move(filter); }
+  // Sees each message, before partitions and the filter.
+  void set_observer(std::function<void(const MessageView&)> observer) {
+    observer_ = std::move(observer);
+  }
+  [[nodiscard]] size_t get_held_count() const { return held_messages_.size(); }
+  // Delivers the held messages in order, regardless of partitions, to whichever process now runs
+  // on the receiver's host.
+  void release_held_messages();
+  void drop_held_messages() { held_messages_.clear(); }
+
+  [[nodiscard]] uint64_t get_message_count() const { return message_count_; }
+  // A hash of every message and its time. Equal executions have equal hashes.
+  [[nodiscard]] uint64_t get_trace_hash() const { return trace_hash_; }
+
+ private:
+  friend class Host;
+  friend class Process;
+  struct Message;
+  struct ParseArena;
+
+  void send(Process& sender, const Endpoint& receiver, Lane lane, const proto::Envelope& envelope,
+            std::span<const Buffer> bodies);
+  Process* connect(Process& sender, const Endpoint& receiver, Process::Link& link);
+  void transmit(Process& receiver, Duration& last_arrival_time, std::shared_ptr<Message> message);
+  void schedule_delivery(Process& receiver, Duration delay, std::shared_ptr<Message> message);
+  void deliver(Process& receiver, const Message& message);
+  void report_lost_connection(Process& process, const Endpoint& peer, Process::Link& link,
+                              bool refused);
+  void close_connections(Process& process);
+
+  World& world_;
+  std::set<std::pair<uint32_t, uint32_t>> blocked_pairs_;
+  std::set<uint32_t> isolated_hosts_;
+  MessageFilter filter_;
+  std::function<void(const MessageView&)> observer_;
+  std::vector<std::pair<Host*, std::shared_ptr<Message>>> held_messages_;
+  std::unique_ptr<ParseArena> parse_arena_;
+  uint64_t message_count_ = 0;
+  uint64_t trace_hash_ = 0;
+};
+
+}  // namespace picket::sim

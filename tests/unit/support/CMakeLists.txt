@@ -1,0 +1,1 @@
+picket_add_test(support picket_test_support)
