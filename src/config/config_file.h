@@ -4,7 +4,9 @@
 // ends in `_file` or `_dir` is a path; a relative one is relative to the configuration file.
 #pragma once
 
+#include <charconv>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +31,15 @@ Result<SettingValues> parse_assignments(const std::vector<std::string>& assignme
 
 // Splits a comma-separated value and trims its items. Empty items keep their index.
 std::vector<std::string> split_list(std::string_view value);
+
+// Accepts only decimal digits whose value fits in `Number`.
+template <std::unsigned_integral Number>
+std::optional<Number> parse_unsigned(std::string_view text) {
+  Number value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
 
 // Returns the text of a configuration file from which load_config_file() reads `values`.
 std::string format_config_file(const SettingValues& values);
