@@ -77,8 +77,9 @@ class Runtime {
   // Tells the transport where a server listens ("host:port"). Clients are reached over the
   // connections that they opened.
   virtual void set_address(const Endpoint& server, const std::string& address) = 0;
-  // Serializes `envelope` before it returns. The message may be lost, delayed, duplicated or
-  // reordered; it is dropped if the queue for `receiver` is over its bound.
+  // Serializes `envelope` before it returns. The message may be lost, delayed or reordered; it is
+  // dropped if the queue for `receiver` is over its bound. Only a client's write relies on not
+  // being duplicated.
   virtual void send(const Endpoint& receiver, Lane lane, const proto::Envelope& envelope,
                     std::span<const Buffer> bodies) = 0;
 
