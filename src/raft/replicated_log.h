@@ -31,8 +31,17 @@ class ReplicatedStateMachine {
 };
 
 struct RaftSettings {
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  Duration election_timeout = std::chrono::milliseconds(500);
+  Duration disk_timeout = std::chrono::seconds(1);
+  Duration absence_timeout = std::chrono::minutes(10);
+  uint64_t log_file_bytes = uint64_t{8} << 20;
+  uint64_t chunk_bytes = uint64_t{256} << 10;
+
   void register_settings(SettingRegistry& registry);
 };
+
+inline constexpr uint32_t kMaxMonitorId = 255;
 
 struct MonitorAddress {
   uint32_t id = 0;
@@ -44,8 +53,9 @@ class ReplicatedLog {
  public:
   struct Options {
     uint32_t id = 0;
-    std::vector<std::string> monitor_addresses;  // Indexed by monitor id.
-    // S16: only with this does an empty monitor take part in creating a cluster.
+    std::vector<std::string> monitor_addresses;  // Indexed by monitor id; empty if unused.
+    // S16: only with this does an empty monitor take part in creating a cluster. That takes the
+    // vote of every listed monitor, so it cannot happen while any of them has a log.
     bool bootstrap = false;
   };
 
@@ -53,6 +63,11 @@ class ReplicatedLog {
   static Result<std::unique_ptr<ReplicatedLog>> open(Runtime& runtime, Disk& disk,
                                                      const RaftSettings& settings, Options options,
                                                      ReplicatedStateMachine& state_machine);
+  // Starts a new history in the empty directory `disk`, with the state `snapshot` and the voters
+  // `monitor_ids`. Each other voter must be empty or created from the same arguments. Monitors of
+  // the former history are ignored. A refusal calls `done` before this returns.
+  static void create_from_snapshot(Disk& disk, std::string_view snapshot,
+                                   const std::vector<uint32_t>& monitor_ids, Disk::Done done);
   virtual ~ReplicatedLog() = default;
 
   // True once this monitor leads and has applied every command of earlier terms.
@@ -60,13 +75,16 @@ class ReplicatedLog {
   [[nodiscard]] virtual std::optional<uint32_t> get_leader() const = 0;
   [[nodiscard]] virtual uint64_t get_term() const = 0;
   [[nodiscard]] virtual std::vector<MonitorAddress> get_monitors() const = 0;
+  // S16: whether this monitor's votes and acknowledgements count.
+  [[nodiscard]] virtual bool is_verified() const = 0;
 
   // Requires is_leader(). The command is applied in order of proposal, unless is_leader() becomes
   // false first; it then may or may not be applied. The leader's own disk does not delay it.
   virtual void propose(std::string command) = 0;
   // Calls done(true) once a quorum has confirmed, after this call, that this monitor leads.
   virtual void confirm_leadership(std::function<void(bool)> done) = 0;
-  // Adds a monitor (as a learner first), changes its address, or with an empty `address` removes it.
+  // Adds a monitor (as a learner first), changes its address, or with an empty `address` removes
+  // it. Calls `done` when that has committed. A learner becomes a voter once it has caught up.
   virtual void change_monitor(uint32_t id, std::string address,
                               std::function<void(Status)> done) = 0;
   // Hands leadership to an up-to-date follower, if this monitor leads.
@@ -74,6 +92,8 @@ class ReplicatedLog {
 
   virtual void on_message(const Endpoint& sender, const proto::RaftMessage& message,
                           std::span<const Buffer> bodies) = 0;
+  // A refused connection to the leader starts an election without the election timeout.
+  virtual void on_connection_lost(const Endpoint& peer, bool refused) = 0;
 };
 
 }  // namespace picket

@@ -1,0 +1,42 @@
+// Reads a monitor's data directory at start-up, and decides how far to trust it (S16).
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/disk.h"
+#include "raft/raft_core.h"
+
+namespace picket::raft {
+
+inline constexpr const char* kCheckpointFileName = "raft-checkpoint";
+// A checkpoint with this log id has no log file.
+inline constexpr uint64_t kNoLogId = 0;
+
+std::string make_log_file_name(uint64_t log_id);
+
+constexpr uint64_t round_up_to_block(uint64_t byte_count) {
+  return (byte_count + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
+
+// The state of the files, as opposed to that of the protocol.
+struct DirectoryState {
+  uint64_t position = 0;
+  uint64_t boot = 0;
+  std::vector<std::string> log_file_names;
+  bool is_damaged = false;
+  Buffer checkpoint;  // Kept only if the directory is damaged.
+};
+
+struct RecoveredLog {
+  DurableState state;
+  DirectoryState directory;
+};
+
+// Fails only for an I/O error or an unknown format version. Damage shortens the log and marks it
+// as rolled back.
+Result<RecoveredLog> recover_log(Disk& disk);
+
+}  // namespace picket::raft

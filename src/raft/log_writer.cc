@@ -1,0 +1,120 @@
+#include "raft/log_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "raft/frame.h"
+
+namespace picket::raft {
+namespace {
+
+// The files of the last damaged directory are kept under these names, as they may be the last copy.
+constexpr const char* kDamagedCheckpointFileName = "damaged-raft-checkpoint";
+constexpr const char* kDamagedLogFileName = "damaged-raft-log";
+
+}  // namespace
+
+LogWriter::LogWriter(Disk& disk, DirectoryState directory, uint64_t boot, proto::RaftTrust trust,
+                     Disk::Done on_written)
+    : disk_(disk),
+      directory_(std::move(directory)),
+      boot_(boot),
+      trust_(trust),
+      on_written_(std::move(on_written)) {
+  write_marker();
+}
+
+bool LogWriter::append_record(proto::RaftRecord record) {
+  std::string bytes = encode_record(record);
+  bytes.resize(round_up_to_block(bytes.size()));
+  if (bytes.size() > log_file_bytes_ - log_offset_) {
+    return false;
+  }
+  const uint64_t offset = std::exchange(log_offset_, log_offset_ + bytes.size());
+  disk_.write_and_sync(make_log_file_name(log_id_), offset, {Buffer::from_string(std::move(bytes))},
+                       continue_with([this] { finish_write(); }));
+  return true;
+}
+
+void LogWriter::write_checkpoint(proto::RaftRecord record, uint64_t log_id,
+                                 uint64_t log_file_bytes) {
+  log_id_ = log_id;
+  log_offset_ = 0;
+  log_file_bytes_ = round_up_to_block(log_file_bytes);
+  const auto replace_checkpoint = [this, bytes = Buffer::from_string(encode_record(record))] {
+    disk_.replace_file(kCheckpointFileName, bytes, continue_with([this] { retire_log_files(); }));
+  };
+  const auto create_log_file = [this, replace_checkpoint] {
+    disk_.create_file(make_log_file_name(log_id_), log_file_bytes_,
+                      continue_with(replace_checkpoint));
+  };
+  if (directory_.checkpoint.empty()) {
+    create_log_file();
+  } else {
+    disk_.replace_file(kDamagedCheckpointFileName, std::exchange(directory_.checkpoint, {}),
+                       continue_with(create_log_file));
+  }
+}
+
+void LogWriter::retire_log_files() {
+  std::vector<std::string>& names = directory_.log_file_names;
+  if (names.empty()) {
+    names.push_back(make_log_file_name(log_id_));
+    directory_.is_damaged = false;
+    finish_write();
+    return;
+  }
+  const std::string name = names.back();
+  names.pop_back();
+  Disk::Done done = continue_with([this] { retire_log_files(); });
+  if (directory_.is_damaged) {
+    disk_.rename_file(name, kDamagedLogFileName, std::move(done));
+  } else {
+    disk_.remove_file(name, std::move(done));
+  }
+}
+
+std::string LogWriter::encode_record(proto::RaftRecord& record) const {
+  record.set_position(directory_.position + 1);
+  record.set_boot(boot_);
+  return encode_frame({log_id_, record.SerializeAsString()});
+}
+
+Disk::Done LogWriter::continue_with(std::function<void()> next) {
+  return [this, lifetime = std::weak_ptr(lifetime_), next = std::move(next)](const Status& status) {
+    if (lifetime.expired()) {
+      return;
+    }
+    if (status.ok()) {
+      next();
+    } else {
+      on_written_(status);
+    }
+  };
+}
+
+void LogWriter::finish_write() {
+  ++directory_.position;
+  directory_.boot = boot_;
+  write_marker();
+  on_written_({});
+}
+
+void LogWriter::set_trust(proto::RaftTrust trust) {
+  if (std::exchange(trust_, trust) != trust) {
+    write_marker();
+  }
+}
+
+// A crash during the copy leaves an invalid frame, which reads as no marker.
+void LogWriter::write_marker() {
+  proto::RaftMarker marker;
+  marker.set_boot(boot_);
+  marker.set_disk_boot(directory_.boot);
+  marker.set_position(directory_.position);
+  marker.set_trust(trust_);
+  std::ranges::copy(encode_frame({kNoLogId, marker.SerializeAsString()}),
+                    disk_.get_marker().begin());
+}
+
+}  // namespace picket::raft

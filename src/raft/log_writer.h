@@ -1,0 +1,49 @@
+// Writes a monitor's checkpoint, log file and marker, one record at a time.
+//
+// A checkpoint holds the whole state and names a new, empty log file. It replaces its predecessor
+// atomically, so a power loss leaves either pair of files complete.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/disk.h"
+#include "raft/log_recovery.h"
+
+namespace picket::raft {
+
+class LogWriter {
+ public:
+  // `on_written` reports each record, after the marker covers it. It is not called after the
+  // writer's destruction.
+  LogWriter(Disk& disk, DirectoryState directory, uint64_t boot, proto::RaftTrust trust,
+            Disk::Done on_written);
+
+  // Returns false, and writes nothing, if the log file has no space for `record`.
+  [[nodiscard]] bool append_record(proto::RaftRecord record);
+  // `log_id` is random, and not kNoLogId.
+  void write_checkpoint(proto::RaftRecord record, uint64_t log_id, uint64_t log_file_bytes);
+  void set_trust(proto::RaftTrust trust);
+
+ private:
+  std::string encode_record(proto::RaftRecord& record) const;
+  // Returns a disk callback that runs `next` after success and reports a failure.
+  Disk::Done continue_with(std::function<void()> next);
+  void retire_log_files();
+  void finish_write();
+  void write_marker();
+
+  Disk& disk_;
+  DirectoryState directory_;
+  const uint64_t boot_;
+  proto::RaftTrust trust_;
+  const Disk::Done on_written_;
+  uint64_t log_id_ = kNoLogId;
+  uint64_t log_offset_ = 0;
+  uint64_t log_file_bytes_ = 0;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace picket::raft

@@ -1,0 +1,213 @@
+// The inputs of RaftCore that every state shares: dispatch, timers and durability.
+#include "raft/raft_core.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace picket::raft {
+
+RaftCore::RaftCore(const RaftSettings& settings, Identity identity, DurableState state,
+                   TimePoint now)
+    : settings_(settings),
+      identity_(std::move(identity)),
+      bootstrap_configuration_(make_configuration(identity_.boot, identity_.bootstrap_ids)),
+      random_(identity_.boot),
+      now_(now),
+      term_(state.term),
+      has_voted_(state.has_voted),
+      trust_(PICKET_WEAKENED("raft_trust_unverified_monitor") ? proto::RAFT_TRUST_VERIFIED
+                                                              : state.trust),
+      commit_index_(state.commit_index),
+      log_(std::move(state.log)),
+      absence_tracker_(identity_.id),
+      // A pre-vote cannot disturb a working leader, so the first one need not wait.
+      election_deadline_(now + draw_duration(settings.heartbeat_interval)),
+      presence_deadline_(now) {}
+
+void RaftCore::on_timer() {
+  if (now_ >= presence_deadline_) {
+    send_presence();
+  }
+  if (state_ != State::kLeader) {
+    if (now_ >= election_deadline_) {
+      on_election_timeout();
+    }
+  } else if (now_ >= heartbeat_deadline_) {
+    on_leader_tick();
+  }
+}
+
+TimePoint RaftCore::get_timer_deadline() const {
+  return std::min(presence_deadline_,
+                  state_ == State::kLeader ? heartbeat_deadline_ : election_deadline_);
+}
+
+void RaftCore::on_message(uint32_t sender, const proto::RaftMessage& message) {
+  if (!is_acceptable(sender, message)) {
+    return;
+  }
+  known_boots_[sender] = message.boot();
+  if (message.term() > term_) {
+    enter_term(message.term());
+  }
+  if (message.has_presence()) {
+    absence_tracker_.on_presence(sender, message.presence());
+  } else if (message.term() < term_) {
+    if (message.has_append() || message.has_vote_request()) {
+      add_message(sender);  // Tells the sender the current term.
+    }
+  } else if (message.has_vote_request()) {
+    on_vote_request(sender, message);
+  } else if (message.has_vote_grant()) {
+    on_vote_grant(sender, message);
+  } else if (state_ == State::kLeader) {
+    if (message.has_progress()) {
+      on_progress(sender, message);
+    }
+  } else if (message.has_append()) {
+    on_append(sender, message);
+  } else if (message.has_snapshot_chunk()) {
+    on_snapshot_chunk(sender, message);
+  } else if (message.has_timeout_now() && is_voter(log_.get_configuration(), identity_.id)) {
+    start_election();
+  }
+}
+
+bool RaftCore::is_acceptable(uint32_t sender, const proto::RaftMessage& message) {
+  if (sender == identity_.id || message.term() >= kCounterLimit || message.boot() == 0 ||
+      !proto::RaftTrust_IsValid(message.trust())) {
+    return false;
+  }
+  const uint64_t cluster_id = get_cluster_id();
+  if (cluster_id == 0 || message.cluster_id() == 0 || message.cluster_id() == cluster_id) {
+    return true;
+  }
+  if (reported_foreign_ids_.insert(sender).second) {
+    log(LogLevel::kError,
+        "monitor {} ignores monitor {}, whose log belongs to cluster {:016x} instead of {:016x}: "
+        "empty the data directory of the outdated one",
+        identity_.id, sender, message.cluster_id(), cluster_id);
+  }
+  return false;
+}
+
+std::vector<OutgoingMessage> RaftCore::take_messages() {
+  for (auto& [id, follower] : leading_.followers) {
+    replicate(id, follower);
+  }
+  return std::exchange(outbox_, {});
+}
+
+proto::RaftMessage& RaftCore::add_message(uint32_t receiver) {
+  outbox_.push_back({.receiver = receiver});
+  proto::RaftMessage& message = outbox_.back().message;
+  message.set_term(term_);
+  message.set_boot(identity_.boot);
+  message.set_trust(trust_);
+  message.set_cluster_id(get_cluster_id());
+  return message;
+}
+
+void RaftCore::enter_term(uint64_t term) {
+  become_follower();
+  term_ = term;
+  has_voted_ = false;
+  is_state_unwritten_ = true;
+  unsynced_vote_.reset();
+  following_ = {};
+}
+
+void RaftCore::set_commit_index(uint64_t index) {
+  // The commit index otherwise travels only with other writes. After a reboot it decides whether a
+  // removed monitor still belongs to the electorate.
+  const uint64_t configuration_index = log_.get_configuration_index();
+  if (commit_index_ < configuration_index && configuration_index <= index) {
+    is_state_unwritten_ = true;
+  }
+  commit_index_ = std::max(commit_index_, index);
+}
+
+void RaftCore::mark_verified() {
+  if (is_verified()) {
+    return;
+  }
+  log(LogLevel::kInfo, "monitor {} is verified in term {}", identity_.id, term_);
+  trust_ = proto::RAFT_TRUST_VERIFIED;
+  has_voted_ = true;  // An earlier boot may have voted in this term.
+  is_state_unwritten_ = true;
+}
+
+// Also keeps the connections between followers open for the next election.
+void RaftCore::send_presence() {
+  const Duration period = get_election_timeout();
+  presence_deadline_ = now_ + period;
+  const MonitorIds electorate = get_electorate();
+  const proto::RaftPresence presence =
+      absence_tracker_.finish_period(period, get_configuration(), electorate);
+  if (is_disk_stalled()) {
+    return;  // A monitor that cannot record a vote is absent.
+  }
+  for (const uint32_t id : electorate) {
+    if (id != identity_.id) {
+      *add_message(id).mutable_presence() = presence;
+    }
+  }
+}
+
+bool RaftCore::is_write_due() const {
+  return !write_start_time_ &&
+         (is_checkpoint_due_ || is_state_unwritten_ || log_.has_unwritten_entries());
+}
+
+proto::RaftRecord RaftCore::begin_write(bool is_checkpoint) {
+  proto::RaftRecord record;
+  record.set_term(term_);
+  record.set_has_voted(has_voted_);
+  record.set_trust(is_verified() ? proto::RAFT_TRUST_UNVERIFIED : trust_);
+  record.set_commit_index(commit_index_);
+  log_.begin_write(is_checkpoint, record);
+  is_checkpoint_due_ = false;
+  is_state_unwritten_ = false;
+  write_start_time_ = now_;
+  if (unsynced_vote_) {
+    unsynced_vote_->is_being_written = true;
+  }
+  if (PICKET_WEAKENED("raft_acknowledge_before_sync")) {
+    log_.finish_write();
+  }
+  return record;
+}
+
+void RaftCore::on_write_finished() {
+  write_start_time_.reset();
+  log_.finish_write();
+  if (unsynced_vote_ && unsynced_vote_->is_being_written) {
+    on_vote_durable();
+  }
+  if (state_ == State::kLeader) {
+    advance_commit_index();
+  } else if (leader_) {
+    report_progress(*leader_);
+  }
+}
+
+bool RaftCore::is_disk_stalled() const {
+  return write_start_time_ && now_ - *write_start_time_ >= settings_.disk_timeout;
+}
+
+uint64_t RaftCore::get_cluster_id() const {
+  return commit_index_ == 0 ? 0 : log_.get_configuration().cluster_id();
+}
+
+const proto::RaftConfiguration& RaftCore::get_configuration() const {
+  return log_.get_last_index() == 0 ? bootstrap_configuration_ : log_.get_configuration();
+}
+
+MonitorIds RaftCore::get_electorate() const {
+  return log_.get_last_index() == 0 ? identity_.bootstrap_ids
+                                    : log_.get_members_since(commit_index_);
+}
+
+}  // namespace picket::raft

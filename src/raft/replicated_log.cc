@@ -1,0 +1,347 @@
+// Connects RaftCore to the runtime, the disk and the state machine.
+#include "raft/replicated_log.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <utility>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "proto/envelope.pb.h"
+#include "raft/log_recovery.h"
+#include "raft/log_writer.h"
+#include "raft/raft_core.h"
+
+namespace picket {
+namespace {
+
+Endpoint make_monitor_endpoint(uint32_t id) { return {Role::kMonitor, id}; }
+
+bool is_monitor(const Endpoint& endpoint) {
+  return endpoint.role == Role::kMonitor && endpoint.id <= kMaxMonitorId;
+}
+
+uint64_t draw_nonzero_id(Runtime& runtime) { return runtime.get_random() | 1U; }
+
+raft::MonitorIds get_listed_ids(const ReplicatedLog::Options& options) {
+  raft::MonitorIds ids;
+  for (uint32_t id = 0; id < options.monitor_addresses.size(); ++id) {
+    if (!options.monitor_addresses[id].empty()) {
+      ids.insert(id);
+    }
+  }
+  return ids;
+}
+
+class RaftLog final : public ReplicatedLog {
+ public:
+  RaftLog(Runtime& runtime, Disk& disk, const RaftSettings& settings, Options options,
+          ReplicatedStateMachine& state_machine, raft::RecoveredLog recovered, uint64_t boot)
+      : runtime_(runtime),
+        settings_(settings),
+        options_(std::move(options)),
+        state_machine_(state_machine),
+        core_(
+            settings,
+            {options_.id, boot, options_.bootstrap ? get_listed_ids(options_) : raft::MonitorIds()},
+            std::move(recovered.state), runtime.get_time()),
+        writer_(disk, std::move(recovered.directory), boot, core_.get_trust(),
+                [this](const Status& status) { on_written(status); }) {
+    for (const uint32_t id : get_listed_ids(options_)) {
+      set_address(id, options_.monitor_addresses[id]);
+    }
+    defer_output();
+  }
+  ~RaftLog() override { runtime_.cancel_timer(timer_); }
+
+  [[nodiscard]] bool is_leader() const override { return leader_ == options_.id; }
+  [[nodiscard]] std::optional<uint32_t> get_leader() const override { return leader_; }
+  [[nodiscard]] uint64_t get_term() const override { return core_.get_term(); }
+  [[nodiscard]] bool is_verified() const override {
+    return core_.get_trust() == proto::RAFT_TRUST_VERIFIED;
+  }
+
+  [[nodiscard]] std::vector<MonitorAddress> get_monitors() const override {
+    const std::vector<std::string>& listed = options_.monitor_addresses;
+    const proto::RaftConfiguration configuration =
+        core_.get_log().get_last_index() == 0
+            ? raft::make_configuration(0, get_listed_ids(options_))
+            : core_.get_log().get_configuration();
+    std::vector<MonitorAddress> monitors;
+    for (const proto::RaftMember& member : configuration.members()) {
+      const bool is_listed = member.address().empty() && member.id() < listed.size();
+      monitors.push_back(
+          {member.id(), is_listed ? listed[member.id()] : member.address(), member.is_voter()});
+    }
+    return monitors;
+  }
+
+  void propose(std::string command) override {
+    if (begin_request()) {
+      core_.propose(command);
+    }
+  }
+
+  void confirm_leadership(std::function<void(bool)> done) override {
+    if (begin_request()) {
+      confirmations_.push_back({core_.request_confirmation(), std::move(done)});
+    } else {
+      defer([done = std::move(done)] { done(false); });
+    }
+  }
+
+  void change_monitor(uint32_t id, std::string address, std::function<void(Status)> done) override {
+    const Result<uint64_t> index =
+        begin_request() ? core_.change_monitor(id, address)
+                        : Status(StatusCode::kUnavailable,
+                                 fmt::format("monitor {} is not the leader", options_.id));
+    if (index.ok()) {
+      changes_.push_back({core_.get_term(), *index, std::move(done)});
+    } else {
+      defer([done = std::move(done), status = index.status()] { done(status); });
+    }
+  }
+
+  void transfer_leadership() override {
+    if (begin_request()) {
+      core_.transfer_leadership();
+    }
+  }
+
+  void on_message(const Endpoint& sender, const proto::RaftMessage& message,
+                  std::span<const Buffer> /*bodies*/) override {
+    if (is_monitor(sender)) {
+      run_event([&] { core_.on_message(static_cast<uint32_t>(sender.id), message); });
+    }
+  }
+
+  void on_connection_lost(const Endpoint& peer, bool refused) override {
+    if (is_monitor(peer)) {
+      run_event([&] { core_.on_connection_lost(static_cast<uint32_t>(peer.id), refused); });
+    }
+  }
+
+ private:
+  struct Confirmation {
+    uint64_t sequence = 0;
+    std::function<void(bool)> done;
+  };
+  struct Change {
+    uint64_t term = 0;
+    uint64_t index = 0;
+    std::function<void(Status)> done;
+  };
+
+  // Returns whether the core accepts a leader's request. Its output is deferred, so that the state
+  // machine is never called from within one of its own calls.
+  bool begin_request() {
+    core_.set_time(runtime_.get_time());
+    defer_output();
+    return is_leader() && core_.is_leading();
+  }
+
+  void defer(std::function<void()> callback) {
+    runtime_.defer([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)] {
+      if (!lifetime.expired()) {
+        callback();
+      }
+    });
+  }
+
+  void defer_output() {
+    if (!std::exchange(is_output_deferred_, true)) {
+      defer([this] { run_event([this] { is_output_deferred_ = false; }); });
+    }
+  }
+
+  template <class Input>
+  void run_event(Input input) {
+    if (is_stopped_) {
+      return;
+    }
+    core_.set_time(runtime_.get_time());
+    input();
+    writer_.set_trust(core_.get_trust());
+    if (!core_.is_leading()) {
+      publish_leader();  // The state machine learns of a loss before it sees a successor's command.
+    }
+    if (const Status status = apply_committed_entries(); !status.ok()) {
+      stop("cannot load the monitor's snapshot", status);
+      return;
+    }
+    publish_leader();
+    finish_requests();
+    send_messages();
+    start_write();
+    schedule_timer();
+  }
+
+  void stop(std::string_view operation, const Status& status) {
+    is_stopped_ = true;
+    leader_.reset();
+    runtime_.stop(fmt::format("{}: {}", operation, status.message()));
+  }
+
+  void on_written(const Status& status) {
+    if (status.ok()) {
+      run_event([this] { core_.on_write_finished(); });
+    } else {
+      stop("cannot write the monitor's log", status);
+    }
+  }
+
+  void publish_leader() {
+    std::optional<uint32_t> leader = core_.get_leader();
+    if (leader == options_.id && !core_.is_leading()) {
+      leader.reset();
+    }
+    if (std::exchange(leader_, leader) != leader) {
+      state_machine_.on_leader_change();
+    }
+  }
+
+  Status apply_committed_entries() {
+    const raft::EntryLog& entries = core_.get_log();
+    if (const raft::Snapshot& snapshot = entries.get_snapshot();
+        applied_index_ < snapshot.header.index()) {
+      if (Status status = state_machine_.load_snapshot(snapshot.data.view()); !status.ok()) {
+        return status;
+      }
+      applied_index_ = snapshot.header.index();
+      scanned_index_ = applied_index_;
+      partial_command_.clear();
+    }
+    while (scanned_index_ < core_.get_commit_index()) {
+      const proto::RaftEntry& entry = entries.get_entry(++scanned_index_);
+      partial_command_ += entry.command();
+      if (entry.is_continued()) {
+        continue;
+      }
+      // A term starts with a no-op, which discards the fragments of an incomplete command.
+      const std::string command = std::exchange(partial_command_, {});
+      applied_index_ = scanned_index_;
+      if (entry.has_command()) {
+        state_machine_.apply_command(command);
+      }
+    }
+    return {};
+  }
+
+  void finish_requests() {
+    while (!confirmations_.empty() && (!core_.is_leading() || confirmations_.front().sequence <=
+                                                                  core_.get_confirmed_sequence())) {
+      const Confirmation confirmation = std::move(confirmations_.front());
+      confirmations_.pop_front();
+      confirmation.done(core_.is_leading());
+    }
+    while (!changes_.empty()) {
+      const bool is_committed = changes_.front().term == core_.get_term() &&
+                                changes_.front().index <= core_.get_commit_index();
+      if (!is_committed && core_.is_leading()) {
+        return;
+      }
+      const Change change = std::move(changes_.front());
+      changes_.pop_front();
+      change.done(is_committed ? Status()
+                               : Status(StatusCode::kOutcomeUnknown,
+                                        "the leader changed before the change committed"));
+    }
+  }
+
+  void set_address(uint32_t id, const std::string& address) {
+    if (!address.empty() && addresses_[id] != address) {
+      addresses_[id] = address;
+      runtime_.set_address(make_monitor_endpoint(id), address);
+    }
+  }
+
+  void send_messages() {
+    for (const proto::RaftMember& member : core_.get_log().get_configuration().members()) {
+      set_address(member.id(), member.address());
+    }
+    proto::Envelope envelope;
+    for (raft::OutgoingMessage& outgoing : core_.take_messages()) {
+      *envelope.mutable_raft() = std::move(outgoing.message);
+      runtime_.send(make_monitor_endpoint(outgoing.receiver), Lane::kControl, envelope, {});
+    }
+  }
+
+  void start_write() {
+    if (!core_.is_write_due() ||
+        (!core_.is_checkpoint_due() && writer_.append_record(core_.begin_write(false)))) {
+      return;
+    }
+    if (applied_index_ > core_.get_log().get_snapshot().header.index()) {
+      PICKET_COVER("raft_compact_log");
+      core_.compact(applied_index_, Buffer::from_string(state_machine_.save_snapshot()));
+    }
+    writer_.write_checkpoint(core_.begin_write(true), draw_nonzero_id(runtime_),
+                             settings_.log_file_bytes);
+  }
+
+  // A timer that fires early does no harm, so a later deadline does not replace it.
+  void schedule_timer() {
+    const TimePoint deadline = core_.get_timer_deadline();
+    if (timer_ != TimerId{} && timer_deadline_ <= deadline) {
+      return;
+    }
+    runtime_.cancel_timer(timer_);
+    timer_deadline_ = deadline;
+    const Duration delay = std::max<Duration>(deadline - runtime_.get_time(), kMinimumTimerDelay);
+    timer_ = runtime_.start_timer(delay, [this] {
+      timer_ = {};
+      run_event([this] { core_.on_timer(); });
+    });
+  }
+
+  static constexpr std::chrono::microseconds kMinimumTimerDelay{100};
+
+  Runtime& runtime_;
+  const RaftSettings& settings_;
+  const Options options_;
+  ReplicatedStateMachine& state_machine_;
+  raft::RaftCore core_;
+  raft::LogWriter writer_;
+
+  std::optional<uint32_t> leader_;  // As last published to the state machine.
+  uint64_t applied_index_ = 0;      // Never between two fragments of a command.
+  uint64_t scanned_index_ = 0;
+  std::string partial_command_;
+  std::deque<Confirmation> confirmations_;
+  std::deque<Change> changes_;
+  std::map<uint32_t, std::string> addresses_;
+  TimerId timer_{};
+  TimePoint timer_deadline_;
+  bool is_output_deferred_ = false;
+  bool is_stopped_ = false;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::open(Runtime& runtime, Disk& disk,
+                                                           const RaftSettings& settings,
+                                                           Options options,
+                                                           ReplicatedStateMachine& state_machine) {
+  if (options.monitor_addresses.size() > kMaxMonitorId + 1 ||
+      !get_listed_ids(options).contains(options.id)) {
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("monitor {} needs an address in a list of at most {} monitors",
+                              options.id, kMaxMonitorId + 1));
+  }
+  Result<raft::RecoveredLog> recovered = raft::recover_log(disk);
+  if (!recovered.ok()) {
+    return recovered.status();
+  }
+  const raft::DurableState& state = recovered->state;
+  log(state.trust == proto::RAFT_TRUST_ROLLED_BACK ? LogLevel::kWarning : LogLevel::kInfo,
+      "monitor {} recovered its log: term={} last_index={} trust={} damaged={} bootstrap={}",
+      options.id, state.term, state.log.get_last_index(), proto::RaftTrust_Name(state.trust),
+      recovered->directory.is_damaged, options.bootstrap);
+  return std::unique_ptr<ReplicatedLog>(
+      std::make_unique<RaftLog>(runtime, disk, settings, std::move(options), state_machine,
+                                *std::move(recovered), draw_nonzero_id(runtime)));
+}
+
+}  // namespace picket
