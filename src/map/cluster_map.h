@@ -17,6 +17,13 @@ namespace proto {
 class GroupRecord;
 }
 
+inline constexpr size_t kMaxNodeCount = 4096;  // Node ids are below this.
+inline constexpr size_t kMaxGroupCount = size_t{1} << 18;
+inline constexpr size_t kMaxFormerMemberCount = 15;
+inline constexpr size_t kMaxBucketCount = 10000;
+inline constexpr size_t kMaxAddressBytes = 300;
+inline constexpr double kMaxNodeWeight = 1e6;
+
 // S1: a disk that was emptied is a new incarnation, and so not the same member.
 struct Member {
   NodeId node{};
@@ -36,6 +43,8 @@ struct NodeRecord {
   bool slow = false;
   bool long_down = false;
   Epoch down_since_epoch{};  // Set while !up.
+
+  bool operator==(const NodeRecord&) const = default;
 };
 
 struct GroupRecord {
@@ -50,12 +59,15 @@ struct GroupRecord {
   std::vector<Member> learners;
   // Keep and serve their bodies. A node that no list names, in any incarnation, erases its replica.
   std::vector<Member> former_members;
+
+  bool operator==(const GroupRecord&) const = default;
 };
 
 struct BucketRecord {
   std::string name;
   std::chrono::system_clock::time_point creation_time;
   bool deleting = false;  // Primaries refuse puts, so that a listing can prove it empty.
+  Epoch mark_epoch{};     // When `deleting` was set.
 };
 
 struct ClusterMap {
@@ -65,6 +77,7 @@ struct ClusterMap {
   std::vector<GroupRecord> groups;  // Indexed by GroupId. Empty until the groups are created.
   std::map<BucketId, BucketRecord> buckets;  // An id is never used twice.
   std::map<std::string, BucketId, std::less<>> bucket_ids;
+  BucketId last_bucket_id{};
   std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
   bool recovery_paused = false;
   uint64_t scrub_id = 0;            // Incremented to request a scrub of every node.
@@ -88,6 +101,7 @@ struct ClusterMap {
 struct MapChange {
   std::vector<NodeId> nodes;
   std::vector<GroupId> groups;
+  bool has_globals = false;  // Anything that is neither a node nor a group.
 };
 
 void encode_group_record(GroupId group, const GroupRecord& record, proto::GroupRecord& output);

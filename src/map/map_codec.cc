@@ -1,0 +1,285 @@
+#include "map/map_codec.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+#include <span>
+
+#include "proto/map.pb.h"
+
+namespace picket {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr unsigned kListSizeBits = 4;
+constexpr uint64_t kListSizeMask = (1U << kListSizeBits) - 1;
+constexpr size_t kGroupHeaderWords = 5;
+static_assert(kMaxFormerMemberCount <= kListSizeMask);
+
+using PackedWords = google::protobuf::RepeatedField<uint64_t>;
+using std::chrono::milliseconds;
+
+Status make_malformed_error(std::string_view cause) {
+  return {StatusCode::kCorruption, fmt::format("malformed cluster map: {}", cause)};
+}
+
+void encode_node(NodeId node, const NodeRecord& record, proto::NodeRecord& output) {
+  output.set_node(to_number(node));
+  output.set_incarnation(record.incarnation);
+  output.set_boot_id(to_number(record.boot_id));
+  output.set_address(record.address);
+  output.set_rack(record.rack);
+  output.set_weight(record.weight);
+  output.set_up(record.up);
+  output.set_in(record.in);
+  output.set_slow(record.slow);
+  output.set_long_down(record.long_down);
+  output.set_down_since_epoch(to_number(record.down_since_epoch));
+}
+
+NodeRecord decode_node(const proto::NodeRecord& input) {
+  return {.incarnation = input.incarnation(),
+          .boot_id = BootId{input.boot_id()},
+          .address = input.address(),
+          .rack = input.rack(),
+          .weight = input.weight(),
+          .up = input.up(),
+          .in = input.in(),
+          .slow = input.slow(),
+          .long_down = input.long_down(),
+          .down_since_epoch = Epoch{input.down_since_epoch()}};
+}
+
+void pack_group(const GroupRecord& record, Epoch epoch, PackedWords& words) {
+  words.Add(to_number(record.primary));
+  words.Add(to_number(epoch) - to_number(record.interval_epoch));
+  words.Add(to_number(record.loss_epoch));
+  words.Add(record.members.size() | (record.next_members.size() << kListSizeBits) |
+            (record.learners.size() << (2 * kListSizeBits)) |
+            (record.former_members.size() << (3 * kListSizeBits)));
+  const auto pack_list = [&](const auto& list) {
+    for (const Member& member : list) {
+      words.Add(to_number(member.node));
+      words.Add(member.incarnation);
+    }
+  };
+  pack_list(record.members);
+  pack_list(record.next_members);
+  pack_list(record.learners);
+  pack_list(record.former_members);
+}
+
+void encode_globals(const ClusterMap& map, proto::MapGlobals& output) {
+  for (const auto& [id, bucket] : map.buckets) {
+    proto::BucketRecord& encoded = *output.add_buckets();
+    encoded.set_id(to_number(id));
+    encoded.set_name(bucket.name);
+    encoded.set_creation_time_ms(bucket.creation_time.time_since_epoch() / milliseconds(1));
+    encoded.set_mark_epoch(to_number(bucket.mark_epoch));
+  }
+  for (const auto& [name, value] : map.settings) {
+    proto::SettingOverride& encoded = *output.add_settings();
+    encoded.set_name(name);
+    encoded.set_value(value);
+  }
+  output.set_last_bucket_id(to_number(map.last_bucket_id));
+  output.set_recovery_paused(map.recovery_paused);
+  output.set_scrub_id(map.scrub_id);
+  output.set_access_key_version(map.access_key_version);
+}
+
+// Fills the fields of `output` that are neither nodes nor groups.
+Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
+  constexpr int64_t kMaxTimeMs = std::chrono::system_clock::duration::max() / milliseconds(1);
+  if (std::cmp_greater(input.buckets_size(), kMaxBucketCount)) {
+    return make_malformed_error("too many buckets");
+  }
+  for (const proto::BucketRecord& bucket : input.buckets()) {
+    const milliseconds creation_time(std::clamp<int64_t>(bucket.creation_time_ms(), 0, kMaxTimeMs));
+    const BucketRecord record{bucket.name(), std::chrono::system_clock::time_point(creation_time),
+                              bucket.mark_epoch() != 0, Epoch{bucket.mark_epoch()}};
+    if (bucket.id() > input.last_bucket_id() ||
+        !output.buckets.emplace(BucketId{bucket.id()}, record).second ||
+        !output.bucket_ids.emplace(bucket.name(), BucketId{bucket.id()}).second) {
+      return make_malformed_error(fmt::format("bucket {} is not unique", bucket.id()));
+    }
+  }
+  for (const proto::SettingOverride& setting : input.settings()) {
+    output.settings[setting.name()] = setting.value();
+  }
+  output.last_bucket_id = BucketId{input.last_bucket_id()};
+  output.recovery_paused = input.recovery_paused();
+  output.scrub_id = input.scrub_id();
+  output.access_key_version = input.access_key_version();
+  return {};
+}
+
+// Consumes `count` members from `words`. Fails unless they name distinct nodes of the table.
+template <class List>
+bool unpack_list(std::span<const uint64_t>& words, size_t count, size_t max_count,
+                 size_t node_count, List& list) {
+  if (count > max_count || words.size() < 2 * count) return false;
+  for (size_t index = 0; index < count; ++index, words = words.subspan(2)) {
+    if (words[0] >= node_count || words[1] == 0 ||
+        words[1] > std::numeric_limits<uint32_t>::max()) {
+      return false;
+    }
+    const Member member{NodeId{static_cast<uint32_t>(words[0])}, static_cast<uint32_t>(words[1])};
+    if (std::ranges::find(list, member.node, &Member::node) != list.end()) return false;
+    list.push_back(member);
+  }
+  return true;
+}
+
+// Consumes one group, of which `words` holds at least the header, and checks its invariants.
+bool unpack_group(std::span<const uint64_t>& words, const proto::MapDelta& delta,
+                  GroupRecord& record) {
+  const size_t node_count = delta.node_count();
+  if (words[1] >= node_count || words[2] >= delta.epoch() || words[3] > delta.epoch()) return false;
+  record.primary = NodeId{static_cast<uint32_t>(words[1])};
+  record.interval_epoch = Epoch{delta.epoch() - words[2]};
+  record.loss_epoch = Epoch{words[3]};
+  const uint64_t sizes = words[4];
+  words = words.subspan(kGroupHeaderWords);
+  const auto unpack = [&](unsigned index, size_t max_count, auto& list) {
+    const size_t count = (sizes >> (index * kListSizeBits)) & kListSizeMask;
+    return unpack_list(words, count, max_count, node_count, list);
+  };
+  const auto has_primary = [&](const auto& list) {
+    return std::ranges::find(list, record.primary, &Member::node) != list.end();
+  };
+  return unpack(0, kReplicaCount, record.members) &&
+         unpack(1, kReplicaCount, record.next_members) &&
+         unpack(2, kReplicaCount, record.learners) &&
+         unpack(3, kMaxFormerMemberCount, record.former_members) && has_primary(record.members) &&
+         (record.next_members.empty() || has_primary(record.next_members));
+}
+
+// Calls visit(group, record) for each group of `delta`, up to the first malformed one.
+template <class Visitor>
+Status visit_groups(const proto::MapDelta& delta, const Visitor& visit) {
+  std::span<const uint64_t> words(delta.packed_groups().data(), delta.packed_groups().size());
+  for (uint64_t group = 0; !words.empty(); ++group) {
+    if (words.size() < kGroupHeaderWords || words[0] >= delta.group_count() - group) {
+      return make_malformed_error("a group is truncated or out of range");
+    }
+    group += words[0];
+    GroupRecord record;
+    if (!unpack_group(words, delta, record)) {
+      return make_malformed_error(fmt::format("group {} is invalid", group));
+    }
+    visit(GroupId{static_cast<uint32_t>(group)}, record);
+  }
+  return {};
+}
+
+Status validate_header(const proto::MapDelta& delta, const ClusterMap& map) {
+  if (delta.format_version() != kFormatVersion) {
+    return make_malformed_error(
+        fmt::format("format version {} is not {}", delta.format_version(), kFormatVersion));
+  }
+  if (map.epoch != Epoch{} && delta.cluster_id() != map.cluster_id) {
+    return {StatusCode::kCorruption, fmt::format("the map belongs to cluster {:x}, not to {:x}",
+                                                 delta.cluster_id(), map.cluster_id)};
+  }
+  if (Epoch{delta.epoch()} <= map.epoch || Epoch{delta.base_epoch()} > map.epoch) {
+    return {StatusCode::kConditionFailed,
+            fmt::format("the delta from epoch {} to {} does not apply to epoch {}",
+                        delta.base_epoch(), delta.epoch(), to_number(map.epoch))};
+  }
+  if (delta.node_count() < map.nodes.size() || delta.node_count() > kMaxNodeCount ||
+      delta.group_count() > kMaxGroupCount ||
+      (!map.groups.empty() && delta.group_count() != map.groups.size())) {
+    return make_malformed_error(fmt::format("node_count {} or group_count {} is invalid",
+                                            delta.node_count(), delta.group_count()));
+  }
+  return {};
+}
+
+Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
+  uint32_t next_node = 0;
+  for (const proto::NodeRecord& node : delta.nodes()) {
+    const bool has_valid_weight = node.weight() >= 0 && node.weight() <= kMaxNodeWeight;
+    if (node.node() < next_node || node.node() >= delta.node_count() || !has_valid_weight ||
+        node.address().size() > kMaxAddressBytes || node.boot_id() > delta.epoch() ||
+        node.down_since_epoch() > delta.epoch()) {
+      return make_malformed_error(fmt::format("node {} is invalid", node.node()));
+    }
+    next_node = node.node() + 1;
+  }
+  size_t group_count = 0;
+  Status status = visit_groups(delta, [&](GroupId, const GroupRecord&) { ++group_count; });
+  if (status.ok() && map.groups.empty() && group_count != delta.group_count()) {
+    return make_malformed_error("the delta that creates the groups omits some");
+  }
+  return status;
+}
+
+}  // namespace
+
+std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapChange& change) {
+  proto::MapDelta delta;
+  delta.set_format_version(kFormatVersion);
+  delta.set_cluster_id(map.cluster_id);
+  delta.set_base_epoch(to_number(base_epoch));
+  delta.set_epoch(to_number(map.epoch));
+  delta.set_node_count(map.nodes.size());
+  delta.set_group_count(map.groups.size());
+  for (const NodeId node : change.nodes) encode_node(node, map.get_node(node), *delta.add_nodes());
+  uint32_t next_group = 0;
+  for (const GroupId group : change.groups) {
+    delta.add_packed_groups(to_number(group) - next_group);
+    pack_group(map.get_group(group), map.epoch, *delta.mutable_packed_groups());
+    next_group = to_number(group) + 1;
+  }
+  if (change.has_globals) encode_globals(map, *delta.mutable_globals());
+  return delta.SerializeAsString();
+}
+
+std::string encode_map_snapshot(const ClusterMap& map) {
+  MapChange change;
+  change.has_globals = true;
+  for (uint32_t node = 0; node < map.nodes.size(); ++node) change.nodes.push_back(NodeId{node});
+  for (uint32_t group = 0; group < map.groups.size(); ++group) {
+    change.groups.push_back(GroupId{group});
+  }
+  return encode_map_delta(map, Epoch{}, change);
+}
+
+Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map) {
+  proto::MapDelta delta;
+  if (!delta.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_malformed_error("not a MapDelta");
+  }
+  if (Status status = validate_header(delta, map); !status.ok()) return status;
+  if (Status status = validate_records(delta, map); !status.ok()) return status;
+  if (delta.has_globals()) {
+    ClusterMap next;
+    if (Status status = decode_globals(delta.globals(), next); !status.ok()) return status;
+    next.nodes = std::move(map.nodes);
+    next.groups = std::move(map.groups);
+    map = std::move(next);
+  }
+
+  AppliedMapDelta applied;
+  applied.is_snapshot = delta.base_epoch() == 0;
+  applied.change.has_globals = delta.has_globals();
+  map.cluster_id = delta.cluster_id();
+  map.epoch = Epoch{delta.epoch()};
+  map.nodes.resize(delta.node_count());
+  map.groups.resize(delta.group_count());
+  for (const proto::NodeRecord& node : delta.nodes()) {
+    map.nodes[node.node()] = decode_node(node);
+    applied.change.nodes.push_back(NodeId{node.node()});
+  }
+  static_cast<void>(visit_groups(delta, [&](GroupId group, GroupRecord& record) {
+    // A reader needs to hear of unchanged records only to pass a delta on, not a snapshot.
+    if (applied.is_snapshot && record == map.get_group(group)) return;
+    map.groups[to_number(group)] = std::move(record);
+    applied.change.groups.push_back(group);
+  }));
+  return applied;
+}
+
+}  // namespace picket

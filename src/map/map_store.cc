@@ -1,0 +1,94 @@
+#include "map/map_store.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "map/map_codec.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxHistoryStepCount = 512;
+constexpr size_t kMaxHistoryIdCount = size_t{1} << 16;
+constexpr size_t kMaxEncodedDeltaCount = 8;
+
+size_t count_ids(const MapChange& change) { return change.nodes.size() + change.groups.size(); }
+
+template <class Id>
+void sort_and_deduplicate(std::vector<Id>& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+}  // namespace
+
+Result<MapChange> MapStore::apply_delta(std::string_view delta) {
+  const Epoch base_epoch = map_.epoch;
+  Result<AppliedMapDelta> applied = apply_map_delta(delta, map_);
+  if (!applied.ok()) return applied.status();
+  encoded_deltas_.clear();
+  if (applied->is_snapshot) {
+    // After the monitors were rebuilt, an older epoch need not be an ancestor of this map.
+    history_.clear();
+    history_id_count_ = 0;
+  } else {
+    history_.push_back({base_epoch, applied->change});
+    history_id_count_ += count_ids(applied->change);
+  }
+  while (history_.size() > kMaxHistoryStepCount || history_id_count_ > kMaxHistoryIdCount) {
+    history_id_count_ -= count_ids(history_.front().change);
+    history_.pop_front();
+  }
+  return std::move(applied->change);
+}
+
+Result<MapChange> MapStore::apply_update(std::span<const Buffer> bodies) {
+  std::string delta;
+  for (const Buffer& body : bodies) delta += body.view();
+  return apply_delta(delta);
+}
+
+Buffer MapStore::encode_delta(Epoch known_epoch) {
+  auto step = std::ranges::upper_bound(history_, known_epoch, {}, &Step::base_epoch);
+  const Epoch base_epoch = step == history_.begin() ? Epoch{} : (--step)->base_epoch;
+  if (const auto found = encoded_deltas_.find(base_epoch); found != encoded_deltas_.end()) {
+    return found->second;
+  }
+  if (encoded_deltas_.size() >= kMaxEncodedDeltaCount) encoded_deltas_.clear();
+  if (base_epoch == Epoch{}) {
+    return encoded_deltas_[base_epoch] = Buffer::from_string(encode_map_snapshot(map_));
+  }
+  MapChange merged;
+  for (; step != history_.end(); ++step) {
+    const MapChange& change = step->change;
+    merged.nodes.insert(merged.nodes.end(), change.nodes.begin(), change.nodes.end());
+    merged.groups.insert(merged.groups.end(), change.groups.begin(), change.groups.end());
+    merged.has_globals |= change.has_globals;
+  }
+  sort_and_deduplicate(merged.nodes);
+  sort_and_deduplicate(merged.groups);
+  return encoded_deltas_[base_epoch] =
+             Buffer::from_string(encode_map_delta(map_, base_epoch, merged));
+}
+
+void MapStore::send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch) {
+  if (known_epoch >= map_.epoch) return;
+  const Buffer delta = encode_delta(known_epoch);
+  std::vector<Buffer> bodies;
+  for (size_t offset = 0; offset < delta.size(); offset += kMaxBodyBytes) {
+    bodies.push_back(delta.slice(offset, kMaxBodyBytes));
+  }
+  proto::Envelope envelope;
+  envelope.mutable_monitor()->mutable_map_update()->set_epoch(to_number(map_.epoch));
+  runtime.send(reader, Lane::kControl, envelope, bodies);
+}
+
+void register_node_addresses(Runtime& runtime, const ClusterMap& map, const MapChange& change) {
+  for (const NodeId node : change.nodes) {
+    const std::string& address = map.get_node(node).address;
+    if (!address.empty()) runtime.set_address(make_endpoint(node), address);
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,47 @@
+// The newest cluster map that a process knows, and enough history to bring a reader up to date with
+// one message. The history holds only the ids of changed records, never old maps, and is bounded;
+// a reader that is further behind gets a snapshot.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+#include <string_view>
+
+#include "base/runtime.h"
+#include "map/cluster_map.h"
+#include "picket/buffer.h"
+#include "picket/result.h"
+
+namespace picket {
+
+class MapStore {
+ public:
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+
+  // Fails as apply_map_delta() does.
+  Result<MapChange> apply_delta(std::string_view delta);
+  // Applies the bodies of a proto::MapUpdate.
+  Result<MapChange> apply_update(std::span<const Buffer> bodies);
+
+  // Returns the delta for a reader at `known_epoch`, which must be below the map's epoch.
+  Buffer encode_delta(Epoch known_epoch);
+  // Sends that delta as a proto::MapUpdate, unless the reader is up to date.
+  void send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch);
+
+ private:
+  struct Step {
+    Epoch base_epoch{};
+    MapChange change;
+  };
+
+  ClusterMap map_;
+  std::deque<Step> history_;  // Each step ends at the base of the next, and the last at map_.epoch.
+  size_t history_id_count_ = 0;
+  std::map<Epoch, Buffer> encoded_deltas_;  // To map_.epoch, by base epoch.
+};
+
+// Gives `runtime` the address of each node that `change` names.
+void register_node_addresses(Runtime& runtime, const ClusterMap& map, const MapChange& change);
+
+}  // namespace picket

@@ -1,0 +1,1 @@
+picket_add_library(monitor_client picket_map)

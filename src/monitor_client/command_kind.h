@@ -1,0 +1,15 @@
+// Properties of administrative commands that both the monitors and their clients rely on.
+#pragma once
+
+#include "proto/admin.pb.h"
+
+namespace picket {
+
+// A query changes nothing, so it may run twice, and its timeout is a definite failure.
+inline bool is_query(const proto::AdminRequest& request) {
+  return request.has_sync_map() || request.has_get_status() || request.has_get_group() ||
+         request.has_list_events() || request.has_get_scrub() || request.has_check_stop() ||
+         request.has_list_access_keys() || request.has_get_backup();
+}
+
+}  // namespace picket

@@ -1,0 +1,246 @@
+#include "monitor_client/monitor_client.h"
+
+#include <map>
+#include <optional>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "map/map_store.h"
+#include "monitor_client/command_kind.h"
+#include "monitor_client/monitor_tracker.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How long a pushed delta, or the first snapshot, may take before the map is requested.
+constexpr Duration kDeltaTimeout = 20ms;
+constexpr Duration kSnapshotTimeout = 250ms;
+// The epoch may be a lie of a client. A true one is reported again by the next notice.
+constexpr unsigned kMaxFetchAttempts = 5;
+constexpr Duration kCommandRetryInterval = 500ms;
+constexpr size_t kMaxPendingCommandCount = 4096;
+
+class MonitorClientImpl final : public MonitorClient {
+ public:
+  MonitorClientImpl(Runtime& runtime, Options options)
+      : runtime_(runtime),
+        options_(std::move(options)),
+        tracker_(runtime, store_.get_map(), options_.monitor_addresses,
+                 [this] { on_leader_change(); }) {}
+
+  ~MonitorClientImpl() override {
+    runtime_.cancel_timer(fetch_timer_);
+    for (const auto& [id, command] : commands_) runtime_.cancel_timer(command.timer);
+  }
+
+  [[nodiscard]] const ClusterMap& get_map() const override { return store_.get_map(); }
+
+  void note_epoch(Epoch epoch, const Endpoint& source) override {
+    if (epoch <= get_map().epoch) return;
+    missing_epoch_ = std::max(missing_epoch_, epoch);
+    if (source.role != Role::kClient) fetch_source_ = source;
+    if (fetch_timer_ == TimerId{}) schedule_fetch(0);
+  }
+
+  void send_to_leader(const proto::MonitorMessage& message) override {
+    if (message.has_boot_request()) {
+      boot_request_ = message.boot_request();
+      tracker_.set_own_address(boot_request_->address());
+    }
+    const std::optional<uint32_t> leader = tracker_.get_leader();
+    if (!leader) return;
+    proto::Envelope envelope;
+    *envelope.mutable_monitor() = message;
+    if (message.has_boot_request()) envelope.mutable_monitor()->set_boot_token(boot_token_);
+    runtime_.send(make_monitor_endpoint(*leader), Lane::kControl, envelope, {});
+  }
+
+  void run_command(const proto::AdminRequest& request, Duration timeout,
+                   std::function<void(Result<proto::AdminResult>)> done) override {
+    if (commands_.size() >= kMaxPendingCommandCount) {
+      runtime_.defer([done = std::move(done)] {
+        done(Status(
+            StatusCode::kOverloaded,
+            fmt::format("{} commands already wait for the monitors", kMaxPendingCommandCount)));
+      });
+      return;
+    }
+    const uint64_t id = runtime_.get_random();
+    Command& command = commands_[id];
+    command.message.mutable_command_request()->set_command_id(id);
+    *command.message.mutable_command_request()->mutable_request() = request;
+    command.deadline = runtime_.get_time() + timeout;
+    command.done = std::move(done);
+    send_command(id, command);
+  }
+
+  void on_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                  std::span<const Buffer> bodies) override {
+    if (message.has_map_request() && options_.role == Role::kNode) {
+      store_.send_update(runtime_, sender, Epoch{message.map_request().known_epoch()});
+    } else if (message.has_map_update() && sender.role != Role::kClient) {
+      on_map_update(sender, Epoch{message.map_update().epoch()}, bodies);
+    } else if (sender.role != Role::kMonitor) {
+      return;
+    } else if (message.has_notice()) {
+      note_epoch(Epoch{message.notice().epoch()}, sender);
+      tracker_.on_notice(sender.id, message.notice());
+    } else if (message.has_boot_challenge()) {
+      on_boot_challenge(message.boot_challenge());
+    } else if (message.has_command_reply()) {
+      on_command_reply(sender, message.command_reply());
+    }
+  }
+
+  void on_connection_lost(const Endpoint& peer, bool /*refused*/) override {
+    if (peer.role == Role::kMonitor) tracker_.on_connection_lost(peer.id);
+  }
+
+ private:
+  struct Command {
+    proto::MonitorMessage message;
+    TimePoint deadline;
+    std::function<void(Result<proto::AdminResult>)> done;
+    TimerId timer{};
+    bool was_sent = false;
+    std::optional<proto::CommandReply> reply;  // Held until the map reaches its epoch.
+  };
+
+  void on_leader_change() {
+    for (auto& [id, command] : commands_) send_command(id, command);
+    if (options_.on_leader_change) options_.on_leader_change();
+  }
+
+  void on_boot_challenge(const proto::BootChallenge& challenge) {
+    if (!boot_request_ || boot_request_->nonce() != challenge.nonce() ||
+        boot_token_ == challenge.token()) {
+      return;
+    }
+    boot_token_ = challenge.token();
+    proto::MonitorMessage message;
+    *message.mutable_boot_request() = *boot_request_;
+    send_to_leader(message);
+  }
+
+  void on_map_update(const Endpoint& sender, Epoch epoch, std::span<const Buffer> bodies) {
+    if (epoch <= get_map().epoch) return;
+    const Result<MapChange> change = store_.apply_update(bodies);
+    if (change.status().code() == StatusCode::kConditionFailed) {
+      PICKET_COVER("map_delta_after_gap");
+      note_epoch(epoch, sender);
+      return;
+    }
+    if (!change.ok()) {
+      log(LogLevel::kWarning, "ignored map {}: {}", to_number(epoch), change.status().message());
+      return;
+    }
+    if (missing_epoch_ <= get_map().epoch) runtime_.cancel_timer(std::exchange(fetch_timer_, {}));
+    register_node_addresses(runtime_, get_map(), *change);
+    if (options_.on_map) options_.on_map(*change);
+    complete_answered_commands();
+  }
+
+  void schedule_fetch(unsigned attempt) {
+    const Duration timeout = get_map().epoch == Epoch{} ? kSnapshotTimeout : kDeltaTimeout;
+    fetch_timer_ = runtime_.start_timer(timeout * (1U << attempt), [=, this] {
+      fetch_timer_ = {};
+      fetch_map(attempt);
+    });
+  }
+
+  // Alternates between a server that is known to hold the map and a monitor.
+  void fetch_map(unsigned attempt) {
+    const Endpoint monitor =
+        make_monitor_endpoint(tracker_.get_leader().value_or(tracker_.get_map_source()));
+    proto::Envelope envelope;
+    envelope.mutable_monitor()->mutable_map_request()->set_known_epoch(to_number(get_map().epoch));
+    runtime_.send(attempt % 2 == 0 ? fetch_source_.value_or(monitor) : monitor, Lane::kControl,
+                  envelope, {});
+    if (attempt + 1 < kMaxFetchAttempts) {
+      schedule_fetch(attempt + 1);
+    } else {
+      missing_epoch_ = {};
+    }
+  }
+
+  void send_command(uint64_t id, Command& command) {
+    if (!command.reply && tracker_.get_leader()) {
+      command.message.mutable_command_request()->set_known_epoch(to_number(get_map().epoch));
+      send_to_leader(command.message);
+      command.was_sent = true;
+    }
+    const Duration remaining = std::max(command.deadline - runtime_.get_time(), Duration{});
+    runtime_.cancel_timer(command.timer);
+    command.timer = runtime_.start_timer(std::min(remaining, kCommandRetryInterval),
+                                         [this, id] { on_command_timer(id); });
+  }
+
+  void on_command_timer(uint64_t id) {
+    Command& command = commands_.at(id);
+    if (runtime_.get_time() < command.deadline) {
+      send_command(id, command);
+    } else if (command.was_sent && !is_query(command.message.command_request().request())) {
+      complete_command(id, Status(StatusCode::kOutcomeUnknown,
+                                  "the monitor leader did not answer within the timeout; the "
+                                  "command may still take effect"));
+    } else {
+      complete_command(id, Status(StatusCode::kUnavailable,
+                                  "no monitor leader answered within the timeout; check that a "
+                                  "majority of the monitors is running and reachable"));
+    }
+  }
+
+  void on_command_reply(const Endpoint& sender, const proto::CommandReply& reply) {
+    const auto found = commands_.find(reply.command_id());
+    if (found == commands_.end() || reply.status_code() > to_number(StatusCode::kIoError)) return;
+    found->second.reply = reply;
+    note_epoch(Epoch{reply.epoch()}, sender);
+    complete_answered_commands();
+  }
+
+  void complete_answered_commands() {
+    std::vector<uint64_t> ids;
+    for (const auto& [id, command] : commands_) {
+      if (command.reply && Epoch{command.reply->epoch()} <= get_map().epoch) ids.push_back(id);
+    }
+    for (const uint64_t id : ids) {
+      proto::CommandReply reply = commands_.at(id).reply.value_or(proto::CommandReply());
+      const auto code = static_cast<StatusCode>(reply.status_code());
+      if (code == StatusCode::kOk) {
+        complete_command(id, std::move(*reply.mutable_result()));
+      } else {
+        complete_command(id, Status(code, reply.result().message()));
+      }
+    }
+  }
+
+  void complete_command(uint64_t id, Result<proto::AdminResult> result) {
+    const auto entry = commands_.extract(id);
+    runtime_.cancel_timer(entry.mapped().timer);
+    entry.mapped().done(std::move(result));
+  }
+
+  Runtime& runtime_;
+  Options options_;
+  MapStore store_;
+  MonitorTracker tracker_;
+
+  Epoch missing_epoch_{};
+  std::optional<Endpoint> fetch_source_;
+  TimerId fetch_timer_{};
+
+  std::optional<proto::BootRequest> boot_request_;
+  uint64_t boot_token_ = 0;
+  std::map<uint64_t, Command> commands_;
+};
+
+}  // namespace
+
+std::unique_ptr<MonitorClient> MonitorClient::create(Runtime& runtime, Options options) {
+  return std::make_unique<MonitorClientImpl>(runtime, std::move(options));
+}
+
+}  // namespace picket

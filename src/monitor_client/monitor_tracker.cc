@@ -1,0 +1,151 @@
+#include "monitor_client/monitor_tracker.h"
+
+#include <algorithm>
+
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMapSourcePingInterval = 1s;
+constexpr Duration kIdlePingInterval = 5s;
+// While no leader is known, the interval doubles from the first of these to the second.
+constexpr Duration kMinSearchInterval = 50ms;
+constexpr Duration kMaxSearchInterval = 500ms;
+constexpr Duration kPingTimeout = 900ms;
+// Terms restart when the monitors are rebuilt, so a high term must not be believed forever.
+constexpr Duration kNoticeLifetime = 7s;
+
+}  // namespace
+
+MonitorTracker::MonitorTracker(Runtime& runtime, const ClusterMap& map,
+                               const std::vector<std::string>& addresses,
+                               std::function<void()> on_leader_change)
+    : runtime_(runtime),
+      map_(map),
+      on_leader_change_(std::move(on_leader_change)),
+      search_interval_(kMinSearchInterval) {
+  for (uint32_t id = 0; id < addresses.size(); ++id) {
+    if (addresses[id].empty()) continue;
+    runtime_.set_address(make_monitor_endpoint(id), addresses[id]);
+    links_[id].address = addresses[id];
+    if (runtime_.get_random() % links_.size() == 0) map_source_ = id;
+  }
+  schedule_pings(0s);
+}
+
+MonitorTracker::~MonitorTracker() { runtime_.cancel_timer(timer_); }
+
+void MonitorTracker::set_own_address(const std::string& address) {
+  if (own_address_ == address) return;
+  own_address_ = address;
+  for (auto& [id, link] : links_) link.next_ping_time = {};
+  schedule_pings(0s);
+}
+
+void MonitorTracker::on_notice(uint32_t monitor, const proto::MonitorNotice& notice) {
+  Link& link = links_[monitor];
+  const bool was_lost = std::exchange(link.lost_connection, false);
+  link.unanswered_since.reset();
+  link.notice_time = runtime_.get_time();
+  link.leader = notice.has_leader() ? std::optional(notice.leader()) : std::nullopt;
+  link.term = notice.term();
+  update_leader(was_lost && leader_ == monitor);
+  if (leader_ == monitor && notice.monitors_size() > 0) update_monitors(notice);
+}
+
+void MonitorTracker::on_connection_lost(uint32_t monitor) {
+  const auto found = links_.find(monitor);
+  if (found == links_.end() || std::exchange(found->second.lost_connection, true)) return;
+  // The monitor may have restarted and forgotten this process.
+  found->second.next_ping_time = runtime_.get_time() + kMinSearchInterval;
+  if (monitor == map_source_) replace_map_source();
+  schedule_pings(0s);
+}
+
+void MonitorTracker::schedule_pings(Duration delay) {
+  runtime_.cancel_timer(timer_);
+  timer_ = runtime_.start_timer(delay, [this] { send_due_pings(); });
+}
+
+void MonitorTracker::send_due_pings() {
+  if (links_.empty()) return;
+  const TimePoint now = runtime_.get_time();
+  const std::optional<TimePoint> unanswered_since = links_.at(map_source_).unanswered_since;
+  if (unanswered_since && now - *unanswered_since >= kPingTimeout) replace_map_source();
+
+  const bool is_searching = !leader_ || map_.epoch == Epoch{};
+  TimePoint next_time = TimePoint::max();
+  for (auto& [id, link] : links_) {
+    if (link.next_ping_time <= now) {
+      proto::Envelope envelope;
+      proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
+      ping.set_known_epoch(to_number(map_.epoch));
+      ping.set_subscribe(id == map_source_);
+      ping.set_address(own_address_);
+      runtime_.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
+      const bool is_urgent = id == map_source_ || link.unanswered_since.has_value();
+      const Duration interval = is_urgent ? kMapSourcePingInterval : kIdlePingInterval;
+      link.next_ping_time = now + (is_searching ? search_interval_ : interval);
+      link.unanswered_since = link.unanswered_since.value_or(now);
+    }
+    next_time = std::min(next_time, link.next_ping_time);
+  }
+  search_interval_ =
+      is_searching ? std::min(2 * search_interval_, kMaxSearchInterval) : kMinSearchInterval;
+  schedule_pings(next_time - now);
+}
+
+void MonitorTracker::update_leader(bool may_have_lost_messages) {
+  const TimePoint now = runtime_.get_time();
+  const Link* newest = nullptr;
+  for (const auto& [id, link] : links_) {
+    const bool names_leader =
+        link.leader && link.notice_time && now - *link.notice_time < kNoticeLifetime;
+    if (names_leader && (newest == nullptr || link.term > newest->term)) newest = &link;
+  }
+  const std::optional<uint32_t> leader = newest != nullptr ? newest->leader : std::nullopt;
+  const uint64_t term = newest != nullptr ? newest->term : 0;
+  if (leader == leader_ && term == leader_term_ && !may_have_lost_messages) return;
+  leader_ = leader;
+  leader_term_ = term;
+  if (leader_) on_leader_change_();
+}
+
+void MonitorTracker::replace_map_source() {
+  const TimePoint now = runtime_.get_time();
+  std::vector<uint32_t> responsive;
+  for (const auto& [id, link] : links_) {
+    const bool is_late = link.unanswered_since && now - *link.unanswered_since >= kPingTimeout;
+    if (!is_late && !link.lost_connection) responsive.push_back(id);
+  }
+  if (!responsive.empty()) {
+    map_source_ = responsive[runtime_.get_random() % responsive.size()];
+    links_.at(map_source_).next_ping_time = now;
+  } else if (!links_.contains(map_source_)) {
+    map_source_ = links_.begin()->first;
+  }
+}
+
+// Follows the addition, removal and relocation of monitors. A configured address that works is
+// kept, because it may be the only one that this host can reach.
+void MonitorTracker::update_monitors(const proto::MonitorNotice& notice) {
+  const TimePoint now = runtime_.get_time();
+  for (const proto::MonitorStatus& monitor : notice.monitors()) {
+    Link& link = links_[monitor.id()];
+    const bool is_silent = link.unanswered_since && now - *link.unanswered_since > kNoticeLifetime;
+    if (link.address != monitor.address() && (link.address.empty() || is_silent)) {
+      link.address = monitor.address();
+      runtime_.set_address(make_monitor_endpoint(monitor.id()), link.address);
+    }
+  }
+  std::erase_if(links_, [&](const auto& entry) {
+    return std::ranges::find(notice.monitors(), entry.first, &proto::MonitorStatus::id) ==
+           notice.monitors().end();
+  });
+  if (!links_.contains(map_source_)) replace_map_source();
+}
+
+}  // namespace picket

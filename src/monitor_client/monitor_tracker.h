@@ -1,0 +1,67 @@
+// Pings the monitors, and derives from their notices which one leads and which one pushes maps.
+//
+// Every monitor is pinged often enough to remember this process, so a new leader announces itself
+// and no timeout on the old one is needed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "map/cluster_map.h"
+#include "proto/monitor.pb.h"
+
+namespace picket {
+
+inline Endpoint make_monitor_endpoint(uint32_t id) { return {Role::kMonitor, id}; }
+
+class MonitorTracker {
+ public:
+  MonitorTracker(Runtime& runtime, const ClusterMap& map, const std::vector<std::string>& addresses,
+                 std::function<void()> on_leader_change);
+  MonitorTracker(const MonitorTracker&) = delete;
+  MonitorTracker& operator=(const MonitorTracker&) = delete;
+  ~MonitorTracker();
+
+  [[nodiscard]] std::optional<uint32_t> get_leader() const { return leader_; }
+  // The monitor that pushes maps to this process.
+  [[nodiscard]] uint32_t get_map_source() const { return map_source_; }
+  // Lets monitors answer a node that their map does not have.
+  void set_own_address(const std::string& address);
+
+  void on_notice(uint32_t monitor, const proto::MonitorNotice& notice);
+  void on_connection_lost(uint32_t monitor);
+
+ private:
+  struct Link {
+    std::string address;
+    TimePoint next_ping_time;
+    std::optional<TimePoint> unanswered_since;
+    std::optional<TimePoint> notice_time;
+    std::optional<uint32_t> leader;
+    uint64_t term = 0;
+    bool lost_connection = false;  // Since its last notice.
+  };
+
+  void send_due_pings();
+  void schedule_pings(Duration delay);
+  void update_leader(bool may_have_lost_messages);
+  void replace_map_source();
+  void update_monitors(const proto::MonitorNotice& notice);
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  std::function<void()> on_leader_change_;
+  std::map<uint32_t, Link> links_;
+  std::string own_address_;
+  std::optional<uint32_t> leader_;
+  uint64_t leader_term_ = 0;
+  uint32_t map_source_ = 0;
+  Duration search_interval_;
+  TimerId timer_{};
+};
+
+}  // namespace picket
