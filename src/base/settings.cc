@@ -49,8 +49,9 @@ Setting& SettingRegistry::add(const std::string& name, Duration& field, uint64_t
     return true;
   };
   return insert_setting(
-      name, {std::move(description), fmt::format("an integer from {} to {}", minimum_ms, maximum_ms),
-             parse, [&field] { return fmt::to_string(field / std::chrono::milliseconds(1)); }});
+      name,
+      {std::move(description), fmt::format("an integer from {} to {}", minimum_ms, maximum_ms),
+       parse, [&field] { return fmt::to_string(field / std::chrono::milliseconds(1)); }});
 }
 
 Setting& SettingRegistry::add(const std::string& name, bool& field, std::string description) {

@@ -1,0 +1,1 @@
+picket_add_library(group picket_base picket_map)

@@ -1,0 +1,37 @@
+#include "group/client_outbox.h"
+
+namespace picket {
+
+proto::ClientReply& ClientOutbox::begin_reply(proto::ReplyStatus status, Epoch interval_epoch) {
+  proto::ClientReply& reply = *envelope_.mutable_client_reply();
+  reply.Clear();
+  reply.set_status(status);
+  reply.set_interval_epoch(to_number(interval_epoch));
+  return reply;
+}
+
+void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
+  proto::ClientReply& reply = *envelope_.mutable_client_reply();
+  reply.set_tag(call.tag);
+  reply.set_map_epoch(to_number(map_.epoch));
+  reply.set_boot_id(to_number(boot_id_));
+  reply.set_clock_ns(runtime_.get_time().time_since_epoch().count());
+  reply.set_has_body(body != nullptr);
+  ++reply_counts_.at(reply.status());
+  runtime_.send(call.client, Lane::kData, envelope_, {body, body == nullptr ? 0U : 1U});
+}
+
+void ClientOutbox::send_status(const ClientCall& call, proto::ReplyStatus status,
+                               std::string_view error) {
+  begin_reply(status).set_error(error.data(), error.size());
+  send_reply(call);
+}
+
+void ClientOutbox::send_stale_epoch(const ClientCall& call, GroupId group) {
+  const GroupRecord& record = map_.get_group(group);
+  proto::ClientReply& reply = begin_reply(proto::REPLY_STALE_EPOCH, record.interval_epoch);
+  encode_group_record(group, record, *reply.mutable_record());
+  send_reply(call);
+}
+
+}  // namespace picket

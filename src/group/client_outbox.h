@@ -1,0 +1,45 @@
+// Builds and sends a node's replies to clients.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/runtime.h"
+#include "map/cluster_map.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+
+// Who waits for the reply to one request.
+struct ClientCall {
+  Endpoint client;
+  uint64_t tag = 0;
+  TimePoint arrival_stamp;  // From LeaseTable::make_stamp().
+};
+
+class ClientOutbox {
+ public:
+  ClientOutbox(Runtime& runtime, const ClusterMap& map, BootId boot_id)
+      : runtime_(runtime), map_(map), boot_id_(boot_id) {}
+
+  // Returns the reply to fill; send_reply() must follow at once.
+  proto::ClientReply& begin_reply(proto::ReplyStatus status, Epoch interval_epoch = {});
+  void send_reply(const ClientCall& call, const Buffer* body = nullptr);
+
+  void send_status(const ClientCall& call, proto::ReplyStatus status, std::string_view error = {});
+  // S2: rejects a request and tells the client the group's current record.
+  void send_stale_epoch(const ClientCall& call, GroupId group);
+
+  [[nodiscard]] uint64_t get_reply_count(proto::ReplyStatus status) const {
+    return reply_counts_.at(status);
+  }
+
+ private:
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  BootId boot_id_;
+  proto::Envelope envelope_;
+  std::array<uint64_t, proto::ReplyStatus_ARRAYSIZE> reply_counts_{};
+};
+
+}  // namespace picket

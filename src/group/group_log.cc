@@ -1,0 +1,97 @@
+#include "group/group_log.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace picket {
+
+void GroupLog::reset(const proto::LogBase& base) {
+  base_ = base;
+  slots_.clear();
+  applied_sequence_ = commit_sequence_ = durable_sequence_ = base.sequence();
+  body_bytes_ = 0;
+}
+
+Version GroupLog::get_version_at(uint64_t sequence) const {
+  if (sequence == base_.sequence()) return get_version(base_);
+  return get_version(get_slot(sequence).entry.object());
+}
+
+proto::LogBase GroupLog::describe_entry(uint64_t sequence) const {
+  if (sequence == base_.sequence()) return base_;
+  proto::LogBase description;
+  set_version(description, get_version_at(sequence));
+  description.set_map_epoch(get_slot(sequence).entry.map_epoch());
+  return description;
+}
+
+const LogSlot& GroupLog::get_slot(uint64_t sequence) const {
+  PICKET_CHECK(sequence > base_.sequence() && sequence <= get_last_sequence());
+  return slots_[sequence - base_.sequence() - 1];
+}
+
+bool GroupLog::contains(Version version) const {
+  return version.sequence >= base_.sequence() && version.sequence <= get_last_sequence() &&
+         get_version_at(version.sequence) == version;
+}
+
+const LogSlot* GroupLog::find_newest(std::string_view key, uint64_t after_sequence,
+                                     uint64_t last_sequence) const {
+  if (last_sequence <= after_sequence) return nullptr;
+  const uint64_t key_hash = compute_checksum(key);
+  for (uint64_t sequence = last_sequence; sequence > after_sequence; --sequence) {
+    const LogSlot& slot = get_slot(sequence);
+    if (slot.key_hash == key_hash && slot.entry.object().key() == key) return &slot;
+    if (slot.entry.consumed_key() == key) return &slot;
+  }
+  return nullptr;
+}
+
+void GroupLog::append(LogSlot slot) {
+  PICKET_CHECK(slot.entry.object().sequence() == get_last_sequence() + 1);
+  slot.key_hash = compute_checksum(slot.entry.object().key());
+  if (slot.body) body_bytes_ += slot.body->size();
+  slots_.push_back(std::move(slot));
+}
+
+void GroupLog::remove_last() {
+  PICKET_CHECK(get_last_sequence() > commit_sequence_);
+  release_body(slots_.back());
+  slots_.pop_back();
+  durable_sequence_ = std::min(durable_sequence_, get_last_sequence());
+}
+
+void GroupLog::advance_commit(uint64_t sequence) {
+  PICKET_CHECK(sequence <= get_last_sequence());
+  commit_sequence_ = std::max(commit_sequence_, sequence);
+}
+
+void GroupLog::advance_durable(StorePosition durable_position) {
+  while (durable_sequence_ < get_last_sequence() &&
+         get_slot(durable_sequence_ + 1).position <= durable_position) {
+    ++durable_sequence_;
+  }
+}
+
+void GroupLog::advance_applied() {
+  PICKET_CHECK(applied_sequence_ < std::min(commit_sequence_, durable_sequence_));
+  release_body(slots_[applied_sequence_ - base_.sequence()]);
+  ++applied_sequence_;
+}
+
+void GroupLog::trim(uint64_t sequence) {
+  sequence = std::min(sequence, applied_sequence_);
+  if (sequence <= base_.sequence()) return;
+  const auto count = static_cast<ptrdiff_t>(sequence - base_.sequence());
+  base_ = describe_entry(sequence);
+  slots_.erase(slots_.begin(), slots_.begin() + count);
+}
+
+void GroupLog::release_body(LogSlot& slot) {
+  if (slot.body) body_bytes_ -= slot.body->size();
+  slot.body.reset();
+}
+
+}  // namespace picket

@@ -1,0 +1,77 @@
+// The in-memory log of one group replica. It does no I/O.
+//
+//   base <= applied <= min(commit, durable),  commit <= last,  durable <= last
+//
+// Every put above the commit position has its body here, so whatever peering or a backup needs of
+// an uncommitted entry never waits for a disk. Applying an entry releases its body.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string_view>
+
+#include "base/types.h"
+#include "picket/buffer.h"
+#include "proto/object.pb.h"
+#include "store/store.h"
+
+namespace picket {
+
+struct LogSlot {
+  proto::LogEntry entry;
+  std::optional<Buffer> body;
+  StorePosition position = 0;
+  uint64_t key_hash = 0;  // Set by GroupLog::append().
+
+  // For a slot that GroupLog::find_newest() returned: whether `key` exists after it.
+  [[nodiscard]] bool stores_key(std::string_view key) const {
+    return entry.type() == proto::ENTRY_PUT && entry.object().key() == key;
+  }
+};
+
+class GroupLog {
+ public:
+  // Empties the log. `base` counts as committed, durable and applied.
+  void reset(const proto::LogBase& base);
+
+  [[nodiscard]] uint64_t get_base_sequence() const { return base_.sequence(); }
+  [[nodiscard]] uint64_t get_applied_sequence() const { return applied_sequence_; }
+  [[nodiscard]] uint64_t get_commit_sequence() const { return commit_sequence_; }
+  [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
+  [[nodiscard]] uint64_t get_last_sequence() const { return base_.sequence() + slots_.size(); }
+  [[nodiscard]] Version get_last_version() const { return get_version_at(get_last_sequence()); }
+  [[nodiscard]] uint64_t get_body_bytes() const { return body_bytes_; }
+
+  // These require a sequence from the base (for get_slot(), above it) to the last.
+  [[nodiscard]] Version get_version_at(uint64_t sequence) const;
+  [[nodiscard]] proto::LogBase describe_entry(uint64_t sequence) const;
+  [[nodiscard]] const LogSlot& get_slot(uint64_t sequence) const;
+
+  [[nodiscard]] bool contains(Version version) const;
+  // Returns the newest entry in (after_sequence, last_sequence] that writes or removes `key`.
+  [[nodiscard]] const LogSlot* find_newest(std::string_view key, uint64_t after_sequence,
+                                           uint64_t last_sequence) const;
+
+  void append(LogSlot slot);
+  // Removes the last entry, which must not be committed.
+  void remove_last();
+  void advance_commit(uint64_t sequence);
+  void advance_durable(StorePosition durable_position);
+  // Marks the next entry as applied.
+  void advance_applied();
+  // Forgets the applied entries up to `sequence`.
+  void trim(uint64_t sequence);
+
+ private:
+  void release_body(LogSlot& slot);
+
+  proto::LogBase base_;
+  std::deque<LogSlot> slots_;
+  uint64_t applied_sequence_ = 0;
+  uint64_t commit_sequence_ = 0;
+  uint64_t durable_sequence_ = 0;
+  uint64_t body_bytes_ = 0;
+};
+
+}  // namespace picket

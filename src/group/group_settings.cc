@@ -1,0 +1,31 @@
+#include "group/group_settings.h"
+
+namespace picket {
+
+void GroupSettings::register_settings(SettingRegistry& registry) {
+  registry
+      .add("lease_duration_ms", lease_duration, 50, 60'000,
+           "How long a node honors a read lease that it grants. To shorten it, keep the node "
+           "stopped for the old duration.")
+      .is_tunable = false;
+  registry.add("read_mode", read_mode, {"lease", "quorum"},
+               "`quorum` confirms every read with a backup, for hosts whose monotonic clock can "
+               "stop.");
+  registry.add("retransmit_timeout_ms", retransmit_timeout, 10, 60'000,
+               "How long a replica waits for an answer before it asks again.");
+  registry.add(
+      "log_retention_entries", log_retention_entries, 1, 10'000'000,
+      "Applied entries that a group keeps for a lagging replica. A replica that is further "
+      "behind gets a snapshot.");
+  registry.add("replication_window_entries", replication_window_entries, 1, 1'000'000,
+               "Entries of one group that may be uncommitted, or in flight to one replica.");
+  registry.add("append_batch_entries", append_batch_entries, 1, 256,
+               "Entries of one group in one message.");
+  registry.add("write_queue_bytes", write_queue_bytes, 1024, uint64_t{1} << 40,
+               "Bytes that may wait for a node's disk. Beyond it, a primary refuses puts and a "
+               "backup takes metadata only.");
+  registry.add("snapshot_slots", snapshot_slots, 1, 1000,
+               "Group snapshots that a node receives at once.");
+}
+
+}  // namespace picket

@@ -1,0 +1,27 @@
+// The tuning settings of replication, peering and leases.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+#include "base/settings.h"
+
+namespace picket {
+
+struct GroupSettings {
+  Duration lease_duration = std::chrono::milliseconds(700);
+  // "quorum" makes reads independent of clocks, at one more round trip each, so it is off. Use it
+  // where a host's monotonic clock can stop. See journal/leases.md.
+  std::string read_mode = "lease";
+  Duration retransmit_timeout = std::chrono::milliseconds(200);
+  uint64_t log_retention_entries = 4096;
+  uint64_t replication_window_entries = 2048;
+  uint64_t append_batch_entries = 256;
+  uint64_t write_queue_bytes = uint64_t{128} << 20;
+  uint64_t snapshot_slots = 4;
+
+  void register_settings(SettingRegistry& registry);
+};
+
+}  // namespace picket

@@ -1,0 +1,60 @@
+// Read leases, one for each pair of nodes (S10).
+//
+// Each message carries a stamp of its sender's clock and echoes the newest stamp of its receiver.
+// The echo is a grant, tagged with the grantor's map epoch: for every group whose primary in that
+// map is the receiver, the grantor promises to report the lease when the group next peers. The
+// grantor counts the lease from when it received the stamp, and the primary from the earlier
+// instant when it made the stamp, less the drift margin, so the primary's lease ends first.
+//
+// An echo of a stamp made after a read arrived also proves, with no clock, that the grantor was
+// still in the primary's interval after that read arrived (S9).
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/types.h"
+#include "group/group_settings.h"
+#include "map/cluster_map.h"
+#include "proto/peer.pb.h"
+
+namespace picket {
+
+class LeaseTable {
+ public:
+  LeaseTable(const GroupSettings& settings, const ClusterMap& map, BootId boot_id)
+      : settings_(settings), map_(map), boot_id_(boot_id) {}
+
+  // Returns `now`, or just after the previous stamp if the clock has not advanced.
+  TimePoint make_stamp(TimePoint now);
+  // Fills the sender's identity, its stamp and its grant.
+  void fill_header(NodeId receiver, TimePoint now, proto::PeerMessage& message);
+  void on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now);
+
+  // Whether a grant of `grantor` shows that it had not let a later interval activate at some
+  // instant after `arrival_stamp`.
+  [[nodiscard]] bool has_grant(Member grantor, Epoch interval_epoch, TimePoint arrival_stamp) const;
+  // When the leases that this node has granted to any process of `node` end.
+  [[nodiscard]] TimePoint get_granted_expiry(NodeId node) const;
+
+ private:
+  struct Grant {
+    Epoch epoch{};
+    TimePoint stamp = TimePoint::min();
+    TimePoint expiry = TimePoint::min();
+  };
+  struct Peer {
+    BootId boot_id{};
+    TimePoint received_stamp = TimePoint::min();
+    TimePoint granted_expiry = TimePoint::min();
+    Grant newest;
+    Grant previous;  // Still counts while `newest` is tagged with a map that has not arrived.
+  };
+
+  const GroupSettings& settings_;
+  const ClusterMap& map_;
+  BootId boot_id_;
+  TimePoint last_stamp_ = TimePoint::min();
+  boost::unordered_flat_map<NodeId, Peer> peers_;
+};
+
+}  // namespace picket

@@ -1,0 +1,184 @@
+#include "group/log_receiver.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/storage_key.h"
+
+namespace picket {
+namespace {
+
+constexpr uint32_t kPageTimeoutFactor = 5;  // A multiple of retransmit_timeout.
+constexpr uint32_t kMaxPageAttemptCount = 5;
+
+bool is_valid_record(const proto::ObjectRecord& record) {
+  return is_valid_storage_key(record.key()) && record.size() <= kMaxBodyBytes &&
+         record.attributes().size() <= kMaxAttributeBytes;
+}
+
+bool is_valid_entry(const proto::LogEntry& entry) {
+  if (entry.type() == proto::ENTRY_PUT) {
+    return is_valid_record(entry.object()) &&
+           (entry.consumed_key().empty() || is_valid_storage_key(entry.consumed_key()));
+  }
+  if (!entry.consumed_key().empty() || !proto::EntryType_IsValid(entry.type())) return false;
+  return entry.type() == proto::ENTRY_DELETE ? is_valid_record(entry.object())
+                                             : entry.object().key().empty();
+}
+
+bool expects_body(const proto::Append& append, const proto::LogEntry& entry) {
+  return entry.type() == proto::ENTRY_PUT && entry.object().sequence() > append.bodiless_sequence();
+}
+
+}  // namespace
+
+LogReceiver::Transfer::Transfer(ReplicaContext& context) : context(context) {
+  ++context.snapshot_transfer_count;
+  // The boot id keeps the source from confusing this transfer with one of an earlier process.
+  request.set_transfer_id((to_number(context.boot_id) << 32) + ++context.last_transfer_id);
+}
+
+bool LogReceiver::is_valid_append(const proto::Append& append,
+                                  std::span<const Buffer> bodies) const {
+  Version previous{Epoch{append.previous_epoch()}, append.previous_sequence()};
+  for (const proto::LogEntry& entry : append.entries()) {
+    const Version version = get_version(entry.object());
+    if (version.sequence != previous.sequence + 1 || version.epoch < previous.epoch ||
+        version.epoch > replica_.get_record().interval_epoch || !is_valid_entry(entry)) {
+      return false;
+    }
+    previous = version;
+    if (!expects_body(append, entry)) continue;
+    if (bodies.empty() || bodies.front().size() != entry.object().size() ||
+        compute_checksum(bodies.front().view()) != entry.object().checksum()) {
+      return false;
+    }
+    bodies = bodies.subspan(1);
+  }
+  return bodies.empty() && append.bodiless_sequence() <= append.watermarks().commit_sequence();
+}
+
+LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
+                                            std::span<const Buffer> bodies) {
+  const ReplicaContext& context = replica_.get_context();
+  const GroupLog& group_log = replica_.get_log();
+  if (replica_.needs_snapshot() ||
+      !group_log.contains({Epoch{append.previous_epoch()}, append.previous_sequence()})) {
+    return Outcome::kMismatch;
+  }
+  if (!is_valid_append(append, bodies)) {
+    log(LogLevel::kWarning, "group {}: dropped invalid entries from node {}",
+        to_number(replica_.get_id()), to_number(source_));
+    return Outcome::kDropped;
+  }
+  // The source sends these entries again, without their bodies once they are committed.
+  if (!bodies.empty() && context.host.get_queued_bytes() > context.settings.write_queue_bytes) {
+    PICKET_COVER("append_dropped_by_slow_replica");
+    return Outcome::kDropped;
+  }
+  const uint64_t commit_sequence = append.watermarks().commit_sequence();
+  for (const proto::LogEntry& entry : append.entries()) {
+    std::optional<Buffer> body;
+    if (expects_body(append, entry)) {
+      body = bodies.front();
+      bodies = bodies.subspan(1);
+    }
+    if (group_log.contains(get_version(entry.object()))) continue;
+    if (entry.object().sequence() <= group_log.get_commit_sequence()) return Outcome::kMismatch;
+    transfer_.reset();
+    replica_.append_entry(entry, std::move(body), commit_sequence);
+  }
+  matched_sequence_ =
+      std::max(matched_sequence_, append.previous_sequence() + append.entries_size());
+  replica_.advance_commit(std::min(commit_sequence, matched_sequence_));
+  return Outcome::kAccepted;
+}
+
+void LogReceiver::on_snapshot_offer(const proto::SnapshotOffer& offer, bool is_urgent) {
+  ReplicaContext& context = replica_.get_context();
+  const GroupLog& log = replica_.get_log();
+  if (offer.rebuild()) replica_.request_rebuild();
+  // on_snapshot_page() may have to apply any entry of the log, so all of them must be durable.
+  if (transfer_ || log.get_durable_sequence() < log.get_last_sequence()) return;
+  if (!is_urgent && context.snapshot_transfer_count >= context.settings.snapshot_slots) return;
+  transfer_ = std::make_unique<Transfer>(context);
+  context.store.reset_staging(replica_.get_id());
+  request_page();
+}
+
+void LogReceiver::request_page() {
+  transfer_->request_time = replica_.get_time();
+  ++transfer_->attempt_count;
+  *replica_.add_message(source_, Delivery::kData).mutable_snapshot_request() = transfer_->request;
+}
+
+bool LogReceiver::is_snapshot_needed(const proto::LogBase& base) const {
+  const GroupLog& log = replica_.get_log();
+  return replica_.needs_snapshot() || PICKET_WEAKENED("install_outdated_snapshot") ||
+         (base.sequence() > log.get_commit_sequence() && !log.contains(get_version(base)));
+}
+
+void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
+  if (!transfer_ || transfer_->is_staging ||
+      page.transfer_id() != transfer_->request.transfer_id() ||
+      page.page_index() != transfer_->request.page_index()) {
+    return;
+  }
+  if (page.page_index() == 0) transfer_->base = page.base();
+  // The base differs if a delayed first request made the source open the snapshot again.
+  if (get_version(page.base()) != get_version(transfer_->base) ||
+      !std::ranges::all_of(page.records(), is_valid_record) || !is_snapshot_needed(page.base())) {
+    PICKET_COVER("snapshot_abandoned");
+    transfer_.reset();
+    return;
+  }
+  // An entry that the snapshot names is committed. Applying it puts its body in the index, where
+  // the snapshot keeps it; it may be one of only two copies.
+  for (const proto::ObjectRecord& record : page.records()) {
+    if (record.sequence() > replica_.get_log().get_commit_sequence() &&
+        replica_.get_log().contains(get_version(record))) {
+      PICKET_COVER("snapshot_commits_local_entry");
+      replica_.advance_commit(record.sequence());
+    }
+  }
+  Transfer& transfer = *transfer_;
+  transfer.requests.insert(transfer.requests.end(), page.requests().begin(), page.requests().end());
+  transfer.request.set_request_offset(transfer.requests.size());
+  transfer.request.set_page_index(page.page_index() + 1);
+  if (!page.records().empty()) transfer.request.set_start_after(page.records().rbegin()->key());
+  transfer.is_staging = true;
+  transfer.attempt_count = 0;
+  replica_.get_context().store.stage_records(
+      replica_.get_id(), {page.records().begin(), page.records().end()},
+      transfer.lifetime.guard_callback([this, is_last = page.is_last()] {
+        transfer_->is_staging = false;
+        if (is_last) {
+          install_snapshot();
+        } else {
+          request_page();
+        }
+      }));
+}
+
+// The log has not grown since the last page was checked: an append ends the transfer.
+void LogReceiver::install_snapshot() {
+  PICKET_COVER("snapshot_installed");
+  const std::unique_ptr<Transfer> transfer = std::move(transfer_);
+  matched_sequence_ = 0;
+  replica_.install_snapshot(transfer->base, std::move(transfer->requests),
+                            lifetime_.guard_callback([this] { on_installed_(); }));
+}
+
+void LogReceiver::on_tick() {
+  if (!transfer_ || transfer_->is_staging) return;
+  const Duration timeout = replica_.get_context().settings.retransmit_timeout * kPageTimeoutFactor;
+  if (replica_.get_time() - transfer_->request_time < timeout) return;
+  if (transfer_->attempt_count >= kMaxPageAttemptCount) {
+    transfer_.reset();
+  } else {
+    request_page();
+  }
+}
+
+}  // namespace picket

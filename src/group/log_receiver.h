@@ -1,0 +1,71 @@
+// Makes this replica's log equal to that of one source, from entries or from a snapshot: on a
+// backup or learner, and on the primary while it copies the chosen log. It lasts for at most one
+// interval.
+//
+// An entry is accepted only on top of a matching predecessor, and replaces only entries that
+// conflict with it (S4, S7). A snapshot is installed only if the log lacks its last entry, so it
+// never removes an entry that the source holds beyond the snapshot (S12).
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "group/replica.h"
+
+namespace picket {
+
+class LogReceiver {
+ public:
+  enum class Outcome : uint8_t { kAccepted, kMismatch, kDropped };
+
+  // `on_installed` runs after a snapshot has replaced the log.
+  LogReceiver(Replica& replica, NodeId source, std::function<void()> on_installed)
+      : replica_(replica), source_(source), on_installed_(std::move(on_installed)) {}
+
+  Outcome on_append(const proto::Append& append, std::span<const Buffer> bodies);
+  // Without `is_urgent`, the offer is ignored while the node's snapshot slots are taken.
+  void on_snapshot_offer(const proto::SnapshotOffer& offer, bool is_urgent);
+  void on_snapshot_page(const proto::SnapshotPage& page);
+  void on_tick();
+
+  [[nodiscard]] NodeId get_source() const { return source_; }
+  // The log is known to equal the source's up to here.
+  [[nodiscard]] uint64_t get_matched_sequence() const { return matched_sequence_; }
+  [[nodiscard]] bool is_receiving_snapshot() const { return transfer_ != nullptr; }
+
+ private:
+  // Holds one of the node's snapshot slots.
+  struct Transfer {
+    explicit Transfer(ReplicaContext& context);
+    ~Transfer() { --context.snapshot_transfer_count; }
+
+    ReplicaContext& context;
+    proto::SnapshotRequest request;  // For the next page.
+    proto::LogBase base;
+    std::vector<proto::RequestRecord> requests;
+    bool is_staging = false;
+    TimePoint request_time;
+    uint32_t attempt_count = 0;
+    Lifetime lifetime;
+  };
+
+  [[nodiscard]] bool is_valid_append(const proto::Append& append,
+                                     std::span<const Buffer> bodies) const;
+  [[nodiscard]] bool is_snapshot_needed(const proto::LogBase& base) const;
+  void request_page();
+  void install_snapshot();
+
+  Replica& replica_;
+  NodeId source_;
+  std::function<void()> on_installed_;
+  uint64_t matched_sequence_ = 0;
+  std::unique_ptr<Transfer> transfer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace picket

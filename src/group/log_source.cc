@@ -1,0 +1,149 @@
+#include "group/log_source.h"
+
+#include <algorithm>
+
+namespace picket {
+namespace {
+
+constexpr size_t kAppendBytes = size_t{1} << 20;
+constexpr size_t kPageBytes = size_t{1} << 20;
+constexpr size_t kRequestsPerPage = 16'384;
+constexpr size_t kEntryOverheadBytes = 96;
+constexpr Duration kTransferIdleTimeout = std::chrono::seconds(15);
+
+}  // namespace
+
+LogSource::~LogSource() {
+  while (!transfers_.empty()) close_transfer(transfers_.begin()->first);
+}
+
+std::optional<uint64_t> LogSource::match_or_offer_snapshot(NodeId receiver,
+                                                           const proto::LogPosition& position,
+                                                           uint64_t round) {
+  const GroupLog& log = replica_.get_log();
+  const Version last{Epoch{position.last_epoch()}, position.last_sequence()};
+  const Version commit{Epoch{position.commit_epoch()}, position.commit_sequence()};
+  if (!position.needs_snapshot()) {
+    if (log.contains(last)) return last.sequence;
+    if (log.contains(commit)) return commit.sequence;
+  }
+  proto::SnapshotOffer& offer =
+      *replica_.add_message(receiver, Delivery::kData).mutable_snapshot_offer();
+  offer.set_round(round);
+  // Committed entries differ only after an accepted loss, or a fault outside the fault model.
+  offer.set_rebuild(commit.sequence >= log.get_base_sequence() && !log.contains(commit));
+  return std::nullopt;
+}
+
+proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequence,
+                                       uint64_t last_sequence) {
+  const GroupLog& log = replica_.get_log();
+  last_sequence = std::min(
+      last_sequence, previous_sequence + replica_.get_context().settings.append_batch_entries);
+  uint64_t end_sequence = previous_sequence;
+  uint64_t bodiless_sequence = 0;
+  size_t entry_bytes = 0;
+  size_t body_bytes = 0;
+  while (end_sequence < last_sequence && entry_bytes + body_bytes < kAppendBytes) {
+    const LogSlot& slot = log.get_slot(++end_sequence);
+    const proto::ObjectRecord& object = slot.entry.object();
+    entry_bytes += kEntryOverheadBytes + object.key().size() + object.attributes().size() +
+                   slot.entry.consumed_key().size();
+    if (slot.body) {
+      bodies_.push_back(*slot.body);
+      body_bytes += slot.body->size();
+    } else if (slot.entry.type() == proto::ENTRY_PUT) {
+      bodiless_sequence = end_sequence;
+      bodies_.clear();
+      body_bytes = 0;
+    }
+  }
+  proto::Append& append =
+      *replica_.add_message(receiver, Delivery::kData, bodies_, entry_bytes).mutable_append();
+  bodies_.clear();
+  append.set_previous_epoch(to_number(log.get_version_at(previous_sequence).epoch));
+  append.set_previous_sequence(previous_sequence);
+  append.set_bodiless_sequence(bodiless_sequence);
+  append.mutable_watermarks()->set_commit_sequence(log.get_commit_sequence());
+  for (uint64_t sequence = previous_sequence + 1; sequence <= end_sequence; ++sequence) {
+    *append.add_entries() = log.get_slot(sequence).entry;
+  }
+  return append;
+}
+
+void LogSource::on_snapshot_request(NodeId sender, const proto::SnapshotRequest& request) {
+  Store& store = replica_.get_context().store;
+  auto found = transfers_.find(sender);
+  if (found == transfers_.end() || found->second.id != request.transfer_id()) {
+    if (request.page_index() != 0) return;
+    close_transfer(sender);
+    const uint64_t applied = replica_.get_log().get_applied_sequence();
+    Transfer transfer{request.transfer_id(), store.open_snapshot(replica_.get_id()),
+                      replica_.get_log().describe_entry(applied)};
+    if (!PICKET_WEAKENED("snapshot_without_requests")) {
+      transfer.requests = replica_.get_requests().export_records(applied);
+    }
+    found = transfers_.emplace(sender, std::move(transfer)).first;
+  }
+  Transfer& transfer = found->second;
+  transfer.last_request_time = replica_.get_time();
+  if (request.request_offset() < transfer.requests.size()) {
+    const auto rest = std::span(transfer.requests).subspan(request.request_offset());
+    const auto slice = rest.first(std::min(rest.size(), kRequestsPerPage));
+    add_page(sender, transfer, request.page_index())
+        .mutable_requests()
+        ->Add(slice.begin(), slice.end());
+    return;
+  }
+  if (transfer.is_reading) return;
+  transfer.is_reading = true;
+  store.read_snapshot(
+      transfer.snapshot, request.start_after(),
+      lifetime_.guard_callback(
+          [this, sender, id = transfer.id, index = request.page_index()](Result<RecordPage> page) {
+            on_records_read(sender, id, index, std::move(page));
+          }));
+}
+
+void LogSource::on_records_read(NodeId receiver, uint64_t transfer_id, uint64_t page_index,
+                                Result<RecordPage> records) {
+  const auto found = transfers_.find(receiver);
+  if (found == transfers_.end() || found->second.id != transfer_id) return;
+  found->second.is_reading = false;
+  if (!records.ok()) return;
+  proto::SnapshotPage& page = add_page(receiver, found->second, page_index);
+  page.set_is_last(!records->truncated);
+  page.mutable_records()->Add(records->records.begin(), records->records.end());
+}
+
+proto::SnapshotPage& LogSource::add_page(NodeId receiver, const Transfer& transfer,
+                                         uint64_t page_index) {
+  proto::SnapshotPage& page = *replica_.add_message(receiver, Delivery::kBackground, {}, kPageBytes)
+                                   .mutable_snapshot_page();
+  page.set_transfer_id(transfer.id);
+  page.set_page_index(page_index);
+  *page.mutable_base() = transfer.base;
+  return page;
+}
+
+void LogSource::on_tick(uint64_t replicated_sequence) {
+  std::optional<uint64_t> pinned_sequence;
+  for (auto position = transfers_.begin(); position != transfers_.end();) {
+    const auto& [receiver, transfer] = *position++;
+    if (replica_.get_time() - transfer.last_request_time > kTransferIdleTimeout) {
+      close_transfer(receiver);
+    } else {
+      pinned_sequence = std::min(pinned_sequence.value_or(UINT64_MAX), transfer.base.sequence());
+    }
+  }
+  replica_.trim_history(replicated_sequence, pinned_sequence);
+}
+
+void LogSource::close_transfer(NodeId receiver) {
+  const auto found = transfers_.find(receiver);
+  if (found == transfers_.end()) return;
+  replica_.get_context().store.close_snapshot(found->second.snapshot);
+  transfers_.erase(found);
+}
+
+}  // namespace picket

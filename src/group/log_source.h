@@ -1,0 +1,55 @@
+// Gives this replica's log to another one, as entries or as a snapshot: from the primary to its
+// backups and learners, and during peering from the chosen replica to the primary. It lasts for one
+// interval.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "group/replica.h"
+
+namespace picket {
+
+class LogSource {
+ public:
+  explicit LogSource(Replica& replica) : replica_(replica) {}
+  ~LogSource();
+
+  // Returns the sequence after which a replica at `position` needs entries. If the log cannot serve
+  // it, offers a snapshot to `receiver` instead.
+  std::optional<uint64_t> match_or_offer_snapshot(NodeId receiver,
+                                                  const proto::LogPosition& position,
+                                                  uint64_t round);
+  // Sends one batch of the entries in (previous_sequence, last_sequence], which may be empty, and
+  // returns the Append for the caller to complete.
+  proto::Append& send_entries(NodeId receiver, uint64_t previous_sequence, uint64_t last_sequence);
+
+  void on_snapshot_request(NodeId sender, const proto::SnapshotRequest& request);
+  // Closes abandoned snapshots, and trims the log as far as the open ones allow.
+  void on_tick(uint64_t replicated_sequence);
+
+ private:
+  struct Transfer {
+    uint64_t id = 0;
+    SnapshotId snapshot{};
+    proto::LogBase base;
+    std::vector<proto::RequestRecord> requests;
+    TimePoint last_request_time;
+    bool is_reading = false;
+  };
+
+  void close_transfer(NodeId receiver);
+  proto::SnapshotPage& add_page(NodeId receiver, const Transfer& transfer, uint64_t page_index);
+  void on_records_read(NodeId receiver, uint64_t transfer_id, uint64_t page_index,
+                       Result<RecordPage> records);
+
+  Replica& replica_;
+  std::map<NodeId, Transfer> transfers_;
+  std::vector<Buffer> bodies_;
+  Lifetime lifetime_;
+};
+
+}  // namespace picket

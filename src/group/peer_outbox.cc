@@ -1,0 +1,102 @@
+#include "group/peer_outbox.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kArenaBlockBytes = size_t{64} << 10;
+// A batch is sent before a message takes it past one of these.
+constexpr size_t kBatchBytes = size_t{1} << 20;
+constexpr size_t kBatchBodyCount = 256;
+constexpr size_t kMessageOverheadBytes = 64;
+
+}  // namespace
+
+PeerOutbox::PeerOutbox(Runtime& runtime, const Store& store, const ClusterMap& map,
+                       LeaseTable& leases)
+    : runtime_(runtime),
+      store_(store),
+      map_(map),
+      leases_(leases),
+      arena_block_(kArenaBlockBytes),
+      arena_(arena_block_.data(), arena_block_.size()) {}
+
+proto::GroupMessage& PeerOutbox::add_message(NodeId receiver, Delivery delivery, GroupId group,
+                                             Epoch interval_epoch, std::span<const Buffer> bodies,
+                                             size_t size_bytes) {
+  Peer& peer = get_peer(receiver);
+  proto::Envelope* envelope = &peer.heartbeat;
+  if (delivery != Delivery::kWithHeartbeat) {
+    const Lane lane{to_number(delivery)};
+    size_bytes += kMessageOverheadBytes;
+    for (const Buffer& body : bodies) size_bytes += body.size();
+    const Batch& previous = peer.batches[to_number(lane)];
+    if (previous.size_bytes + size_bytes > kBatchBytes ||
+        previous.bodies.size() + bodies.size() > kBatchBodyCount) {
+      send_batch(peer, lane);
+    }
+    Batch& batch = open_batch(peer, lane);
+    batch.bodies.insert(batch.bodies.end(), bodies.begin(), bodies.end());
+    batch.size_bytes += size_bytes;
+    envelope = batch.envelope;
+  }
+  proto::GroupMessage& message = *envelope->mutable_peer()->add_messages();
+  message.set_group(to_number(group));
+  message.set_interval_epoch(to_number(interval_epoch));
+  message.set_body_count(bodies.size());
+  return message;
+}
+
+void PeerOutbox::send_heartbeat(NodeId receiver) {
+  Peer& peer = get_peer(receiver);
+  send_envelope(peer, Lane::kControl, peer.heartbeat, {});
+  peer.heartbeat.mutable_peer()->Clear();
+}
+
+void PeerOutbox::send_stamp(NodeId receiver, bool reply_requested) {
+  proto::Envelope& envelope = *open_batch(get_peer(receiver), Lane::kControl).envelope;
+  if (reply_requested) envelope.mutable_peer()->set_reply_requested(true);
+}
+
+// A message for one process must never reach its successor: a catch_up_sequence that was chosen
+// for the old process would verify the new one too early (S14).
+PeerOutbox::Peer& PeerOutbox::get_peer(NodeId node) {
+  Peer& peer = peers_[node];
+  const BootId boot_id = map_.get_node(node).boot_id;
+  if (peer.boot_id != boot_id) peer = {.node = node, .boot_id = boot_id};
+  return peer;
+}
+
+PeerOutbox::Batch& PeerOutbox::open_batch(Peer& peer, Lane lane) {
+  Batch& batch = peer.batches[to_number(lane)];
+  if (batch.envelope != nullptr) return batch;
+  batch.envelope = google::protobuf::Arena::CreateMessage<proto::Envelope>(&arena_);
+  if (open_batches_.empty()) runtime_.defer([this] { flush_batches(); });
+  open_batches_.emplace_back(&peer, lane);
+  return batch;
+}
+
+void PeerOutbox::send_batch(Peer& peer, Lane lane) {
+  Batch& batch = peer.batches[to_number(lane)];
+  if (batch.envelope == nullptr) return;
+  send_envelope(peer, lane, *batch.envelope, batch.bodies);
+  batch.envelope = nullptr;
+  batch.bodies.clear();
+  batch.size_bytes = 0;
+}
+
+void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& envelope,
+                               std::span<const Buffer> bodies) {
+  proto::PeerMessage& message = *envelope.mutable_peer();
+  leases_.fill_header(peer.node, runtime_.get_time(), message);
+  message.set_receiver_boot_id(to_number(peer.boot_id));
+  message.set_available_bytes(store_.get_available_bytes());
+  runtime_.send(make_endpoint(peer.node), lane, envelope, bodies);
+}
+
+void PeerOutbox::flush_batches() {
+  for (const auto& [peer, lane] : open_batches_) send_batch(*peer, lane);
+  open_batches_.clear();
+  arena_.Reset();
+}
+
+}  // namespace picket

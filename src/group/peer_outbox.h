@@ -1,0 +1,63 @@
+// Batches the messages of all groups into one message for each peer, lane and loop iteration.
+#pragma once
+
+#include <google/protobuf/arena.h>
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "base/runtime.h"
+#include "group/lease_table.h"
+#include "proto/envelope.pb.h"
+#include "store/store.h"
+
+namespace picket {
+
+// The first three are the lanes. kWithHeartbeat waits for the next heartbeat, and costs no packet.
+enum class Delivery : uint8_t { kControl, kData, kBackground, kWithHeartbeat };
+
+class PeerOutbox {
+ public:
+  PeerOutbox(Runtime& runtime, const Store& store, const ClusterMap& map, LeaseTable& leases);
+
+  // Returns a message to fill at once. `bodies` travel with it; `size_bytes` estimates the rest.
+  proto::GroupMessage& add_message(NodeId receiver, Delivery delivery, GroupId group,
+                                   Epoch interval_epoch, std::span<const Buffer> bodies = {},
+                                   size_t size_bytes = 0);
+  void send_heartbeat(NodeId receiver);
+  // Sends a stamp at the end of this loop iteration, and so the newest grant too.
+  void send_stamp(NodeId receiver, bool reply_requested);
+
+ private:
+  struct Batch {
+    proto::Envelope* envelope = nullptr;  // In arena_, or Peer::heartbeat.
+    std::vector<Buffer> bodies;
+    size_t size_bytes = 0;
+  };
+  struct Peer {
+    NodeId node{};
+    BootId boot_id{};  // The process that the queued messages were created for.
+    std::array<Batch, 3> batches;
+    proto::Envelope heartbeat;
+  };
+
+  Peer& get_peer(NodeId node);
+  Batch& open_batch(Peer& peer, Lane lane);
+  void send_batch(Peer& peer, Lane lane);
+  void send_envelope(const Peer& peer, Lane lane, proto::Envelope& envelope,
+                     std::span<const Buffer> bodies);
+  void flush_batches();
+
+  Runtime& runtime_;
+  const Store& store_;
+  const ClusterMap& map_;
+  LeaseTable& leases_;
+  std::vector<char> arena_block_;
+  google::protobuf::Arena arena_;
+  std::map<NodeId, Peer> peers_;
+  std::vector<std::pair<Peer*, Lane>> open_batches_;
+};
+
+}  // namespace picket

@@ -1,0 +1,59 @@
+// The start of an interval on its primary (S7, S8): query the members, copy the highest log, and
+// wait out the former primaries' leases.
+//
+// Every replier has applied this interval's map, so no older interval can commit anything more. A
+// committed entry is on a quorum, which shares a trustworthy replica with the repliers (S15); and a
+// log whose last version is at least that replica's contains the entry too, because every later
+// primary held it before it appended anything.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/lifetime.h"
+#include "group/log_receiver.h"
+#include "group/quorum.h"
+#include "group/replica.h"
+
+namespace picket {
+
+class Peering {
+ public:
+  // `on_done` runs once, when the activation entry may be appended.
+  Peering(Replica& replica, std::function<void()> on_done)
+      : replica_(replica), on_done_(std::move(on_done)) {}
+
+  // Also starts peering.
+  void on_map();
+  void on_message(Member sender, const proto::GroupMessage& message,
+                  std::span<const Buffer> bodies);
+  void on_tick();
+
+  void fill_report(proto::GroupReport& report) const;
+
+ private:
+  void send_queries();
+  void record_reply(Member sender, const proto::QueryReply& reply);
+  void advance_phase();
+  void choose_log();
+  void request_copy();
+  void restart_queries();
+  [[nodiscard]] bool have_all_members_replied() const;
+  [[nodiscard]] std::string describe_missing_replies() const;
+
+  Replica& replica_;
+  std::function<void()> on_done_;
+  proto::GroupPhase phase_ = proto::GROUP_QUERYING;
+  PeeringReplies replies_;
+  Version chosen_version_;
+  std::optional<LogReceiver> receiver_;
+  TimePoint lease_expiry_ = TimePoint::min();
+  TimePoint request_time_;
+  TimePoint copy_progress_time_;
+  bool has_lease_timer_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace picket

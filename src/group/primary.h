@@ -1,0 +1,51 @@
+// The role of the primary in one interval: it peers, then replicates and serves.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "group/index_comparison.h"
+#include "group/peering.h"
+#include "group/read_gate.h"
+#include "group/replicator.h"
+#include "group/write_handler.h"
+
+namespace picket {
+
+class Primary {
+ public:
+  explicit Primary(Replica& replica);
+
+  // Also starts peering.
+  void on_map();
+  // `message` is of this interval.
+  void on_message(Member sender, const proto::GroupMessage& message,
+                  std::span<const Buffer> bodies);
+  void on_durable();
+  void on_tick();
+  // Answers the requests that still wait. Call it when the interval ends.
+  void abandon_requests();
+
+  // S8: the activation entry is committed, so requests may be served.
+  [[nodiscard]] bool is_active() const { return writes_ && !replica_.needs_snapshot(); }
+  // These require is_active().
+  [[nodiscard]] WriteHandler& get_writes() { return *writes_; }
+  void start_comparison();
+  // Empty while the comparison runs, and if none was started in this interval.
+  std::optional<ComparisonResult> poll_comparison();
+
+  [[nodiscard]] ReadGate& get_reads() { return reads_; }
+  void fill_report(proto::GroupReport& report) const;
+
+ private:
+  void on_log_progress();
+
+  Replica& replica_;
+  Peering peering_;
+  ReadGate reads_;
+  std::unique_ptr<Replicator> replicator_;  // Set once peering is done.
+  std::unique_ptr<WriteHandler> writes_;    // Set once the activation entry is committed.
+  std::unique_ptr<IndexComparison> comparison_;
+};
+
+}  // namespace picket

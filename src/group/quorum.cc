@@ -1,0 +1,79 @@
+#include "group/quorum.h"
+
+namespace picket {
+namespace {
+
+std::vector<Member> merge_members(std::vector<Member> members, std::span<const Member> others) {
+  for (const Member other : others) {
+    if (!contains_member(members, other)) members.push_back(other);
+  }
+  return members;
+}
+
+// S15: whether two replies suffice although one may come from a disk that lost entries.
+bool is_absence_harmless(const ClusterMap& map, Member absent, const PeeringReply& first,
+                         const PeeringReply& second) {
+  // (a) The absent disk is the one that was lost, so these two were not.
+  if (map.is_retired(absent)) {
+    PICKET_COVER("peering_without_retired_member");
+    return true;
+  }
+  const NodeRecord& node = map.get_node(absent.node);
+  if (node.up) return false;
+  // (b) All that the absent member acknowledged precedes an entry that the other replier holds.
+  const auto is_covered = [&](const PeeringReply& reply, const PeeringReply& other) {
+    return reply.verified || other.last_map_epoch >= node.down_since_epoch;
+  };
+  if (is_covered(first, second) && is_covered(second, first)) {
+    PICKET_COVER("peering_with_entry_after_down");
+    return true;
+  }
+  // (c) The residual risk that docs/guarantees.md describes.
+  if (node.long_down && !first.rolled_back && !second.rolled_back) {
+    PICKET_COVER("peering_without_long_down_member");
+    return true;
+  }
+  return false;
+}
+
+bool has_enough_replies(const ClusterMap& map, std::span<const Member> members,
+                        const PeeringReplies& replies) {
+  std::vector<const PeeringReply*> present;
+  Member absent;
+  for (const Member member : members) {
+    const auto found = replies.find(member);
+    if (found == replies.end()) {
+      absent = member;
+    } else {
+      present.push_back(&found->second);
+    }
+  }
+  if (present.size() == members.size()) return true;
+  if (PICKET_WEAKENED("peer_with_one_reply")) return !present.empty();
+  if (present.size() < 2) return false;
+  return (present[0]->verified && present[1]->verified) ||
+         is_absence_harmless(map, absent, *present[0], *present[1]);
+}
+
+}  // namespace
+
+std::vector<Member> list_voters(const GroupRecord& record) {
+  return merge_members({record.members.begin(), record.members.end()}, record.next_members);
+}
+
+std::vector<Member> list_replicas(const GroupRecord& record) {
+  return merge_members(list_voters(record), record.learners);
+}
+
+std::vector<Member> list_holders(const GroupRecord& record) {
+  return merge_members(list_replicas(record), record.former_members);
+}
+
+bool has_peering_quorum(const ClusterMap& map, const GroupRecord& record,
+                        const PeeringReplies& replies) {
+  return has_enough_replies(map, get_members(record), replies) &&
+         (PICKET_WEAKENED("ignore_next_members") ||
+          has_enough_replies(map, record.next_members, replies));
+}
+
+}  // namespace picket

@@ -1,0 +1,183 @@
+#include "group/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/log.h"
+
+namespace picket {
+namespace {
+
+// Multiples of log_retention_entries: what a snapshot in transfer may pin, and (as a divisor) what
+// stays although every replica has it.
+constexpr uint64_t kPinnedRetentionFactor = 16;
+constexpr uint64_t kMinimumRetentionDivisor = 256;
+
+uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+Replica::Replica(ReplicaContext& context, RecoveredGroup recovered, bool verified)
+    : context_(context),
+      group_(recovered.group),
+      verified_(verified),
+      rolled_back_(recovered.rolled_back),
+      lease_expiry_(context.boot_lease_expiry) {
+  const TimePoint now = get_time();
+  log_.reset(recovered.base);
+  requests_.reset(recovered.requests, now);
+  for (RecoveredEntry& item : recovered.log) {
+    const bool has_body = item.entry.type() == proto::ENTRY_PUT &&
+                          item.entry.object().sequence() > recovered.commit_sequence;
+    requests_.add_entry(item.entry, now);
+    log_.append({.entry = std::move(item.entry),
+                 .body = has_body ? std::optional(std::move(item.body)) : std::nullopt});
+  }
+  log_.advance_commit(recovered.commit_sequence);
+  on_durable();
+}
+
+proto::GroupMessage& Replica::add_message(NodeId receiver, Delivery delivery,
+                                          std::span<const Buffer> bodies, size_t size_bytes) {
+  return context_.peers.add_message(receiver, delivery, group_, get_record().interval_epoch, bodies,
+                                    size_bytes);
+}
+
+void Replica::append_entry(proto::LogEntry entry, std::optional<Buffer> body,
+                           uint64_t commit_sequence) {
+  PICKET_CHECK(!is_installing_);
+  const uint64_t sequence = entry.object().sequence();
+  if (sequence <= log_.get_last_sequence()) {
+    PICKET_COVER("log_truncated");
+    while (log_.get_last_sequence() >= sequence) log_.remove_last();
+    requests_.remove_after(sequence - 1);
+  }
+  commit_sequence = std::max(log_.get_commit_sequence(), std::min(commit_sequence, sequence));
+  if (entry.type() == proto::ENTRY_PUT && !body) {
+    PICKET_CHECK(commit_sequence == sequence);
+    bodiless_sequence_ = sequence;
+  }
+  const TimePoint now = get_time();
+  const StorePosition position = context_.store.append(group_, entry, body, commit_sequence);
+  context_.host.wait_for_durable(group_, position, body ? body->size() : 0);
+  requests_.add_entry(entry, now);
+  log_.append({std::move(entry), std::move(body), position});
+  log_.advance_commit(commit_sequence);
+}
+
+void Replica::advance_commit(uint64_t sequence) {
+  if (is_installing_) return;
+  log_.advance_commit(sequence);
+  apply_entries();
+}
+
+void Replica::on_durable() {
+  if (is_installing_) return;
+  log_.advance_durable(context_.store.get_durable_position());
+  apply_entries();
+}
+
+void Replica::apply_entries() {
+  const uint64_t limit = std::min(log_.get_commit_sequence(), log_.get_durable_sequence());
+  while (log_.get_applied_sequence() < limit) {
+    const LogSlot& slot = log_.get_slot(log_.get_applied_sequence() + 1);
+    context_.store.apply(group_, slot.entry, slot.body.value_or(Buffer()));
+    if (slot.entry.is_scrub_point()) compute_digest(slot.entry.object().sequence());
+    log_.advance_applied();
+  }
+}
+
+void Replica::compute_digest(uint64_t sequence) {
+  Store& store = context_.store;
+  const SnapshotId snapshot = store.open_snapshot(group_);
+  auto record_digest = lifetime_.guard_callback([this, sequence](const GroupDigest& result) {
+    if (sequence < digest_.sequence()) return;
+    digest_.set_sequence(sequence);
+    digest_.set_object_count(result.object_count);
+    digest_.set_digest(result.digest);
+  });
+  store.compute_digest(snapshot,
+                       [&store, snapshot, record_digest](Result<GroupDigest> result) mutable {
+                         store.close_snapshot(snapshot);
+                         if (result.ok()) record_digest(*result);
+                       });
+}
+
+void Replica::trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence) {
+  if (is_installing_) return;
+  const uint64_t applied = log_.get_applied_sequence();
+  const uint64_t retention = context_.settings.log_retention_entries;
+  uint64_t sequence =
+      std::clamp(replicated_sequence, subtract_saturating(applied, retention),
+                 subtract_saturating(applied, retention / kMinimumRetentionDivisor));
+  if (pinned_sequence) {
+    const uint64_t oldest_kept = subtract_saturating(applied, retention * kPinnedRetentionFactor);
+    sequence = std::min(sequence, std::max(*pinned_sequence, oldest_kept));
+  }
+  log_.trim(sequence);
+  const uint64_t expired_sequence = requests_.expire_records(applied, get_time());
+  if (expired_sequence != 0) context_.store.trim_requests(group_, expired_sequence);
+}
+
+void Replica::fill_position(proto::LogPosition& position) const {
+  const Version last = log_.get_last_version();
+  const Version commit = log_.get_version_at(log_.get_commit_sequence());
+  position.set_last_epoch(to_number(last.epoch));
+  position.set_last_sequence(last.sequence);
+  position.set_commit_epoch(to_number(commit.epoch));
+  position.set_commit_sequence(commit.sequence);
+  position.set_needs_snapshot(needs_snapshot_);
+}
+
+void Replica::install_snapshot(const proto::LogBase& base,
+                               std::vector<proto::RequestRecord> requests,
+                               std::function<void()> done) {
+  is_installing_ = true;
+  requests_.reset(requests, get_time());
+  context_.store.install_snapshot(group_, base, std::move(requests),
+                                  [this, base, done = std::move(done)] {
+                                    log_.reset(base);
+                                    is_installing_ = needs_snapshot_ = false;
+                                    bodiless_sequence_ = 0;
+                                    digest_.Clear();
+                                    ++context_.counters.installed_snapshot_count;
+                                    done();
+                                  });
+}
+
+void Replica::mark_caught_up() {
+  if (verified_) return;
+  verified_ = true;
+  context_.host.on_verified_change(group_, true);
+  if (rolled_back_) context_.store.set_rolled_back(group_, false);
+  rolled_back_ = false;
+}
+
+void Replica::request_rebuild() {
+  if (needs_snapshot_) return;
+  PICKET_COVER("replica_rebuilt");
+  log(LogLevel::kError, "group {}: committed state differs from the other replicas; rebuilding it",
+      to_number(group_));
+  needs_snapshot_ = rolled_back_ = true;
+  verified_ = false;
+  context_.host.on_verified_change(group_, false);
+  context_.store.set_rolled_back(group_, true);
+}
+
+bool Replica::has_all_bodies(uint64_t sequence) const {
+  return log_.get_applied_sequence() >= std::max(sequence, bodiless_sequence_) &&
+         context_.store.is_missing_body_count_exact(group_) &&
+         context_.store.get_missing_body_count(group_) == 0;
+}
+
+proto::QueryReply Replica::describe_state() const {
+  proto::QueryReply reply;
+  *reply.mutable_last_entry() = log_.describe_entry(log_.get_last_sequence());
+  reply.set_verified(verified_);
+  reply.set_rolled_back(rolled_back_);
+  const TimePoint now = get_time();
+  if (lease_expiry_ > now) reply.set_lease_remaining_ns((lease_expiry_ - now).count());
+  return reply;
+}
+
+}  // namespace picket

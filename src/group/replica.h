@@ -1,0 +1,90 @@
+// The state of one group on one node that outlives intervals: its log, its request-id table and
+// its trust flags, kept in step with the store.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "group/group_log.h"
+#include "group/quorum.h"
+#include "group/replica_context.h"
+#include "group/request_table.h"
+
+namespace picket {
+
+class Replica {
+ public:
+  Replica(ReplicaContext& context, RecoveredGroup recovered, bool verified);
+
+  [[nodiscard]] ReplicaContext& get_context() const { return context_; }
+  [[nodiscard]] GroupId get_id() const { return group_; }
+  [[nodiscard]] const GroupRecord& get_record() const { return context_.map.get_group(group_); }
+  [[nodiscard]] const GroupLog& get_log() const { return log_; }
+  [[nodiscard]] RequestTable& get_requests() { return requests_; }
+  [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
+  [[nodiscard]] const Lifetime& get_lifetime() const { return lifetime_; }
+  [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
+
+  // Returns a message of the current interval, to fill at once.
+  proto::GroupMessage& add_message(NodeId receiver, Delivery delivery,
+                                   std::span<const Buffer> bodies = {}, size_t size_bytes = 0);
+
+  // The log.
+
+  // Replaces any uncommitted entries at and after the entry's sequence. `commit_sequence` is what
+  // the sender knows to be committed; it covers a put that has no body.
+  void append_entry(proto::LogEntry entry, std::optional<Buffer> body, uint64_t commit_sequence);
+  void advance_commit(uint64_t sequence);
+  void on_durable();
+  // Forgets old requests, and the entries up to `replicated_sequence` or beyond the retention.
+  // Entries after `pinned_sequence` are retained for longer.
+  void trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence);
+  void fill_position(proto::LogPosition& position) const;
+
+  // Replaces everything with the staged snapshot. Until `done`, is_installing() is true and the
+  // log must not change.
+  void install_snapshot(const proto::LogBase& base, std::vector<proto::RequestRecord> requests,
+                        std::function<void()> done);
+  [[nodiscard]] bool is_installing() const { return is_installing_; }
+
+  // Trust (S14).
+
+  [[nodiscard]] bool is_verified() const { return verified_; }
+  [[nodiscard]] bool is_rolled_back() const { return rolled_back_; }
+  void mark_caught_up();
+  // The committed state is wrong. The replica counts as rolled back, and takes only a snapshot.
+  void request_rebuild();
+  [[nodiscard]] bool needs_snapshot() const { return needs_snapshot_; }
+  // Whether every body up to `sequence`, and of every later entry in the log, is here.
+  [[nodiscard]] bool has_all_bodies(uint64_t sequence) const;
+  // The digest of the index at the newest scrub point; sequence 0 if there is none.
+  [[nodiscard]] const proto::IndexDigest& get_digest() const { return digest_; }
+
+  // Leases (S10).
+
+  void extend_lease_expiry(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
+  // Returns this replica's state as a peering reply.
+  [[nodiscard]] proto::QueryReply describe_state() const;
+
+ private:
+  void apply_entries();
+  void compute_digest(uint64_t sequence);
+
+  ReplicaContext& context_;
+  GroupId group_;
+  GroupLog log_;
+  RequestTable requests_;
+  bool verified_;
+  bool rolled_back_;
+  bool needs_snapshot_ = false;
+  bool is_installing_ = false;
+  uint64_t bodiless_sequence_ = 0;  // The newest put that arrived without its body.
+  TimePoint lease_expiry_;          // The latest over the grants to all former primaries.
+  proto::IndexDigest digest_;
+  Lifetime lifetime_;
+};
+
+}  // namespace picket

@@ -1,0 +1,316 @@
+#include "group/replicator.h"
+
+#include <algorithm>
+
+namespace picket {
+namespace {
+
+// An idle follower is asked for its progress this often, in case a report was lost.
+constexpr Duration kIdleNoticeInterval = std::chrono::seconds(3);
+// A follower that acknowledges nothing for this long no longer counts as caught up.
+constexpr Duration kLagTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+Replicator::Replicator(Replica& replica)
+    : replica_(replica),
+      source_(replica),
+      activation_sequence_(replica.get_log().get_last_sequence() + 1) {
+  update_followers();
+  append_entry({}, std::nullopt);
+}
+
+uint64_t Replicator::append_entry(proto::LogEntry entry, std::optional<Buffer> body) {
+  const uint64_t sequence = replica_.get_log().get_last_sequence() + 1;
+  set_version(*entry.mutable_object(), {replica_.get_record().interval_epoch, sequence});
+  entry.set_map_epoch(to_number(replica_.get_context().map.epoch));
+  replica_.append_entry(std::move(entry), std::move(body), 0);
+  const TimePoint now = replica_.get_time();
+  for (Follower& follower : followers_) {
+    if (follower.progress.durable_sequence() + 1 == sequence) {
+      follower.progress_time = follower.probe_time = now;
+    }
+    send_new_entries(follower);
+  }
+  return sequence;
+}
+
+Replicator::Follower* Replicator::find_follower(Member member) {
+  const auto found = std::ranges::find(followers_, member, &Follower::member);
+  return found == followers_.end() ? nullptr : &*found;
+}
+
+// A replica that is marked down is not a follower, so it is sent nothing (S15 b). A new process
+// starts with no acknowledgements, and is caught up only once it holds all that is here now (S14).
+void Replicator::update_followers() {
+  const ReplicaContext& context = replica_.get_context();
+  const std::vector<Member> replicas = list_replicas(replica_.get_record());
+  replica_count_ = std::ranges::count_if(
+      replicas, [&](Member member) { return !context.map.is_retired(member); });
+  const size_t removed_count = std::erase_if(followers_, [&](const Follower& follower) {
+    return !contains_member(replicas, follower.member) ||
+           !is_member_up(context.map, follower.member) ||
+           context.map.get_node(follower.member.node).boot_id != follower.boot_id;
+  });
+  if (removed_count != 0) note_flag_change();
+  const uint64_t last_sequence = replica_.get_log().get_last_sequence();
+  for (const Member member : replicas) {
+    if (member == context.self || !is_member_up(context.map, member) ||
+        find_follower(member) != nullptr) {
+      continue;
+    }
+    Follower& follower = followers_.emplace_back(member, context.map.get_node(member.node).boot_id);
+    restart_stream(follower);
+    follower.sent_sequence = last_sequence;
+    follower.progress_time = follower.notice_time = follower.probe_time;
+    if (last_sequence >= activation_sequence_) send_append(follower, last_sequence, last_sequence);
+  }
+}
+
+void Replicator::restart_stream(Follower& follower) {
+  follower.round = ++last_round_;
+  follower.sent_sequence.reset();
+  follower.catch_up_sequence =
+      std::max(activation_sequence_, replica_.get_log().get_last_sequence());
+  follower.probe_time = replica_.get_time();
+}
+
+void Replicator::on_map() {
+  update_followers();
+  const ReplicaContext& context = replica_.get_context();
+  if (!is_member_up(context.map, context.self)) return;
+  const GroupLog& log = replica_.get_log();
+  const Epoch last_map_epoch{log.describe_entry(log.get_last_sequence()).map_epoch()};
+  const bool has_unrecorded_failure =
+      std::ranges::any_of(list_voters(replica_.get_record()), [&](Member member) {
+        const NodeRecord& node = context.map.get_node(member.node);
+        return !node.up && !context.map.is_retired(member) &&
+               node.down_since_epoch > last_map_epoch;
+      });
+  if (has_unrecorded_failure) append_entry({}, std::nullopt);
+}
+
+void Replicator::send_new_entries(Follower& follower) {
+  if (!follower.sent_sequence) return;
+  const GroupLog& log = replica_.get_log();
+  uint64_t& sent_sequence = *follower.sent_sequence;
+  // Before its first acknowledgement, a follower's window starts at the activation entry.
+  const uint64_t window_start = follower.progress.durable_sequence() != 0
+                                    ? follower.progress.durable_sequence()
+                                    : follower.catch_up_sequence;
+  const uint64_t limit =
+      std::min(log.get_last_sequence(),
+               window_start + replica_.get_context().settings.replication_window_entries);
+  // If the log was trimmed past the follower, the next probe leads to a snapshot.
+  while (sent_sequence < limit && sent_sequence >= log.get_base_sequence()) {
+    sent_sequence = send_append(follower, sent_sequence, limit);
+  }
+}
+
+uint64_t Replicator::send_append(Follower& follower, uint64_t previous_sequence,
+                                 uint64_t last_sequence) {
+  proto::Append& append =
+      source_.send_entries(follower.member.node, previous_sequence, last_sequence);
+  append.set_round(follower.round);
+  fill_watermarks(follower, *append.mutable_watermarks());
+  return previous_sequence + append.entries_size();
+}
+
+void Replicator::fill_watermarks(const Follower& follower, proto::Watermarks& watermarks) const {
+  watermarks.set_commit_sequence(replica_.get_log().get_commit_sequence());
+  watermarks.set_trim_sequence(replicated_sequence_);
+  if (is_active()) watermarks.set_catch_up_sequence(follower.catch_up_sequence);
+}
+
+void Replicator::send_notice(Follower& follower) {
+  proto::Notice& notice =
+      *replica_.add_message(follower.member.node, Delivery::kWithHeartbeat).mutable_notice();
+  fill_watermarks(follower, *notice.mutable_watermarks());
+  notice.set_others_complete(
+      complete_ && std::ranges::all_of(replica_.get_record().members, [&](Member member) {
+        if (member == follower.member || member == replica_.get_context().self) return true;
+        const Follower* other = find_follower(member);
+        return other != nullptr && other->complete;
+      }));
+  follower.needs_notice = false;
+}
+
+void Replicator::on_message(Member sender, const proto::GroupMessage& message) {
+  Follower* follower = find_follower(sender);
+  if (follower == nullptr) return;
+  if (message.has_progress()) on_progress(*follower, message.progress());
+  if (message.has_append_rejected()) on_rejection(*follower, message.append_rejected());
+  if (message.has_snapshot_request()) {
+    source_.on_snapshot_request(sender.node, message.snapshot_request());
+  }
+}
+
+void Replicator::on_progress(Follower& follower, const proto::Progress& progress) {
+  const GroupLog& log = replica_.get_log();
+  const uint64_t previous_sequence = follower.progress.durable_sequence();
+  if (progress.has_digest()) *follower.progress.mutable_digest() = progress.digest();
+  if (progress.durable_sequence() < previous_sequence ||
+      progress.durable_sequence() > log.get_last_sequence()) {
+    return;
+  }
+  follower.progress.set_durable_sequence(progress.durable_sequence());
+  follower.progress.set_commit_sequence(progress.commit_sequence());
+  follower.progress.set_caught_up(progress.caught_up());
+  follower.progress.set_complete(progress.complete());
+  follower.progress.set_missing_body_count(progress.missing_body_count());
+  const TimePoint now = replica_.get_time();
+  if (progress.durable_sequence() > previous_sequence) {
+    follower.progress_time = follower.probe_time = now;
+    if (follower.sent_sequence.value_or(0) < progress.durable_sequence()) {
+      follower.sent_sequence = progress.durable_sequence();
+    }
+    update_commit();
+    send_new_entries(follower);
+  }
+  update_flags(follower, now);
+}
+
+void Replicator::on_rejection(Follower& follower, const proto::AppendRejected& rejection) {
+  // Every append behind a lost one is rejected; only the first rejection counts.
+  if (rejection.round() != follower.round) return;
+  restart_stream(follower);
+  follower.progress.Clear();
+  follower.sent_sequence =
+      source_.match_or_offer_snapshot(follower.member.node, rejection.position(), follower.round);
+  if (follower.sent_sequence) {
+    // Its acknowledgement opens the window.
+    const uint64_t limit = replica_.get_log().get_last_sequence();
+    follower.sent_sequence = send_append(follower, *follower.sent_sequence, limit);
+  }
+  update_flags(follower, follower.probe_time);
+}
+
+void Replicator::rebuild_follower(Member member) {
+  Follower* follower = find_follower(member);
+  if (follower == nullptr) return;
+  restart_stream(*follower);
+  follower->progress.Clear();
+  proto::SnapshotOffer& offer =
+      *replica_.add_message(member.node, Delivery::kData).mutable_snapshot_offer();
+  offer.set_round(follower->round);
+  offer.set_rebuild(true);
+}
+
+void Replicator::on_durable() {
+  update_commit();
+  if (!caught_up_) update_own_flags();
+}
+
+void Replicator::update_commit() {
+  const auto get_durable_sequence = [this](Member member) -> uint64_t {
+    if (member == replica_.get_context().self) return replica_.get_log().get_durable_sequence();
+    const Follower* follower = find_follower(member);
+    return follower == nullptr ? 0 : follower->progress.durable_sequence();
+  };
+  const uint64_t sequence = PICKET_WEAKENED("commit_with_one_replica")
+                                ? replica_.get_log().get_durable_sequence()
+                                : compute_quorum_value(replica_.get_record(), get_durable_sequence);
+  if (sequence < activation_sequence_) return;
+  const bool was_active = is_active();
+  replica_.advance_commit(sequence);
+  if (was_active) return;
+  update_own_flags();
+  // Tells the followers at once that they are caught up, so that they can answer hedged reads.
+  for (Follower& follower : followers_) {
+    const uint64_t sent_sequence = follower.sent_sequence.value_or(0);
+    if (follower.sent_sequence && sent_sequence >= replica_.get_log().get_base_sequence()) {
+      send_append(follower, sent_sequence, sent_sequence);
+    }
+  }
+}
+
+void Replicator::update_flags(Follower& follower, TimePoint now) {
+  const uint64_t durable_sequence = follower.progress.durable_sequence();
+  const bool is_lagging = durable_sequence < replica_.get_log().get_last_sequence() &&
+                          now - follower.progress_time > kLagTimeout;
+  const bool caught_up = follower.progress.caught_up() && !is_lagging &&
+                         durable_sequence >= follower.catch_up_sequence;
+  const bool complete = caught_up && follower.progress.complete() &&
+                        follower.progress.commit_sequence() >= follower.catch_up_sequence;
+  if (caught_up == follower.caught_up && complete == follower.complete) return;
+  follower.caught_up = caught_up;
+  follower.complete = complete;
+  note_flag_change();
+}
+
+void Replicator::update_own_flags() {
+  const bool caught_up = is_active() && !replica_.needs_snapshot() &&
+                         replica_.get_log().get_durable_sequence() >= activation_sequence_;
+  const bool complete = caught_up && replica_.has_all_bodies(activation_sequence_);
+  if (caught_up == caught_up_ && complete == complete_) return;
+  if (caught_up) replica_.mark_caught_up();
+  caught_up_ = caught_up;
+  complete_ = complete;
+  note_flag_change();
+}
+
+void Replicator::note_flag_change() {
+  replica_.get_context().host.on_report_change();
+  request_progress();
+}
+
+void Replicator::request_progress() {
+  for (Follower& follower : followers_) follower.needs_notice = true;
+}
+
+void Replicator::on_tick() {
+  const GroupLog& log = replica_.get_log();
+  const TimePoint now = replica_.get_time();
+  const Duration timeout = replica_.get_context().settings.retransmit_timeout;
+  update_own_flags();
+  uint64_t replicated_sequence =
+      followers_.size() + 1 == replica_count_ ? log.get_last_sequence() : 0;
+  for (Follower& follower : followers_) {
+    update_flags(follower, now);
+    const uint64_t durable_sequence = follower.progress.durable_sequence();
+    replicated_sequence = std::min(replicated_sequence, durable_sequence);
+    if (durable_sequence < log.get_last_sequence() && now - follower.probe_time >= timeout) {
+      // A follower that has the entries acknowledges them; one that lost any rejects the probe.
+      follower.probe_time = now;
+      const uint64_t sequence = std::max(follower.sent_sequence.value_or(log.get_last_sequence()),
+                                         log.get_base_sequence());
+      send_append(follower, sequence, sequence);
+    }
+    const bool is_outdated =
+        follower.progress.commit_sequence() < std::min(log.get_commit_sequence(), durable_sequence);
+    if (follower.needs_notice || now - follower.notice_time >= kIdleNoticeInterval ||
+        ((is_outdated || !follower.complete) && now - follower.notice_time >= timeout)) {
+      follower.notice_time = now;
+      send_notice(follower);
+    }
+  }
+  replicated_sequence_ = replicated_sequence;
+  source_.on_tick(replicated_sequence_);
+}
+
+void Replicator::fill_report(proto::GroupReport& report) const {
+  const ReplicaContext& context = replica_.get_context();
+  report.set_phase(is_active() ? proto::GROUP_ACTIVE : proto::GROUP_ACTIVATING);
+  if (!is_active()) report.set_blocked_reason("waiting for a quorum to store the activation entry");
+  const auto add_replica = [&](Member member, BootId boot_id, bool caught_up,
+                               bool complete) -> proto::ReplicaReport& {
+    proto::ReplicaReport& replica = *report.add_replicas();
+    replica.set_node(to_number(member.node));
+    replica.set_incarnation(member.incarnation);
+    replica.set_boot_id(to_number(boot_id));
+    replica.set_caught_up(caught_up);
+    replica.set_complete(complete);
+    return replica;
+  };
+  proto::ReplicaReport& own = add_replica(context.self, context.boot_id, caught_up_, complete_);
+  own.set_durable_sequence(replica_.get_log().get_durable_sequence());
+  own.set_missing_body_count(context.store.get_missing_body_count(replica_.get_id()));
+  for (const Follower& follower : followers_) {
+    proto::ReplicaReport& replica =
+        add_replica(follower.member, follower.boot_id, follower.caught_up, follower.complete);
+    replica.set_durable_sequence(follower.progress.durable_sequence());
+    replica.set_missing_body_count(follower.progress.missing_body_count());
+  }
+}
+
+}  // namespace picket

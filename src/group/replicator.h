@@ -1,0 +1,83 @@
+// The primary's side of replication in one interval, from the activation entry on: it streams
+// entries to each backup and learner, and commits what a quorum holds durably (S4).
+//
+// Only an entry of this interval is committed by counting replicas; its predecessors follow. The
+// primary's own disk is one voter among three, so it delays nothing when it is slow.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "group/log_source.h"
+#include "group/replica.h"
+
+namespace picket {
+
+class Replicator {
+ public:
+  struct Follower {
+    Member member;
+    BootId boot_id{};
+    uint64_t round = 0;
+    // Everything up to here has been sent. Empty while the follower needs a snapshot.
+    std::optional<uint64_t> sent_sequence;
+    uint64_t catch_up_sequence = 0;
+    TimePoint progress_time;  // When it last advanced, or had nothing outstanding.
+    TimePoint probe_time;
+    TimePoint notice_time;
+    proto::Progress progress;
+    bool caught_up = false;  // These two are what the monitors were told.
+    bool complete = false;
+    bool needs_notice = false;
+  };
+
+  // Appends the activation entry.
+  explicit Replicator(Replica& replica);
+
+  // Assigns the next version to `entry`, stores it and sends it. Returns its sequence.
+  uint64_t append_entry(proto::LogEntry entry, std::optional<Buffer> body);
+  [[nodiscard]] bool is_active() const {
+    return replica_.get_log().get_commit_sequence() >= activation_sequence_;
+  }
+
+  void on_map();
+  void on_message(Member sender, const proto::GroupMessage& message);
+  void on_durable();
+  void on_tick();
+
+  // The replicas that are up, other than this one.
+  [[nodiscard]] const std::vector<Follower>& get_followers() const { return followers_; }
+  // Makes every follower report its progress, and its digest, with its next heartbeat.
+  void request_progress();
+  // Makes `member` replace its state with a snapshot.
+  void rebuild_follower(Member member);
+  void fill_report(proto::GroupReport& report) const;
+
+ private:
+  Follower* find_follower(Member member);
+  void update_followers();
+  void send_new_entries(Follower& follower);
+  uint64_t send_append(Follower& follower, uint64_t previous_sequence, uint64_t last_sequence);
+  void send_notice(Follower& follower);
+  void fill_watermarks(const Follower& follower, proto::Watermarks& watermarks) const;
+  void on_progress(Follower& follower, const proto::Progress& progress);
+  void on_rejection(Follower& follower, const proto::AppendRejected& rejection);
+  void restart_stream(Follower& follower);
+  void update_commit();
+  void update_flags(Follower& follower, TimePoint now);
+  void update_own_flags();
+  void note_flag_change();
+
+  Replica& replica_;
+  LogSource source_;
+  uint64_t activation_sequence_;
+  uint64_t last_round_ = 0;
+  uint64_t replicated_sequence_ = 0;  // Durable on every replica that is not retired.
+  size_t replica_count_ = 0;          // Of those replicas, up or not.
+  std::vector<Follower> followers_;
+  bool caught_up_ = false;
+  bool complete_ = false;
+};
+
+}  // namespace picket

@@ -1,0 +1,73 @@
+#include "group/request_table.h"
+
+namespace picket {
+
+void RequestTable::add_entry(const proto::LogEntry& entry, TimePoint now) {
+  if (entry.type() == proto::ENTRY_NO_OP) return;
+  add_record({{entry.client_id(), entry.request_sequence()},
+              {get_version(entry.object()), entry.type() == proto::ENTRY_CONDITION_FAILED},
+              now});
+}
+
+void RequestTable::reset(const std::vector<proto::RequestRecord>& records, TimePoint now) {
+  records_.clear();
+  index_.clear();
+  for (const proto::RequestRecord& record : records) {
+    add_record({{record.client_id(), record.request_sequence()},
+                {get_version(record), record.condition_failed()},
+                now});
+  }
+}
+
+void RequestTable::remove_after(uint64_t sequence) {
+  while (!records_.empty() && records_.back().result.version.sequence > sequence) {
+    index_.erase(records_.back().id);
+    records_.pop_back();
+  }
+}
+
+uint64_t RequestTable::expire_records(uint64_t applied_sequence, TimePoint now) {
+  uint64_t removed_sequence = 0;
+  while (!records_.empty() && now - records_.front().time > kRetention &&
+         records_.front().result.version.sequence <= applied_sequence) {
+    removed_sequence = records_.front().result.version.sequence;
+    if (is_indexed_) index_.erase(records_.front().id);
+    records_.pop_front();
+  }
+  return removed_sequence;
+}
+
+void RequestTable::set_indexed(bool is_indexed) {
+  if (is_indexed == is_indexed_) return;
+  is_indexed_ = is_indexed;
+  index_ = decltype(index_)();
+  if (!is_indexed) return;
+  index_.reserve(records_.size());
+  for (const Record& record : records_) index_.emplace(record.id, record.result);
+}
+
+std::optional<WriteResult> RequestTable::find_result(RequestId id) const {
+  const auto found = index_.find(id);
+  if (found == index_.end()) return std::nullopt;
+  return found->second;
+}
+
+std::vector<proto::RequestRecord> RequestTable::export_records(uint64_t last_sequence) const {
+  std::vector<proto::RequestRecord> exported;
+  for (const Record& record : records_) {
+    if (record.result.version.sequence > last_sequence) break;
+    proto::RequestRecord& output = exported.emplace_back();
+    output.set_client_id(record.id.first);
+    output.set_request_sequence(record.id.second);
+    set_version(output, record.result.version);
+    output.set_condition_failed(record.result.condition_failed);
+  }
+  return exported;
+}
+
+void RequestTable::add_record(const Record& record) {
+  records_.push_back(record);
+  if (is_indexed_) index_.emplace(record.id, record.result);
+}
+
+}  // namespace picket

@@ -1,0 +1,57 @@
+// A group's request-id table (S6): the result of every recent write in the log, committed or not.
+//
+// A record is kept for longer than kMaxRequestTimeout from when this process first held it. That is
+// after the client began the request, so no attempt within its deadline can miss the record.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/types.h"
+#include "proto/object.pb.h"
+
+namespace picket {
+
+struct WriteResult {
+  Version version;
+  bool condition_failed = false;
+};
+
+class RequestTable {
+ public:
+  using RequestId = std::pair<uint64_t, uint64_t>;  // Client id and request sequence.
+  static constexpr Duration kRetention = kMaxRequestTimeout + std::chrono::seconds(5);
+
+  // Records are added in the order of their sequences.
+  void add_entry(const proto::LogEntry& entry, TimePoint now);
+  void reset(const std::vector<proto::RequestRecord>& records, TimePoint now);
+  void remove_after(uint64_t sequence);
+  // Removes old records up to `applied_sequence`. Returns the highest sequence removed, or 0.
+  uint64_t expire_records(uint64_t applied_sequence, TimePoint now);
+
+  // Only a primary looks records up, so only it pays for the hash index.
+  void set_indexed(bool is_indexed);
+  [[nodiscard]] std::optional<WriteResult> find_result(RequestId id) const;
+
+  [[nodiscard]] std::vector<proto::RequestRecord> export_records(uint64_t last_sequence) const;
+  [[nodiscard]] size_t size() const { return records_.size(); }
+
+ private:
+  struct Record {
+    RequestId id;
+    WriteResult result;
+    TimePoint time;
+  };
+
+  void add_record(const Record& record);
+
+  std::deque<Record> records_;
+  bool is_indexed_ = false;
+  boost::unordered_flat_map<RequestId, WriteResult> index_;
+};
+
+}  // namespace picket
