@@ -1,0 +1,94 @@
+#include "node/background_budget.h"
+
+#include <algorithm>
+
+namespace picket {
+namespace {
+
+constexpr double kMaxRate = 4e9;
+constexpr double kInitialBaselineNs = 2e6;
+// A sample is late above the larger of baseline * factor and baseline + slack.
+constexpr double kLateFactor = 1.3;
+constexpr double kLateSlackNs = 3e6;
+constexpr double kLateFraction = 0.01;
+constexpr double kBaselineStep = 0.05;
+constexpr double kRateIncrease = 1.1;
+constexpr double kRateDecrease = 0.7;
+// Unused time that may be made up for at once.
+constexpr Duration kMaxBurst = std::chrono::milliseconds(2);
+
+}  // namespace
+
+BackgroundBudget::BackgroundBudget(Runtime& runtime, const NodeSettings& settings)
+    : runtime_(runtime),
+      settings_(settings),
+      next_start_time_(runtime.get_time()),
+      steered_rate_(static_cast<double>(settings.recovery_rate_bytes)),
+      baseline_ns_(kInitialBaselineNs) {}
+
+double BackgroundBudget::get_rate() const {
+  if (settings_.recovery_mode == "unlimited") return kMaxRate;
+  if (settings_.recovery_mode == "fixed") return static_cast<double>(settings_.recovery_rate_bytes);
+  return steered_rate_;
+}
+
+void BackgroundBudget::acquire(uint64_t size_bytes, std::function<void()> start) {
+  waiters_.push_back({size_bytes, std::move(start)});
+  if (!is_scheduled_) schedule_waiter();
+}
+
+void BackgroundBudget::schedule_waiter() {
+  const Duration delay = std::max(next_start_time_ - runtime_.get_time(), Duration(0));
+  if (delay > Duration(0)) was_limited_ = true;
+  is_scheduled_ = true;
+  runtime_.start_timer(delay, [this] { start_waiters(); });
+}
+
+void BackgroundBudget::start_waiters() {
+  const TimePoint now = runtime_.get_time();
+  idle_window_count_ = 0;
+  next_start_time_ = std::max(next_start_time_, now - kMaxBurst);
+  while (!waiters_.empty() && next_start_time_ <= now) {
+    const Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    const std::chrono::duration<double> cost(static_cast<double>(waiter.size_bytes) / get_rate());
+    next_start_time_ += std::chrono::duration_cast<Duration>(cost);
+    waiter.start();
+  }
+  is_scheduled_ = false;
+  if (!waiters_.empty()) schedule_waiter();
+}
+
+void BackgroundBudget::record_latency(Duration latency) {
+  const auto latency_ns = static_cast<double>(latency.count());
+  if (!is_busy()) {
+    // The steps balance where kLateFraction of the samples are above the baseline.
+    baseline_ns_ *=
+        latency_ns > baseline_ns_ ? 1 + kBaselineStep : 1 - kBaselineStep * kLateFraction;
+    return;
+  }
+  ++sample_count_;
+  if (latency_ns > std::max(baseline_ns_ * kLateFactor, baseline_ns_ + kLateSlackNs)) {
+    ++late_sample_count_;
+  }
+}
+
+void BackgroundBudget::steer_rate() {
+  if (!is_busy()) {
+    steered_rate_ = static_cast<double>(settings_.recovery_rate_bytes);
+    return;
+  }
+  if (static_cast<double>(late_sample_count_) >
+      static_cast<double>(sample_count_) * kLateFraction) {
+    steered_rate_ *= kRateDecrease;
+  } else if (was_limited_) {
+    steered_rate_ *= kRateIncrease;
+  }
+  steered_rate_ = std::max(std::min(steered_rate_, kMaxRate),
+                           static_cast<double>(settings_.recovery_floor_bytes));
+  sample_count_ = late_sample_count_ = 0;
+  was_limited_ = false;
+  if (waiters_.empty()) ++idle_window_count_;
+}
+
+}  // namespace picket

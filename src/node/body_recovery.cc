@@ -1,0 +1,215 @@
+#include "node/body_recovery.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "node/body_server.h"
+
+namespace picket {
+namespace {
+
+constexpr uint64_t kBatchBytes = uint64_t{256} << 10;
+constexpr size_t kMaxUrgentFetchCount = 32;
+constexpr Duration kReplyTimeout = std::chrono::seconds(5);
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+
+}  // namespace
+
+std::vector<NodeId> BodyRecovery::list_sources(GroupId group) const {
+  std::vector<NodeId> sources;
+  for (const Member member : list_holders(context_.map.get_group(group))) {
+    if (member.node != context_.self.node && context_.map.get_node(member.node).up &&
+        std::ranges::find(sources, member.node) == sources.end()) {
+      sources.push_back(member.node);
+    }
+  }
+  return sources;
+}
+
+bool BodyRecovery::needs_bodies(GroupId group) const {
+  const Group* found = groups_.find_group(group);
+  return found != nullptr && (found->get_primary() != nullptr || found->get_backup() != nullptr) &&
+         !found->get_replica().is_installing() && context_.store.get_missing_body_count(group) != 0;
+}
+
+size_t BodyRecovery::count_fetches(bool is_urgent) const {
+  return std::ranges::count(fetches_, is_urgent,
+                            [](const auto& fetch) { return fetch->is_urgent; });
+}
+
+void BodyRecovery::on_tick() {
+  const TimePoint now = context_.runtime.get_time();
+  std::erase_if(retry_times_, [now](const auto& item) { return item.second <= now; });
+  std::vector<Fetch*> expired;
+  for (const auto& fetch : fetches_) {
+    if (fetch->request_id != 0 &&
+        (now - fetch->request_time > kReplyTimeout || !context_.map.get_node(fetch->source).up)) {
+      expired.push_back(fetch.get());
+    }
+  }
+  for (Fetch* fetch : expired) {
+    PICKET_COVER("body_request_timed_out");
+    fetch->request_id = 0;
+    continue_fetch(*fetch);
+  }
+  missing_count_ = 0;
+  for (const auto& [id, group] : groups_.get_groups()) {
+    if (needs_bodies(id)) missing_count_ += context_.store.get_missing_body_count(id);
+  }
+  if (missing_count_ != 0) start_passes();
+}
+
+void BodyRecovery::start_passes() {
+  if (context_.map.recovery_paused || count_fetches(false) >= settings_.recovery_slots) return;
+  std::vector<std::pair<size_t, GroupId>> candidates;
+  for (const auto& [id, group] : groups_.get_groups()) {
+    const auto is_its_pass = [group_id = id](const auto& fetch) {
+      return fetch->group == group_id && !fetch->is_urgent;
+    };
+    if (!needs_bodies(id) || retry_times_.contains(id) ||
+        std::ranges::any_of(fetches_, is_its_pass)) {
+      continue;
+    }
+    const size_t copy_count =
+        std::ranges::count_if(context_.map.get_group(id).members, [this](Member member) {
+          return member != context_.self && is_member_up(context_.map, member);
+        });
+    candidates.emplace_back(copy_count, id);
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [copy_count, id] : candidates) {
+    if (count_fetches(false) >= settings_.recovery_slots) return;
+    Fetch& fetch = add_fetch(id, false);
+    fetch.cursor = "";
+    list_batch(fetch);
+  }
+}
+
+BodyRecovery::Fetch& BodyRecovery::add_fetch(GroupId group, bool is_urgent) {
+  Fetch& fetch = *fetches_.emplace_back(std::make_unique<Fetch>());
+  fetch.group = group;
+  fetch.is_urgent = is_urgent;
+  fetch.source_index = context_.runtime.get_random() % 2;
+  return fetch;
+}
+
+void BodyRecovery::fetch_urgently(GroupId group, const proto::ObjectRecord& record) {
+  const auto is_same_body = [&](const auto& fetch) {
+    return fetch->is_urgent && !fetch->records.empty() && fetch->records[0].key() == record.key();
+  };
+  if (count_fetches(true) >= kMaxUrgentFetchCount || std::ranges::any_of(fetches_, is_same_body)) {
+    return;
+  }
+  Fetch& fetch = add_fetch(group, true);
+  fetch.records.push_back(record);
+  send_request(fetch);
+}
+
+void BodyRecovery::list_batch(Fetch& fetch) {
+  if (!fetch.cursor || context_.map.recovery_paused || !needs_bodies(fetch.group)) {
+    finish_fetch(fetch);
+    return;
+  }
+  context_.store.list_missing_bodies(
+      fetch.group, *fetch.cursor, kMaxBodyRequestRecords,
+      fetch.lifetime.guard_callback([this, &fetch](Result<RecordPage> page) {
+        on_batch_listed(fetch, page.ok() ? *std::move(page) : RecordPage());
+      }));
+}
+
+void BodyRecovery::on_batch_listed(Fetch& fetch, RecordPage page) {
+  uint64_t cost = 0;
+  size_t count = 0;
+  while (count < page.records.size() && cost < kBatchBytes) {
+    cost += get_body_cost(page.records[count++]);
+  }
+  if (count == 0 || cost > context_.store.get_available_bytes()) {
+    finish_fetch(fetch);
+    return;
+  }
+  fetch.cursor.reset();
+  if (page.truncated || count < page.records.size()) fetch.cursor = page.records[count - 1].key();
+  page.records.resize(count);
+  fetch.records = std::move(page.records);
+  fetch.attempt_count = 0;
+  budget_.acquire(cost, fetch.lifetime.guard_callback([this, &fetch] { send_request(fetch); }));
+}
+
+void BodyRecovery::send_request(Fetch& fetch) {
+  const std::vector<NodeId> sources = list_sources(fetch.group);
+  if (fetch.attempt_count >= sources.size()) {
+    PICKET_COVER("body_unavailable");
+    list_batch(fetch);
+    return;
+  }
+  ++fetch.attempt_count;
+  fetch.source = sources[fetch.source_index % sources.size()];
+  fetch.request_id = ++context_.last_transfer_id;
+  fetch.request_time = context_.runtime.get_time();
+  proto::BodyRequest& request =
+      *context_.peers.add_message(fetch.source, Delivery::kData, fetch.group, {})
+           .mutable_body_request();
+  request.set_request_id(fetch.request_id);
+  request.set_is_urgent(fetch.is_urgent);
+  for (const proto::ObjectRecord& record : fetch.records) {
+    proto::ObjectRecord& requested = *request.add_records();
+    requested.set_key(record.key());
+    requested.set_size(record.size());
+    set_version(requested, get_version(record));
+  }
+}
+
+void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
+                            std::span<const Buffer> bodies) {
+  const auto found = std::ranges::find(fetches_, reply.request_id(),
+                                       [](const auto& fetch) { return fetch->request_id; });
+  if (reply.request_id() == 0 || found == fetches_.end() || (*found)->source != sender ||
+      std::cmp_not_equal(reply.record_indexes_size(), bodies.size())) {
+    return;
+  }
+  Fetch& fetch = **found;
+  fetch.request_id = 0;
+  if (!needs_bodies(fetch.group)) return finish_fetch(fetch);
+  for (int position = 0; position < reply.record_indexes_size(); ++position) {
+    const Buffer& body = bodies[position];
+    if (reply.record_indexes(position) >= fetch.records.size()) continue;
+    proto::ObjectRecord& record = fetch.records[reply.record_indexes(position)];
+    if (record.key().empty() || body.size() != record.size() ||
+        compute_checksum(body.view()) != record.checksum()) {
+      continue;
+    }
+    ++fetch.restore_count;
+    ++recovered_count_;
+    recovered_bytes_ += body.size();
+    fetch.has_restored = true;
+    context_.store.restore_body(fetch.group, record, body,
+                                fetch.lifetime.guard_callback([this, &fetch] {
+                                  if (--fetch.restore_count == 0) continue_fetch(fetch);
+                                }));
+    record.clear_key();
+  }
+  std::erase_if(fetch.records, [](const auto& record) { return record.key().empty(); });
+  if (fetch.restore_count == 0) continue_fetch(fetch);
+}
+
+void BodyRecovery::continue_fetch(Fetch& fetch) {
+  if (fetch.records.empty()) {
+    list_batch(fetch);
+  } else {
+    ++fetch.source_index;
+    send_request(fetch);
+  }
+}
+
+void BodyRecovery::finish_fetch(Fetch& fetch) {
+  if (!fetch.is_urgent) {
+    if (fetch.has_restored) {
+      context_.runtime.defer([this] { start_passes(); });
+    } else {
+      retry_times_[fetch.group] = context_.runtime.get_time() + kRetryDelay;
+    }
+  }
+  std::erase_if(fetches_, [&fetch](const auto& other) { return other.get() == &fetch; });
+}
+
+}  // namespace picket

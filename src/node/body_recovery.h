@@ -1,0 +1,76 @@
+// Fetches the bodies that this node's index names but its disk lacks.
+//
+// A few groups at a time walk their missing bodies in batches, those with the fewest other copies
+// first. Both ends pay their node's background budget. A body is immutable and is checked against
+// the index's checksum, so any holder may supply it, in any interval.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "node/background_budget.h"
+#include "node/group_table.h"
+
+namespace picket {
+
+class BodyRecovery {
+ public:
+  BodyRecovery(ReplicaContext& context, const NodeSettings& settings, GroupTable& groups,
+               BackgroundBudget& budget)
+      : context_(context), settings_(settings), groups_(groups), budget_(budget) {}
+
+  // Fetches one body that a client waits for, outside the slots and the budget.
+  void fetch_urgently(GroupId group, const proto::ObjectRecord& record);
+  void on_reply(NodeId sender, const proto::BodyReply& reply, std::span<const Buffer> bodies);
+  void on_tick();
+
+  [[nodiscard]] uint64_t get_missing_count() const { return missing_count_; }
+  [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
+  [[nodiscard]] uint64_t get_recovered_bytes() const { return recovered_bytes_; }
+
+ private:
+  // One pass over a group's missing bodies, or one urgent body.
+  struct Fetch {
+    GroupId group{};
+    bool is_urgent = false;
+    std::optional<std::string> cursor;         // Where the next batch starts; empty at the end.
+    std::vector<proto::ObjectRecord> records;  // What the current batch still lacks.
+    size_t source_index = 0;
+    size_t attempt_count = 0;  // Sources asked for the current batch.
+    NodeId source{};
+    uint64_t request_id = 0;  // Set while a reply is awaited.
+    TimePoint request_time;
+    size_t restore_count = 0;  // Bodies on their way to the disk.
+    bool has_restored = false;
+    Lifetime lifetime;
+  };
+
+  [[nodiscard]] std::vector<NodeId> list_sources(GroupId group) const;
+  [[nodiscard]] bool needs_bodies(GroupId group) const;
+  [[nodiscard]] size_t count_fetches(bool is_urgent) const;
+  void start_passes();
+  Fetch& add_fetch(GroupId group, bool is_urgent);
+  void list_batch(Fetch& fetch);
+  void on_batch_listed(Fetch& fetch, RecordPage page);
+  void send_request(Fetch& fetch);
+  void continue_fetch(Fetch& fetch);
+  void finish_fetch(Fetch& fetch);
+
+  ReplicaContext& context_;
+  const NodeSettings& settings_;
+  GroupTable& groups_;
+  BackgroundBudget& budget_;
+  std::vector<std::unique_ptr<Fetch>> fetches_;
+  std::map<GroupId, TimePoint> retry_times_;  // Of groups whose last pass restored nothing.
+  uint64_t missing_count_ = 0;
+  uint64_t recovered_count_ = 0;
+  uint64_t recovered_bytes_ = 0;
+};
+
+}  // namespace picket

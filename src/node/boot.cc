@@ -1,0 +1,136 @@
+#include "node/boot.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "group/quorum.h"
+
+namespace picket {
+
+Boot::Boot(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& marker,
+           const NodeIdentity& identity, RecoveredState recovered)
+    : runtime_(runtime),
+      store_(store),
+      monitors_(monitors),
+      marker_(marker),
+      identity_(identity),
+      recovered_(std::move(recovered)),
+      nonce_(runtime.get_random()) {}
+
+void Boot::send_request() {
+  if (reply_) return;
+  if (recovered_.boot.incarnation != 0 && recovered_.boot.node != identity_.id) {
+    runtime_.stop(fmt::format("cannot start as node {}: the data directory belongs to node {}",
+                              to_number(identity_.id), to_number(recovered_.boot.node)));
+    return;
+  }
+  proto::MonitorMessage message;
+  proto::BootRequest& request = *message.mutable_boot_request();
+  request.set_node(to_number(identity_.id));
+  request.set_nonce(nonce_);
+  request.set_address(identity_.address);
+  request.set_host(identity_.host);
+  request.set_rack(identity_.rack);
+  request.set_weight(identity_.weight);
+  request.set_cluster_id(recovered_.boot.cluster_id);
+  request.set_incarnation(recovered_.boot.incarnation);
+  request.set_last_boot_id(to_number(recovered_.boot.boot_id));
+  for (const RecoveredGroup& group : recovered_.groups) {
+    proto::ReplicaPosition& position = *request.add_replicas();
+    position.set_group(to_number(group.group));
+    set_version(position, group.log.empty() ? get_version(group.base)
+                                            : get_version(group.log.back().entry.object()));
+  }
+  monitors_.send_to_leader(message);
+}
+
+void Boot::on_reply(const Endpoint& sender, const proto::BootReply& reply) {
+  if (reply_ || reply.nonce() != nonce_) return;
+  if (!reply.error().empty()) {
+    runtime_.stop(reply.error());
+    return;
+  }
+  reply_ = reply;
+  monitors_.note_epoch(Epoch{reply.boot_id()}, sender);
+}
+
+std::optional<BootResult> Boot::advance() {
+  if (!reply_ || monitors_.get_map().epoch < Epoch{reply_->boot_id()}) return std::nullopt;
+  if (!boot_position_) record_boot(*reply_);
+  if (store_.get_durable_position() < boot_position_) return std::nullopt;
+  // Until now the old marker was the evidence of a rollback. From now on the disk is.
+  marker_.reset({boot_, store_.get_durable_position()}, verified_groups_);
+  return BootResult{boot_, std::move(recovered_.groups)};
+}
+
+std::optional<HostMarker::Contents> Boot::read_own_marker() const {
+  const std::optional<HostMarker::Contents> contents = marker_.read_contents();
+  if (!contents || contents->boot.cluster_id != boot_.cluster_id ||
+      contents->boot.node != boot_.node || contents->boot.incarnation != boot_.incarnation) {
+    return std::nullopt;
+  }
+  return contents;
+}
+
+bool Boot::is_disk_behind(const proto::BootReply& reply) const {
+  if (recovered_.boot.incarnation == 0) return false;
+  if (recovered_.boot.incarnation != reply.incarnation()) return true;
+  const std::pair disk(recovered_.boot.boot_id, recovered_.position);
+  const std::optional<HostMarker::Contents> marker = read_own_marker();
+  // A process that reported nothing may have died before it recorded its boot id.
+  return (marker && disk < std::pair(marker->boot.boot_id, marker->position)) ||
+         (reply.reported_store_position() != 0 &&
+          disk < std::pair(BootId{reply.previous_boot_id()}, reply.reported_store_position()));
+}
+
+bool Boot::is_marker_current(const proto::BootReply& reply) const {
+  const std::optional<HostMarker::Contents> marker = read_own_marker();
+  return marker && marker->boot.boot_id == recovered_.boot.boot_id &&
+         marker->boot.boot_id == BootId{reply.previous_boot_id()};
+}
+
+void Boot::record_boot(const proto::BootReply& reply) {
+  boot_ = {reply.cluster_id(), identity_.id, reply.incarnation(), BootId{reply.boot_id()}};
+  const bool is_behind = is_disk_behind(reply);
+  if (is_behind) {
+    PICKET_COVER("boot_from_old_disk");
+    log(LogLevel::kWarning, "the data directory is older than what this node had stored");
+  }
+  if (is_behind || recovered_.damaged) mark_groups_rolled_back(is_behind);
+  const bool keeps_flags = is_marker_current(reply);
+  for (const RecoveredGroup& group : recovered_.groups) {
+    if ((keeps_flags && !group.rolled_back && marker_.is_verified(group.group)) ||
+        PICKET_WEAKENED("trust_restarted_disk")) {
+      verified_groups_.push_back(group.group);
+    }
+  }
+  log(LogLevel::kInfo, "node {} boots as incarnation {} in epoch {}: {} replicas, {} verified",
+      to_number(identity_.id), boot_.incarnation, reply.boot_id(), recovered_.groups.size(),
+      verified_groups_.size());
+  boot_position_ = store_.write_boot_record(boot_);
+}
+
+// A group that the map assigns to this node, but that the disk lacks, may have been lost whole.
+void Boot::mark_groups_rolled_back(bool include_recovered) {
+  std::set<GroupId> recovered_ids;
+  for (RecoveredGroup& group : recovered_.groups) {
+    recovered_ids.insert(group.group);
+    if (!include_recovered) continue;
+    group.rolled_back = true;
+    store_.set_rolled_back(group.group, true);
+  }
+  const ClusterMap& map = monitors_.get_map();
+  for (uint32_t index = 0; index < map.groups.size(); ++index) {
+    const GroupId group{index};
+    if (recovered_ids.contains(group) ||
+        !contains_member(list_replicas(map.get_group(group)), {boot_.node, boot_.incarnation})) {
+      continue;
+    }
+    recovered_.groups.push_back({.group = group, .rolled_back = true});
+    store_.set_rolled_back(group, true);
+  }
+}
+
+}  // namespace picket

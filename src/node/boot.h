@@ -1,0 +1,52 @@
+// The start of a node process (S3, S14): get a boot id from the monitors, wait for its map, decide
+// how far the disk can be trusted, and record that durably. The node answers nothing before.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "monitor_client/monitor_client.h"
+#include "node/host_marker.h"
+#include "node/node.h"
+
+namespace picket {
+
+struct BootResult {
+  BootRecord boot;
+  std::vector<RecoveredGroup> groups;  // HostMarker::is_verified() has their flags.
+};
+
+class Boot {
+ public:
+  Boot(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& marker,
+       const NodeIdentity& identity, RecoveredState recovered);
+
+  // Call it again until the reply arrives.
+  void send_request();
+  void on_reply(const Endpoint& sender, const proto::BootReply& reply);
+  // Call it after each reply, map and sync, until it returns the result.
+  std::optional<BootResult> advance();
+
+ private:
+  [[nodiscard]] bool is_disk_behind(const proto::BootReply& reply) const;
+  [[nodiscard]] bool is_marker_current(const proto::BootReply& reply) const;
+  [[nodiscard]] std::optional<HostMarker::Contents> read_own_marker() const;
+  void record_boot(const proto::BootReply& reply);
+  void mark_groups_rolled_back(bool include_recovered);
+
+  Runtime& runtime_;
+  Store& store_;
+  MonitorClient& monitors_;
+  HostMarker& marker_;
+  const NodeIdentity& identity_;
+  RecoveredState recovered_;
+  uint64_t nonce_;
+  std::optional<proto::BootReply> reply_;
+  BootRecord boot_;
+  std::vector<GroupId> verified_groups_;
+  std::optional<StorePosition> boot_position_;
+};
+
+}  // namespace picket

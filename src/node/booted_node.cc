@@ -1,0 +1,195 @@
+#include "node/booted_node.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace picket {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Timeouts are checked on every tick, and the groups run on every second one.
+constexpr uint64_t kTicksPerHeartbeat = 4;
+constexpr uint64_t kTicksPerGroupTick = 2;
+constexpr Duration kReportInterval = milliseconds(400);
+// Changed groups are reported at most, and unchanged ones at least, this often.
+constexpr Duration kMinGroupReportInterval = milliseconds(150);
+constexpr Duration kMaxGroupReportInterval = milliseconds(3000);
+// Compaction's rate alone, and its share of the budget beside recovery or scrub.
+constexpr uint64_t kIdleCompactionRate = uint64_t{256} << 20;
+constexpr double kCompactionShare = 0.25;
+
+}  // namespace
+
+BootedNode::BootedNode(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& marker,
+                       const NodeSettings& settings, BootResult result)
+    : settings_(settings),
+      monitors_(monitors),
+      leases_(settings.group, monitors.get_map(), result.boot.boot_id),
+      peers_(runtime, store, monitors.get_map(), leases_),
+      clients_(runtime, monitors.get_map(), result.boot.boot_id),
+      watcher_(runtime, settings, monitors.get_map(), peers_),
+      budget_(runtime, settings),
+      groups_(context_, marker, watcher_, budget_, [this] { request_router_.schedule_retry(); }),
+      context_{runtime,
+               store,
+               settings.group,
+               monitors.get_map(),
+               {result.boot.node, result.boot.incarnation},
+               result.boot.boot_id,
+               leases_,
+               peers_,
+               clients_,
+               groups_,
+               PICKET_WEAKENED("no_lease_at_boot")
+                   ? runtime.get_time()
+                   : runtime.get_time() + settings.group.lease_duration},
+      recovery_(context_, settings, groups_, budget_),
+      scrubber_(context_, settings, groups_, budget_),
+      peer_router_(context_, groups_, watcher_, budget_, recovery_),
+      request_router_(context_, settings, groups_, recovery_) {
+  if (!check_identity()) return;
+  groups_.load_groups(std::move(result.groups));
+  watcher_.send_heartbeats();
+  send_report(true);
+  schedule_tick();
+}
+
+bool BootedNode::check_identity() {
+  const NodeId id = context_.self.node;
+  if (to_number(id) < context_.map.nodes.size() && !context_.map.is_retired(context_.self) &&
+      context_.map.get_node(id).boot_id == context_.boot_id) {
+    return true;
+  }
+  is_exiting_ = true;
+  context_.runtime.stop(fmt::format(
+      "node {} was removed from the cluster, or another process has started with its id",
+      to_number(id)));
+  return false;
+}
+
+void BootedNode::on_map(const MapChange& change) {
+  if (!check_identity()) return;
+  groups_.on_map(change.groups);
+  // The monitors trust a group's report only if it was made under the map of its last change.
+  if (std::ranges::any_of(change.groups, [this](GroupId id) { return groups_.find_group(id); }) ||
+      std::ranges::any_of(change.nodes, [this](NodeId id) {
+        return id == context_.self.node || watcher_.is_peer(id);
+      })) {
+    has_unreported_groups_ = true;
+  }
+  peer_router_.retry_messages();
+  request_router_.schedule_retry();
+}
+
+void BootedNode::on_leader_change() { send_report(true); }
+
+void BootedNode::on_connection_refused(NodeId node) {
+  watcher_.on_connection_refused(node);
+  if (watcher_.take_suspect_change()) send_report(false);
+}
+
+void BootedNode::schedule_tick() {
+  const Duration interval = settings_.heartbeat_interval / kTicksPerHeartbeat;
+  tick_due_time_ = context_.runtime.get_time() + interval;
+  context_.runtime.start_timer(interval, [this] { on_tick(); });
+}
+
+void BootedNode::on_tick() {
+  const Duration tick_delay = context_.runtime.get_time() - tick_due_time_;
+  schedule_tick();
+  // A late timer means a busy loop, which delays requests before they are even read.
+  budget_.record_latency(tick_delay);
+  watcher_.check_timeouts(tick_delay);
+  if (++tick_count_ % kTicksPerGroupTick == 0) {
+    groups_.on_tick();
+    recovery_.on_tick();
+    scrubber_.on_tick();
+    peer_router_.retry_messages();
+    request_router_.schedule_retry();
+    budget_.steer_rate();
+    context_.store.set_compaction_rate(
+        budget_.is_busy() ? static_cast<uint64_t>(budget_.get_rate() * kCompactionShare)
+                          : kIdleCompactionRate);
+  }
+  if (tick_count_ % kTicksPerHeartbeat == 0) watcher_.send_heartbeats();
+  send_report_if_due();
+  if (exit_deadline_) exit_if_safe();
+}
+
+void BootedNode::send_report_if_due() {
+  const TimePoint now = context_.runtime.get_time();
+  if (groups_.take_report_change()) has_unreported_groups_ = true;
+  const bool include_groups =
+      now - group_report_time_ >=
+      (has_unreported_groups_ ? kMinGroupReportInterval : kMaxGroupReportInterval);
+  if (watcher_.take_suspect_change() || include_groups || now - report_time_ >= kReportInterval) {
+    send_report(include_groups);
+  }
+}
+
+void BootedNode::send_report(bool include_groups) {
+  proto::MonitorMessage message;
+  proto::NodeReport& report = *message.mutable_node_report();
+  report.set_node(to_number(context_.self.node));
+  report.set_boot_id(to_number(context_.boot_id));
+  report.set_report_sequence(++report_sequence_);
+  report.set_map_epoch(to_number(context_.map.epoch));
+  watcher_.fill_report(report);
+  *report.mutable_disk() = context_.store.get_disk_report();
+  *report.mutable_scrub() = scrubber_.get_report();
+  report.set_store_position(context_.store.get_durable_position());
+  report.set_stopping(exit_deadline_.has_value());
+  report.set_missing_body_count(recovery_.get_missing_count());
+  report.set_recovered_body_count(recovery_.get_recovered_count());
+  report.set_recovered_bytes(recovery_.get_recovered_bytes());
+  report_time_ = context_.runtime.get_time();
+  if (include_groups) {
+    group_report_time_ = report_time_;
+    has_unreported_groups_ = false;
+    report.set_has_groups(true);
+    for (const auto& [id, group] : groups_.get_groups()) {
+      if (const Primary* primary = group->get_primary()) primary->fill_report(*report.add_groups());
+    }
+  }
+  monitors_.send_to_leader(message);
+}
+
+void BootedNode::shut_down() {
+  if (exit_deadline_) return;
+  log(LogLevel::kInfo, "handing over primaries before stopping");
+  exit_deadline_ = context_.runtime.get_time() + settings_.shutdown_timeout;
+  send_report(true);
+}
+
+void BootedNode::exit_if_safe() {
+  const size_t unsafe_count = std::ranges::count_if(groups_.get_groups(), [](const auto& item) {
+    const Backup* backup = item.second->get_backup();
+    return item.second->get_primary() != nullptr ||
+           (backup != nullptr && !backup->are_others_complete());
+  });
+  if (is_exiting_ || (unsafe_count != 0 && context_.runtime.get_time() < exit_deadline_)) return;
+  if (unsafe_count != 0) {
+    log(LogLevel::kWarning, "stopping although {} groups lack two other complete copies",
+        unsafe_count);
+  }
+  is_exiting_ = true;
+  context_.store.write_checkpoint([this] { context_.runtime.stop(""); });
+}
+
+std::vector<ReplicaStatus> BootedNode::get_replica_statuses() const {
+  std::vector<ReplicaStatus> statuses;
+  for (const auto& [id, group] : groups_.get_groups()) {
+    const Replica& replica = group->get_replica();
+    const GroupLog& log = replica.get_log();
+    statuses.push_back(
+        {id, replica.get_record().interval_epoch, groups_.find_active_primary(id) != nullptr,
+         replica.is_verified(), replica.is_rolled_back(), log.get_last_version(),
+         log.get_commit_sequence(), log.get_applied_sequence(),
+         log.get_last_sequence() - log.get_base_sequence(), replica.get_requests().size()});
+  }
+  return statuses;
+}
+
+}  // namespace picket

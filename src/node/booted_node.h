@@ -1,0 +1,73 @@
+// A node from the end of its boot on: it wires the parts together, drives their timers and reports
+// to the monitors.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "monitor_client/monitor_client.h"
+#include "node/body_recovery.h"
+#include "node/boot.h"
+#include "node/group_table.h"
+#include "node/peer_router.h"
+#include "node/request_router.h"
+#include "node/scrubber.h"
+
+namespace picket {
+
+class BootedNode {
+ public:
+  BootedNode(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& marker,
+             const NodeSettings& settings, BootResult result);
+
+  void on_map(const MapChange& change);
+  void on_leader_change();
+  void on_durable() { groups_.on_durable(); }
+  void on_peer_message(NodeId sender, const proto::PeerMessage& message,
+                       std::span<const Buffer> bodies) {
+    peer_router_.on_message(sender, message, bodies);
+  }
+  void on_client_request(const Endpoint& client, const proto::ClientRequest& request,
+                         std::span<const Buffer> bodies) {
+    request_router_.on_request(client, request, bodies);
+  }
+  void on_connection_refused(NodeId node);
+  void shut_down();
+
+  [[nodiscard]] std::vector<ReplicaStatus> get_replica_statuses() const;
+  void collect_metrics(MetricSink& sink) const;
+
+ private:
+  [[nodiscard]] bool check_identity();
+  void schedule_tick();
+  void on_tick();
+  void send_report_if_due();
+  void send_report(bool include_groups);
+  void exit_if_safe();
+
+  const NodeSettings& settings_;
+  MonitorClient& monitors_;
+  LeaseTable leases_;
+  PeerOutbox peers_;
+  ClientOutbox clients_;
+  PeerWatcher watcher_;
+  BackgroundBudget budget_;
+  GroupTable groups_;
+  ReplicaContext context_;
+  BodyRecovery recovery_;
+  Scrubber scrubber_;
+  PeerRouter peer_router_;
+  RequestRouter request_router_;
+
+  uint64_t tick_count_ = 0;
+  TimePoint tick_due_time_;
+  uint64_t report_sequence_ = 0;
+  TimePoint report_time_;
+  TimePoint group_report_time_;
+  bool has_unreported_groups_ = true;
+  std::optional<TimePoint> exit_deadline_;
+  bool is_exiting_ = false;
+};
+
+}  // namespace picket

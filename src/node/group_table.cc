@@ -1,0 +1,123 @@
+#include "node/group_table.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace picket {
+
+void GroupTable::load_groups(std::vector<RecoveredGroup> recovered) {
+  for (RecoveredGroup& group : recovered) {
+    if (to_number(group.group) < context_.map.groups.size()) {
+      add_group(std::move(group));
+    } else {
+      log(LogLevel::kWarning, "group {} is on the disk but not in the map; leaving it there",
+          to_number(group.group));
+    }
+  }
+  std::vector<GroupId> all_groups(context_.map.groups.size());
+  std::ranges::generate(all_groups, [index = 0U]() mutable { return GroupId{index++}; });
+  on_map(all_groups);
+}
+
+void GroupTable::add_group(RecoveredGroup recovered) {
+  const GroupId id = recovered.group;
+  auto group = std::make_unique<Group>(context_, std::move(recovered), marker_.is_verified(id));
+  groups_by_id_[id] = group.get();
+  groups_[id] = std::move(group);
+}
+
+// Any incarnation counts: the disk of a retired member may have returned with the last copy.
+bool GroupTable::is_holder(GroupId id) const {
+  const GroupRecord& record = context_.map.get_group(id);
+  const auto contains_node = [this](std::span<const Member> members) {
+    return std::ranges::find(members, context_.self.node, &Member::node) != members.end();
+  };
+  return contains_node(get_members(record)) || contains_node(record.next_members) ||
+         contains_node(record.learners) || contains_node(record.former_members);
+}
+
+void GroupTable::on_map(const std::vector<GroupId>& changed_groups) {
+  for (const GroupId id : changed_groups) {
+    if (is_holder(id) && find_group(id) == nullptr) add_group({.group = id});
+  }
+  std::set<NodeId> peers;
+  stray_groups_.clear();
+  for (const auto& [id, group] : groups_) {
+    group->on_map();
+    if (!is_holder(id)) stray_groups_.insert(id);
+    if (group->get_primary() == nullptr && group->get_backup() == nullptr) continue;
+    for (const Member member : list_replicas(context_.map.get_group(id))) {
+      if (member.node != context_.self.node &&
+          context_.map.get_node(member.node).incarnation != 0) {
+        peers.insert(member.node);
+      }
+    }
+  }
+  watcher_.set_peers(peers);
+  erase_stray_groups();
+}
+
+// The map names a former member until all three members hold everything, so a stray is never the
+// last copy, unless the map is older than the data (monitors rebuilt from a backup).
+void GroupTable::erase_stray_groups() {
+  std::erase_if(stray_groups_, [this](GroupId id) {
+    const Replica& replica = groups_.at(id)->get_replica();
+    if (replica.is_installing() ||
+        replica.get_log().get_last_version().epoch > replica.get_record().interval_epoch) {
+      return false;
+    }
+    PICKET_COVER("stray_replica_erased");
+    marker_.set_verified(id, false);
+    groups_by_id_.erase(id);
+    groups_.erase(id);
+    context_.store.remove_group(id);
+    return true;
+  });
+}
+
+Group* GroupTable::find_group(GroupId id) const {
+  const auto found = groups_by_id_.find(id);
+  return found == groups_by_id_.end() ? nullptr : found->second;
+}
+
+Primary* GroupTable::find_active_primary(GroupId id) const {
+  const Group* group = find_group(id);
+  Primary* primary = group == nullptr ? nullptr : group->get_primary();
+  return primary != nullptr && primary->is_active() ? primary : nullptr;
+}
+
+void GroupTable::wait_for_durable(GroupId group, StorePosition position, uint64_t size_bytes) {
+  durable_waiters_.push_back({position, group, size_bytes});
+  queued_bytes_ += size_bytes;
+}
+
+void GroupTable::on_durable() {
+  const StorePosition position = context_.store.get_durable_position();
+  marker_.set_position(position);
+  while (!durable_waiters_.empty() && durable_waiters_.front().position <= position) {
+    const DurableWaiter waiter = durable_waiters_.front();
+    durable_waiters_.pop_front();
+    queued_bytes_ -= waiter.size_bytes;
+    if (Group* group = find_group(waiter.group)) group->on_durable();
+  }
+}
+
+void GroupTable::on_grant() {
+  if (grant_waiters_.empty()) return;
+  for (const GroupId id : std::exchange(grant_waiters_, {})) {
+    if (Group* group = find_group(id)) group->on_grant();
+  }
+}
+
+void GroupTable::on_tick() {
+  for (const auto& [id, group] : groups_) group->on_tick();
+  erase_stray_groups();
+}
+
+void GroupTable::on_group_active() {
+  has_report_change_ = true;
+  on_group_active_();
+}
+
+}  // namespace picket

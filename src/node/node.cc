@@ -1,0 +1,148 @@
+#include "node/node.h"
+
+#include "monitor_client/monitor_client.h"
+#include "node/boot.h"
+#include "node/booted_node.h"
+
+namespace picket {
+namespace {
+
+constexpr Duration kBootRetryInterval = std::chrono::milliseconds(250);
+
+// Gives each event to the boot, and once that has finished to the booted node.
+class NodeProcess final : public Node {
+ public:
+  NodeProcess(Runtime& runtime, Store& store, std::span<char> marker, const NodeSettings& settings,
+              NodeIdentity identity, std::function<void(const ClusterMap&)> on_map)
+      : runtime_(runtime),
+        store_(store),
+        marker_(marker),
+        settings_(settings),
+        identity_(std::move(identity)),
+        on_map_(std::move(on_map)),
+        monitors_(
+            MonitorClient::create(runtime, {Role::kNode, identity_.monitor_addresses,
+                                            [this](const MapChange& change) { on_new_map(change); },
+                                            [this] { on_leader_change(); }})) {
+    runtime_.set_handler(this);
+    RecoveredState recovered = store_.start({[this] { on_durable(); }, [](GroupId /*group*/) {}});
+    boot_ = std::make_unique<Boot>(runtime_, store_, *monitors_, marker_, identity_,
+                                   std::move(recovered));
+    repeat_boot_request();
+  }
+
+  void on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                  std::span<const Buffer> bodies) override {
+    if (envelope.has_monitor()) {
+      on_monitor_message(sender, envelope.monitor(), bodies);
+    } else if (!booted_) {
+      return;
+    } else if (envelope.has_client_request()) {
+      booted_->on_client_request(sender, envelope.client_request(), bodies);
+      // A client cannot supply a map, so this asks the monitors.
+      note_epoch(envelope.client_request().map_epoch(), sender);
+    } else if (envelope.has_peer() && sender.role == Role::kNode) {
+      booted_->on_peer_message(NodeId{static_cast<uint32_t>(sender.id)}, envelope.peer(), bodies);
+      note_epoch(envelope.peer().map_epoch(), sender);
+    }
+  }
+
+  void on_connection_lost(const Endpoint& peer, bool refused) override {
+    monitors_->on_connection_lost(peer, refused);
+    if (booted_ && refused && peer.role == Role::kNode) {
+      booted_->on_connection_refused(NodeId{static_cast<uint32_t>(peer.id)});
+    }
+  }
+
+  void shut_down() override {
+    if (booted_) {
+      booted_->shut_down();
+    } else {
+      runtime_.stop("");
+    }
+  }
+
+  [[nodiscard]] bool is_booted() const override { return booted_ != nullptr; }
+  [[nodiscard]] const ClusterMap& get_map() const override { return monitors_->get_map(); }
+
+  [[nodiscard]] std::vector<ReplicaStatus> get_replica_statuses() const override {
+    return booted_ ? booted_->get_replica_statuses() : std::vector<ReplicaStatus>();
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    if (booted_) booted_->collect_metrics(sink);
+    store_.collect_metrics(sink);
+  }
+
+ private:
+  void note_epoch(uint64_t epoch, const Endpoint& source) {
+    if (Epoch{epoch} > get_map().epoch) monitors_->note_epoch(Epoch{epoch}, source);
+  }
+
+  void on_monitor_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                          std::span<const Buffer> bodies) {
+    if (!message.has_boot_reply()) {
+      monitors_->on_message(sender, message, bodies);
+    } else if (boot_ && sender.role == Role::kMonitor) {
+      boot_->on_reply(sender, message.boot_reply());
+      advance_boot();
+    }
+  }
+
+  void on_new_map(const MapChange& change) {
+    if (on_map_) on_map_(get_map());
+    if (booted_) {
+      booted_->on_map(change);
+    } else {
+      advance_boot();
+    }
+  }
+
+  void on_leader_change() {
+    if (booted_) booted_->on_leader_change();
+    if (boot_) boot_->send_request();
+  }
+
+  void on_durable() {
+    if (booted_) {
+      booted_->on_durable();
+    } else {
+      advance_boot();
+    }
+  }
+
+  void repeat_boot_request() {
+    if (!boot_) return;
+    boot_->send_request();
+    runtime_.start_timer(kBootRetryInterval, [this] { repeat_boot_request(); });
+  }
+
+  void advance_boot() {
+    std::optional<BootResult> result = boot_->advance();
+    if (!result) return;
+    boot_.reset();
+    booted_ = std::make_unique<BootedNode>(runtime_, store_, *monitors_, marker_, settings_,
+                                           std::move(*result));
+  }
+
+  Runtime& runtime_;
+  Store& store_;
+  HostMarker marker_;
+  const NodeSettings& settings_;
+  NodeIdentity identity_;
+  std::function<void(const ClusterMap&)> on_map_;
+  std::unique_ptr<MonitorClient> monitors_;
+  std::unique_ptr<Boot> boot_;
+  std::unique_ptr<BootedNode> booted_;
+};
+
+}  // namespace
+
+std::unique_ptr<Node> Node::start(Runtime& runtime, Store& store, std::span<char> marker,
+                                  const NodeSettings& settings, NodeIdentity identity,
+                                  std::function<void(const ClusterMap&)> on_map) {
+  return std::make_unique<NodeProcess>(runtime, store, marker, settings, std::move(identity),
+                                       std::move(on_map));
+}
+
+}  // namespace picket

@@ -1,0 +1,66 @@
+// The metrics of a booted node.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "node/booted_node.h"
+
+namespace picket {
+
+void BootedNode::collect_metrics(MetricSink& sink) const {
+  const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value,
+                               std::string_view labels = {}) {
+    sink.add_counter(name, help, static_cast<double>(value), labels);
+  };
+  const auto add_gauge = [&](std::string_view name, std::string_view help, auto value) {
+    sink.add_gauge(name, help, static_cast<double>(value), {});
+  };
+  using Request = proto::ClientRequest;
+  for (const auto& [operation, name] :
+       {std::pair(Request::kRead, "read"), std::pair(Request::kWrite, "write"),
+        std::pair(Request::kList, "list")}) {
+    add_counter("node_requests_total", "Client requests received.",
+                request_router_.get_request_count(operation),
+                fmt::format("operation=\"{}\"", name));
+  }
+  for (int number = 0; number < proto::ReplyStatus_ARRAYSIZE; ++number) {
+    const auto status = static_cast<proto::ReplyStatus>(number);
+    const std::string name = proto::ReplyStatus_Name(status).substr(sizeof("REPLY"));
+    add_counter("node_replies_total", "Replies sent to clients.", clients_.get_reply_count(status),
+                fmt::format("status=\"{}\"", boost::algorithm::to_lower_copy(name)));
+  }
+  const ReplicaCounters& counters = context_.counters;
+  add_counter("node_activations_total", "Intervals activated as primary.",
+              counters.activation_count);
+  add_counter("node_snapshots_installed_total", "Group snapshots installed.",
+              counters.installed_snapshot_count);
+  add_counter("node_stale_messages_total", "Peers' messages rejected for a stale epoch.",
+              counters.stale_message_count);
+  add_counter("node_duplicate_writes_total", "Retried writes answered from the request-id table.",
+              counters.duplicate_write_count);
+  add_counter("node_quorum_reads_total",
+              "Reads that waited for a quorum because no lease was held.",
+              counters.quorum_read_count);
+  add_counter("node_recovered_bytes_total", "Bytes of bodies fetched from other nodes.",
+              recovery_.get_recovered_bytes());
+  add_counter("node_scrub_mismatches_total",
+              "Damaged bodies and differing indexes found by scrubs.",
+              scrubber_.get_total_mismatch_count());
+
+  const std::vector<ReplicaStatus> statuses = get_replica_statuses();
+  add_gauge("node_map_epoch", "The epoch of the node's map.", to_number(context_.map.epoch));
+  add_gauge("node_replicas", "Group replicas held.", statuses.size());
+  add_gauge("node_active_primaries", "Groups served as primary.",
+            std::ranges::count(statuses, true, &ReplicaStatus::is_active_primary));
+  add_gauge("node_unverified_replicas", "Replicas that have not caught up since the boot.",
+            std::ranges::count(statuses, false, &ReplicaStatus::verified));
+  add_gauge("node_missing_bodies", "Bodies still to fetch.", recovery_.get_missing_count());
+  add_gauge("node_held_requests", "Requests that wait for a map or for peering.",
+            request_router_.get_held_count());
+  add_gauge("node_write_queue_bytes", "Bytes that wait for the disk.", groups_.get_queued_bytes());
+  add_gauge("node_background_rate_bytes", "Bytes per second that recovery and scrub may use.",
+            budget_.get_rate());
+}
+
+}  // namespace picket

@@ -1,0 +1,60 @@
+// Takes apart the batches that other nodes send: it records the heartbeat and the grant, and gives
+// each message to its group. A message of an interval that this node's map does not have yet waits,
+// for a bounded time, for that map (S2).
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "node/body_recovery.h"
+#include "node/group_table.h"
+#include "node/peer_watcher.h"
+
+namespace picket {
+
+class PeerRouter {
+ public:
+  PeerRouter(ReplicaContext& context, GroupTable& groups, PeerWatcher& watcher,
+             BackgroundBudget& budget, BodyRecovery& recovery)
+      : context_(context),
+        groups_(groups),
+        watcher_(watcher),
+        budget_(budget),
+        recovery_(recovery) {}
+
+  void on_message(NodeId sender, const proto::PeerMessage& message, std::span<const Buffer> bodies);
+  // Call after every new map, and periodically.
+  void retry_messages();
+
+ private:
+  struct Origin {
+    NodeId node{};
+    BootId boot_id{};
+    Epoch map_epoch{};
+    TimePoint arrival_time;
+  };
+  struct HeldMessage {
+    Origin origin;
+    proto::GroupMessage message;
+    std::vector<Buffer> bodies;
+    size_t size_bytes = 0;
+  };
+
+  // Returns false if the message must wait for the sender's map.
+  bool deliver_message(const Origin& origin, const proto::GroupMessage& message,
+                       std::span<const Buffer> bodies);
+  void hold_message(const Origin& origin, const proto::GroupMessage& message,
+                    std::span<const Buffer> bodies);
+
+  ReplicaContext& context_;
+  GroupTable& groups_;
+  PeerWatcher& watcher_;
+  BackgroundBudget& budget_;
+  BodyRecovery& recovery_;
+  std::deque<HeldMessage> held_;
+  size_t held_bytes_ = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,183 @@
+#include "node/read_handler.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/storage_key.h"
+
+namespace picket {
+
+ReadHandler::Read ReadHandler::describe_read(const ClientCall& call,
+                                             const proto::ReadRequest& request,
+                                             const Group& group) const {
+  const Replica& replica = group.get_replica();
+  Read read{call, replica.get_id(), replica.get_record().interval_epoch, get_version(request),
+            request.include_body()};
+  if (get_key_space(request.key()) == KeySpace::kObject) {
+    const auto bucket = context_.map.buckets.find(get_bucket_id(request.key()));
+    read.is_bucket_deleting = bucket == context_.map.buckets.end() || bucket->second.deleting;
+  }
+  if (request.has_range()) read.range.emplace(request.range_offset(), request.range_length());
+  return read;
+}
+
+void ReadHandler::read_as_primary(const ClientCall& call, const proto::ReadRequest& request,
+                                  Group& group) {
+  const Replica& replica = group.get_replica();
+  const Read read = describe_read(call, request, group);
+  ReadGate& gate = group.get_primary()->get_reads();
+  if (gate.is_key_readable(request.key(), call.arrival_stamp)) {
+    read_state(read, request.key(), replica, replica.get_log().get_commit_sequence());
+    return;
+  }
+  ++pending_count_;
+  gate.wait_for_key(request.key(), call.arrival_stamp,
+                    [this, read, key = request.key(), &replica](bool is_ready) {
+                      --pending_count_;
+                      if (is_ready) {
+                        read_state(read, key, replica, replica.get_log().get_commit_sequence());
+                      } else if (replica.get_record().interval_epoch != read.interval_epoch) {
+                        context_.clients.send_stale_epoch(read.call, read.group);
+                      } else {
+                        context_.clients.send_status(read.call, proto::REPLY_UNAVAILABLE);
+                      }
+                    });
+}
+
+void ReadHandler::read_as_backup(const ClientCall& call, const proto::ReadRequest& request,
+                                 Group& group) {
+  const GroupLog& log = group.get_replica().get_log();
+  read_state(describe_read(call, request, group), request.key(), group.get_replica(),
+             PICKET_WEAKENED("hedge_ignores_uncommitted") ? log.get_applied_sequence()
+                                                          : log.get_durable_sequence());
+}
+
+void ReadHandler::read_state(const Read& read, std::string_view key, const Replica& replica,
+                             uint64_t last_sequence) {
+  const GroupLog& log = replica.get_log();
+  if (const LogSlot* slot = log.find_newest(key, log.get_applied_sequence(), last_sequence)) {
+    if (slot->stores_key(key)) {
+      send_object(read, slot->entry.object(), slot->body);
+    } else {
+      send_absence(read, get_version(slot->entry.object()));
+    }
+    return;
+  }
+  ++pending_count_;
+  context_.store.read(
+      read.group, key, read.include_body, read.known_version,
+      [this, read, token = replica.get_lifetime().get_token()](const Result<ReadResult>& result) {
+        --pending_count_;
+        // An index that was erased meanwhile would report every key as absent.
+        if (token.expired() || !result.ok()) {
+          context_.clients.send_status(read.call, proto::REPLY_UNAVAILABLE,
+                                       result.status().message());
+        } else {
+          on_index_read(read, *result);
+        }
+      });
+}
+
+void ReadHandler::on_index_read(const Read& read, const ReadResult& result) {
+  context_.host.record_foreground_latency(context_.runtime.get_time() - read.call.arrival_stamp);
+  if (result.record) {
+    send_object(read, *result.record, result.body);
+  } else {
+    send_absence(read, {});
+  }
+}
+
+void ReadHandler::send_object(const Read& read, const proto::ObjectRecord& record,
+                              const std::optional<Buffer>& body) {
+  const bool needs_body = read.include_body && get_version(record) != read.known_version;
+  const bool is_missing = needs_body && !body && record.size() != 0;
+  proto::ClientReply& reply = context_.clients.begin_reply(
+      is_missing ? proto::REPLY_BODY_MISSING : proto::REPLY_OK, read.interval_epoch);
+  proto::ObjectRecord& object = *reply.mutable_object();
+  set_version(object, get_version(record));
+  object.set_size(record.size());
+  object.set_checksum(record.checksum());
+  object.set_attributes(record.attributes());
+  object.set_needs_reclaim(record.needs_reclaim());
+  if (needs_body && !is_missing) return send_with_body(read, reply, body ? *body : Buffer());
+  context_.clients.send_reply(read.call);
+  if (is_missing) {
+    PICKET_COVER("read_of_missing_body");
+    recovery_.fetch_urgently(read.group, record);
+  }
+}
+
+// Every primary sees a bucket marked before the bucket is removed. From then on, absence here
+// proves nothing: the name may already belong to a new bucket.
+void ReadHandler::send_absence(const Read& read, Version delete_version) {
+  proto::ClientReply& reply = context_.clients.begin_reply(
+      read.is_bucket_deleting ? proto::REPLY_UNAVAILABLE : proto::REPLY_NOT_FOUND,
+      read.interval_epoch);
+  if (delete_version != Version{}) set_version(*reply.mutable_object(), delete_version);
+  context_.clients.send_reply(read.call);
+}
+
+void ReadHandler::send_with_body(const Read& read, proto::ClientReply& reply, const Buffer& body) {
+  if (!read.range) return context_.clients.send_reply(read.call, &body);
+  const Buffer range = body.slice(read.range->first, read.range->second);
+  reply.set_range_checksum(compute_checksum(range.view()));
+  context_.clients.send_reply(read.call, &range);
+}
+
+void ReadHandler::read_body(const ClientCall& call, const proto::ReadRequest& request,
+                            Group* group) {
+  if (group == nullptr) return context_.clients.send_status(call, proto::REPLY_BODY_MISSING);
+  ++pending_count_;
+  group->read_body(
+      request.key(), get_version(request),
+      [this, read = describe_read(call, request, *group)](const std::optional<Buffer>& body) {
+        --pending_count_;
+        if (!body) return context_.clients.send_status(read.call, proto::REPLY_BODY_MISSING);
+        proto::ClientReply& reply = context_.clients.begin_reply(proto::REPLY_OK);
+        set_version(*reply.mutable_object(), read.known_version);
+        send_with_body(read, reply, *body);
+      });
+}
+
+void ReadHandler::list_objects(const ClientCall& call, const proto::ListRequest& request,
+                               std::vector<GroupId> groups) {
+  ++pending_count_;
+  const auto listing = std::make_shared<Listing>(
+      call,
+      ScanRequest{std::move(groups), request.prefix(), request.start_after(), request.limit()});
+  for (const GroupId id : listing->scan.groups) {
+    const Group& group = *groups_.find_group(id);
+    listing->replica_tokens.push_back(group.get_replica().get_lifetime().get_token());
+    ++listing->pending_count;
+    group.get_primary()->get_reads().wait_for_index(
+        call.arrival_stamp,
+        [this, listing](bool is_ready) { on_group_listable(listing, is_ready); });
+  }
+  on_group_listable(listing, true);
+}
+
+void ReadHandler::on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable) {
+  listing->failed = listing->failed || !is_readable;
+  if (--listing->pending_count != 0) return;
+  if (listing->failed) {
+    on_scanned(*listing, Status(StatusCode::kUnavailable, "a group cannot be read"));
+    return;
+  }
+  context_.store.scan(std::move(listing->scan), [this, listing](Result<RecordPage> page) {
+    on_scanned(*listing, std::move(page));
+  });
+}
+
+void ReadHandler::on_scanned(const Listing& listing, Result<RecordPage> page) {
+  --pending_count_;
+  if (!page.ok() || std::ranges::any_of(listing.replica_tokens, &std::weak_ptr<void>::expired)) {
+    context_.clients.send_status(listing.call, proto::REPLY_UNAVAILABLE, page.status().message());
+    return;
+  }
+  proto::ClientReply& reply = context_.clients.begin_reply(proto::REPLY_OK);
+  reply.set_truncated(page->truncated);
+  for (proto::ObjectRecord& record : page->records) *reply.add_objects() = std::move(record);
+  context_.clients.send_reply(listing.call);
+}
+
+}  // namespace picket

@@ -1,0 +1,68 @@
+// Answers the reads and listings that the request router has admitted, from the log and the store.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/body_recovery.h"
+#include "node/group_table.h"
+
+namespace picket {
+
+class ReadHandler {
+ public:
+  ReadHandler(ReplicaContext& context, GroupTable& groups, BodyRecovery& recovery)
+      : context_(context), groups_(groups), recovery_(recovery) {}
+
+  // S9: `group` has an active primary here.
+  void read_as_primary(const ClientCall& call, const proto::ReadRequest& request, Group& group);
+  // S11: reports the key's newest durable version, committed or not.
+  void read_as_backup(const ClientCall& call, const proto::ReadRequest& request, Group& group);
+  void read_body(const ClientCall& call, const proto::ReadRequest& request, Group* group);
+  // Each of `groups` has an active primary here.
+  void list_objects(const ClientCall& call, const proto::ListRequest& request,
+                    std::vector<GroupId> groups);
+
+  [[nodiscard]] uint64_t get_pending_count() const { return pending_count_; }
+
+ private:
+  // What a reply needs of its request.
+  struct Read {
+    ClientCall call;
+    GroupId group{};
+    Epoch interval_epoch{};
+    Version known_version;
+    bool include_body = false;
+    bool is_bucket_deleting = false;
+    std::optional<std::pair<uint32_t, uint32_t>> range;  // Offset and length.
+  };
+  struct Listing {
+    ClientCall call;
+    ScanRequest scan;
+    std::vector<std::weak_ptr<void>> replica_tokens;
+    size_t pending_count = 1;
+    bool failed = false;
+  };
+
+  [[nodiscard]] Read describe_read(const ClientCall& call, const proto::ReadRequest& request,
+                                   const Group& group) const;
+  // Answers from the entries up to `last_sequence`, and otherwise from the index.
+  void read_state(const Read& read, std::string_view key, const Replica& replica,
+                  uint64_t last_sequence);
+  void on_index_read(const Read& read, const ReadResult& result);
+  void send_object(const Read& read, const proto::ObjectRecord& record,
+                   const std::optional<Buffer>& body);
+  void send_absence(const Read& read, Version delete_version);
+  void send_with_body(const Read& read, proto::ClientReply& reply, const Buffer& body);
+  void on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable);
+  void on_scanned(const Listing& listing, Result<RecordPage> page);
+
+  ReplicaContext& context_;
+  GroupTable& groups_;
+  BodyRecovery& recovery_;
+  uint64_t pending_count_ = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,155 @@
+#include "node/request_router.h"
+
+#include <algorithm>
+
+#include "base/storage_key.h"
+#include "node/request_validation.h"
+
+namespace picket {
+namespace {
+
+constexpr Duration kMaxHoldTime = std::chrono::seconds(1);
+
+}  // namespace
+
+void RequestRouter::on_request(const Endpoint& client, const proto::ClientRequest& request,
+                               std::span<const Buffer> bodies) {
+  const ClientCall call{client, request.tag(),
+                        context_.leases.make_stamp(context_.runtime.get_time())};
+  ++request_counts_.at(request.operation_case());
+  const std::string_view error = find_request_error(request, bodies);
+  if (!error.empty()) return context_.clients.send_status(call, proto::REPLY_INVALID, error);
+  static const Buffer kNoBody;
+  const Buffer& body = bodies.empty() ? kNoBody : bodies.front();
+  if (route_request(call, request, body)) return;
+  if (held_.size() >= settings_.max_pending_reads ||
+      held_bytes_ > settings_.group.write_queue_bytes) {
+    return context_.clients.send_status(call, proto::REPLY_OVERLOADED);
+  }
+  held_bytes_ += body.size();
+  held_.push_back({call, request, body});
+}
+
+void RequestRouter::schedule_retry() {
+  if (held_.empty() || std::exchange(is_retry_scheduled_, true)) return;
+  context_.runtime.defer([this] { retry_requests(); });
+}
+
+void RequestRouter::retry_requests() {
+  is_retry_scheduled_ = false;
+  held_bytes_ = 0;
+  const TimePoint now = context_.runtime.get_time();
+  for (HeldRequest& held : std::exchange(held_, {})) {
+    if (route_request(held.call, held.request, held.body)) continue;
+    if (now - held.call.arrival_stamp > kMaxHoldTime) {
+      context_.clients.send_status(held.call, proto::REPLY_UNAVAILABLE, "the group is not active");
+    } else {
+      held_bytes_ += held.body.size();
+      held_.push_back(std::move(held));
+    }
+  }
+}
+
+bool RequestRouter::route_request(const ClientCall& call, const proto::ClientRequest& request,
+                                  const Buffer& body) {
+  if (request.operation_case() == proto::ClientRequest::OPERATION_NOT_SET) {
+    context_.clients.send_status(call, proto::REPLY_OK);
+    return true;
+  }
+  if (context_.map.groups.empty()) return false;
+  if (!request.has_write() && reads_.get_pending_count() >= settings_.max_pending_reads) {
+    context_.clients.send_status(call, proto::REPLY_OVERLOADED);
+    return true;
+  }
+  return request.has_list() ? route_listing(call, request)
+                            : route_keyed_request(call, request, body);
+}
+
+bool RequestRouter::is_stale(Epoch stamp, GroupId group) const {
+  return stamp < context_.map.get_group(group).interval_epoch;
+}
+
+const BucketRecord* RequestRouter::find_bucket(std::string_view storage_key) const {
+  const auto found = context_.map.buckets.find(get_bucket_id(storage_key));
+  return found == context_.map.buckets.end() ? nullptr : &found->second;
+}
+
+// This node's role in `group` does not allow the request.
+bool RequestRouter::refuse_request(const ClientCall& call, Epoch stamp, GroupId group) {
+  if (is_stale(stamp, group)) {
+    PICKET_COVER("stale_request_rejected");
+    context_.clients.send_stale_epoch(call, group);
+    return true;
+  }
+  if (stamp > context_.map.epoch || context_.map.get_group(group).primary == context_.self.node) {
+    return false;
+  }
+  context_.clients.send_status(call, proto::REPLY_UNAVAILABLE);
+  return true;
+}
+
+bool RequestRouter::route_keyed_request(const ClientCall& call, const proto::ClientRequest& request,
+                                        const Buffer& body) {
+  const Epoch stamp{request.map_epoch()};
+  const std::string& key =
+      request.has_read() ? request.read().key() : request.write().object().key();
+  const GroupId id = context_.map.find_group(get_placement_hash(key));
+  Group* group = groups_.find_group(id);
+  if (request.read().kind() == proto::READ_BODY) {
+    reads_.read_body(call, request.read(), group);
+    return true;
+  }
+  const bool is_hedged = request.read().kind() == proto::READ_BACKUP;
+  const bool has_role =
+      group != nullptr &&
+      (is_hedged ? group->get_backup() != nullptr && group->get_backup()->can_answer_reads()
+                 : group->get_primary() != nullptr && group->get_primary()->is_active());
+  if (!has_role || is_stale(stamp, id)) return refuse_request(call, stamp, id);
+
+  const bool is_put = request.has_write() && !request.write().is_delete();
+  if (is_put || get_key_space(key) == KeySpace::kObject) {
+    const BucketRecord* bucket = find_bucket(key);
+    if ((bucket == nullptr || bucket->deleting) && stamp > context_.map.epoch) return false;
+    // A write is refused later, after the request-id table was consulted.
+    if (bucket == nullptr && request.has_read()) {
+      context_.clients.send_status(call, proto::REPLY_NO_BUCKET);
+      return true;
+    }
+  }
+  if (request.has_write()) {
+    group->get_primary()->get_writes().on_write(call, request.write(), body);
+  } else if (is_hedged) {
+    reads_.read_as_backup(call, request.read(), *group);
+  } else {
+    reads_.read_as_primary(call, request.read(), *group);
+  }
+  return true;
+}
+
+// A listing always waits for its stamp's map: that is how it proves a marked bucket empty.
+bool RequestRouter::route_listing(const ClientCall& call, const proto::ClientRequest& request) {
+  const Epoch stamp{request.map_epoch()};
+  if (stamp > context_.map.epoch) return false;
+  const std::string& prefix = request.list().prefix();
+  if (prefix.size() >= kStorageKeyPrefixBytes && get_key_space(prefix) == KeySpace::kObject &&
+      find_bucket(prefix) == nullptr) {
+    context_.clients.send_status(call, proto::REPLY_NO_BUCKET);
+    return true;
+  }
+  std::set<GroupId> groups;
+  for (const uint32_t number : request.list().groups()) {
+    if (number >= context_.map.groups.size()) {
+      context_.clients.send_status(call, proto::REPLY_INVALID, "a listed group does not exist");
+      return true;
+    }
+    const GroupId id{number};
+    if (groups_.find_active_primary(id) == nullptr || is_stale(stamp, id)) {
+      return refuse_request(call, stamp, id);
+    }
+    groups.insert(id);
+  }
+  reads_.list_objects(call, request.list(), {groups.begin(), groups.end()});
+  return true;
+}
+
+}  // namespace picket

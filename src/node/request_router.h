@@ -1,0 +1,66 @@
+// Admits clients' requests: checks each stamp against its group's interval (S2), and holds a
+// request for a bounded time while it waits for a newer map or for its group to activate.
+//
+// A read or write whose stamp is newer than this node's map is served at once if the older map
+// allows it. That equals serving the same request with the older stamp, which is not stale.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <span>
+
+#include "node/group_table.h"
+#include "node/node_settings.h"
+#include "node/read_handler.h"
+
+namespace picket {
+
+class RequestRouter {
+ public:
+  RequestRouter(ReplicaContext& context, const NodeSettings& settings, GroupTable& groups,
+                BodyRecovery& recovery)
+      : context_(context),
+        settings_(settings),
+        groups_(groups),
+        reads_(context, groups, recovery) {}
+
+  void on_request(const Endpoint& client, const proto::ClientRequest& request,
+                  std::span<const Buffer> bodies);
+  // Routes the held requests again, in a later event.
+  void schedule_retry();
+
+  [[nodiscard]] uint64_t get_request_count(proto::ClientRequest::OperationCase operation) const {
+    return request_counts_.at(operation);
+  }
+  [[nodiscard]] size_t get_held_count() const { return held_.size(); }
+
+ private:
+  struct HeldRequest {
+    ClientCall call;
+    proto::ClientRequest request;
+    Buffer body;
+  };
+
+  // Each returns false if the request must wait.
+  bool route_request(const ClientCall& call, const proto::ClientRequest& request,
+                     const Buffer& body);
+  bool route_keyed_request(const ClientCall& call, const proto::ClientRequest& request,
+                           const Buffer& body);
+  bool route_listing(const ClientCall& call, const proto::ClientRequest& request);
+  bool refuse_request(const ClientCall& call, Epoch stamp, GroupId group);
+
+  [[nodiscard]] bool is_stale(Epoch stamp, GroupId group) const;
+  [[nodiscard]] const BucketRecord* find_bucket(std::string_view storage_key) const;
+  void retry_requests();
+
+  ReplicaContext& context_;
+  const NodeSettings& settings_;
+  GroupTable& groups_;
+  ReadHandler reads_;
+  std::deque<HeldRequest> held_;
+  uint64_t held_bytes_ = 0;
+  bool is_retry_scheduled_ = false;
+  std::array<uint64_t, proto::ClientRequest::kList + 1> request_counts_{};
+};
+
+}  // namespace picket

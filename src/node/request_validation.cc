@@ -1,0 +1,54 @@
+#include "node/request_validation.h"
+
+#include "base/checksum.h"
+#include "base/storage_key.h"
+
+namespace picket {
+namespace {
+
+constexpr std::string_view kInvalidKey = "the storage key is malformed or too long";
+
+std::string_view find_write_error(const proto::WriteRequest& write,
+                                  std::span<const Buffer> bodies) {
+  const proto::ObjectRecord& object = write.object();
+  if (!is_valid_storage_key(object.key())) return kInvalidKey;
+  if (!proto::Condition_IsValid(write.condition())) return "the condition is unknown";
+  if (write.is_delete()) return write.consumed_key().empty() ? "" : "a delete cannot consume a key";
+  if (get_key_space(object.key()) == KeySpace::kReclaim) return "a reclaim record cannot be put";
+  if (object.attributes().size() > kMaxAttributeBytes) return "the metadata exceeds 16 KiB";
+  const std::string_view body = bodies.empty() ? std::string_view() : bodies.front().view();
+  if (body.size() > kMaxBodyBytes) return "the body exceeds 4 MiB";
+  if (body.size() != object.size() || compute_checksum(body) != object.checksum()) {
+    return "the body does not match its size and checksum";
+  }
+  const std::string& consumed_key = write.consumed_key();
+  if (!consumed_key.empty() &&
+      (!is_valid_storage_key(consumed_key) || consumed_key == object.key() ||
+       get_placement_hash(consumed_key) != get_placement_hash(object.key()))) {
+    return "the consumed key is not another key of the same object";
+  }
+  return {};
+}
+
+std::string_view find_list_error(const proto::ListRequest& list) {
+  if (list.limit() == 0 || list.limit() > kMaxListLimit) return "the limit must be 1 to 1000";
+  if (list.prefix().size() > kMaxStorageKeyBytes ||
+      list.start_after().size() > kMaxStorageKeyBytes) {
+    return kInvalidKey;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view find_request_error(const proto::ClientRequest& request,
+                                    std::span<const Buffer> bodies) {
+  if (bodies.size() > (request.has_write() ? 1 : 0)) return "the request has too many bodies";
+  if (request.has_write()) return find_write_error(request.write(), bodies);
+  if (request.has_list()) return find_list_error(request.list());
+  if (!request.has_read()) return {};
+  if (!proto::ReadKind_IsValid(request.read().kind())) return "the kind of read is unknown";
+  return is_valid_storage_key(request.read().key()) ? std::string_view() : kInvalidKey;
+}
+
+}  // namespace picket
