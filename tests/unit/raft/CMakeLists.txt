@@ -1,0 +1,1 @@
+picket_add_test(raft picket_raft picket_test_support)

@@ -1,0 +1,202 @@
+// Elections, replication, snapshots and membership with intact disks. Times are simulated.
+#include <gmock/gmock.h>
+
+#include "proto/envelope.pb.h"
+#include "test_cluster.h"
+
+namespace picket::raft {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Replication, AppliesCommandsInOrderOnEveryMonitor) {
+  for (const uint32_t monitor_count : {1, 2, 3, 5}) {
+    TestCluster cluster(monitor_count);
+    cluster.start_all();
+    cluster.get_log(0).propose("a");
+    cluster.get_log(0).propose("");
+    ASSERT_TRUE(cluster.commit(0, "b"));
+    ASSERT_TRUE(cluster.wait_until_converged());
+    EXPECT_THAT(cluster.get_monitor(monitor_count - 1).commands, ElementsAre("a", "", "b"));
+  }
+}
+
+TEST(Replication, ReplacesSilentOrKilledLeaderQuickly) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    TestCluster cluster(seed % 4 < 2 ? 3 : 5, seed);
+    cluster.start_all();
+    cluster.world.run_for(cluster.world.get_random().draw_duration({0ms, 100ms}));
+    const bool is_silent = seed % 2 == 0;
+    is_silent ? cluster.get_host(0).cut_power() : cluster.kill(0);
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.find_leader().has_value(); },
+                                        is_silent ? 800ms : 150ms))
+        << "seed " << seed;
+  }
+}
+
+TEST(Replication, KeepsLeaderThroughShortPausesAndReturningFollower) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  const uint64_t term = cluster.get_log(0).get_term();
+  for (uint32_t round = 0; round < 30; ++round) {
+    sim::Process& process = *cluster.get_host(round % 3).get_process();
+    process.pause();
+    cluster.world.run_for(round % 3 == 0 ? 350ms : 3s);
+    process.resume();
+    cluster.world.run_for(170ms);
+  }
+  cluster.partition({2});
+  cluster.world.run_for(10s);
+  cluster.get_network().heal();
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(cluster.get_log(0).is_leader());
+  EXPECT_EQ(cluster.get_log(0).get_term(), term);
+}
+
+TEST(Replication, IsolatedLeaderConfirmsNothingAndLosesItsProposals) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  std::vector<bool> results;
+  const auto record_result = [&](bool is_confirmed) { results.push_back(is_confirmed); };
+  cluster.get_log(0).confirm_leadership(record_result);
+  cluster.world.run_for(10ms);
+  cluster.partition({0});
+  cluster.get_log(0).confirm_leadership(record_result);
+  EXPECT_FALSE(cluster.commit(0, "lost"));
+  EXPECT_THAT(results, ElementsAre(true, false));
+  EXPECT_FALSE(cluster.get_log(0).is_leader());
+  ASSERT_TRUE(cluster.commit(cluster.wait_for_leader(), "kept"));
+  cluster.get_network().heal();
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_THAT(cluster.get_monitor(0).commands, ElementsAre("kept"));
+}
+
+TEST(Replication, LeaderWithHungDiskCommitsAndHandsOver) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.get_disk(0).set_hung(true);
+  EXPECT_TRUE(cluster.commit(0, "a", 5ms));
+  cluster.world.run_for(cluster.settings.disk_timeout + 150ms);
+  ASSERT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(0)));
+  EXPECT_TRUE(cluster.commit(cluster.wait_for_leader(), "b", 5ms));
+}
+
+TEST(Replication, ElectsAndKeepsLeaderWhenEveryDiskIsSlow) {
+  TestCluster cluster(3);
+  for (uint32_t id = 0; id < 3; ++id) {
+    cluster.get_disk(id).conditions.write_latency = {800ms, 900ms};
+    cluster.start(id);
+  }
+  ASSERT_TRUE(cluster.wait_until_converged(30s));
+  const uint32_t leader = cluster.wait_for_leader();
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(cluster.commit(leader, std::to_string(index)));
+  }
+}
+
+TEST(Replication, TransfersLeadershipWithoutElectionTimeout) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.get_log(0).propose("a");
+  cluster.get_log(0).transfer_leadership();
+  cluster.world.run_for(20ms);
+  EXPECT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(0)));
+  EXPECT_THAT(cluster.committed_commands, ElementsAre("a"));
+}
+
+TEST(Replication, SendsLargeCommandsAndSnapshotsInChunks) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.kill(2);
+  const std::string large_command(size_t{20} << 20, 'x');
+  ASSERT_TRUE(cluster.commit(0, large_command));
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(cluster.commit(0, std::to_string(index)));
+  }
+  size_t snapshot_bytes = 0;
+  cluster.get_network().set_filter([&](const sim::MessageView& view) {
+    snapshot_bytes += view.envelope.raft().snapshot_chunk().data().size();
+    return sim::Verdict::kDeliver;
+  });
+  cluster.start(2);
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_TRUE(cluster.has_applied(2, large_command));
+  EXPECT_EQ(snapshot_bytes >> 20, 20);
+  EXPECT_LT(cluster.max_message_bytes, size_t{1} << 20);
+  EXPECT_LT(cluster.get_disk(0).get_used_bytes(), size_t{21} << 20);
+}
+
+// Figure 8 of the Raft paper. Returns the violation.
+std::string overwrite_entry_of_earlier_term() {
+  TestCluster cluster(3);
+  cluster.settings.chunk_bytes = 16;  // One entry in each message.
+  cluster.start_all();
+  cluster.partition({0});
+  EXPECT_FALSE(cluster.commit(0, "first term entry", 10ms));
+  // Monitor 2 wins a term, but its entries reach nobody.
+  uint64_t candidate = 2;
+  cluster.get_network().set_filter([&](const sim::MessageView& view) {
+    const proto::RaftMessage& message = view.envelope.raft();
+    const bool has_no_op = std::ranges::any_of(
+        message.append().entries(), [](const auto& entry) { return !entry.has_command(); });
+    return has_no_op || (message.has_vote_request() && view.sender.id != candidate)
+               ? sim::Verdict::kDrop
+               : sim::Verdict::kDeliver;
+  });
+  cluster.world.run_for(3s);
+  // Monitor 0 wins the next term, and copies only its old entry to monitor 1.
+  cluster.kill(2);
+  cluster.get_network().heal();
+  candidate = 0;
+  cluster.world.run_for(3s);
+  cluster.kill(0);
+  cluster.kill(1);
+  cluster.start(1);
+  cluster.start(2);
+  cluster.elect(2);
+  EXPECT_TRUE(cluster.commit(2, "written later"));
+  return cluster.violation;
+}
+
+TEST(Membership, ReplacesMonitorsIncludingLeader) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.commit(0, "a"));
+  ASSERT_TRUE(cluster.change_monitor(3, TestCluster::get_address(3)).ok());
+  cluster.world.run_for(2s);
+  EXPECT_FALSE(cluster.get_log(0).get_monitors().at(3).is_voter);
+  cluster.start(3);
+  ASSERT_TRUE(cluster.wait_until_converged());
+  cluster.world.run_for(100ms);
+  ASSERT_TRUE(cluster.change_monitor(0, "").ok());
+  cluster.world.run_for(200ms);
+  ASSERT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(0)));
+  cluster.kill(0);
+  cluster.kill(1);
+  ASSERT_TRUE(cluster.commit(cluster.wait_for_leader(), "b"));
+  EXPECT_THAT(cluster.committed_commands, ElementsAre("a", "b"));
+}
+
+TEST(Membership, RefusesInvalidAndUnsafeChanges) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  EXPECT_EQ(cluster.change_monitor(4, "").code(), StatusCode::kNotFound);
+  EXPECT_EQ(cluster.change_monitor(kMaxMonitorId + 1, "a:1").code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(cluster.change_monitor(4, "a\n:1").code(), StatusCode::kInvalidArgument);
+  cluster.kill(2);
+  cluster.world.run_for(2s);
+  EXPECT_THAT(cluster.change_monitor(1, "").message(), testing::HasSubstr("no majority"));
+  cluster.get_log(0).change_monitor(2, "", [](const Status& status) { EXPECT_TRUE(status.ok()); });
+  EXPECT_EQ(cluster.change_monitor(4, "a:1").code(), StatusCode::kUnavailable);
+  cluster.world.run_for(100ms);
+  EXPECT_EQ(cluster.get_log(0).get_monitors().size(), 2);
+}
+
+TEST(Replication, DoesNotCommitEntryOfEarlierTermByCounting) {
+  EXPECT_EQ(overwrite_entry_of_earlier_term(), "");
+  const WeakenedRule rule("raft_commit_earlier_term_by_counting");
+  EXPECT_NE(overwrite_entry_of_earlier_term(), "");
+}
+
+}  // namespace
+}  // namespace picket::raft

@@ -1,0 +1,240 @@
+// S16: empty, old and damaged disks.
+#include <gmock/gmock.h>
+
+#include "test_cluster.h"
+
+namespace picket::raft {
+namespace {
+
+using testing::ElementsAre;
+
+bool elects_leader_within(TestCluster& cluster, Duration timeout) {
+  return cluster.world.run_until([&] { return cluster.find_leader().has_value(); }, timeout);
+}
+
+void restart_with_image(TestCluster& cluster, uint32_t id, const sim::DiskImage& image,
+                        bool keeps_marker) {
+  keeps_marker ? cluster.kill(id) : cluster.get_host(id).cut_power();
+  cluster.get_disk(id).restore_image(image);
+  cluster.start(id);
+}
+
+// Gives each leader among `ids` a chance to commit a conflicting command.
+void propose_to_leaders(TestCluster& cluster, const std::vector<uint32_t>& ids) {
+  for (int round = 0; round < 10; ++round) {
+    cluster.world.run_for(1s);
+    for (const uint32_t id : ids) {
+      if (cluster.get_log(id).is_leader()) {
+        cluster.get_log(id).propose("conflict");
+      }
+    }
+  }
+}
+
+TEST(Bootstrap, NeedsTheFlagOnEveryMonitor) {
+  TestCluster cluster(3);
+  cluster.start(0);
+  cluster.start(1);
+  EXPECT_FALSE(elects_leader_within(cluster, 20min));
+  cluster.start(2, false);
+  EXPECT_FALSE(elects_leader_within(cluster, 10s));
+  cluster.kill(2);
+  cluster.start(2);
+  EXPECT_TRUE(elects_leader_within(cluster, 500ms));
+}
+
+TEST(Bootstrap, WipedMajorityWithTheFlagCreatesNoSecondCluster) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.commit(0, "a"));
+  cluster.world.run_for(10ms);
+  cluster.kill(0);
+  restart_with_image(cluster, 1, {}, true);
+  restart_with_image(cluster, 2, {}, false);
+  EXPECT_FALSE(elects_leader_within(cluster, 20min));
+  cluster.start(0);
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_THAT(cluster.get_monitor(1).commands, ElementsAre("a"));
+}
+
+// Monitor 1 elects monitor 0 and acknowledges x, then forgets both while monitor 0 is cut off.
+std::string forget_vote(bool is_wiped, bool keeps_marker) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+  cluster.partition({2});
+  cluster.kill(0);
+  cluster.start(0);
+  cluster.elect(0);
+  EXPECT_TRUE(cluster.commit(0, "x"));
+  cluster.get_network().heal();
+  cluster.partition({0});
+  restart_with_image(cluster, 1, is_wiped ? sim::DiskImage() : old_image, keeps_marker);
+  propose_to_leaders(cluster, {1, 2});
+  cluster.get_network().heal();
+  if (!cluster.wait_until_converged() || !cluster.has_applied(2, "x")) {
+    cluster.report_violation("x is lost");
+  }
+  return cluster.violation;
+}
+
+TEST(Trust, EmptyOrOldMonitorElectsNoSecondLeader) {
+  for (const bool is_wiped : {false, true}) {
+    for (const bool keeps_marker : {false, true}) {
+      EXPECT_EQ(forget_vote(is_wiped, keeps_marker), "");
+      const WeakenedRule rule("raft_trust_unverified_monitor");
+      EXPECT_NE(forget_vote(is_wiped, keeps_marker), "");
+    }
+  }
+}
+
+// Of five monitors, M1 acknowledges x and is rolled back. M2 then receives x, M0 commits it, and
+// M1 and M4 vote for M3.
+std::string commit_with_forgotten_acknowledgement() {
+  TestCluster cluster(5);
+  cluster.start_all();
+  const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+  cluster.partition({0, 1});
+  EXPECT_FALSE(cluster.commit(0, "x", 10ms));
+  restart_with_image(cluster, 1, old_image, false);
+  cluster.get_network().heal();
+  cluster.partition({0, 2});
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.has_applied(0, "x"); }, 300ms));
+  propose_to_leaders(cluster, {1, 3, 4});
+  cluster.get_network().heal();
+  if (!cluster.wait_until_converged() || !cluster.has_applied(3, "x")) {
+    cluster.report_violation("x is lost");
+  }
+  return cluster.violation;
+}
+
+TEST(Trust, EntrySurvivesRollbackOfEarlierAcknowledger) {
+  EXPECT_EQ(commit_with_forgotten_acknowledgement(), "");
+  const WeakenedRule rule("raft_trust_unverified_monitor");
+  EXPECT_NE(commit_with_forgotten_acknowledgement(), "");
+}
+
+// Monitor 1 knows monitor 2 only as a learner. Monitors 0 and 2 commit x, and 0 is wiped.
+std::string wipe_after_unseen_promotion() {
+  TestCluster cluster(2);
+  cluster.start_all();
+  EXPECT_TRUE(cluster.change_monitor(2, TestCluster::get_address(2)).ok());
+  cluster.start(2);
+  EXPECT_TRUE(cluster.world.run_until([&] { return cluster.get_log(2).is_verified(); }, 1s));
+  cluster.partition({1});
+  cluster.world.run_for(200ms);
+  EXPECT_TRUE(cluster.commit(0, "x"));
+  cluster.get_network().heal();
+  cluster.partition({2});
+  restart_with_image(cluster, 0, {}, true);
+  propose_to_leaders(cluster, {0, 1});
+  cluster.get_network().heal();
+  if (!cluster.wait_until_converged() || !cluster.has_applied(1, "x")) {
+    cluster.report_violation("x is lost");
+  }
+  return cluster.violation;
+}
+
+TEST(Trust, UnanimityIncludesLearners) {
+  EXPECT_EQ(wipe_after_unseen_promotion(), "");
+  const WeakenedRule rule("raft_unanimity_of_voters_only");
+  EXPECT_NE(wipe_after_unseen_promotion(), "");
+}
+
+TEST(Trust, MarkerKeepsCrashedMonitorsVerified) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  for (uint32_t id = 0; id < 3; ++id) {
+    cluster.kill(id);
+  }
+  for (uint32_t id = 0; id < 2; ++id) {
+    cluster.start(id);
+    cluster.kill(id);  // Before the boot is on disk.
+    cluster.start(id);
+    EXPECT_TRUE(cluster.get_log(id).is_verified());
+  }
+  EXPECT_TRUE(elects_leader_within(cluster, 1s));
+}
+
+TEST(Trust, UnanimousElectionFollowsPowerLossOfAllMonitors) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.commit(0, "a"));
+  for (uint32_t id = 0; id < 3; ++id) {
+    cluster.reboot(id);
+    EXPECT_FALSE(cluster.get_log(id).is_verified());
+  }
+  ASSERT_TRUE(cluster.wait_until_converged(1s));
+  EXPECT_THAT(cluster.get_monitor(2).commands, ElementsAre("a"));
+}
+
+TEST(Trust, RebootedMajorityWaitsForAbsenceTimeout) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.commit(0, "a"));
+  cluster.get_host(2).cut_power();
+  cluster.reboot(0);
+  cluster.reboot(1);
+  EXPECT_FALSE(elects_leader_within(cluster, 10min - 1s));
+  ASSERT_TRUE(elects_leader_within(cluster, 10s));
+  ASSERT_TRUE(cluster.commit(cluster.wait_for_leader(), "b"));
+  // The monitor that keeps running remembers the absence.
+  cluster.reboot(1);
+  cluster.world.run_for(3s);
+  EXPECT_TRUE(cluster.commit(cluster.wait_for_leader(), "c"));
+  EXPECT_EQ(cluster.violation, "");
+}
+
+TEST(Trust, AbsenceExceptionExcludesEmptyAndRolledBackMonitors) {
+  for (const bool is_wiped : {false, true}) {
+    TestCluster cluster(3);
+    cluster.start_all();
+    const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+    ASSERT_TRUE(cluster.commit(0, "a"));
+    cluster.world.run_for(10ms);
+    cluster.kill(0);
+    restart_with_image(cluster, 1, is_wiped ? sim::DiskImage() : old_image, true);
+    cluster.world.run_for(100ms);
+    cluster.reboot(1);  // The flag is on disk by now.
+    EXPECT_FALSE(elects_leader_within(cluster, 30min));
+  }
+}
+
+TEST(Trust, MonitorThatWasCutOffDeclaresNobodyAbsent) {
+  for (const bool is_cut_off_from_all : {false, true}) {
+    TestCluster cluster(3);
+    cluster.start_all();
+    const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+    cluster.get_network().partition({&cluster.get_host(2)}, {&cluster.get_host(0)});
+    if (is_cut_off_from_all) {
+      cluster.partition({2});
+    }
+    ASSERT_TRUE(cluster.commit(0, "a"));
+    cluster.world.run_for(20min);
+    cluster.kill(0);
+    restart_with_image(cluster, 1, old_image, false);
+    cluster.get_network().heal();
+    EXPECT_FALSE(elects_leader_within(cluster, 9min));
+  }
+}
+
+TEST(Trust, WholeClusterStartsFromOneConsistentCopy) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.commit(0, "a"));
+  std::vector<sim::DiskImage> images(3);
+  for (uint32_t id = 0; id < 3; ++id) {
+    images[id] = cluster.get_disk(id).get_image();
+  }
+  ASSERT_TRUE(cluster.commit(0, "b"));
+  cluster.world.run_for(10ms);
+  cluster.committed_commands.pop_back();
+  for (uint32_t id = 0; id < 3; ++id) {
+    restart_with_image(cluster, id, images[id], true);
+  }
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_THAT(cluster.get_monitor(0).commands, ElementsAre("a"));
+}
+
+}  // namespace
+}  // namespace picket::raft
