@@ -52,6 +52,8 @@ class ClientCore : public Client, public MessageHandler {
                            Callback<proto::AdminResult> done) = 0;
 
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;
+  // Counts the requests that client_max_in_flight limits, background work included.
+  [[nodiscard]] virtual size_t get_in_flight_count() const = 0;
   [[nodiscard]] virtual const ClientCounters& get_counters() const = 0;
   virtual void collect_metrics(MetricSink& sink) const = 0;
 };

@@ -23,6 +23,7 @@ struct ClientSettings {
 
   uint64_t cache_bytes = uint64_t{64} << 20;
   bool share_validations = true;
+  Duration hot_key_interval = std::chrono::milliseconds(20);
   bool spread_hot_reads = true;
 
   // Off because a short-lived client would open connections that it never uses. Long-lived clients
@@ -33,7 +34,7 @@ struct ClientSettings {
   uint64_t chunk_parallelism = 4;
   // Used by the reclaimer.
   Duration reclaim_interval = std::chrono::seconds(30);
-  Duration stream_expiry = std::chrono::hours(1);
+  Duration stream_expiry = std::chrono::minutes(15);
   Duration upload_expiry = std::chrono::hours(24 * 7);
 
   void register_settings(SettingRegistry& registry);

@@ -1,0 +1,83 @@
+#include "client/client_thread.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "proto/admin.pb.h"
+
+namespace picket {
+
+ClientThread::ClientThread(std::unique_ptr<ClientLoop> client_loop)
+    : client_loop_(std::move(client_loop)),
+      loop_(client_loop_->get_loop()),
+      core_(client_loop_->get_core()),
+      thread_([this] {
+        const Status status = loop_.run();
+        if (!status.ok()) log(LogLevel::kError, "the client stopped: {}", status.message());
+      }) {}
+
+void ClientThread::stop() {
+  PICKET_CHECK(std::this_thread::get_id() != thread_.get_id());
+  loop_.post([this] { stop_when_idle(loop_.get_time() + std::chrono::seconds(1)); });
+  thread_.join();
+}
+
+void ClientThread::stop_when_idle(TimePoint background_deadline) {
+  const bool has_background_work =
+      has_map() && core_.get_in_flight_count() > 0 && loop_.get_time() < background_deadline;
+  if (call_count_ == 0 && !has_background_work) return loop_.stop({});
+  loop_.start_timer(std::chrono::milliseconds(1),
+                    [this, background_deadline] { stop_when_idle(background_deadline); });
+}
+
+void ClientThread::post(std::function<void(ClientCore&)> work) {
+  loop_.post([this, work = std::move(work)] { work(core_); });
+}
+
+Status ClientThread::add_connect_error(const Status& failure) const {
+  if (failure.code() != StatusCode::kUnavailable && failure.code() != StatusCode::kOutcomeUnknown) {
+    return failure;
+  }
+  const Status connect_error = loop_.get_last_connect_error();
+  if (connect_error.ok()) return failure;
+  return {failure.code(), fmt::format("{} (last connection failure: {})", failure.message(),
+                                      connect_error.message())};
+}
+
+template <class Outcome>
+void ClientThread::watch_for_denial(std::shared_ptr<std::function<void(Outcome)>> pending) {
+  // Long enough for the map to arrive from another monitor, if only one is misconfigured.
+  constexpr Duration kInterval = std::chrono::milliseconds(250);
+  if (has_map()) return;
+  loop_.start_timer(kInterval, [this, pending] {
+    if (has_map() || !*pending) return;
+    const Status connect_error = loop_.get_last_connect_error();
+    if (connect_error.code() != StatusCode::kPermissionDenied) return watch_for_denial(pending);
+    std::exchange(*pending, {})(connect_error);
+  });
+}
+
+void ClientThread::wait_for_map(StatusCallback done) {
+  map_waiters_.push_back(std::move(done));
+  if (map_waiters_.size() > 1) return;
+  const auto pending = std::make_shared<StatusCallback>([this](const Status& status) {
+    for (const StatusCallback& waiter : std::exchange(map_waiters_, {})) waiter(status);
+  });
+  watch_for_denial(pending);
+  core_.wait_for_map([pending](const Status& status) {
+    if (*pending) std::exchange(*pending, {})(status);
+  });
+}
+
+void ClientThread::run_command(const proto::AdminRequest& request,
+                               Callback<proto::AdminResult> done) {
+  loop_.post([this, request, done = std::move(done)] {
+    const auto pending = std::make_shared<Callback<proto::AdminResult>>(done);
+    watch_for_denial(pending);
+    core_.run_command(request, [this, pending](Result<proto::AdminResult> result) {
+      if (!result.ok()) result = add_connect_error(result.status());
+      if (*pending) std::exchange(*pending, {})(std::move(result));
+    });
+  });
+}
+
+}  // namespace picket

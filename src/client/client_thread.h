@@ -1,0 +1,69 @@
+// The thread of a ThreadedClient. It runs a ClientLoop, and takes calls from any thread.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "client/client_loop.h"
+#include "net/event_loop.h"
+
+namespace picket {
+
+class ClientThread {
+ public:
+  explicit ClientThread(std::unique_ptr<ClientLoop> client_loop);
+  // Waits for the calls in progress and, briefly, for aborts. Nothing that is posted later runs.
+  void stop();
+
+  // Runs `start(core, callback)` on the thread once the map is known, and passes the callback's
+  // outcome to `done`.
+  template <class Outcome, class Start>
+  void call(std::function<void(Outcome)> done, Start start) {
+    ++call_count_;
+    loop_.post([this, done = std::move(done), start = std::move(start)]() mutable {
+      auto callback = [this, done = std::move(done)](Outcome outcome) {
+        if (outcome.ok()) {
+          done(std::move(outcome));
+        } else {
+          done(add_connect_error(get_status(outcome)));
+        }
+        --call_count_;
+      };
+      if (has_map()) return start(core_, std::move(callback));
+      wait_for_map([this, start = std::move(start), callback](const Status& status) mutable {
+        status.ok() ? start(core_, callback) : callback(status);
+      });
+    });
+  }
+
+  // Needs no map. `done` runs once, early if the monitors refuse the credential.
+  void run_command(const proto::AdminRequest& request, Callback<proto::AdminResult> done);
+  void post(std::function<void(ClientCore&)> work);
+
+ private:
+  static const Status& get_status(const Status& status) { return status; }
+  template <class T>
+  static Status get_status(const Result<T>& result) {
+    return result.status();
+  }
+
+  [[nodiscard]] bool has_map() const { return core_.get_map().epoch != Epoch{}; }
+  [[nodiscard]] Status add_connect_error(const Status& failure) const;
+  void wait_for_map(StatusCallback done);
+  // Fails `*pending` and clears it if, before the first map, a monitor refuses the credential.
+  template <class Outcome>
+  void watch_for_denial(std::shared_ptr<std::function<void(Outcome)>> pending);
+  void stop_when_idle(TimePoint background_deadline);
+
+  const std::unique_ptr<ClientLoop> client_loop_;
+  EventLoop& loop_;
+  ClientCore& core_;
+  std::atomic<size_t> call_count_ = 0;
+  std::vector<StatusCallback> map_waiters_;
+  std::thread thread_;
+};
+
+}  // namespace picket

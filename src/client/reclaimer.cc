@@ -1,0 +1,231 @@
+// Each pass lists the reclaim records and upload records of the node's groups, then acts on those
+// that are due. The state is in those records, which go last, so a crash only repeats work.
+//
+// A reclaim record, or a sweep record without its upload record, proves that the upload has ended.
+// It is due kUploadLease after this process first saw it, when no writer can add a chunk any more.
+#include "client/reclaimer.h"
+
+#include <map>
+
+#include "base/log.h"
+#include "base/storage_key.h"
+#include "base/test_hooks.h"
+#include "client/dispatcher.h"
+#include "client/part_cleanup.h"
+
+namespace picket {
+namespace {
+
+// For each key space. Records beyond it wait until earlier ones are gone.
+constexpr size_t kMaxTrackedCount = 8192;
+
+class NodeReclaimer final : public Reclaimer, public MessageHandler {
+ public:
+  NodeReclaimer(Runtime& runtime, const ClientSettings& settings,
+                std::vector<std::string> monitor_addresses, NodeId node)
+      : dispatcher_(runtime, adapt_settings(settings), std::move(monitor_addresses)), node_(node) {
+    runtime.set_handler(this);
+    schedule_pass();
+  }
+
+  void on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                  std::span<const Buffer> bodies) override {
+    dispatcher_.on_message(sender, envelope, bodies);
+  }
+  void on_connection_lost(const Endpoint& peer, bool refused) override {
+    dispatcher_.on_connection_lost(peer, refused);
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    sink.add_gauge("reclaim_records", "Reclaim, sweep and upload records in the node's groups.",
+                   static_cast<double>(tasks_.size()), {});
+    sink.add_counter("reclaim_finished_total", "Uploads whose unneeded chunks were deleted.",
+                     static_cast<double>(finished_count_), {});
+    sink.add_counter("reclaim_expired_total", "Abandoned uploads that were aborted.",
+                     static_cast<double>(expired_count_), {});
+    sink.add_counter("reclaim_failures_total", "Steps that failed, and will be repeated.",
+                     static_cast<double>(failure_count_), {});
+  }
+
+ private:
+  struct Task {
+    proto::Attributes attributes;
+    std::optional<TimePoint> wait_start;
+    std::optional<uint64_t> fingerprint;  // Of an upload, at `wait_start`.
+    bool has_ended = false;  // For a sweep record: the upload had ended by `wait_start`.
+  };
+  using Tasks = std::map<std::string, Task>;
+
+  static ClientSettings adapt_settings(ClientSettings settings) {
+    settings.hedged_reads = false;
+    settings.max_in_flight = ClientSettings().max_in_flight;
+    return settings;
+  }
+
+  void schedule_pass() {
+    const Duration delay = dispatcher_.add_jitter(dispatcher_.get_settings().reclaim_interval);
+    dispatcher_.get_runtime().start_timer(delay, [this] { start_pass(); });
+  }
+
+  void start_pass() {
+    const ClusterMap& map = dispatcher_.get_map();
+    groups_.clear();
+    for (uint32_t group = 0; group < map.groups.size(); ++group) {
+      if (map.groups[group].primary == node_) groups_.push_back(GroupId{group});
+    }
+    found_tasks_.clear();
+    scan_space(KeySpace::kReclaim,
+               [this] { scan_space(KeySpace::kUpload, [this] { queue_found_tasks(); }); });
+  }
+
+  void scan_space(KeySpace space, std::function<void()> next) {
+    auto visit = [this, count = size_t{0}](const proto::ObjectRecord& record) mutable {
+      add_found_task(record);
+      return ScanStep{.stop = ++count == kMaxTrackedCount};
+    };
+    scan_records(dispatcher_,
+                 {.prefix = std::string(1, to_number(space)), .groups = groups_, .visit = visit},
+                 dispatcher_.make_deadline(),
+                 [this, next = std::move(next)](const Result<ScanEnd>& end) {
+                   if (end.ok()) return next();
+                   count_failure(end.status());
+                   schedule_pass();
+                 });
+  }
+
+  void add_found_task(const proto::ObjectRecord& record) {
+    Result<proto::Attributes> attributes = decode_attributes(record.attributes());
+    if (!attributes.ok()) return count_failure(attributes.status());
+    // With an older map, a bucket that does not exist yet would pass for deleted.
+    if (Epoch{attributes->upload().map_epoch()} > dispatcher_.get_map().epoch) return;
+    attributes->clear_metadata();
+    attributes->clear_etag();
+    Task task{.attributes = *std::move(attributes)};
+    if (const auto known = tasks_.find(record.key()); known != tasks_.end()) task = known->second;
+    found_tasks_.emplace(record.key(), std::move(task));
+  }
+
+  void queue_found_tasks() {
+    tasks_ = std::exchange(found_tasks_, {});
+    for (auto& [key, task] : tasks_) {
+      if (!task.wait_start) task.wait_start = dispatcher_.get_time();
+    }
+    next_task_ = tasks_.begin();
+    run_next_task();
+  }
+
+  void run_next_task() {
+    while (next_task_ != tasks_.end()) {
+      auto& [key, task] = *next_task_++;
+      if (start_task(key, task)) return;
+    }
+    schedule_pass();
+  }
+
+  // Returns whether the task was due. If so, it calls run_next_task() when it ends.
+  bool start_task(const std::string& key, Task& task) {
+    const auto on_cleaned = [this, &key](const Status& status) {
+      status.ok() ? delete_record(key, finished_count_) : end_task(status);
+    };
+    if (get_key_space(key) == KeySpace::kReclaim) {
+      if (!has_lease_ended(task)) return false;
+      if (task.attributes.has_upload()) {
+        delete_upload_parts(dispatcher_, task.attributes, on_cleaned);
+      } else {
+        on_cleaned({});
+      }
+      return true;
+    }
+    const Upload upload = Upload::from_storage_key(key);
+    if (upload.get_kind() != UploadKind::kSweep) return start_expiry(key, upload, task);
+    const Upload swept = upload.with_kind(UploadKind::kMultipart);
+    if (tasks_.contains(swept.make_record_key())) return false;
+    if (!task.has_ended) {
+      confirm_upload_ended(swept, task);
+      return true;
+    }
+    if (!has_lease_ended(task)) return false;
+    delete_unused_parts(dispatcher_, swept, on_cleaned);
+    return true;
+  }
+
+  bool has_lease_ended(const Task& task) {
+    return dispatcher_.get_time() - *task.wait_start >=
+               kUploadLease + get_drift_margin(kUploadLease) ||
+           PICKET_WEAKENED("reclaim_without_wait");
+  }
+
+  // An upload record is created before its sweep record, and only once.
+  void confirm_upload_ended(const Upload& upload, Task& task) {
+    read_upload_record(dispatcher_, upload, [this, &task](const Result<Record>& record) {
+      const StatusCode code = record.status().code();
+      // An upload in a deleted bucket can no longer commit.
+      task.has_ended = code == StatusCode::kNotFound || code == StatusCode::kNoBucket;
+      task.wait_start = dispatcher_.get_time();
+      end_task(task.has_ended ? Status() : record.status());
+    });
+  }
+
+  // An upload is abandoned if two checks, stream_expiry apart on the monotonic clock, find the
+  // same records. A jump of the wall clock alone therefore aborts no upload in progress.
+  bool start_expiry(const std::string& key, const Upload& upload, Task& task) {
+    const ClientSettings& settings = dispatcher_.get_settings();
+    if (!dispatcher_.get_map().buckets.contains(upload.bucket)) {
+      PICKET_COVER("reclaim_upload_of_deleted_bucket");
+      delete_record(key, expired_count_);
+      return true;
+    }
+    if (dispatcher_.get_time() - *task.wait_start < settings.stream_expiry) return false;
+    if (upload.get_kind() == UploadKind::kMultipart &&
+        dispatcher_.get_runtime().get_wall_time() - settings.upload_expiry <
+            get_modified_time(task.attributes)) {
+      return false;
+    }
+    compute_upload_fingerprint(dispatcher_, upload, [this, &key, &task](Result<uint64_t> result) {
+      if (!result.ok()) return end_task(result.status());
+      task.wait_start = dispatcher_.get_time();
+      if (std::exchange(task.fingerprint, *result) != *result) return end_task({});
+      PICKET_COVER("reclaim_upload_expired");
+      delete_record(key, expired_count_);
+    });
+    return true;
+  }
+
+  void delete_record(const std::string& key, uint64_t& counter) {
+    write_record(dispatcher_, {.key = key, .is_delete = true}, dispatcher_.make_deadline(),
+                 [this, &counter](const Result<Version>& version) {
+                   if (version.ok()) ++counter;
+                   end_task(version.status());
+                 });
+  }
+
+  void end_task(const Status& status) {
+    if (!status.ok()) count_failure(status);
+    run_next_task();
+  }
+
+  void count_failure(const Status& status) {
+    ++failure_count_;
+    log(LogLevel::kDebug, "reclaiming chunks failed, and will be repeated: {}", status.message());
+  }
+
+  Dispatcher dispatcher_;
+  const NodeId node_;
+  std::vector<GroupId> groups_;
+  Tasks found_tasks_;
+  Tasks tasks_;  // Keeps its elements while one of them runs.
+  Tasks::iterator next_task_;
+  uint64_t finished_count_ = 0;
+  uint64_t expired_count_ = 0;
+  uint64_t failure_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Reclaimer> Reclaimer::start(Runtime& runtime, const ClientSettings& settings,
+                                            std::vector<std::string> monitor_addresses,
+                                            NodeId node) {
+  return std::make_unique<NodeReclaimer>(runtime, settings, std::move(monitor_addresses), node);
+}
+
+}  // namespace picket

@@ -1,0 +1,90 @@
+// The three requests that nodes understand: read, write and scan of records under storage keys.
+// Each call retries until its deadline, and calls `done` after it has returned.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "picket/client.h"
+
+namespace picket {
+
+class Dispatcher;
+
+namespace proto {
+class ObjectRecord;
+}
+
+struct Record {
+  Version version;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+  std::string attributes;
+  Buffer body;  // Verified. Cut to the requested range, and empty if it was not requested.
+};
+
+struct ReadSpec {
+  std::string key;
+  bool include_body = false;
+  std::optional<ByteRange> range;
+  // Its body is used if the record still has its version. Not combined with `range`.
+  std::shared_ptr<const Record> cached;
+  size_t expected_bytes = 0;  // If known, it extends the delays before hedging and resending.
+  bool ask_backups_first = false;
+};
+
+// Fails with kNotFound only if the key has no record.
+void read_record(Dispatcher& dispatcher, ReadSpec spec, TimePoint deadline, Callback<Record> done);
+
+struct WriteSpec {
+  std::string key;
+  bool is_delete = false;
+  Buffer body;
+  std::string attributes;
+  bool needs_reclaim = false;
+  bool if_absent = false;
+  std::optional<Version> if_version;
+  std::string consumed_key;
+};
+
+// No attempt is assigned a version after `deadline`, which is at most kMaxRequestTimeout away.
+void write_record(Dispatcher& dispatcher, WriteSpec spec, TimePoint deadline,
+                  Callback<Version> done);
+
+struct ScanStep {
+  bool stop = false;
+  std::string skip_through;  // If set, the scan continues after this key.
+};
+
+struct ScanSpec {
+  std::string prefix;
+  std::string start_after;
+  // A hint: `visit` skips the other keys that share a prefix which ends in this delimiter.
+  std::string delimiter;
+  std::optional<std::vector<GroupId>> groups;  // All groups if not set.
+  uint32_t expected_count = kMaxListLimit;     // About how many records `visit` takes.
+  // After this many rounds of requests, the scan ends early if `can_end_early` returns true.
+  uint32_t round_limit = 0;
+  std::function<bool()> can_end_early;
+  // Receives the records in key order.
+  std::function<ScanStep(const proto::ObjectRecord&)> visit;
+};
+
+enum class ScanEnd : uint8_t { kExhausted, kStopped };
+
+// Visits each record that was committed before the call and still exists after it. A scan that
+// cannot reach a group fails.
+void scan_records(Dispatcher& dispatcher, ScanSpec spec, TimePoint deadline,
+                  Callback<ScanEnd> done);
+
+// Returns the highest possible storage key that starts with `prefix`.
+inline std::string make_last_key(std::string prefix) {
+  prefix.resize(kMaxStorageKeyBytes, '\xff');
+  return prefix;
+}
+
+}  // namespace picket

@@ -1,0 +1,103 @@
+#include "client/validation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/locale/utf.hpp>
+
+#include "base/types.h"
+
+namespace picket {
+namespace {
+
+template <class... Arguments>
+Status reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return {StatusCode::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+// NUL is reserved: it ends the key within the storage key of an upload.
+Status validate_text(std::string_view parameter, std::string_view text) {
+  if (text.size() > kMaxKeyBytes) {
+    return reject("the {} has {} bytes; the limit is {}", parameter, text.size(), kMaxKeyBytes);
+  }
+  namespace utf = boost::locale::utf;
+  for (const auto* position = text.begin(); position != text.end();) {
+    const utf::code_point code_point = utf::utf_traits<char>::decode(position, text.end());
+    if (code_point == utf::illegal || code_point == utf::incomplete) {
+      return reject("the {} is not valid UTF-8", parameter);
+    }
+    if (code_point == 0) return reject("the {} contains a NUL character", parameter);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status find_failure(std::initializer_list<Status> statuses) {
+  const Status* failure = std::ranges::find_if_not(statuses, &Status::ok);
+  return failure == statuses.end() ? Status() : *failure;
+}
+
+Status validate_bucket_name(std::string_view name) {
+  constexpr std::string_view kCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-";
+  constexpr size_t kMaxNameBytes = 63;
+  if (name.size() >= 3 && name.size() <= kMaxNameBytes &&
+      name.find_first_not_of(kCharacters) == std::string_view::npos &&
+      name.find_first_not_of(".-") == 0 && name.find_last_not_of(".-") == name.size() - 1) {
+    return {};
+  }
+  return reject(
+      "invalid bucket name {:?}: use 3 to 63 of a-z, 0-9, '.' and '-', with a letter or digit at "
+      "each end",
+      name.substr(0, 2 * kMaxNameBytes));
+}
+
+Status validate_key(std::string_view key) {
+  return key.empty() ? reject("the key is empty") : validate_text("key", key);
+}
+
+Status validate_metadata(const std::map<std::string, std::string>& metadata,
+                         std::string_view etag) {
+  if (metadata.size() > kMaxMetadataEntryCount) {
+    return reject("the metadata has {} entries; the limit is {}", metadata.size(),
+                  kMaxMetadataEntryCount);
+  }
+  size_t bytes = etag.size();
+  for (const auto& [name, value] : metadata) bytes += name.size() + value.size();
+  if (bytes > kMaxMetadataBytes) {
+    return reject("the metadata and etag have {} bytes; the limit is {}", bytes, kMaxMetadataBytes);
+  }
+  return {};
+}
+
+Status validate_write_options(const WriteOptions& options) {
+  if (options.if_absent && options.if_version) {
+    return reject("if_absent and if_version exclude each other");
+  }
+  return validate_metadata(options.metadata, options.etag);
+}
+
+Status validate_read_options(const ReadOptions& options) {
+  if (options.range.has_value() + options.suffix_length.has_value() +
+          options.part_number.has_value() >
+      1) {
+    return reject("range, suffix_length and part_number exclude each other");
+  }
+  return options.part_number ? validate_part_number(*options.part_number) : Status();
+}
+
+Status validate_part_number(uint32_t number) {
+  if (number >= 1 && number <= kMaxPartCount) return {};
+  return reject("part number {} is outside 1 to {}", number, kMaxPartCount);
+}
+
+Status validate_listing(std::string_view prefix, std::string_view start_after,
+                        std::string_view delimiter, uint32_t limit) {
+  if (limit < 1 || limit > kMaxListLimit) {
+    return reject("limit {} is outside 1 to {}", limit, kMaxListLimit);
+  }
+  return find_failure({validate_text("prefix", prefix), validate_text("start key", start_after),
+                       validate_text("delimiter", delimiter)});
+}
+
+}  // namespace picket

@@ -1,0 +1,25 @@
+// Checks of the caller's arguments. Each failure is kInvalidArgument, and names the limit.
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "picket/client.h"
+
+namespace picket {
+
+Status validate_bucket_name(std::string_view name);
+Status validate_key(std::string_view key);
+Status validate_metadata(const std::map<std::string, std::string>& metadata, std::string_view etag);
+Status validate_write_options(const WriteOptions& options);
+Status validate_read_options(const ReadOptions& options);
+Status validate_part_number(uint32_t number);
+Status validate_listing(std::string_view prefix, std::string_view start_after,
+                        std::string_view delimiter, uint32_t limit);
+
+// Returns the first of `statuses` that is not ok, if any.
+Status find_failure(std::initializer_list<Status> statuses);
+
+}  // namespace picket

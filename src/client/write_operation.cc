@@ -1,0 +1,143 @@
+// A put or delete of one record (S6).
+//
+// All attempts carry one request id, so at most one is applied. Each carries a deadline on the
+// primary's clock that passes before the operation's own, so none is applied after the operation
+// has reported a timeout. A failure is reported as definite only when every attempt has been
+// refused, or when the primary has logged the failed condition under the request id.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/test_hooks.h"
+#include "client/key_operation.h"
+#include "client/record.h"
+
+namespace picket {
+namespace {
+
+enum AttemptKind : uint8_t { kClockProbe, kWrite };
+
+class WriteOperation final : public KeyOperation {
+ public:
+  WriteOperation(Dispatcher& dispatcher, WriteSpec spec, TimePoint deadline, Callback<Version> done)
+      : KeyOperation(dispatcher, spec.key, deadline),
+        spec_(std::move(spec)),
+        checksum_(spec_.is_delete ? 0 : compute_checksum(spec_.body.view())),
+        request_id_(dispatcher.allocate_request_id()),
+        done_(std::move(done)) {}
+
+ private:
+  [[nodiscard]] bool may_take_effect() const {
+    return has_unknown_outcome_ || std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+             return attempt.context != kClockProbe;
+           });
+  }
+
+  // Returns the deadline on the primary's clock, if a sample of its current process is recent
+  // enough. However long the sample's reply took, that clock was at least `node_clock` at
+  // `local_time`, so it reaches the result before ours reaches `deadline_`.
+  std::optional<Duration> translate_deadline(TimePoint now) {
+    const ClockSample& sample = dispatcher_.get_node_state(route_.primary).clock;
+    if (sample.boot_id == BootId{}) return std::nullopt;
+    if (sample.boot_id < dispatcher_.get_map().get_node(route_.primary).boot_id) {
+      return std::nullopt;
+    }
+    const TimePoint deadline =
+        PICKET_WEAKENED("no_write_deadline") ? now + kMaxRequestTimeout : deadline_;
+    const Duration margin = get_drift_margin(deadline - sample.local_time);
+    if (margin > (deadline - now) / 2) return std::nullopt;
+    return sample.node_clock + (deadline - sample.local_time) - margin;
+  }
+
+  void send_attempt() override {
+    const TimePoint now = dispatcher_.get_time();
+    // An attempt this late could hardly succeed, but would make the outcome unknown.
+    if (deadline_ - now < dispatcher_.get_settings().request_timeout / 16) return;
+    const std::optional<Duration> node_deadline = translate_deadline(now);
+    is_probing_ = !node_deadline;
+    if (!node_deadline) {
+      return send_to_primary(dispatcher_.get_envelope(proto::ClientRequest::OPERATION_NOT_SET),
+                             kClockProbe, 0);
+    }
+    proto::Envelope& envelope = dispatcher_.get_envelope(proto::ClientRequest::kWrite);
+    proto::WriteRequest& request = *envelope.mutable_client_request()->mutable_write();
+    fill_request(request);
+    request.set_boot_id(to_number(dispatcher_.get_node_state(route_.primary).clock.boot_id));
+    request.set_deadline_ns(node_deadline->count());
+    send_to_primary(envelope, kWrite, spec_.body.size(), spec_.body);
+  }
+
+  // Sets every field, because `request` is reused.
+  void fill_request(proto::WriteRequest& request) const {
+    proto::ObjectRecord& object = *request.mutable_object();
+    object.set_key(spec_.key);
+    object.set_size(static_cast<uint32_t>(spec_.body.size()));
+    object.set_checksum(checksum_);
+    object.set_attributes(spec_.attributes);
+    object.set_needs_reclaim(spec_.needs_reclaim);
+    request.set_is_delete(spec_.is_delete);
+    request.set_client_id(request_id_.first);
+    request.set_request_sequence(request_id_.second);
+    request.set_condition(spec_.if_absent ? proto::CONDITION_ABSENT : proto::CONDITION_NONE);
+    if (spec_.if_version) request.set_condition(proto::CONDITION_VERSION);
+    const Version condition_version = spec_.if_version.value_or(Version{});
+    request.set_condition_epoch(to_number(condition_version.epoch));
+    request.set_condition_sequence(condition_version.sequence);
+    request.set_consumed_key(spec_.consumed_key);
+  }
+
+  void on_probe_reply(const Attempt& attempt) {
+    if (attempt.node != route_.primary || !is_probing_) return;
+    if (translate_deadline(dispatcher_.get_time())) return begin_attempt();
+    schedule_retry(std::chrono::milliseconds(5));
+  }
+
+  void on_reply(const Attempt& attempt, const proto::ClientReply& reply,
+                const Buffer& /*body*/) override {
+    if (attempt.context == kClockProbe) return on_probe_reply(attempt);
+    if (reply.status() == proto::REPLY_OK) return finish(done_, get_version(reply.object()));
+    if (reply.status() == proto::REPLY_CONDITION_FAILED) {
+      return finish(done_, Status(StatusCode::kConditionFailed, describe_condition()));
+    }
+    // A status that this version does not know is no proof that the attempt had no effect.
+    if (reply.status() == proto::REPLY_UNKNOWN_OUTCOME ||
+        !proto::ReplyStatus_IsValid(reply.status())) {
+      has_unknown_outcome_ = true;
+    }
+    Status failure = handle_refusal(attempt, reply);
+    if (!failure.ok() && !may_take_effect()) finish(done_, std::move(failure));
+  }
+
+  [[nodiscard]] std::string describe_condition() const {
+    if (spec_.if_absent) return "the condition if_absent failed: the object exists";
+    if (!spec_.if_version) return "the upload has ended";
+    return fmt::format("the condition if_version failed: the object does not have version {}.{}",
+                       to_number(spec_.if_version->epoch), spec_.if_version->sequence);
+  }
+
+  void on_deadline() override {
+    Status timeout = describe_timeout();
+    if (!may_take_effect()) return finish(done_, std::move(timeout));
+    PICKET_COVER("client_write_outcome_unknown");
+    finish(done_, Status(StatusCode::kOutcomeUnknown,
+                         "the write may or may not have taken effect; it " + timeout.message()));
+  }
+
+  const WriteSpec spec_;
+  const uint64_t checksum_;
+  const std::pair<uint64_t, uint64_t> request_id_;
+  Callback<Version> done_;
+  bool has_unknown_outcome_ = false;
+  bool is_probing_ = false;
+};
+
+}  // namespace
+
+void write_record(Dispatcher& dispatcher, WriteSpec spec, TimePoint deadline,
+                  Callback<Version> done) {
+  ++dispatcher.get_counters().write_count;
+  dispatcher.start_operation<WriteOperation>(std::move(done), std::move(spec), deadline);
+}
+
+}  // namespace picket
