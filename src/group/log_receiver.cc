@@ -72,25 +72,28 @@ LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
         to_number(replica_.get_id()), to_number(source_));
     return Outcome::kDropped;
   }
-  // The source sends these entries again, without their bodies once they are committed.
-  if (!bodies.empty() && context.host.get_queued_bytes() > context.settings.write_queue_bytes) {
-    PICKET_COVER("append_dropped_by_slow_replica");
-    return Outcome::kDropped;
-  }
+  const bool is_queue_full = context.host.get_queued_bytes() > context.settings.write_queue_bytes;
   const uint64_t commit_sequence = append.watermarks().commit_sequence();
+  uint64_t sequence = append.previous_sequence();
   for (const proto::LogEntry& entry : append.entries()) {
     std::optional<Buffer> body;
     if (expects_body(append, entry)) {
       body = bodies.front();
       bodies = bodies.subspan(1);
     }
-    if (group_log.contains(get_version(entry.object()))) continue;
-    if (entry.object().sequence() <= group_log.get_commit_sequence()) return Outcome::kMismatch;
-    transfer_.reset();
-    replica_.append_entry(entry, std::move(body), commit_sequence);
+    if (!group_log.contains(get_version(entry.object()))) {
+      if (sequence < group_log.get_commit_sequence()) return Outcome::kMismatch;
+      // The source sends this entry again, without its body once it is committed.
+      if (body && is_queue_full) {
+        PICKET_COVER("body_refused_by_slow_replica");
+        break;
+      }
+      transfer_.reset();
+      replica_.append_entry(entry, std::move(body), commit_sequence);
+    }
+    ++sequence;
   }
-  matched_sequence_ =
-      std::max(matched_sequence_, append.previous_sequence() + append.entries_size());
+  matched_sequence_ = std::max(matched_sequence_, sequence);
   replica_.advance_commit(std::min(commit_sequence, matched_sequence_));
   return Outcome::kAccepted;
 }

@@ -91,7 +91,7 @@ void Replicator::on_map() {
 }
 
 void Replicator::send_new_entries(Follower& follower) {
-  if (!follower.sent_sequence) return;
+  if (!follower.sent_sequence || follower.is_paused) return;
   const GroupLog& log = replica_.get_log();
   uint64_t& sent_sequence = *follower.sent_sequence;
   // Before its first acknowledgement, a follower's window starts at the activation entry.
@@ -161,6 +161,7 @@ void Replicator::on_progress(Follower& follower, const proto::Progress& progress
   const TimePoint now = replica_.get_time();
   if (progress.durable_sequence() > previous_sequence) {
     follower.progress_time = follower.probe_time = now;
+    follower.is_paused = false;
     if (follower.sent_sequence.value_or(0) < progress.durable_sequence()) {
       follower.sent_sequence = progress.durable_sequence();
     }
@@ -178,7 +179,7 @@ void Replicator::on_rejection(Follower& follower, const proto::AppendRejected& r
   follower.sent_sequence =
       source_.match_or_offer_snapshot(follower.member.node, rejection.position(), follower.round);
   if (follower.sent_sequence) {
-    // Its acknowledgement opens the window.
+    follower.is_paused = true;
     const uint64_t limit = replica_.get_log().get_last_sequence();
     follower.sent_sequence = send_append(follower, *follower.sent_sequence, limit);
   }

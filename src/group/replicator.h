@@ -22,6 +22,7 @@ class Replicator {
     uint64_t round = 0;
     // Everything up to here has been sent. Empty while the follower needs a snapshot.
     std::optional<uint64_t> sent_sequence;
+    bool is_paused = false;  // After a rejection, until the first batch is acknowledged.
     uint64_t catch_up_sequence = 0;
     TimePoint progress_time;  // When it last advanced, or had nothing outstanding.
     TimePoint probe_time;

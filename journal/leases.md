@@ -1,0 +1,29 @@
+# Leases ride on every message
+
+## Problem
+
+The design renews a lease with a heartbeat and its reply. With 32 peers and a 200 ms interval that is
+320 messages sent and 320 received per second on an idle node, and a message is the scarce resource on
+one-core hosts.
+
+## Options
+
+1. Request and reply in each direction: 4 messages per pair and interval.
+2. One message in each direction that carries a stamp and echoes the peer's newest stamp: 2 messages. The
+   echo is up to one interval old, so the lease is renewed with 300 to 500 ms left instead of 500.
+3. As 2, on every message between the two nodes, so that data traffic renews leases too.
+
+We built 3. It also removed the separate confirmation protocol: a quorum read waits for an echo of a
+stamp made after the read arrived, and a flag asks the peer to echo at once. If that round trip is lost,
+the next heartbeat serves.
+
+The grantor counts from when it received the stamp, not from when it echoed it. A dead primary's lease
+thus ends 700 ms after its last message, before the 800 ms failure timeout, and a silent failure has no
+lease wait at all. After `kill -9` the refused connection is faster than the lease, which then sets the
+failover time.
+
+Commit positions and progress reports of idle groups travel inside the heartbeats. Sent by themselves they
+would double the packets of a write at 0.6 writes per second and group.
+
+A grant tagged with a map that the primary does not have yet does not count (S10). Keeping only the newest
+grant would drop every lease for a moment at each epoch, so the table keeps the previous one too.

@@ -1,0 +1,1 @@
+picket_add_test(group picket_group)

@@ -1,0 +1,46 @@
+#include "group/request_table.h"
+
+#include <gtest/gtest.h>
+
+namespace picket {
+namespace {
+
+RequestTable make_table(uint64_t record_count) {
+  RequestTable table;
+  for (uint64_t sequence = 1; sequence <= record_count; ++sequence) {
+    proto::LogEntry entry;
+    entry.set_type(proto::ENTRY_DELETE);
+    entry.set_client_id(7);
+    entry.set_request_sequence(100 + sequence);
+    set_version(*entry.mutable_object(), {Epoch{1}, sequence});
+    table.add_entry(entry, {});
+  }
+  table.set_indexed(true);
+  return table;
+}
+
+TEST(RequestTable, ForgetsTruncatedEntries) {
+  RequestTable table = make_table(3);
+  table.remove_after(2);
+  EXPECT_EQ(table.find_result({7, 102}).value_or(WriteResult()).version, (Version{Epoch{1}, 2}));
+  EXPECT_FALSE(table.find_result({7, 103}));
+}
+
+TEST(RequestTable, KeepsRecordsBeyondTheLongestTimeoutAndUntilApplied) {
+  RequestTable table = make_table(3);
+  EXPECT_EQ(table.expire_records(3, TimePoint(kMaxRequestTimeout * 11 / 10)), 0);
+  EXPECT_EQ(table.expire_records(2, TimePoint(std::chrono::hours(1))), 2);
+  EXPECT_FALSE(table.find_result({7, 102}));
+  EXPECT_TRUE(table.find_result({7, 103}));
+}
+
+TEST(RequestTable, SnapshotCarriesOnlyAppliedRecords) {
+  RequestTable copy;
+  copy.reset(make_table(3).export_records(2), {});
+  copy.set_indexed(true);
+  EXPECT_TRUE(copy.find_result({7, 102}));
+  EXPECT_FALSE(copy.find_result({7, 103}));
+}
+
+}  // namespace
+}  // namespace picket

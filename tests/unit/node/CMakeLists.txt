@@ -1,0 +1,1 @@
+picket_add_test(node picket_node picket_test_support)
