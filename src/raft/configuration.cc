@@ -29,11 +29,17 @@ bool is_voter(const proto::RaftConfiguration& configuration, uint32_t id) {
   return member != nullptr && member->is_voter();
 }
 
+bool is_valid_address(std::string_view address) {
+  return address.size() <= kMaxAddressBytes &&
+         std::ranges::all_of(address, [](char byte) { return byte > ' ' && byte <= '~'; });
+}
+
 bool is_valid_configuration(const proto::RaftConfiguration& configuration) {
   uint32_t minimum_id = 0;
   bool has_voter = false;
   for (const proto::RaftMember& member : configuration.members()) {
-    if (member.id() < minimum_id || member.id() > kMaxMonitorId) {
+    if (member.id() < minimum_id || member.id() > kMaxMonitorId ||
+        !is_valid_address(member.address())) {
       return false;
     }
     minimum_id = member.id() + 1;

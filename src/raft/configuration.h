@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <set>
+#include <string_view>
 #include <vector>
 
 #include "proto/raft.pb.h"
@@ -39,6 +40,9 @@ bool has_majority(const proto::RaftConfiguration& configuration, Predicate is_in
   return compute_majority_value(configuration, is_included) != 0;
 }
 
+// An address is printable ASCII without spaces, or empty.
+inline constexpr size_t kMaxAddressBytes = 300;
+bool is_valid_address(std::string_view address);
 bool is_valid_configuration(const proto::RaftConfiguration& configuration);
 // Whether the terms of `entries` ascend within [previous_term, current_term].
 bool are_valid_entries(const Entries& entries, uint64_t previous_term, uint64_t current_term);

@@ -20,25 +20,28 @@ void RaftCore::reset_election_deadline() {
   constexpr uint32_t kMaxBackoffFactor = 6;
   Duration timeout = get_election_timeout() * std::clamp(election_count_, 1U, kMaxBackoffFactor);
   if (!is_voter(get_configuration(), identity_.id)) {
-    timeout *= 2;  // A non-voter campaigns only in case no voter's log is as new as its own.
+    // A learner or a removed monitor campaigns too, later than the voters: if its log is the
+    // newest, it would otherwise block every unanimous election. It hands over after winning.
+    timeout *= 2;
   }
   election_deadline_ = now_ + timeout + draw_duration(timeout / 2);
 }
 
 void RaftCore::on_election_timeout() {
   become_follower();
-  const bool has_lost_whole_log =
-      log_.get_last_index() == 0 && trust_ == proto::RAFT_TRUST_ROLLED_BACK;
-  if (has_lost_whole_log || !get_electorate().contains(identity_.id)) {
-    reset_election_deadline();
+  reset_election_deadline();
+  if (log_.get_last_index() == 0 &&
+      (identity_.bootstrap_ids.empty() || trust_ == proto::RAFT_TRUST_ROLLED_BACK)) {
     return;
   }
   if (write_start_time_ || is_write_due()) {
     election_deadline_ = now_ + settings_.heartbeat_interval / 2;
     return;
   }
-  const Duration retry_interval = get_election_timeout() / 4;
-  election_deadline_ = now_ + retry_interval + draw_duration(retry_interval);
+  if (is_voter(get_configuration(), identity_.id)) {
+    const Duration retry_interval = get_election_timeout() / 4;
+    election_deadline_ = now_ + retry_interval + draw_duration(retry_interval);
+  }
   state_ = State::kPreCandidate;
   pre_vote_time_ = now_;
   request_votes();

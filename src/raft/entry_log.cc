@@ -34,11 +34,11 @@ const proto::RaftConfiguration& EntryLog::get_configuration_at(uint64_t index) c
                                                 : get_entry(*std::prev(next)).configuration();
 }
 
-MonitorIds EntryLog::get_members_since(uint64_t index) const {
-  MonitorIds ids;
+std::map<uint32_t, std::string> EntryLog::get_members_since(uint64_t index) const {
+  std::map<uint32_t, std::string> addresses;
   const auto add_members_at = [&](uint64_t configuration_index) {
     for (const proto::RaftMember& member : get_configuration_at(configuration_index).members()) {
-      ids.insert(member.id());
+      addresses[member.id()] = member.address();
     }
   };
   add_members_at(index);
@@ -47,7 +47,7 @@ MonitorIds EntryLog::get_members_since(uint64_t index) const {
       add_members_at(configuration_index);
     }
   }
-  return ids;
+  return addresses;
 }
 
 void EntryLog::append(proto::RaftEntry entry) {

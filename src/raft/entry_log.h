@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
+#include <string>
 #include <vector>
 
 #include "picket/buffer.h"
@@ -31,8 +33,9 @@ class EntryLog {
   // The latest configuration, committed or not, is the one in force.
   [[nodiscard]] const proto::RaftConfiguration& get_configuration() const;
   [[nodiscard]] uint64_t get_configuration_index() const;
-  // Returns the members of the configuration in force at `index`, and of every later one.
-  [[nodiscard]] MonitorIds get_members_since(uint64_t index) const;
+  // Returns the members of the configuration in force at `index`, and of every later one, each
+  // with its latest address.
+  [[nodiscard]] std::map<uint32_t, std::string> get_members_since(uint64_t index) const;
 
   void append(proto::RaftEntry entry);
   // Requires `index` to be at least the snapshot's.

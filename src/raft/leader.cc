@@ -13,8 +13,6 @@
 namespace picket::raft {
 namespace {
 
-constexpr size_t kMaxAddressBytes = 300;
-
 // Returns `current` with monitor `id` added as a learner, readdressed or removed.
 proto::RaftConfiguration edit_configuration(const proto::RaftConfiguration& current, uint32_t id,
                                             const std::string& address) {
@@ -96,9 +94,7 @@ void RaftCore::propose(std::string_view command) {
 }
 
 Result<uint64_t> RaftCore::change_monitor(uint32_t id, const std::string& address) {
-  const bool is_printable =
-      std::ranges::all_of(address, [](char c) { return c > ' ' && c <= '~'; });
-  if (id > kMaxMonitorId || address.size() > kMaxAddressBytes || !is_printable) {
+  if (id > kMaxMonitorId || !is_valid_address(address)) {
     return Status(
         StatusCode::kInvalidArgument,
         fmt::format("cannot change monitor {}: the id must be at most {}, and the address "

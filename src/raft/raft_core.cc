@@ -206,8 +206,14 @@ const proto::RaftConfiguration& RaftCore::get_configuration() const {
 }
 
 MonitorIds RaftCore::get_electorate() const {
-  return log_.get_last_index() == 0 ? identity_.bootstrap_ids
-                                    : log_.get_members_since(commit_index_);
+  if (log_.get_last_index() == 0) {
+    return identity_.bootstrap_ids;
+  }
+  MonitorIds ids;
+  for (const auto& [id, address] : log_.get_members_since(commit_index_)) {
+    ids.insert(id);
+  }
+  return ids;
 }
 
 }  // namespace picket::raft

@@ -111,9 +111,14 @@ class RaftLog final : public ReplicatedLog {
 
   void on_message(const Endpoint& sender, const proto::RaftMessage& message,
                   std::span<const Buffer> /*bodies*/) override {
-    if (is_monitor(sender)) {
-      run_event([&] { core_.on_message(static_cast<uint32_t>(sender.id), message); });
+    if (!is_monitor(sender)) {
+      return;
     }
+    const auto id = static_cast<uint32_t>(sender.id);
+    if (!addresses_.contains(id) && raft::is_valid_address(message.sender_address())) {
+      set_address(id, message.sender_address());
+    }
+    run_event([&] { core_.on_message(id, message); });
   }
 
   void on_connection_lost(const Endpoint& peer, bool refused) override {
@@ -257,12 +262,13 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void send_messages() {
-    for (const proto::RaftMember& member : core_.get_log().get_configuration().members()) {
-      set_address(member.id(), member.address());
+    for (const auto& [id, address] : core_.get_log().get_members_since(core_.get_commit_index())) {
+      set_address(id, address);
     }
     proto::Envelope envelope;
     for (raft::OutgoingMessage& outgoing : core_.take_messages()) {
       *envelope.mutable_raft() = std::move(outgoing.message);
+      envelope.mutable_raft()->set_sender_address(options_.monitor_addresses[options_.id]);
       runtime_.send(make_monitor_endpoint(outgoing.receiver), Lane::kControl, envelope, {});
     }
   }

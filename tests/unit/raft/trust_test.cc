@@ -141,6 +141,61 @@ TEST(Trust, UnanimityIncludesLearners) {
   EXPECT_NE(wipe_after_unseen_promotion(), "");
 }
 
+// Monitor 2 leads, removes itself and has the newest log. The others do not know that its removal
+// committed, so their unanimous election needs its vote.
+TEST(Trust, RemovedMonitorWithNewestLogDoesNotBlockElection) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.kill(0);
+  cluster.start(0);
+  cluster.elect(2);
+  cluster.get_log(2).change_monitor(2, "", [](const Status&) {});
+  cluster.world.run_for(0ms);
+  cluster.get_network().set_filter([](const sim::MessageView& view) {
+    return view.sender.id == 2 ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+  });
+  cluster.get_log(2).propose("a");
+  cluster.world.run_for(50ms);
+  cluster.get_network().set_filter({});
+  for (uint32_t id = 0; id < 3; ++id) {
+    cluster.reboot(id);
+  }
+  cluster.world.run_for(5s);
+  EXPECT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(2)));
+  EXPECT_THAT(cluster.committed_commands, ElementsAre("a"));
+}
+
+TEST(Trust, RebootedMonitorsReachAddedMonitorWhoseRemovalIsUncommitted) {
+  TestCluster cluster(2);
+  cluster.start_all();
+  cluster.start(2);
+  ASSERT_TRUE(cluster.change_monitor(2, TestCluster::get_address(2)).ok());
+  ASSERT_TRUE(cluster.wait_until_converged());
+  cluster.world.run_for(50ms);
+  cluster.partition({0});
+  cluster.get_log(0).change_monitor(2, "", [](const Status&) {});
+  cluster.world.run_for(50ms);
+  cluster.reboot(0);
+  cluster.reboot(1);
+  restart_with_image(cluster, 2, {}, false);
+  cluster.get_network().heal();
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+TEST(Trust, WipedMonitorFollowsLeaderThatItsConfigurationFileLacks) {
+  TestCluster cluster(2);
+  cluster.start_all();
+  cluster.start(2);
+  ASSERT_TRUE(cluster.change_monitor(2, TestCluster::get_address(2)).ok());
+  ASSERT_TRUE(cluster.wait_until_converged());
+  cluster.world.run_for(50ms);
+  cluster.kill(0);
+  cluster.elect(2);
+  cluster.start(0);
+  restart_with_image(cluster, 1, {}, false);
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
 TEST(Trust, MarkerKeepsCrashedMonitorsVerified) {
   TestCluster cluster(3);
   cluster.start_all();
