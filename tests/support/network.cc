@@ -24,6 +24,7 @@ struct Network::Message {
   Process* sender = nullptr;
   std::string envelope;
   std::vector<Buffer> bodies;
+  bool is_client_write = false;
 };
 
 struct Network::ParseArena {
@@ -56,7 +57,12 @@ void Network::isolate(const Host& host) { isolated_hosts_.insert(host.get_index(
 
 void Network::reconnect(const Host& host) { isolated_hosts_.erase(host.get_index()); }
 
+void Network::set_delay(const Host& from, const Host& to, Duration delay) {
+  delays_[{from.get_index(), to.get_index()}] = delay;
+}
+
 void Network::heal() {
+  delays_.clear();
   blocked_pairs_.clear();
   isolated_hosts_.clear();
 }
@@ -86,8 +92,10 @@ void Network::send(Process& sender, const Endpoint& receiver, Lane lane,
   if (verdict == Verdict::kDrop) {
     return;
   }
-  auto message = std::make_shared<Message>(
-      Message{&sender, envelope.SerializeAsString(), {bodies.begin(), bodies.end()}});
+  auto message = std::make_shared<Message>(Message{&sender,
+                                                   envelope.SerializeAsString(),
+                                                   {bodies.begin(), bodies.end()},
+                                                   envelope.client_request().has_write()});
   ++message_count_;
   trace_hash_ = trace_hash_ * 31 + compute_checksum(message->envelope) + world_.get_time().count();
   if (verdict == Verdict::kHold) {
@@ -131,11 +139,16 @@ void Network::transmit(Process& receiver, Duration& last_arrival_time,
   }
   const Duration now = world_.get_time();
   Duration arrival_time = now + random.draw_duration(conditions.latency);
+  const auto extra_delay =
+      delays_.find({message->sender->get_host().get_index(), receiver.get_host().get_index()});
+  if (extra_delay != delays_.end()) {
+    arrival_time += extra_delay->second;
+  }
   arrival_time += kArrivalGranularity - arrival_time % kArrivalGranularity;
   arrival_time = std::max(arrival_time, last_arrival_time);
   last_arrival_time = arrival_time;
   Duration delay = arrival_time - now;
-  if (random.draw_bool(conditions.duplicate_probability)) {
+  if (!message->is_client_write && random.draw_bool(conditions.duplicate_probability)) {
     schedule_delivery(receiver, delay + random.draw_duration(conditions.reorder_delay), message);
   }
   if (random.draw_bool(conditions.reorder_probability)) {

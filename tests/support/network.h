@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -19,6 +20,8 @@ namespace picket::sim {
 struct NetworkConditions {
   DurationRange latency{std::chrono::microseconds(100), std::chrono::microseconds(500)};
   double loss_probability = 0;
+  // Spares the clients' writes: a definite failure presumes that the transport, like TCP, does not
+  // deliver the refused attempt a second time.
   double duplicate_probability = 0;
   // A reordered message, like a duplicate, takes `reorder_delay` longer, and others overtake it.
   double reorder_probability = 0;
@@ -51,6 +54,8 @@ class Network {
   // Drops everything to and from `host`.
   void isolate(const Host& host);
   void reconnect(const Host& host);
+  // Adds `delay` to the latency from `from` to `to`, replacing any earlier one.
+  void set_delay(const Host& from, const Host& to, Duration delay);
   // Ends all of the above.
   void heal();
   [[nodiscard]] bool is_reachable(const Host& from, const Host& to) const;
@@ -90,6 +95,7 @@ class Network {
   World& world_;
   std::set<std::pair<uint32_t, uint32_t>> blocked_pairs_;
   std::set<uint32_t> isolated_hosts_;
+  std::map<std::pair<uint32_t, uint32_t>, Duration> delays_;
   MessageFilter filter_;
   std::function<void(const MessageView&)> observer_;
   std::vector<std::pair<Host*, std::shared_ptr<Message>>> held_messages_;

@@ -54,6 +54,18 @@ void write_blocks(SimulatedFile& file, uint64_t offset, const Buffer& content) {
   }
 }
 
+// Returns `old_content` with a random subset of the sectors of `new_content`.
+Buffer tear_write(const Buffer& old_content, const Buffer& new_content, Random& random) {
+  std::string bytes(old_content.view());
+  const double sector_probability = random.draw_choice({0.1, 0.5, 0.9, 1.0});
+  for (size_t start = 0; start < bytes.size(); start += kSectorBytes) {
+    if (random.draw_bool(sector_probability)) {
+      new_content.view().copy(&bytes[start], kSectorBytes, start);
+    }
+  }
+  return Buffer::from_string(std::move(bytes));
+}
+
 }  // namespace
 
 Random& SimulatedDisk::get_random() { return host_.get_world().get_random(); }
@@ -73,7 +85,9 @@ Result<Buffer> SimulatedDisk::read_blocking(const std::string& name, uint64_t of
   if (file == files_.end()) {
     return make_missing_file_error(name);
   }
-  return read_range(file->second, offset, length);
+  Buffer content = read_range(file->second, offset, length);
+  read_bytes_ += content.size();
+  return content;
 }
 
 void SimulatedDisk::submit(DurationRange latency, std::function<void(Outcome)> finish) {
@@ -201,19 +215,14 @@ Status SimulatedDisk::write(const std::string& name, uint64_t offset, const Buff
     return {StatusCode::kIoError, "write beyond the end of " + name};
   }
   written_bytes_ += content.size();
-  if (!is_torn) {
-    write_blocks(file, offset, content);
-    return {};
+  const Buffer stored =
+      is_torn ? tear_write(read_range(file, offset, content.size()), content, get_random())
+              : content;
+  write_blocks(file, offset, stored);
+  if (on_written) {
+    on_written(stored.view());
   }
-  std::string bytes(read_range(file, offset, content.size()).view());
-  const double sector_probability = get_random().draw_choice({0.1, 0.5, 0.9, 1.0});
-  for (size_t start = 0; start < bytes.size(); start += kSectorBytes) {
-    if (get_random().draw_bool(sector_probability)) {
-      content.view().copy(&bytes[start], kSectorBytes, start);
-    }
-  }
-  write_blocks(file, offset, Buffer::from_string(std::move(bytes)));
-  return {StatusCode::kIoError, "injected write failure in " + name};
+  return is_torn ? Status(StatusCode::kIoError, "injected write failure in " + name) : Status();
 }
 
 void SimulatedDisk::write_and_sync(const std::string& name, uint64_t offset,

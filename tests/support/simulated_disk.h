@@ -53,6 +53,8 @@ class SimulatedDisk final : public Disk {
   std::span<char> get_marker() override;
 
   DiskConditions conditions;
+  // Receives the bytes that each write_and_sync(), torn or not, has left on the disk.
+  std::function<void(std::string_view)> on_written;
 
   // While the disk hangs, no asynchronous operation completes.
   void set_hung(bool is_hung);
@@ -60,6 +62,7 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] size_t get_pending_count() const { return operations_.size(); }
   [[nodiscard]] uint64_t get_used_bytes() const;
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
+  [[nodiscard]] uint64_t get_read_bytes() const { return read_bytes_; }
 
   // None of these changes the marker.
   [[nodiscard]] const DiskImage& get_image() const { return files_; }
@@ -98,6 +101,7 @@ class SimulatedDisk final : public Disk {
   std::map<uint64_t, Operation> operations_;
   uint64_t next_operation_id_ = 0;
   uint64_t written_bytes_ = 0;
+  uint64_t read_bytes_ = 0;
   bool is_hung_ = false;
 };
 

@@ -1,0 +1,213 @@
+#include "simulation/cluster/convergence.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/log.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+Status make_violation(const std::string& description) {
+  return {StatusCode::kUnavailable, "P5: " + description};
+}
+
+// Acts as the service manager, which also restarts a server that a past fault stops only now.
+void start_servers(Cluster& cluster, const ConvergenceOptions& options) {
+  for (Server* server : cluster.get_servers()) {
+    const auto is_this_server = [&](NodeId node) {
+      return make_endpoint(node) == server->get_endpoint();
+    };
+    if (std::ranges::none_of(options.absent_nodes, is_this_server)) {
+      server->start();
+    }
+  }
+}
+
+std::string describe_state(Cluster& cluster) {
+  MonitorServer* leader = cluster.find_leader();
+  std::string text = leader == nullptr ? "\n  no monitor leads" : "";
+  if (leader != nullptr) {
+    const proto::ClusterStatus status = leader->get_monitor().get_status();
+    for (const std::string& problem : status.problems()) {
+      text += "\n  " + problem;
+    }
+  }
+  for (const Server* server : cluster.get_servers()) {
+    if (!server->is_running()) {
+      text += fmt::format("\n  {} is not running: {}", server->get_name(), server->get_error());
+    }
+  }
+  const size_t group_count = leader == nullptr ? 0 : cluster.get_map().groups.size();
+  for (uint32_t group = 0; group < group_count; ++group) {
+    proto::AdminRequest request;
+    request.mutable_get_group()->set_group(group);
+    const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
+    if (result.ok() && !result->group().clean()) {
+      text += fmt::format("\n  group {}: {}: {}", group,
+                          describe_group(cluster.get_map().groups[group]),
+                          result->group().explanation());
+    }
+  }
+  return text;
+}
+
+template <class T>
+Result<T> call_store(Cluster& cluster, const std::function<void(Store::Done<T>)>& start_call) {
+  auto outcome = std::make_shared<std::optional<Result<T>>>();
+  start_call([outcome](Result<T> result) { *outcome = std::move(result); });
+  if (!cluster.get_world().run_until([&] { return outcome->has_value(); }, 10s)) {
+    return make_violation("a store does not answer");
+  }
+  return **outcome;
+}
+
+// Returns the replica's serialized records, after verifying their bodies.
+Result<std::vector<std::string>> read_replica(Cluster& cluster, NodeServer& node, GroupId group) {
+  std::vector<std::string> records;
+  ScanRequest request{.groups = {group}, .limit = kMaxListLimit};
+  for (bool has_more = true; has_more;) {
+    const Result<RecordPage> page =
+        call_store<RecordPage>(cluster, [&](auto done) { node.get_store().scan(request, done); });
+    if (!page.ok()) {
+      return page.status();
+    }
+    for (const proto::ObjectRecord& record : page->records) {
+      const Result<ReadResult> read = call_store<ReadResult>(cluster, [&](auto done) {
+        node.get_store().read(group, record.key(), /*include_body=*/true, {}, done);
+      });
+      if (record.size() > 0 &&
+          !(read.ok() && read->body && compute_checksum(read->body->view()) == record.checksum())) {
+        return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}",
+                                          node.get_name(), record.key(), to_number(group)));
+      }
+      records.push_back(record.SerializeAsString());
+      request.start_after = record.key();
+    }
+    has_more = page->truncated;
+  }
+  return records;
+}
+
+// Whether every member has applied its primary's whole log.
+bool is_quiescent(Cluster& cluster, GroupId group) {
+  const GroupRecord& record = cluster.get_map().get_group(group);
+  return cluster.is_active(group) && std::ranges::all_of(record.members, [&](Member member) {
+           const auto replica = cluster.get_node(member.node).find_replica(group);
+           const Version last = cluster.get_primary(group).find_replica(group)->last_version;
+           return replica && replica->last_version == last &&
+                  replica->applied_sequence == last.sequence &&
+                  cluster.get_node(member.node).get_store().get_missing_body_count(group) == 0;
+         });
+}
+
+Status compare_replicas(Cluster& cluster, GroupId group) {
+  if (!cluster.wait_until([&] { return is_quiescent(cluster, group); }, 30s)) {
+    return make_violation(fmt::format("the logs of group {} differ", to_number(group)));
+  }
+  std::optional<std::vector<std::string>> expected_records;
+  const GroupRecord record = cluster.get_map().get_group(group);
+  for (const Member& member : record.members) {
+    const auto records = read_replica(cluster, cluster.get_node(member.node), group);
+    if (!records.ok()) {
+      return records.status();
+    }
+    if (expected_records.value_or(*records) != *records) {
+      return make_violation(fmt::format("the replicas of group {} differ", to_number(group)));
+    }
+    expected_records = *records;
+  }
+  return {};
+}
+
+Status run_scrub(Cluster& cluster, Duration timeout) {
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  if (Status status = cluster.get_admin().run_command(request).status(); !status.ok()) {
+    return make_violation("start_scrub failed: " + status.message());
+  }
+  request.mutable_get_scrub();
+  const auto is_finished = [&] {
+    const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
+    return result.ok() && result->scrub().finished();
+  };
+  return cluster.wait_until(is_finished, timeout, 250ms) ? Status()
+                                                         : make_violation("the scrub did not end");
+}
+
+Status read_all_keys(Cluster& cluster) {
+  SimulatedClient& client = cluster.get_admin();
+  std::vector<const Call*> calls{&client.start_list()};
+  for (const std::string& key : cluster.get_history().get_keys()) {
+    calls.push_back(&client.start_get(key));
+    if (calls.size() % 64 == 0) {
+      client.wait_for(*calls.back());
+    }
+  }
+  for (const Call* call : calls) {
+    if (!client.wait_for(*call).is_ok() && call->code != StatusCode::kNotFound) {
+      return make_violation(describe_call(*call));
+    }
+  }
+  return {};
+}
+
+Status wait_for_repair(Cluster& cluster, const ConvergenceOptions& options) {
+  const auto is_repaired = [&] {
+    start_servers(cluster, options);
+    return cluster.is_clean() &&
+           std::ranges::all_of(cluster.get_monitors(), &MonitorServer::is_running) &&
+           std::ranges::none_of(cluster.get_clients(), &SimulatedClient::get_pending_count);
+  };
+  return cluster.wait_until(is_repaired, options.timeout, 100ms)
+             ? Status()
+             : make_violation("the cluster did not become clean" + describe_state(cluster));
+}
+
+Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
+  end_faults(cluster, options);
+  Status status = wait_for_repair(cluster, options);
+  if (status.ok() && options.scrub) {
+    status = run_scrub(cluster, options.timeout);
+    status = status.ok() ? wait_for_repair(cluster, options) : status;
+  }
+  for (uint32_t group = 0; status.ok() && group < cluster.get_map().groups.size(); ++group) {
+    status = compare_replicas(cluster, GroupId{group});
+  }
+  return status.ok() ? read_all_keys(cluster) : status;
+}
+
+}  // namespace
+
+void end_faults(Cluster& cluster, const ConvergenceOptions& options) {
+  log(LogLevel::kInfo, "*** all faults end");
+  Network& network = cluster.get_network();
+  network.heal();
+  network.conditions = {};
+  network.set_filter({});
+  network.release_held_messages();
+  for (Server* server : cluster.get_servers()) {
+    server->get_disk().conditions = {};
+    server->get_disk().set_hung(false);
+    server->resume();
+  }
+  for (SimulatedClient& client : cluster.get_clients()) {
+    client.get_process().resume();
+  }
+  start_servers(cluster, options);
+}
+
+std::vector<std::string> check_convergence(Cluster& cluster, const ConvergenceOptions& options) {
+  const Status status = converge_cluster(cluster, options);
+  std::vector<std::string> violations = cluster.find_violations();
+  if (!status.ok()) {
+    violations.push_back(status.message());
+  }
+  return violations;
+}
+
+}  // namespace picket::sim

@@ -1,0 +1,26 @@
+// The check of P5: once the faults end, the cluster repairs itself.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/cluster.h"
+
+namespace picket::sim {
+
+struct ConvergenceOptions {
+  Duration timeout = std::chrono::minutes(3);
+  bool scrub = false;                // Needed to find damage that no read has met.
+  std::vector<NodeId> absent_nodes;  // These stay off.
+};
+
+// Heals the network and the disks, and starts or resumes every process.
+void end_faults(Cluster& cluster, const ConvergenceOptions& options = {});
+
+// Ends the faults, then requires that every
+// group becomes clean, that its members hold the same records and intact bodies, and that every key
+// can be read and listed. Returns the violations of P1 to P5, earlier ones included.
+std::vector<std::string> check_convergence(Cluster& cluster,
+                                           const ConvergenceOptions& options = {});
+
+}  // namespace picket::sim

@@ -1,0 +1,123 @@
+#include "simulation/cluster/invariant_checker.h"
+
+#include <fmt/format.h>
+
+#include "base/storage_key.h"
+#include "proto/envelope.pb.h"
+#include "simulation/cluster/payload.h"
+
+namespace picket::sim {
+namespace {
+
+uint64_t compute_map_hash(const ClusterMap& map) {
+  uint64_t hash = map.cluster_id;
+  const auto add_number = [&hash](uint64_t number) { hash = Random(hash + number).draw_bits(); };
+  const auto add_members = [&](const auto& members) {
+    add_number(members.size());
+    for (const Member& member : members) {
+      add_number(uint64_t{to_number(member.node)} << 32 | member.incarnation);
+    }
+  };
+  for (const NodeRecord& node : map.nodes) {
+    add_number(node.incarnation);
+    add_number(to_number(node.boot_id));
+    add_number(to_number(node.down_since_epoch));
+    add_number(node.up + node.in * 2 + node.slow * 4 + node.long_down * 8);
+  }
+  for (const GroupRecord& group : map.groups) {
+    add_number(to_number(group.primary));
+    add_number(to_number(group.interval_epoch));
+    add_members(group.members);
+    add_members(group.next_members);
+    add_members(group.learners);
+    add_members(group.former_members);
+  }
+  add_number(map.buckets.size());
+  return hash;
+}
+
+}  // namespace
+
+void InvariantChecker::on_message(const MessageView& message) {
+  if (message.envelope.client_request().has_write()) {
+    const proto::ClientRequest& request = message.envelope.client_request();
+    const proto::ObjectRecord& object = request.write().object();
+    Write& write = writes_[{message.sender.id, request.tag()}];
+    write = {{request.write().client_id(), request.write().request_sequence()},
+             get_placement_hash(object.key()),
+             request.map_epoch()};
+    find_tokens(object.attributes(), write.tokens);
+    for (const Buffer& body : message.bodies) {
+      find_tokens(body.view(), write.tokens);
+    }
+  } else if (message.envelope.has_client_reply()) {
+    const proto::ClientReply& reply = message.envelope.client_reply();
+    const auto write = writes_.extract({message.receiver.id, reply.tag()});
+    if (!write.empty() && reply.status() == proto::REPLY_OK) {
+      check_acknowledgement(NodeId{static_cast<uint32_t>(message.sender.id)}, write.mapped(),
+                            reply);
+    }
+  }
+}
+
+void InvariantChecker::check_acknowledgement(NodeId node, const Write& write,
+                                             const proto::ClientReply& reply) {
+  const GroupId group = newest_map_.find_group(write.placement_hash);
+  const Version version = get_version(reply.object());
+  const auto report_violation = [&](std::string_view promise, std::string_view detail) {
+    violations_.push_back(
+        fmt::format("{}: node {} acknowledged version {}.{} of group {} in interval {}, but {}",
+                    promise, to_number(node), to_number(version.epoch), version.sequence,
+                    to_number(group), reply.interval_epoch(), detail));
+  };
+  for (const std::string& token : write.tokens) {
+    if (const size_t holder_count = token_holders_[token].size(); holder_count < 2) {
+      report_violation("P1", fmt::format("{} is on {} disks", token, holder_count));
+    }
+  }
+  const auto primary = interval_primaries_.find({group, Epoch{reply.interval_epoch()}});
+  if (primary == interval_primaries_.end() ||
+      primary->second != std::pair(node, BootId{reply.boot_id()})) {
+    report_violation("P3", "that process is not the interval's primary");
+  }
+  if (write.map_epoch < reply.interval_epoch()) {
+    report_violation("P3", fmt::format("the stamp {} is stale", write.map_epoch));
+  }
+  if (acknowledged_requests_.emplace(std::pair(group, version), write.request_id).first->second !=
+      write.request_id) {
+    report_violation("P3", "another request has that version");
+  }
+}
+
+void InvariantChecker::on_disk_written(NodeId node, std::string_view bytes) {
+  std::vector<std::string> tokens;
+  find_tokens(bytes, tokens);
+  for (std::string& token : tokens) {
+    token_holders_[std::move(token)].insert(node);
+  }
+}
+
+bool InvariantChecker::on_map(const ClusterMap& map) {
+  const uint64_t hash = compute_map_hash(map);
+  const auto [entry, is_new] = map_hashes_.emplace(map.epoch, hash);
+  if (entry->second != hash) {
+    violations_.push_back(fmt::format("S16: epoch {} was issued twice", to_number(map.epoch)));
+  }
+  for (uint32_t index = 0; is_new && index < map.groups.size(); ++index) {
+    const GroupRecord& group = map.groups[index];
+    const std::pair process(group.primary, map.get_node(group.primary).boot_id);
+    const auto primary =
+        interval_primaries_.emplace(std::pair(GroupId{index}, group.interval_epoch), process).first;
+    if (primary->second != process) {
+      violations_.push_back(fmt::format("P3: interval {} of group {} has two primary processes",
+                                        to_number(group.interval_epoch), index));
+    }
+  }
+  if (map.epoch <= newest_map_.epoch) {
+    return false;
+  }
+  newest_map_ = map;
+  return true;
+}
+
+}  // namespace picket::sim

@@ -1,0 +1,58 @@
+// Checks, from the messages, the disks' bytes and the maps alone, what no client can see:
+//
+//   P1  when a node acknowledges a put, two disks have synced its entry and its body;
+//   P3  only the primary process of an interval acknowledges writes in it, never for a stale stamp,
+//       and no version is acknowledged for two requests;
+//   S16 no epoch names two different maps.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "map/cluster_map.h"
+#include "support/network.h"
+
+namespace picket {
+namespace proto {
+class ClientReply;
+}
+
+namespace sim {
+
+class InvariantChecker {
+ public:
+  void on_message(const MessageView& message);
+  void on_disk_written(NodeId node, std::string_view bytes);
+  // Receives each map of a monitor or a node. Returns true if its epoch is the newest so far.
+  bool on_map(const ClusterMap& map);
+
+  // The newest map that any server has applied.
+  [[nodiscard]] const ClusterMap& get_newest_map() const { return newest_map_; }
+  [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
+
+ private:
+  using RequestId = std::pair<uint64_t, uint64_t>;
+  struct Write {
+    RequestId request_id;
+    uint64_t placement_hash = 0;
+    uint64_t map_epoch = 0;
+    std::vector<std::string> tokens;
+  };
+
+  void check_acknowledgement(NodeId node, const Write& write, const proto::ClientReply& reply);
+
+  std::map<std::pair<uint64_t, uint64_t>, Write> writes_;  // By the client's endpoint and tag.
+  std::unordered_map<std::string, std::set<NodeId>> token_holders_;
+  std::map<Epoch, uint64_t> map_hashes_;
+  ClusterMap newest_map_;
+  std::map<std::pair<GroupId, Epoch>, std::pair<NodeId, BootId>> interval_primaries_;
+  std::map<std::pair<GroupId, Version>, RequestId> acknowledged_requests_;
+  std::vector<std::string> violations_;
+};
+
+}  // namespace sim
+}  // namespace picket

@@ -1,0 +1,164 @@
+#include "simulation/cluster/server.h"
+
+#include "base/check.h"
+#include "base/log.h"
+#include "store/open_store.h"
+
+namespace picket::sim {
+namespace {
+
+struct MetricSum final : MetricSink {
+  void add_counter(std::string_view name, std::string_view help, double value,
+                   std::string_view labels) override {
+    add_gauge(name, help, value, labels);
+  }
+  void add_gauge(std::string_view name, std::string_view /*help*/, double value,
+                 std::string_view /*labels*/) override {
+    if (name == selected_name) {
+      sum = sum.value_or(0) + value;
+    }
+  }
+
+  std::string_view selected_name;
+  std::optional<double> sum;
+};
+
+}  // namespace
+
+Server::Server(const ServerContext& context, Host& host, Endpoint endpoint)
+    : context_(context), host_(host), endpoint_(endpoint) {
+  host.on_exit = [this](const std::string& error) {
+    error_ = error;
+    log_action("exited " + error);
+  };
+}
+
+void Server::log_action(std::string_view action) const {
+  log(LogLevel::kInfo, "*** {}: {}", get_name(), action);
+}
+
+bool Server::is_running() const {
+  return host_.get_process() != nullptr && host_.get_process()->is_alive();
+}
+
+void Server::start() {
+  if (host_.get_process() != nullptr) {
+    return;
+  }
+  log_action("start");
+  error_ = start_program(host_.start_process(endpoint_)).message();
+  if (!error_.empty()) {
+    log_action("failed to start: " + error_);
+    host_.kill_process();
+  }
+}
+
+void Server::kill() {
+  if (host_.get_process() != nullptr) {
+    log_action("kill");
+    host_.kill_process();
+  }
+}
+
+void Server::cut_power() {
+  log_action("power loss");
+  host_.cut_power();
+}
+
+void Server::pause() {
+  if (is_running()) {
+    log_action("pause");
+    host_.get_process()->pause();
+  }
+}
+
+void Server::resume() {
+  if (is_paused()) {
+    log_action("resume");
+    host_.get_process()->resume();
+  }
+}
+
+void Server::shut_down() {
+  if (is_running()) {
+    log_action("shut down");
+    host_.get_process()->defer([this] { shut_down_program(); });
+  }
+}
+
+void Server::restore_image(ServerImage image) {
+  kill();
+  log_action(image.files.empty() ? "wipe disk" : "restore disk image");
+  host_.get_disk().restore_image(std::move(image.files));
+  index_ = std::move(image.index);
+}
+
+Monitor& MonitorServer::get_monitor() const {
+  PICKET_CHECK(is_running());
+  return *monitor_;
+}
+
+Status MonitorServer::start_program(Process& process) {
+  Result<std::unique_ptr<Monitor>> monitor = Monitor::start(
+      process, get_disk(), get_context().settings.monitor,
+      {.id = static_cast<uint32_t>(get_endpoint().id),
+       .monitor_addresses = get_context().monitor_addresses,
+       .bootstrap = std::exchange(bootstrap_, false),
+       .on_map = [this](const ClusterMap& map) { get_context().on_map(Role::kMonitor, map); }});
+  if (monitor.ok()) {
+    monitor_ = &process.adopt(std::move(*monitor));
+  }
+  return monitor.status();
+}
+
+Node& NodeServer::get_node() const {
+  PICKET_CHECK(is_running());
+  return *node_;
+}
+
+Store& NodeServer::get_store() const {
+  PICKET_CHECK(is_running());
+  return *store_;
+}
+
+std::optional<ReplicaStatus> NodeServer::find_replica(GroupId group) const {
+  if (is_running()) {
+    for (const ReplicaStatus& status : node_->get_replica_statuses()) {
+      if (status.group == group) {
+        return status;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+double NodeServer::get_metric(std::string_view name) const {
+  MetricSum sink;
+  sink.selected_name = name;
+  get_node().collect_metrics(sink);
+  if (!sink.sum) {
+    get_store().collect_metrics(sink);
+  }
+  return sink.sum.value();
+}
+
+Status NodeServer::start_program(Process& process) {
+  const ServerContext& context = get_context();
+  Result<std::unique_ptr<Store>> store =
+      open_store(process, get_disk(), create_memory_index(get_index()), context.settings.store);
+  if (!store.ok()) {
+    return store.status();
+  }
+  store_ = &process.adopt(std::move(*store));
+  node_ = &process.adopt(
+      Node::start(process, *store_, get_disk().get_marker(), context.settings.node,
+                  {.id = id_,
+                   .address = get_name(),
+                   .host = get_name(),
+                   .rack = rack_,
+                   .monitor_addresses = context.monitor_addresses},
+                  [&context](const ClusterMap& map) { context.on_map(Role::kNode, map); }));
+  return {};
+}
+
+}  // namespace picket::sim

@@ -1,0 +1,1 @@
+picket_add_library(seed_run picket_simulated_cluster)

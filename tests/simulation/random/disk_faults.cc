@@ -1,0 +1,190 @@
+// Slow, hung, full, failing, empty, old and corrupt disks.
+#include <algorithm>
+
+#include "base/log.h"
+#include "simulation/random/fault_injector.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxImageCount = 4;
+
+}  // namespace
+
+void FaultInjector::change_disk(Server& server,
+                                const std::function<void(DiskConditions&)>& change) {
+  change(server.get_disk().conditions);
+  schedule(draw_fault_duration(), [&server] { server.get_disk().conditions = {}; });
+}
+
+bool FaultInjector::slow_disk(const Target& target) {
+  change_disk(target.server, [this](DiskConditions& conditions) {
+    conditions.slow_probability = random_.draw_choice({0.1, 1.0});
+    conditions.slow_latency = {2ms, random_.draw_choice<Duration>({20ms, 400ms})};
+  });
+  return true;
+}
+
+bool FaultInjector::hang_disk(const Target& target) {
+  SimulatedDisk& disk = target.server.get_disk();
+  disk.set_hung(true);
+  schedule(draw_fault_duration(), [&disk] { disk.set_hung(false); });
+  return true;
+}
+
+bool FaultInjector::fill_disk(const Target& target) {
+  server_states_[target.server.get_endpoint()].has_disk_fault |=
+      target.server.get_endpoint().role == Role::kMonitor;
+  change_disk(target.server, [&](DiskConditions& conditions) {
+    conditions.capacity_bytes =
+        target.server.get_disk().get_used_bytes() + random_.draw_choice({0, 100'000, 1'000'000});
+  });
+  return true;
+}
+
+bool FaultInjector::fail_disk_operations(const Target& target) {
+  server_states_[target.server.get_endpoint()].has_disk_fault = true;
+  change_disk(target.server, [this](DiskConditions& conditions) {
+    conditions.write_failure_probability = random_.draw_choice({0.05, 1.0});
+  });
+  return true;
+}
+
+// Returns whether the fault model allows damage to the disk of `server` now, and records it.
+bool FaultInjector::claim_disk_damage(Server& server) {
+  const Endpoint& endpoint = server.get_endpoint();
+  std::optional<Endpoint>& damaged =
+      endpoint.role == Role::kMonitor ? damaged_monitor_ : damaged_node_;
+  if (damaged.value_or(endpoint) != endpoint) {
+    return false;
+  }
+  damaged = endpoint;
+  return true;
+}
+
+void FaultInjector::release_repaired_disk() {
+  if (damaged_node_ && !has_latent_damage_ && cluster_.is_clean()) {
+    damaged_node_.reset();
+  }
+}
+
+void FaultInjector::save_images() {
+  for (Server* server : cluster_.get_servers()) {
+    std::vector<ServerImage>& images = server_states_[server->get_endpoint()].images;
+    // An image with corruption would bring it back after the disk counts as repaired.
+    const bool may_be_corrupt = has_latent_damage_ && damaged_node_ == server->get_endpoint();
+    if (!may_be_corrupt && (images.empty() || random_.draw_bool(0.3))) {
+      if (images.size() == kMaxImageCount) {
+        images.erase(images.begin() + static_cast<ptrdiff_t>(random_.draw_index(images.size())));
+      }
+      images.push_back(server->save_image());
+    }
+  }
+}
+
+bool FaultInjector::wipe_disk(const Target& target) {
+  if (!claim_disk_damage(target.server)) {
+    return false;
+  }
+  stop_server(target.server, random_.draw_bool(0.5), draw_fault_duration() / 4);
+  target.server.wipe_disk();
+  has_latent_damage_ &= damaged_node_ != target.server.get_endpoint();
+  return true;
+}
+
+bool FaultInjector::roll_back_disk(const Target& target) {
+  Server& server = target.server;
+  std::vector<ServerImage>& images = server_states_[server.get_endpoint()].images;
+  const bool is_node = server.get_endpoint().role == Role::kNode;
+  if (images.empty() || (is_node && plan_.has_short_long_down_delay) ||
+      !claim_disk_damage(server)) {
+    return false;
+  }
+  stop_server(server, random_.draw_bool(0.6), draw_fault_duration() / 4);
+  ServerImage image = random_.draw_bool(0.5) ? images.back() : random_.draw_element(images);
+  // The present, longer content may return in a later rollback.
+  if (!has_latent_damage_ || !is_node) {
+    images.front() = server.save_image();
+  }
+  server.restore_image(std::move(image));
+  has_latent_damage_ &= !is_node;
+  return true;
+}
+
+bool FaultInjector::corrupt_disk(const Target& target) {
+  Server& server = target.server;
+  const bool is_node = server.get_endpoint().role == Role::kNode;
+  if ((is_node && plan_.has_short_long_down_delay) || !claim_disk_damage(server)) {
+    return false;
+  }
+  server_states_[server.get_endpoint()].has_disk_fault = true;
+  has_latent_damage_ |= is_node;
+  convergence_.scrub |= is_node;
+  if (random_.draw_bool(0.6)) {
+    stop_server(server, random_.draw_bool(0.5), draw_fault_duration() / 4);
+  }
+  SimulatedDisk& disk = server.get_disk();
+  const uint64_t kind = random_.draw_index(8);
+  log(LogLevel::kInfo, "*** {}: corruption of kind {}", server.get_name(), kind);
+  if (kind == 0 && is_node) {
+    server.corrupt_index();
+  } else if (kind == 1 && !server.is_running() && !disk.get_image().empty()) {
+    const auto [name, file] = random_.draw_element(disk.get_image());
+    disk.truncate_file(name, random_.draw_index(file.size));
+  } else if (kind < 4 && is_node) {
+    const auto& calls = cluster_.get_history().get_calls();
+    for (size_t index = calls.size() - std::min<size_t>(calls.size(), 30); index < calls.size();
+         ++index) {
+      disk.corrupt_occurrences(make_body_token(calls[index].value));
+    }
+  } else {
+    for (uint64_t count = random_.draw_integer(1, 5); count > 0; --count) {
+      disk.flip_random_bit();
+    }
+  }
+  return true;
+}
+
+bool FaultInjector::lose_node(const Target& target) {
+  NodeServer* node = find_spare_node(target);
+  if (node == nullptr || !plan_.has_short_long_down_delay || !claim_disk_damage(*node)) {
+    return false;
+  }
+  out_nodes_.insert(node->get_id());
+  convergence_.absent_nodes.push_back(node->get_id());
+  ++server_states_[node->get_endpoint()].outage_count;
+  node->cut_power();
+  return true;
+}
+
+// One replica (or monitor) misses some writes. Then one of the two that have them becomes silent,
+// and the other loses them or restarts, just as the first returns.
+bool FaultInjector::fail_quorum_while_one_lags(const Target& target) {
+  const std::vector<NodeServer*> members = get_members(target.group);
+  std::vector<Server*> servers(members.begin(), members.end());
+  if (target.server.get_endpoint().role == Role::kMonitor) {
+    servers = cluster_.get_servers();
+    servers.resize(cluster_.get_monitors().size());
+  }
+  if (servers.size() < kReplicaCount) {
+    return false;
+  }
+  for (size_t index = 1; index < servers.size(); ++index) {
+    std::swap(servers[index], servers[random_.draw_index(index + 1)]);
+  }
+  const Duration lag = random_.draw_duration({200ms, random_.draw_choice<Duration>({700ms, 2s})});
+  split_network({&servers[0]->get_host()}, lag);
+  schedule(lag, [this, servers, group = target.group] {
+    split_network({&servers[1]->get_host()}, random_.draw_duration({2s, 5s}));
+    const auto inject =
+        random_.draw_choice({&FaultInjector::roll_back_disk, &FaultInjector::roll_back_disk,
+                             &FaultInjector::wipe_disk, &FaultInjector::corrupt_disk,
+                             &FaultInjector::cut_server_power, &FaultInjector::pause_server});
+    (this->*inject)({group, *servers[2]});
+  });
+  return true;
+}
+
+}  // namespace picket::sim

@@ -1,0 +1,128 @@
+// Injects random faults: at random times, just after a group's interval changes, and just as a
+// message of a drawn kind is sent. Each seed uses its own subset of the kinds of fault.
+//
+// It stays within the fault model: any number of crashes, pauses, partitions and power losses, but
+// a node's disk is lost, old or corrupt only while no other node's is, and only one monitor's ever.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/cluster.h"
+#include "simulation/cluster/convergence.h"
+#include "simulation/random/seed_plan.h"
+
+namespace picket::sim {
+
+class FaultInjector {
+ public:
+  // Starts at once.
+  FaultInjector(Cluster& cluster, const SeedPlan& plan);
+
+  // Injects nothing more, and leaves the active faults for check_convergence() to end.
+  ConvergenceOptions stop();
+  [[nodiscard]] size_t get_fault_count() const { return fault_count_; }
+  // Servers that stopped or failed to start although their disks had no fault.
+  [[nodiscard]] const std::vector<std::string>& get_violations() const { return violations_; }
+
+ private:
+  struct Target {
+    GroupId group;
+    Server& server;  // A member of `group`, another node or a monitor.
+  };
+  struct FaultKind {
+    const char* name;
+    // Returns false, having done nothing, if the fault does not apply now.
+    bool (FaultInjector::*inject)(const Target&);
+    size_t weight;
+  };
+  struct ServerState {
+    int outage_count = 0;  // While positive, the server is not restarted.
+    bool has_disk_fault = false;
+    std::vector<ServerImage> images;
+  };
+
+  // fault_injector.cc
+  void draw_fault_kinds();
+  void schedule_next_fault();
+  void on_new_epoch(const ClusterMap& map);
+  void on_message(const MessageView& message);
+  void inject_fault(const Target& target);
+  void supervise_servers();
+  void schedule(Duration delay, std::function<void()> action);
+  Duration draw_fault_duration();
+  GroupId draw_group();
+  Server& draw_server(GroupId group);
+  std::vector<NodeServer*> get_members(GroupId group);
+
+  // process_faults.cc
+  void stop_server(Server& server, bool cut_power, Duration duration);
+  bool kill_server(const Target& target);
+  bool cut_server_power(const Target& target);
+  bool pause_server(const Target& target);
+  bool shut_down_server(const Target& target);
+  bool stop_several_servers(const Target& target);
+  bool pause_client(const Target& target);
+  bool change_clock_drift(const Target& target);
+
+  // network_faults.cc
+  void block_links(const std::vector<Host*>& senders, const std::vector<Host*>& receivers,
+                   Duration duration);
+  void split_network(const std::vector<Host*>& side, Duration duration);
+  bool isolate_server(const Target& target);
+  bool isolate_primary_with_clients(const Target& target);
+  bool partition_randomly(const Target& target);
+  bool block_one_direction(const Target& target);
+  bool cut_group_link(const Target& target);
+  bool cut_monitor_links(const Target& target);
+  bool delay_links(const Target& target);
+  bool degrade_network(const Target& target);
+
+  // disk_faults.cc
+  void change_disk(Server& server, const std::function<void(DiskConditions&)>& change);
+  bool slow_disk(const Target& target);
+  bool hang_disk(const Target& target);
+  bool fill_disk(const Target& target);
+  bool fail_disk_operations(const Target& target);
+  bool claim_disk_damage(Server& server);
+  void release_repaired_disk();
+  void save_images();
+  bool wipe_disk(const Target& target);
+  bool roll_back_disk(const Target& target);
+  bool corrupt_disk(const Target& target);
+  bool lose_node(const Target& target);
+  bool fail_quorum_while_one_lags(const Target& target);
+
+  // membership_faults.cc
+  void send_command(const proto::AdminRequest& request, std::function<void()> on_success = {});
+  NodeServer* find_spare_node(const Target& target);
+  bool add_node(const Target& target);
+  bool mark_node_out(const Target& target);
+  bool remove_node(const Target& target);
+  void retire_drained_node(NodeId node);
+  bool change_weight(const Target& target);
+  bool move_primaries(const Target& target);
+  bool start_scrub(const Target& target);
+
+  Cluster& cluster_;
+  const SeedPlan& plan_;
+  Random& random_;
+  std::vector<FaultKind> fault_kinds_;  // Each is repeated by its weight.
+  std::map<Endpoint, ServerState> server_states_;
+  std::optional<int> awaited_message_kind_;
+  Duration last_peering_fault_time_{};
+  std::optional<Endpoint> damaged_node_;
+  std::optional<Endpoint> damaged_monitor_;
+  bool has_latent_damage_ = false;  // `damaged_node_` may hold corruption that nothing has read.
+  std::set<NodeId> out_nodes_;      // May be marked out, now or by a command in flight.
+  ConvergenceOptions convergence_;
+  size_t fault_count_ = 0;
+  bool is_stopped_ = false;
+  std::vector<std::string> violations_;
+};
+
+}  // namespace picket::sim

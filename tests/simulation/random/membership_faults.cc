@@ -1,0 +1,124 @@
+// Operators' commands that move replicas and primaries.
+#include <algorithm>
+
+#include "base/log.h"
+#include "simulation/random/fault_injector.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxNodeCount = 8;
+
+bool is_named_by_any_group(const ClusterMap& map, NodeId node) {
+  const auto contains_node = [node](const auto& members) {
+    return std::ranges::count(members, node, &Member::node) > 0;
+  };
+  return std::ranges::any_of(map.groups, [&](const GroupRecord& group) {
+    return contains_node(group.members) || contains_node(group.next_members) ||
+           contains_node(group.learners) || contains_node(group.former_members);
+  });
+}
+
+NodeId get_node_id(const Server& server) {
+  return NodeId{static_cast<uint32_t>(server.get_endpoint().id)};
+}
+
+}  // namespace
+
+void FaultInjector::send_command(const proto::AdminRequest& request,
+                                 std::function<void()> on_success) {
+  log(LogLevel::kInfo, "*** command {}", request.ShortDebugString());
+  cluster_.get_admin().get_core().run_command(
+      request,
+      [this, on_success = std::move(on_success)](const Result<proto::AdminResult>& result) {
+        if (result.ok() && on_success) {
+          schedule({}, on_success);
+        }
+      });
+}
+
+// Returns the target if it is a node without which three others remain in the cluster.
+NodeServer* FaultInjector::find_spare_node(const Target& target) {
+  const NodeId node = get_node_id(target.server);
+  const bool is_spare = target.server.get_endpoint().role == Role::kNode &&
+                        !out_nodes_.contains(node) &&
+                        cluster_.get_nodes().size() - out_nodes_.size() > kReplicaCount;
+  return is_spare ? &cluster_.get_node(node) : nullptr;
+}
+
+bool FaultInjector::add_node(const Target& target) {
+  if (cluster_.get_nodes().size() >= kMaxNodeCount) {
+    return false;
+  }
+  const uint32_t rack = random_.draw_bool(0.3)
+                            ? static_cast<uint32_t>(cluster_.get_nodes().size())
+                            : random_.draw_element(get_members(target.group))->get_rack();
+  cluster_.add_node(rack).start();
+  return true;
+}
+
+bool FaultInjector::mark_node_out(const Target& target) {
+  const NodeServer* server = find_spare_node(target);
+  if (server == nullptr) {
+    return false;
+  }
+  const NodeId node = server->get_id();
+  out_nodes_.insert(node);
+  send_command(make_node_command(node, proto::NODE_MARK_OUT), [this, node] {
+    schedule(draw_fault_duration(), [this, node] {
+      send_command(make_node_command(node, proto::NODE_MARK_IN),
+                   [this, node] { out_nodes_.erase(node); });
+    });
+  });
+  return true;
+}
+
+bool FaultInjector::remove_node(const Target& target) {
+  const NodeServer* server = find_spare_node(target);
+  if (server == nullptr) {
+    return false;
+  }
+  const NodeId node = server->get_id();
+  out_nodes_.insert(node);
+  send_command(make_node_command(node, proto::NODE_DRAIN),
+               [this, node] { retire_drained_node(node); });
+  return true;
+}
+
+void FaultInjector::retire_drained_node(NodeId node) {
+  if (is_named_by_any_group(cluster_.get_map(), node)) {
+    schedule(100ms, [this, node] { retire_drained_node(node); });
+    return;
+  }
+  convergence_.absent_nodes.push_back(node);
+  ++server_states_[make_endpoint(node)].outage_count;
+  cluster_.get_node(node).kill();
+  schedule(2s, [this, node] { send_command(make_node_command(node, proto::NODE_REMOVE)); });
+}
+
+bool FaultInjector::change_weight(const Target& target) {
+  const NodeServer* server = find_spare_node(target);
+  if (server != nullptr) {
+    send_command(make_node_command(server->get_id(), proto::NODE_SET_WEIGHT,
+                                   random_.draw_choice({0.2, 1.0, 5.0})));
+  }
+  return server != nullptr;
+}
+
+bool FaultInjector::move_primaries(const Target& target) {
+  const NodeId node = random_.draw_element(get_members(target.group))->get_id();
+  const bool is_primary = node == cluster_.get_primary(target.group).get_id();
+  send_command(make_node_command(node, proto::NODE_SET_PRIMARY_AFFINITY, is_primary ? 0 : 100));
+  return true;
+}
+
+bool FaultInjector::start_scrub(const Target& /*target*/) {
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  send_command(request);
+  return true;
+}
+
+}  // namespace picket::sim

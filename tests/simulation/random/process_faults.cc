@@ -1,0 +1,86 @@
+// Crashes, power losses, pauses and clock drift.
+#include "base/log.h"
+#include "simulation/random/fault_injector.h"
+
+namespace picket::sim {
+
+void FaultInjector::stop_server(Server& server, bool cut_power, Duration duration) {
+  if (cut_power) {
+    server.cut_power();
+  } else {
+    server.kill();
+  }
+  int& outage_count = server_states_[server.get_endpoint()].outage_count;
+  ++outage_count;
+  schedule(duration, [&server, &outage_count] {
+    if (--outage_count == 0) {
+      server.start();
+    }
+  });
+}
+
+bool FaultInjector::kill_server(const Target& target) {
+  if (!target.server.is_running()) {
+    return false;
+  }
+  stop_server(target.server, /*cut_power=*/false, draw_fault_duration());
+  return true;
+}
+
+bool FaultInjector::cut_server_power(const Target& target) {
+  if (!target.server.get_host().has_power()) {
+    return false;
+  }
+  stop_server(target.server, /*cut_power=*/true, draw_fault_duration());
+  return true;
+}
+
+bool FaultInjector::pause_server(const Target& target) {
+  if (!target.server.is_running() || target.server.is_paused()) {
+    return false;
+  }
+  target.server.pause();
+  schedule(draw_fault_duration(), [&server = target.server] { server.resume(); });
+  return true;
+}
+
+bool FaultInjector::shut_down_server(const Target& target) {
+  target.server.shut_down();
+  return target.server.is_running();
+}
+
+// Stops a group's members, or the monitors, or everything, at one instant.
+bool FaultInjector::stop_several_servers(const Target& target) {
+  const std::vector<NodeServer*> members = get_members(target.group);
+  std::vector<Server*> servers(members.begin(), members.end());
+  if (random_.draw_bool(0.4)) {
+    servers = cluster_.get_servers();
+    if (random_.draw_bool(0.5)) {
+      servers.resize(cluster_.get_monitors().size());
+    }
+  }
+  const bool cut_power = random_.draw_bool(0.7);
+  const double probability = random_.draw_choice({0.7, 1.0});
+  for (Server* server : servers) {
+    if (server == servers.front() || random_.draw_bool(probability)) {
+      stop_server(*server, cut_power, draw_fault_duration());
+    }
+  }
+  return true;
+}
+
+bool FaultInjector::pause_client(const Target& /*target*/) {
+  auto& clients = cluster_.get_clients();
+  Process& process = clients[random_.draw_integer(1, clients.size() - 1)].get_process();
+  log(LogLevel::kInfo, "*** {}: pause", process.get_host().get_address());
+  process.pause();
+  schedule(draw_fault_duration(), [&process] { process.resume(); });
+  return true;
+}
+
+bool FaultInjector::change_clock_drift(const Target& target) {
+  target.server.get_host().set_clock_drift(random_.draw_choice({-10'000, 10'000}));
+  return true;
+}
+
+}  // namespace picket::sim

@@ -1,0 +1,109 @@
+#include "simulation/random/seed_plan.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct SettingChoices {
+  const char* name;
+  std::vector<const char*> values;
+};
+
+// Small values make logs wrap, queues overflow and transfers take several rounds within seconds.
+std::vector<SettingChoices> get_server_choices() {
+  return {
+      {"raft_log_file_bytes", {"16384", "65536", "262144"}},
+      {"raft_chunk_bytes", {"200", "65536"}},
+      {"mark_out_delay_ms", {"1000", "3000", "600000"}},
+      {"epoch_interval_ms", {"0", "20", "100"}},
+      {"start_grace_ms", {"0", "1000", "10000"}},
+      {"flap_backoff_ms", {"0", "500", "10000"}},
+      {"slow_disk_restore_delay_ms", {"1000", "60000"}},
+      {"max_moves_per_node", {"1", "8"}},
+      {"store_position_interval_ms", {"300", "5000"}},
+      {"lease_duration_ms", {"100", "700", "700", "3000"}},
+      {"peer_timeout_ms", {"400", "800"}},
+      {"read_mode", {"lease", "lease", "lease", "quorum"}},
+      {"retransmit_timeout_ms", {"30", "200"}},
+      {"log_retention_entries", {"1", "8", "64", "4096"}},
+      {"replication_window_entries", {"2", "16", "2048"}},
+      {"append_batch_entries", {"1", "4", "256"}},
+      {"write_queue_bytes", {"16384", "134217728"}},
+      {"snapshot_slots", {"1", "4"}},
+      {"shutdown_timeout_ms", {"200", "2000"}},
+      {"max_pending_reads", {"8", "10000"}},
+      {"recovery_slots", {"1", "4"}},
+      {"scrub_interval_ms", {"5000", "86400000", "86400000"}},
+      {"store_reserve_bytes", {"262144", "1048576"}},
+      {"store_min_segment_bytes", {"32768", "65536"}},
+      {"store_max_segment_bytes", {"65536", "262144"}},
+      {"store_max_write_bytes", {"1", "8192", "1048576"}},
+      {"store_max_concurrent_writes", {"1", "2", "4"}},
+      {"store_checkpoint_entries", {"10", "100", "200000"}},
+      {"store_index_batch_entries", {"1", "8", "1024"}},
+      {"store_index_batch_delay_ms", {"0", "50", "500"}},
+      {"store_cache_bytes", {"0", "4096", "100000000"}},
+      {"store_page_bytes", {"1", "500", "1048576"}},
+  };
+}
+
+std::vector<SettingChoices> get_client_choices() {
+  return {
+      {"client_request_timeout_ms", {"300", "1000", "3000"}},
+      {"client_resend_interval_ms", {"50", "250"}},
+      {"client_hedged_reads", {"true", "true", "false"}},
+      {"client_hedge_min_delay_ms", {"0", "2"}},
+      {"client_hedge_budget", {"0.1", "1"}},
+      {"client_cache_bytes", {"0", "2000", "1000000"}},
+      {"client_share_validations", {"true", "true", "false"}},
+      {"client_chunk_bytes", {"1024", "4194304", "4194304"}},
+  };
+}
+
+SettingValues draw_settings(Random& random, const std::vector<SettingChoices>& table) {
+  SettingValues values;
+  for (const SettingChoices& choices : table) {
+    values[choices.name] = random.draw_element(choices.values);
+  }
+  return values;
+}
+
+ClusterOptions draw_cluster(Random& random) {
+  ClusterOptions options{.seed = random.draw_bits(),
+                         .monitor_count = random.draw_choice<uint32_t>({3, 3, 3, 5}),
+                         .node_racks = {},
+                         .group_count = random.draw_choice<uint64_t>({1, 1, 2, 3, 6}),
+                         .settings = draw_settings(random, get_server_choices())};
+  const auto node_count = random.draw_choice<uint32_t>({3, 3, 4, 4, 5, 6});
+  const auto rack_count = random.draw_choice<uint32_t>({1, 3, 3, node_count});
+  for (uint32_t node = 0; node < node_count; ++node) {
+    options.node_racks.push_back(node % rack_count);
+  }
+  return options;
+}
+
+}  // namespace
+
+SeedPlan draw_seed_plan(uint64_t seed) {
+  Random random(seed);
+  SeedPlan plan{.cluster = draw_cluster(random),
+                .duration = random.draw_duration({8s, 18s}),
+                .mean_fault_interval = random.draw_duration({500ms, 2s}),
+                .peering_fault_probability = random.draw_choice({0.0, 0.2, 0.5, 0.8}),
+                .has_short_long_down_delay = random.draw_bool(0.25),
+                .hot_key_count = random.draw_choice<uint32_t>({1, 2, 4}),
+                .cold_key_count = random.draw_choice<uint32_t>({4, 16, 60}),
+                .write_probability = random.draw_choice({0.15, 0.4, 0.7}),
+                .max_body_bytes = random.draw_choice<size_t>({64, 600, 5000})};
+  if (plan.has_short_long_down_delay) {
+    plan.cluster.settings["long_down_delay_ms"] = "3000";
+    plan.cluster.settings["mark_out_delay_ms"] = random.draw_choice({"1000", "3000"});
+  }
+  for (uint64_t count = random.draw_integer(2, 4); count > 0; --count) {
+    plan.client_settings.push_back(draw_settings(random, get_client_choices()));
+  }
+  return plan;
+}
+
+}  // namespace picket::sim

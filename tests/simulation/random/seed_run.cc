@@ -1,0 +1,70 @@
+#include "simulation/random/seed_run.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "simulation/cluster/convergence.h"
+#include "simulation/random/fault_injector.h"
+#include "simulation/random/workload.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
+  log(LogLevel::kInfo, "racks {} settings {} clients {}", plan.cluster.node_racks,
+      plan.cluster.settings, plan.client_settings);
+  if (const Status status = cluster.start(); !status.ok()) {
+    result.violations.push_back("P5: " + status.message());
+    return;
+  }
+  Workload workload(cluster, plan);
+  FaultInjector injector(cluster, plan);
+  const auto is_complete = [&] {
+    return workload.get_operation_count() >= kMinOperationCount &&
+           injector.get_fault_count() >= kMinFaultCount;
+  };
+  if (!cluster.wait_until(is_complete, 5min, 100ms)) {
+    result.violations.emplace_back("the run did not reach its operation and fault counts");
+  }
+  // The last fault gets some load too, and the load continues into the recovery.
+  cluster.get_world().run_for(500ms);
+  const ConvergenceOptions convergence = injector.stop();
+  cluster.get_world().schedule(1s, [&workload] { workload.stop(); });
+  std::ranges::copy(injector.get_violations(), std::back_inserter(result.violations));
+  end_faults(cluster, convergence);
+  cluster.get_world().run_for(1s);
+  std::ranges::move(check_convergence(cluster, convergence), std::back_inserter(result.violations));
+  result.operation_count = workload.get_operation_count();
+  result.fault_count = injector.get_fault_count();
+}
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,
+                    TranscriptLevel transcript_level) {
+  test_hooks = {.weakened_rule = weakened_rule};
+  SeedPlan plan = draw_seed_plan(seed);
+  plan.cluster.transcript_level = transcript_level;
+  Cluster cluster(plan.cluster);
+  SeedResult result;
+  run_plan(cluster, plan, result);
+  result.successful_operation_count =
+      std::ranges::count_if(cluster.get_history().get_calls(), [](const Call& call) {
+        return call.client != 0 && (call.is_ok() || call.code == StatusCode::kNotFound ||
+                                    call.code == StatusCode::kConditionFailed);
+      });
+  result.event_count = cluster.get_world().get_event_count();
+  result.trace_hash = cluster.get_network().get_trace_hash();
+  const TestHooks hooks = std::exchange(test_hooks, {});
+  for (const auto& [name, count] : hooks.coverage_counts) {
+    result.coverage_counts.emplace(name, count);
+  }
+  return result;
+}
+
+}  // namespace picket::sim

@@ -1,0 +1,27 @@
+// One random simulation: load and faults, then convergence, with every promise checked.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulation/cluster/transcript.h"
+
+namespace picket::sim {
+
+struct SeedResult {
+  std::vector<std::string> violations;
+  uint64_t operation_count = 0;
+  uint64_t successful_operation_count = 0;
+  uint64_t fault_count = 0;
+  uint64_t event_count = 0;
+  uint64_t trace_hash = 0;
+  std::map<std::string, uint64_t> coverage_counts;
+};
+
+// `weakened_rule` is empty, or a name that PICKET_WEAKENED tests for.
+SeedResult run_seed(uint64_t seed, const std::string& weakened_rule = {},
+                    TranscriptLevel transcript_level = TranscriptLevel::kOff);
+
+}  // namespace picket::sim

@@ -1,0 +1,1 @@
+picket_add_test(scenarios picket_seed_run)

@@ -1,0 +1,150 @@
+// Leases, quorum reads and hedged reads (S9 to S11).
+#include "simulation/scenarios/scenario.h"
+
+namespace picket::sim {
+namespace {
+
+class Reads : public Scenario {
+ protected:
+  // The lease outlasts the failure detection, so only the new primary's wait keeps reads right.
+  void start_cluster_with_long_lease() {
+    start_cluster({.settings = {{"lease_duration_ms", "5000"}}});
+    reader = &add_client({{"client_hedged_reads", "false"}, {"client_request_timeout_ms", "100"}});
+    old_value = put_object("key");
+  }
+
+  void expect_no_stale_read_after_overwrite() {
+    EXPECT_EQ(reader->get("key").value, old_value) << "P's lease should still be valid";
+    put_object("key");
+    for (int index = 0; index < 20; ++index) {
+      EXPECT_FALSE(is_answered(reader->get("key")));
+    }
+  }
+
+  SimulatedClient* reader = nullptr;
+  Value old_value = kAbsent;
+};
+
+bool is_read_of_kind(const MessageView& message, proto::ReadKind kind) {
+  const proto::ClientRequest& request = message.envelope.client_request();
+  return request.has_read() && request.read().kind() == kind;
+}
+
+bool is_client_reply(const MessageView& message) { return message.envelope.has_client_reply(); }
+
+TEST_F(Reads, ReadDoesNotShareAnEarlierQuorumConfirmation) {
+  start_cluster({.settings = {{"read_mode", "quorum"}}});
+  reader = &add_client({{"client_hedged_reads", "false"}, {"client_share_validations", "false"}});
+  put_object("key");
+  hold_messages({.from = b, .to = p});
+  hold_messages({.from = c, .to = p});
+  reader->start_get("key");
+  run_for(5ms);
+  ASSERT_GT(get_network().get_held_count(), 0);
+  cut_off({&p->get_host(), &reader->get_host()});
+  wait_for_failover(*p);
+  put_object("key");
+
+  const Call& late_read = reader->start_get("key");
+  run_for(5ms);
+  get_network().release_held_messages();
+  EXPECT_FALSE(is_answered(reader->wait_for(late_read)));
+}
+
+TEST_F(Reads, LeaseSurvivesTwoQuickChangesOfPrimary) {
+  start_cluster_with_long_lease();
+  cut_off({&p->get_host(), &reader->get_host()});
+  wait_until([&] { return &get_primary() != p; });
+  NodeServer& second = get_primary();
+  second.pause();
+  wait_until([&] { return &get_primary() != &second; });
+  second.resume();
+  ASSERT_NE(&get_primary(), p);
+  expect_no_stale_read_after_overwrite();
+}
+
+TEST_F(Reads, LeaseSurvivesTheRestartOfItsGrantor) {
+  start_cluster_with_long_lease();
+  get_network().partition({&p->get_host()}, {&c->get_host()});
+  run_for(6s);
+  ASSERT_EQ(&get_primary(), p);
+  cut_off({&p->get_host(), &reader->get_host()});
+  b->kill();
+  b->start();
+  wait_until([&] { return &get_primary() != p; });
+  expect_no_stale_read_after_overwrite();
+}
+
+TEST_F(Reads, PrimaryPausedPastItsLeaseServesNoStaleRead) {
+  start_cluster();
+  reader = &add_client({{"client_hedged_reads", "false"}, {"client_share_validations", "false"}});
+  put_object("key");
+  cut_off({&p->get_host(), &reader->get_host()});
+  p->pause();
+  reader->start_get("key");
+  wait_for_failover(*p);
+  put_object("key");
+  const Call& late_read = reader->start_get("key");
+  run_for(5ms);
+  p->get_host().get_process()->resume(ResumeOrder::kTimersLast);
+  EXPECT_FALSE(is_answered(reader->wait_for(late_read)));
+}
+
+TEST_F(Reads, HedgedReadIsServedWhileThePrimaryIsPaused) {
+  start_cluster();
+  const Value value = put_object("key");
+  run_for(10ms);
+  pause_monitors();
+  p->pause();
+  EXPECT_EQ(read_value("key"), value);
+  EXPECT_EQ(client->get_core().get_counters().hedge_win_count, 1);
+}
+
+TEST_F(Reads, HedgedReadTellsUncommittedDeleteFromNoRecord) {
+  start_cluster();
+  reader = &add_client({{"client_request_timeout_ms", "1000"}});
+  pause_monitors();
+  stop_replication_to(*c);
+  put_object("key");
+  p->get_disk().set_hung(true);
+  const Call& remove = client->start_remove("key");
+  run_for(10ms);
+  ASSERT_FALSE(remove.is_finished());
+  p->pause();
+
+  const size_t& b_replies = count_messages({.from = b, .condition = is_client_reply});
+  const size_t& c_replies = count_messages({.from = c, .condition = is_client_reply});
+  EXPECT_FALSE(is_answered(reader->get("key")));
+  EXPECT_GT(b_replies, 0);
+  EXPECT_GT(c_replies, 0);
+}
+
+TEST_F(Reads, HedgedReadDoesNotCombineAnswersOfDifferentIntervals) {
+  start_cluster();
+  reader = &add_client({{"client_request_timeout_ms", "30000"}});
+  put_object("key");
+  drop_messages({.condition = [](const MessageView& message) {
+    return is_read_of_kind(message, proto::READ_PRIMARY);
+  }});
+  hold_messages({.to = c, .condition = [](const MessageView& message) {
+                   return is_read_of_kind(message, proto::READ_BACKUP);
+                 }});
+  const size_t& b_replies = count_messages({.from = b, .condition = is_client_reply});
+  const Call& read = reader->start_get("key");
+  wait_until([&] { return b_replies > 0; });
+  get_network().block(reader->get_host(), b->get_host());
+  get_network().block(reader->get_host(), p->get_host());
+
+  move_primary_to(*b);
+  move_primary_to(*p);
+  wait_until_active();
+  ASSERT_FALSE(read.is_finished());
+  const size_t& c_replies = count_messages({.from = c, .condition = is_client_reply});
+  clear_message_rules();
+  get_network().release_held_messages();
+  EXPECT_FALSE(is_answered(reader->wait_for(read)));
+  EXPECT_GT(c_replies, 0);
+}
+
+}  // namespace
+}  // namespace picket::sim

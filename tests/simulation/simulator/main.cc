@@ -1,0 +1,144 @@
+// picket_simulator: runs random seeds, or shows that the seeds detect each weakened rule.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <optional>
+#include <thread>
+
+#include "simulation/simulator/seed_pool.h"
+#include "simulation/simulator/source_markers.h"
+
+namespace picket::sim {
+namespace {
+
+struct Totals {
+  uint64_t seed_count = 0;
+  uint64_t failed_seed_count = 0;
+  SeedResult sums;  // `coverage_counts` counts the seeds that reached each marker.
+
+  void add_result(const SeedResult& result) {
+    ++seed_count;
+    failed_seed_count += result.violations.empty() ? 0 : 1;
+    sums.operation_count += result.operation_count;
+    sums.successful_operation_count += result.successful_operation_count;
+    sums.fault_count += result.fault_count;
+    sums.event_count += result.event_count;
+    sums.trace_hash = sums.trace_hash * 31 + result.trace_hash;
+    for (const auto& [name, count] : result.coverage_counts) {
+      ++sums.coverage_counts[name];
+    }
+  }
+};
+
+double get_child_cpu_seconds() {
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  return static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+         static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
+}
+
+void print_coverage(const Totals& totals) {
+  std::set<std::string> unreached_names = find_marker_names("PICKET_COVER");
+  fmt::print("seeds that reached each marker:\n");
+  for (const auto& [name, seed_count] : totals.sums.coverage_counts) {
+    fmt::print("{:>8}  {}\n", seed_count, name);
+    unreached_names.erase(name);
+  }
+  fmt::print("{} markers were never reached:\n", unreached_names.size());
+  for (const std::string& name : unreached_names) {
+    fmt::print("{:>8}  {}\n", 0, name);
+  }
+}
+
+bool check_seeds(const PoolOptions& options, uint64_t max_failure_count, bool show_coverage) {
+  constexpr size_t kMaxPrintedViolations = 3;
+  Totals totals;
+  run_seeds(options, [&](const SeedOutcome& outcome) {
+    const std::vector<std::string>& violations = outcome.result.violations;
+    for (size_t index = 0; index < std::min(violations.size(), kMaxPrintedViolations); ++index) {
+      fmt::print("seed {} failed: {}\n", outcome.seed, violations[index]);
+    }
+    totals.add_result(outcome.result);
+    return totals.failed_seed_count < max_failure_count;
+  });
+  if (show_coverage) {
+    print_coverage(totals);
+  }
+  fmt::print(
+      "{} seeds, {} failed; {} operations ({} answered), {} faults, {} events; "
+      "{:.3f} s of CPU per seed; trace {:016x}\n",
+      totals.seed_count, totals.failed_seed_count, totals.sums.operation_count,
+      totals.sums.successful_operation_count, totals.sums.fault_count, totals.sums.event_count,
+      get_child_cpu_seconds() / static_cast<double>(totals.seed_count), totals.sums.trace_hash);
+  return totals.failed_seed_count == 0;
+}
+
+// Returns whether some seed fails with `options.weakened_rule`, and passes without it.
+bool detect_weakened_rule(const PoolOptions& options) {
+  std::optional<SeedOutcome> failure;
+  run_seeds(options, [&](const SeedOutcome& outcome) {
+    if (!outcome.result.violations.empty()) {
+      failure = outcome;
+    }
+    return !failure;
+  });
+  if (!failure) {
+    fmt::print("{}: NOT DETECTED in {} seeds\n", options.weakened_rule, options.seed_count);
+    return false;
+  }
+  const std::string& violation = failure->result.violations.front();
+  fmt::print("{}: seed {}: {}\n", options.weakened_rule, failure->seed,
+             violation.substr(0, violation.find('\n')));
+  bool passes_intact = false;
+  run_seeds({.first_seed = failure->seed}, [&](const SeedOutcome& outcome) {
+    return passes_intact = outcome.result.violations.empty();
+  });
+  if (!passes_intact) {
+    fmt::print("seed {} also fails with every rule intact\n", failure->seed);
+  }
+  return passes_intact;
+}
+
+int run_program(int argument_count, char** arguments) {
+  PoolOptions options{.job_count = std::max(1U, std::thread::hardware_concurrency())};
+  std::vector<std::string> detected_rules;
+  uint64_t max_failure_count = 20;
+  int verbosity = 0;
+  bool show_coverage = false;
+  const CLI::IsMember is_rule(find_marker_names("PICKET_WEAKENED"));
+  CLI::App app("Runs Picket's monitors, nodes, stores and clients under simulated faults.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.first_seed, "The first seed");
+  app.add_option("--seeds", options.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
+  app.add_option("--jobs", options.job_count, "Seeds to run at once")->check(CLI::Range(1, 512));
+  app.add_option("--max-failures", max_failure_count, "Stop after this many failed seeds");
+  auto* weaken =
+      app.add_option("--weaken", options.weakened_rule, "Disable this safety rule")->check(is_rule);
+  app.add_option("--detect", detected_rules,
+                 "Weaken each of these rules in turn, and succeed if a seed fails for each")
+      ->check(is_rule)
+      ->excludes(weaken);
+  app.add_flag("--coverage", show_coverage, "Report the PICKET_COVER markers, reached or not");
+  app.add_flag("-v,--verbose", verbosity,
+               "Print faults, maps and logs; twice adds client calls, three times messages");
+  CLI11_PARSE(app, argument_count, arguments);
+  options.transcript_level =
+      static_cast<TranscriptLevel>(std::min<int>(verbosity, to_number(TranscriptLevel::kMessages)));
+  if (verbosity > 0) {
+    options.job_count = 1;
+  }
+  bool is_success =
+      !detected_rules.empty() || check_seeds(options, max_failure_count, show_coverage);
+  for (const std::string& rule : detected_rules) {
+    options.weakened_rule = rule;
+    is_success &= detect_weakened_rule(options);
+  }
+  return is_success ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace picket::sim
+
+int main(int argc, char** argv) { return picket::sim::run_program(argc, argv); }
