@@ -1,0 +1,137 @@
+// Picket's native API. The worker runs on the client's own loop, so no request changes threads.
+#include "base/storage_key.h"
+#include "bench/backend.h"
+#include "client/client_loop.h"
+#include "net/event_loop.h"
+
+namespace picket::bench {
+namespace {
+
+Response make_response(ObjectInfo& info, Buffer body) {
+  Response response{.body = std::move(body), .object_size = info.size};
+  if (const auto tag = info.metadata.find(kTagName); tag != info.metadata.end()) {
+    response.tag = std::move(tag->second);
+  }
+  return response;
+}
+
+Response make_response(Object& object) {
+  return make_response(object.info, std::move(object.body));
+}
+Response make_response(ObjectInfo& info) { return make_response(info, {}); }
+Response make_response(Version& /*version*/) { return {}; }
+
+Response make_response(ListPage& page) {
+  Response response{.is_last_page = !page.next_start_after};
+  for (ObjectInfo& info : page.objects) response.listed_keys.push_back(std::move(info.key));
+  return response;
+}
+
+class NativeBackend final : public Backend {
+ public:
+  explicit NativeBackend(std::unique_ptr<ClientLoop> client)
+      : client_(std::move(client)), loop_(client_->get_loop()), core_(client_->get_core()) {}
+
+  void run() override { static_cast<void>(loop_.run()); }
+  void stop() override { loop_.stop({}); }
+  void start_timer(std::chrono::nanoseconds delay, std::function<void()> callback) override {
+    loop_.start_timer(delay, std::move(callback));
+  }
+
+  void connect(StatusCallback done) override {
+    core_.wait_for_map([this, done](Status status) {
+      if (!status.ok()) {
+        const Status cause = loop_.get_last_connect_error();
+        done(cause.ok() ? status
+                        : Status(status.code(), status.message() + ": " + cause.message()));
+      } else if (core_.get_map().bucket_ids.contains(kBucket)) {
+        core_.warm_up([done] { done({}); });
+      } else {
+        create_bucket(done);
+      }
+    });
+  }
+
+  void start_call(Call& call) override {
+    const Request& request = call.request;
+    const auto finish = [&call](auto result) {
+      call.finish(result.ok() ? make_response(*result) : Response{result.status()});
+    };
+    switch (request.kind) {
+      case RequestKind::kGet:
+        return core_.get(kBucket, request.key, {}, finish);
+      case RequestKind::kGetRange:
+        return core_.get(kBucket, request.key, {ByteRange{request.offset, request.size}}, finish);
+      case RequestKind::kHead:
+        return core_.stat(kBucket, request.key, finish);
+      case RequestKind::kList:
+        return core_.list(
+            kBucket, {.prefix = request.key, .limit = static_cast<uint32_t>(request.size)}, finish);
+      case RequestKind::kDelete:
+        return core_.remove(kBucket, request.key, {},
+                            [&call](Status status) { call.finish({std::move(status)}); });
+      case RequestKind::kPut: {
+        WriteOptions options;
+        if (!call.tag.empty()) options.metadata[kTagName] = call.tag;
+        return core_.put(kBucket, request.key, call.body, std::move(options), finish);
+      }
+    }
+  }
+
+  void record_placement() override {
+    const ClusterMap& map = core_.get_map();
+    const auto bucket = map.bucket_ids.find(kBucket);
+    primaries_.clear();
+    if (bucket == map.bucket_ids.end()) return;
+    bucket_id_ = bucket->second;
+    for (const GroupRecord& group : map.groups) primaries_.push_back(to_number(group.primary));
+  }
+
+  std::optional<KeyPlacement> locate_key(const std::string& key) override {
+    if (primaries_.empty()) return {};
+    const uint64_t hash = get_placement_hash(make_storage_key(KeySpace::kObject, bucket_id_, key));
+    const uint32_t group = to_number(core_.get_map().find_group(hash));
+    return KeyPlacement{group, primaries_.at(group)};
+  }
+
+  std::map<std::string, uint64_t> get_counters() override {
+    const ClientCounters& counters = core_.get_counters();
+    return {{"retry_count", counters.retry_count},
+            {"overloaded_count", counters.overloaded_count},
+            {"hedge_count", counters.hedge_count},
+            {"hedge_win_count", counters.hedge_win_count},
+            {"cache_hit_count", counters.cache_hit_count},
+            {"shared_read_count", counters.shared_read_count},
+            {"checksum_failure_count", counters.checksum_failure_count}};
+  }
+
+ private:
+  void create_bucket(const StatusCallback& done) {
+    core_.create_bucket(kBucket, [this, done](Status status) {
+      if (status.ok() || status.code() == StatusCode::kAlreadyExists) {
+        core_.warm_up([done] { done({}); });
+      } else {
+        done(std::move(status));
+      }
+    });
+  }
+
+  std::unique_ptr<ClientLoop> client_;
+  EventLoop& loop_;
+  ClientCore& core_;
+  BucketId bucket_id_{};
+  std::vector<uint32_t> primaries_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> create_native_backend(const BenchOptions& options) {
+  if (options.config_path.empty()) {
+    return Status(StatusCode::kInvalidArgument, "pass --config FILE or set PICKET_CONFIG");
+  }
+  auto client = ClientLoop::create({options.config_path, options.client_settings});
+  if (!client.ok()) return client.status();
+  return std::unique_ptr<Backend>(std::make_unique<NativeBackend>(*std::move(client)));
+}
+
+}  // namespace picket::bench
