@@ -1,0 +1,1 @@
+picket_add_test(client picket_client picket_test_support)

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include "unit/client/fake_cluster.h"
+#include "unit/client/simulated_calls.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct CacheFixture {
+  explicit CacheFixture(const FakeClusterOptions& options = {}) : cluster(options) {
+    cluster.store_object("a", "first");
+    cluster.handler = [this](const FakeRequest& request) {
+      FakeResponse response = cluster.serve(request);
+      if (response.reply.has_body()) ++body_counts[request.node];
+      return response;
+    };
+  }
+
+  // Reads "a" at 1,000 per second, as a fifth of all reads, and returns the requests for it.
+  size_t run_hot_workload() {
+    for (int index = 0; index < 10'000; ++index) {
+      calls.start_get(index % 5 == 0 ? "a" : "absent" + std::to_string(index));
+      cluster.world.run_for(cluster.world.get_random().draw_bits() % 400 * 1us);
+    }
+    cluster.world.run_for(1s);
+    EXPECT_EQ(cluster.client->get_in_flight_count(), 0);
+    return cluster.count_requests(
+        [](const FakeRequest& request) { return request.message.read().key().ends_with("\1a"); });
+  }
+
+  FakeCluster cluster;
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  std::map<uint32_t, size_t> body_counts;
+};
+
+TEST(CacheTest, EveryReadIsValidatedButTheBodyIsNotSentAgain) {
+  CacheFixture fixture;
+  for (int index = 0; index < 10; ++index) EXPECT_EQ(fixture.calls.get_body("a"), "first");
+  EXPECT_EQ(fixture.calls.get_body("a", {.range = {{1, 2}}}), "ir");
+  EXPECT_EQ(fixture.cluster.requests.size(), 11);
+  EXPECT_EQ(fixture.body_counts[0], 2);
+  fixture.cluster.store_object("a", "second");
+  EXPECT_EQ(fixture.calls.get_body("a", {.range = {{1, 2}}}), "ec");
+  EXPECT_EQ(fixture.calls.get_body("a"), "second");
+  ASSERT_TRUE(fixture.calls.remove("a").ok());
+  EXPECT_EQ(fixture.calls.get("a").status().code(), StatusCode::kNotFound);
+}
+
+TEST(CacheTest, ReadsShareOnlyAValidationThatIsSentAfterThem) {
+  CacheFixture fixture;
+  FakeCluster& cluster = fixture.cluster;
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(fixture.calls.get_body("a"), "first");
+  const auto early = fixture.calls.start_get("a");
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.requests.size() == 3; }, 1s));
+  cluster.store_object("a", "second");
+  const auto late = {fixture.calls.start_get("a"), fixture.calls.start_get("a")};
+  EXPECT_EQ(finish_call(cluster.world, early)->body.view(), "first");
+  for (const auto& call : late) EXPECT_EQ(finish_call(cluster.world, call)->body.view(), "second");
+  EXPECT_EQ(cluster.requests.size(), 4);
+}
+
+TEST(CacheTest, EvictsTheLeastRecentlyUsedObjects) {
+  CacheFixture fixture({.settings = {.cache_bytes = 32 << 10}});
+  const std::string body(1000, 'x');
+  for (int index = 0; index < 100; ++index) {
+    fixture.cluster.store_object(std::to_string(index), body);
+    for (int count = 0; count < 2; ++count) fixture.calls.get_body(std::to_string(index));
+  }
+  EXPECT_EQ(fixture.calls.get_body("99"), body);
+  EXPECT_EQ(fixture.cluster.client->get_counters().cache_hit_count, 1);
+  EXPECT_EQ(fixture.calls.get_body("0"), body);
+  EXPECT_EQ(fixture.cluster.client->get_counters().cache_hit_count, 1);
+}
+
+TEST(HotKeyTest, ValidationsArePaced) {
+  EXPECT_LT(CacheFixture({.node_count = 600, .group_count = 600}).run_hot_workload(), 250);
+}
+
+TEST(HotKeyTest, EachReadHasItsOwnValidationWithoutSharing) {
+  CacheFixture fixture({.node_count = 600,
+                        .group_count = 600,
+                        .settings = {.share_validations = false, .spread_hot_reads = false}});
+  EXPECT_EQ(fixture.run_hot_workload(), 2000);
+}
+
+TEST(HotKeyTest, BodiesAreSpreadOverTheReplicasWithoutTheCache) {
+  CacheFixture fixture({.node_count = 30, .group_count = 30, .settings = {.cache_bytes = 0}});
+  fixture.run_hot_workload();
+  ASSERT_EQ(fixture.body_counts.size(), 3);
+  for (const auto& [node, count] : fixture.body_counts) {
+    EXPECT_GT(count, 400);
+    EXPECT_LT(count, 1100);
+  }
+}
+
+TEST(HotKeyTest, SequentialReaderIsNotPaced) {
+  CacheFixture fixture({.node_count = 600, .group_count = 600});
+  const Duration start_time = fixture.cluster.world.get_time();
+  for (int index = 0; index < 200; ++index) EXPECT_EQ(fixture.calls.get_body("a"), "first");
+  EXPECT_LT(fixture.cluster.world.get_time() - start_time, 200ms);
+}
+
+}  // namespace
+}  // namespace picket

@@ -1,0 +1,124 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "unit/client/fake_cluster.h"
+#include "unit/client/simulated_calls.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::vector<std::string>;
+
+// Follows every page, and returns the keys and common prefixes in order.
+Names list_all(BucketCalls& calls, ListOptions options) {
+  Names names;
+  while (true) {
+    const Result<ListPage> page = calls.list(options);
+    Names page_names = page->common_prefixes;
+    for (const ObjectInfo& object : page->objects) page_names.push_back(object.key);
+    EXPECT_LE(page_names.size(), options.limit);
+    EXPECT_TRUE(std::ranges::is_sorted(page->objects, {}, &ObjectInfo::key));
+    std::ranges::sort(page_names);
+    names.insert(names.end(), page_names.begin(), page_names.end());
+    if (!page->next_start_after) return names;
+    options.start_after = *page->next_start_after;
+  }
+}
+
+Names compute_expected_names(const std::set<std::string>& keys, const ListOptions& options) {
+  std::set<std::string> names;
+  for (const std::string& key : keys) {
+    if (!key.starts_with(options.prefix)) continue;
+    const size_t index = options.delimiter.empty()
+                             ? std::string::npos
+                             : key.find(options.delimiter, options.prefix.size());
+    const std::string name =
+        index == std::string::npos ? key : key.substr(0, index + options.delimiter.size());
+    if (name > options.start_after) names.insert(name);
+  }
+  return {names.begin(), names.end()};
+}
+
+TEST(ListingTest, RandomListingsMatchAModelWhileRepliesAreLostOrLate) {
+  FakeCluster cluster({.node_count = 7, .group_count = 20});
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  const auto draw = [&](uint64_t bound) { return cluster.world.get_random().draw_bits() % bound; };
+  const auto draw_text = [&](uint64_t max_length) {
+    const Names symbols = {"a", "b", "/", "\u00e9"};
+    std::string text;
+    for (uint64_t length = draw(max_length + 1); length > 0; --length) text += symbols[draw(4)];
+    return text;
+  };
+  std::set<std::string> keys;
+  while (keys.size() < 400) keys.insert(draw_text(6) + "a");
+  for (const std::string& key : keys) cluster.store_object(key, key);
+  cluster.handler = [&](const FakeRequest& request) -> std::optional<FakeResponse> {
+    FakeResponse response = cluster.serve(request);
+    if (draw(100) == 0) return std::nullopt;
+    if (draw(100) == 0) response.delay = 400ms;
+    return draw(30) == 0 ? make_refusal(proto::REPLY_UNAVAILABLE) : response;
+  };
+  for (int round = 0; round < 300; ++round) {
+    const ListOptions options{draw_text(2), draw_text(3), draw_text(2),
+                              static_cast<uint32_t>(draw(2) == 0 ? 1000 : 1 + draw(30))};
+    ASSERT_EQ(list_all(calls, options), compute_expected_names(keys, options)) << round;
+  }
+}
+
+TEST(ListingTest, PageOn600NodesTakesLittleMoreThanOneRequestForEach) {
+  FakeCluster cluster({.node_count = 600, .group_count = 40'000});
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  for (int index = 0; index < 20'000; ++index)
+    cluster.store_object(fmt::format("{:05}", index), "");
+  const Result<ListPage> page = calls.list({.start_after = "00999"});
+  ASSERT_EQ(page->objects.size(), 1000);
+  EXPECT_EQ(page->next_start_after, "01999");
+  EXPECT_LT(cluster.requests.size(), 610);
+  EXPECT_LE(cluster.requests.front().message.list().limit(), 10);
+}
+
+TEST(ListingTest, FullLastPageHasNoContinuation) {
+  FakeCluster cluster;
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  EXPECT_TRUE(calls.list()->objects.empty());
+  for (const char* key : {"a", "b"}) cluster.store_object(key, "");
+  EXPECT_EQ(calls.list({.limit = 2})->next_start_after, std::nullopt);
+}
+
+TEST(ListingTest, SilentPrimaryIsAnErrorUntilItsGroupHasMoved) {
+  FakeCluster cluster({.group_count = 6});
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  for (int index = 0; index < 50; ++index) cluster.store_object(std::to_string(index), "");
+  cluster.handler = [&](const FakeRequest& request) -> std::optional<FakeResponse> {
+    if (request.node == 0 && request.message.list().groups(0) == 0) return std::nullopt;
+    return cluster.serve(request);
+  };
+  const Status status = calls.list().status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.message(), testing::HasSubstr("node 0"));
+  cluster.world.schedule(50ms, [&] {
+    cluster.change_primary(1);
+    cluster.publish_map();
+  });
+  const Duration start_time = cluster.world.get_time();
+  EXPECT_EQ(calls.list()->objects.size(), 50);
+  EXPECT_LT(cluster.world.get_time() - start_time, 60ms);
+}
+
+TEST(ListingTest, UnorderedReplyIsNotTrusted) {
+  FakeCluster cluster;
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  for (const char* key : {"a", "b"}) cluster.store_object(key, "");
+  cluster.handler = [&](const FakeRequest& request) {
+    FakeResponse response = cluster.serve(request);
+    response.reply.mutable_objects()->SwapElements(0, 1);
+    return response;
+  };
+  EXPECT_EQ(calls.list().status().code(), StatusCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace picket
