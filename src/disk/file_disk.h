@@ -16,7 +16,7 @@
 namespace picket {
 
 struct DiskSettings {
-  std::string marker_path;  // If empty, get_default_marker_path().
+  std::string marker_file;  // If empty, get_default_marker_path().
   // Off, reads use the page cache, which serves a repeated read without the device. Turn it on to
   // keep a node's memory use fixed, or to measure cold reads (journal/disk-io.md).
   bool direct_reads = false;

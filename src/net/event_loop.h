@@ -23,15 +23,17 @@ struct EventLoopOptions {
   // From derive_credential(). It decides the role. If empty, the loop has no transport, and drops
   // every message.
   std::string credential;
-  uint64_t server_id = 0;      // The id of this monitor or node.
-  std::string listen_address;  // "host:port", for servers. Port 0 picks a free port.
+  uint64_t server_id = 0;  // The id of this monitor or node.
+  // "host:port"; port 0 picks a free one. If empty, the process connects as a client, also with a
+  // server's credential.
+  std::string listen_address;
   NetSettings settings;
 };
 
 class EventLoop : public Runtime {
  public:
   // Loads the certificates and, for a server, starts to listen.
-  static Result<std::unique_ptr<EventLoop>> create(EventLoopOptions options);
+  static Result<std::unique_ptr<EventLoop>> create(const EventLoopOptions& options);
 
   // Runs until stop(), waits for the work that run_in_background() accepted, and returns stop()'s
   // error. It may be called again.

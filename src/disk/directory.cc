@@ -1,0 +1,214 @@
+#include "disk/directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+#include <thread>
+
+#include "disk/aligned_buffer.h"
+
+namespace picket {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::string_view kTemporaryPrefix = ".temporary-";
+// Small enough that a log write which queues behind one is not delayed much.
+constexpr size_t kZeroChunkBytes = size_t{512} << 10;
+
+Status check_name(const std::string& name) {
+  if (!name.empty() && name.front() != '.' && name.find('/') == std::string::npos) return {};
+  return {StatusCode::kInvalidArgument,
+          fmt::format("file name {:?} is empty, starts with '.' or contains '/'", name)};
+}
+
+bool acquire_lock(const Descriptor& file, std::chrono::milliseconds timeout) {
+  constexpr auto kPollInterval = 2ms;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK || timeout <= 0ms) return false;
+    std::this_thread::sleep_for(kPollInterval);
+    timeout -= kPollInterval;
+  }
+  return true;
+}
+
+// These return an errno, or 0.
+int write_fully(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(write(descriptor, bytes.data(), bytes.size()));
+    if (count <= 0) return count < 0 ? errno : EIO;
+    bytes.remove_prefix(static_cast<size_t>(count));
+  }
+  return 0;
+}
+
+// Blocks that are only allocated would need a journal commit at their first write, which triples
+// the latency of a sync (journal/disk-io.md).
+int write_zeros(int descriptor, uint64_t size) {
+  if (size == 0) return 0;
+  if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) {
+    return errno;
+  }
+  const uint64_t padded_size = round_up_to_block(size);
+  const size_t chunk_bytes = std::min(padded_size, kZeroChunkBytes);
+  const std::shared_ptr<char> zeros = allocate_aligned(chunk_bytes);
+  std::memset(zeros.get(), 0, chunk_bytes);
+  for (uint64_t offset = 0; offset < padded_size; offset += chunk_bytes) {
+    const int error =
+        write_fully(descriptor, {zeros.get(), std::min(chunk_bytes, padded_size - offset)});
+    if (error != 0) return error;
+  }
+  return padded_size == size || ftruncate(descriptor, static_cast<off_t>(size)) == 0 ? 0 : errno;
+}
+
+// Creates `path` and its missing parents durably.
+Status create_directory_durably(const fs::path& path) {
+  std::error_code error;
+  if (fs::exists(path, error) || path == path.parent_path()) return {};
+  if (Status status = create_directory_durably(path.parent_path()); !status.ok()) return status;
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_system_error("create " + path.string());
+  }
+  const Descriptor parent(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!parent.is_open() || fsync(parent.get()) != 0) {
+    return make_system_error("sync " + path.parent_path().string());
+  }
+  return {};
+}
+
+}  // namespace
+
+Status remove_temporary_files(const std::string& path) {
+  std::error_code error;
+  for (fs::directory_iterator entry(path, error), end; !error && entry != end;) {
+    if (entry->path().filename().string().starts_with(kTemporaryPrefix)) {
+      fs::remove(entry->path(), error);
+    }
+    if (!error) entry.increment(error);
+  }
+  return error ? make_system_error("remove the temporary files of " + path, error.value())
+               : Status();
+}
+
+Result<std::unique_ptr<Directory>> Directory::open(const std::string& path) {
+  if (path.empty()) return Status(StatusCode::kInvalidArgument, "the data directory is not set");
+  if (Status status = create_directory_durably(fs::absolute(path)); !status.ok()) return status;
+  Descriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open()) return make_system_error("open the directory " + path);
+  Descriptor lock(openat(directory.get(), ".lock", O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock.is_open()) return make_system_error("open " + path + "/.lock");
+  // The short wait covers a process that has been killed and is still exiting.
+  if (!acquire_lock(lock, 500ms) || !acquire_lock(directory, 30s)) {
+    if (errno != EWOULDBLOCK) return make_system_error("lock " + path);
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("the data directory {} is in use by another process", path));
+  }
+  if (Status status = remove_temporary_files(path); !status.ok()) return status;
+  auto result = std::make_unique<Directory>(path, std::move(directory), std::move(lock));
+  // The last process may have ended between a rename and its sync.
+  if (Status status = result->sync_directory(); !status.ok()) return status;
+  return result;
+}
+
+Directory::Directory(std::string path, Descriptor directory, Descriptor lock)
+    : path_(std::move(path)), directory_(std::move(directory)), lock_(std::move(lock)) {}
+
+Result<std::vector<FileInfo>> Directory::list_files() const {
+  std::vector<FileInfo> files;
+  std::error_code error;
+  for (fs::directory_iterator entry(path_, error), end; !error && entry != end;) {
+    const std::string name = entry->path().filename();
+    if (!name.starts_with('.') && entry->is_regular_file(error)) {
+      files.push_back({name, entry->file_size(error)});
+    }
+    if (!error) entry.increment(error);
+  }
+  if (error) return make_system_error("list " + path_, error.value());
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+}
+
+Descriptor Directory::open_descriptor(const std::string& name, int flags) const {
+  int number = openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, 0600);
+  // tmpfs and some other file systems lack O_DIRECT, and only the owner may use O_NOATIME.
+  // Durability depends on neither.
+  if (number < 0 && (errno == EINVAL || errno == EPERM)) {
+    number =
+        openat(directory_.get(), name.c_str(), (flags | O_CLOEXEC) & ~(O_DIRECT | O_NOATIME), 0600);
+  }
+  return Descriptor(number);
+}
+
+Result<OpenFile> Directory::open_file(const std::string& name, FileAccess access) const {
+  if (Status status = check_name(name); !status.ok()) return status;
+  Descriptor file =
+      open_descriptor(name, O_NOATIME | (access == FileAccess::kWrite ? O_WRONLY : O_RDONLY) |
+                                (access == FileAccess::kBufferedRead ? 0 : O_DIRECT));
+  struct stat attributes{};
+  if (!file.is_open() || fstat(file.get(), &attributes) != 0) return make_error("open", name);
+  if (access == FileAccess::kBufferedRead) posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  return OpenFile{std::move(file), static_cast<uint64_t>(attributes.st_size)};
+}
+
+Status Directory::create_file(const std::string& name, uint64_t size) {
+  return write_new_file(name, O_DIRECT,
+                        [size](int descriptor) { return write_zeros(descriptor, size); });
+}
+
+Status Directory::replace_file(const std::string& name, std::string_view content) {
+  return write_new_file(name, 0,
+                        [content](int descriptor) { return write_fully(descriptor, content); });
+}
+
+Status Directory::write_new_file(const std::string& name, int flags,
+                                 const std::function<int(int)>& write_content) {
+  if (Status status = check_name(name); !status.ok()) return status;
+  const std::string temporary_name = fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
+  const Descriptor file = open_descriptor(temporary_name, O_WRONLY | O_CREAT | O_TRUNC | flags);
+  int error = file.is_open() ? write_content(file.get()) : errno;
+  if (error == 0 && (fsync(file.get()) != 0 || renameat(directory_.get(), temporary_name.c_str(),
+                                                        directory_.get(), name.c_str()) != 0)) {
+    error = errno;
+  }
+  if (error == 0) return sync_directory();
+  unlinkat(directory_.get(), temporary_name.c_str(), 0);
+  return make_error("create", name, error);
+}
+
+Status Directory::rename_file(const std::string& from, const std::string& to) const {
+  if (Status status = check_name(from); !status.ok()) return status;
+  if (Status status = check_name(to); !status.ok()) return status;
+  if (renameat(directory_.get(), from.c_str(), directory_.get(), to.c_str()) != 0) {
+    return make_error("rename", from);
+  }
+  return sync_directory();
+}
+
+Status Directory::remove_file(const std::string& name) const {
+  if (Status status = check_name(name); !status.ok()) return status;
+  if (unlinkat(directory_.get(), name.c_str(), 0) != 0) return make_error("remove", name);
+  return sync_directory();
+}
+
+Result<DiskSpace> Directory::query_space() const {
+  struct statvfs space{};
+  if (fstatvfs(directory_.get(), &space) != 0) return make_error("query the space of", "");
+  return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+}
+
+Status Directory::sync_directory() const {
+  return fsync(directory_.get()) == 0 ? Status() : make_error("sync", "");
+}
+
+Status Directory::make_error(std::string_view verb, const std::string& name, int error) const {
+  return make_system_error(fmt::format("{} {}/{}", verb, path_, name), error);
+}
+
+}  // namespace picket

@@ -1,0 +1,62 @@
+// The blocking operations on a locked data directory. All are thread-safe.
+//
+// A new file is written and synced under a temporary name, then renamed, so a crash never leaves a
+// partial file under its final name.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/disk.h"
+#include "net/descriptor.h"
+
+namespace picket {
+
+enum class FileAccess : uint8_t { kWrite, kBufferedRead, kDirectRead };
+
+struct OpenFile {
+  Descriptor descriptor;
+  uint64_t size = 0;
+};
+
+class Directory {
+ public:
+  static Result<std::unique_ptr<Directory>> open(const std::string& path);
+  Directory(std::string path, Descriptor directory, Descriptor lock);
+
+  // The directory stays locked while any reference to this descriptor exists. The next process
+  // waits for that, so registering it with an io_uring keeps that process out until the kernel has
+  // finished the writes of this one, even after SIGKILL.
+  [[nodiscard]] int get_write_lock() const { return directory_.get(); }
+
+  [[nodiscard]] Result<std::vector<FileInfo>> list_files() const;
+  [[nodiscard]] Result<OpenFile> open_file(const std::string& name, FileAccess access) const;
+  Status create_file(const std::string& name, uint64_t size);
+  Status replace_file(const std::string& name, std::string_view content);
+  Status rename_file(const std::string& from, const std::string& to) const;
+  Status remove_file(const std::string& name) const;
+  [[nodiscard]] Result<DiskSpace> query_space() const;
+
+  // Returns "cannot `verb` <path of `name`>: <description of `error`>".
+  [[nodiscard]] Status make_error(std::string_view verb, const std::string& name,
+                                  int error = errno) const;
+
+ private:
+  [[nodiscard]] Descriptor open_descriptor(const std::string& name, int flags) const;
+  Status write_new_file(const std::string& name, int flags,
+                        const std::function<int(int descriptor)>& write_content);
+  Status sync_directory() const;
+
+  std::string path_;
+  Descriptor directory_;
+  Descriptor lock_;
+  std::atomic<uint64_t> temporary_file_count_ = 0;
+};
+
+// Removes the files that were being created when the directory's last process ended.
+Status remove_temporary_files(const std::string& path);
+
+}  // namespace picket

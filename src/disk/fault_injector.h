@@ -1,0 +1,35 @@
+// Applies the disk faults of a FaultControl.
+//
+// A sync is delayed before any of its bytes reach the kernel. Killing the process during the delay
+// therefore discards the write, as a power loss would.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "net/event_loop.h"
+#include "net/reactor.h"
+
+namespace picket {
+
+class DiskFaultInjector {
+ public:
+  // `loop` must have a FaultControl.
+  explicit DiskFaultInjector(EventLoop& loop) : loop_(loop), sync_timer_(loop.get_reactor()) {}
+
+  // Runs `start`, now or later, with 0 or with the errno that the sync must fail with.
+  void admit_sync(std::function<void(int error)> start);
+  void admit_read(std::function<void()> start);
+
+ private:
+  bool draw_fault(double probability);
+  void release_next_sync();
+
+  EventLoop& loop_;
+  // A delayed sync and the syncs behind it, in order, each with the time at which it may start.
+  std::deque<std::pair<TimePoint, std::function<void()>>> stalled_syncs_;
+  ScopedTimer sync_timer_;
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+};
+
+}  // namespace picket

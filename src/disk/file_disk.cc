@@ -1,0 +1,402 @@
+#include "disk/file_disk.h"
+
+#include <filesystem>
+#include <unordered_set>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "disk/aligned_buffer.h"
+#include "disk/fault_injector.h"
+#include "disk/file_cache.h"
+#include "disk/io_engine.h"
+#include "net/mapped_file.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxTransferBytes = size_t{1} << 30;
+constexpr size_t kNamespaceThreadCount = 4;
+
+using ReadDone = std::function<void(Result<Buffer>)>;
+
+size_t clamp_length(const OpenFile& file, uint64_t offset, size_t length) {
+  return offset < file.size ? std::min(length, file.size - offset) : 0;
+}
+
+std::string get_marker_path(const std::string& directory, const DiskSettings& settings) {
+  return settings.marker_file.empty() ? get_default_marker_path(directory) : settings.marker_file;
+}
+
+class DirectFileDisk final : public FileDisk {
+ public:
+  DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
+                 std::unique_ptr<Directory> directory, std::unique_ptr<MappedFile> marker);
+
+  Result<std::vector<FileInfo>> list_files() override { return directory_->list_files(); }
+  Result<Buffer> read_blocking(const std::string& name, uint64_t offset, size_t length) override;
+
+  void create_file(const std::string& name, uint64_t size, Done done) override {
+    change_namespace(
+        {name}, [this, name, size] { return directory_->create_file(name, size); },
+        std::move(done));
+  }
+  void replace_file(const std::string& name, Buffer content, Done done) override {
+    change_namespace(
+        {name}, [this, name, content] { return directory_->replace_file(name, content.view()); },
+        std::move(done));
+  }
+  void rename_file(const std::string& from, const std::string& to, Done done) override {
+    change_namespace(
+        {from, to}, [this, from, to] { return directory_->rename_file(from, to); },
+        std::move(done));
+  }
+  void remove_file(const std::string& name, Done done) override {
+    change_namespace(
+        {name}, [this, name] { return directory_->remove_file(name); }, std::move(done));
+  }
+  void write_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
+                      Done done) override;
+  void read(const std::string& name, uint64_t offset, size_t length, ReadDone done) override;
+  void query_space(std::function<void(Result<DiskSpace>)> done) override;
+  std::span<char> get_marker() override { return marker_->get_bytes(); }
+  void collect_metrics(MetricSink& sink) const override;
+
+ private:
+  struct Counters {
+    uint64_t operation_count = 0;
+    uint64_t byte_count = 0;
+    uint64_t error_count = 0;
+    Duration total_time{};
+  };
+
+  // One read or write. It is submitted again until `bytes` is transferred.
+  struct Transfer final : IoRequest {
+    void on_complete(std::unique_ptr<IoRequest> self, int64_t result) override;
+
+    DirectFileDisk* disk = nullptr;
+    std::string name;
+    TimePoint start_time;
+    SharedFile file;
+    // A direct read is padded to whole blocks: the caller's bytes are at `padding_bytes`.
+    std::shared_ptr<char> memory;
+    size_t padding_bytes = 0;
+    size_t length = 0;
+    size_t transferred_bytes = 0;
+    Done write_done;
+    ReadDone read_done;
+  };
+  using TransferPointer = std::unique_ptr<Transfer>;
+
+  TransferPointer create_transfer(const std::string& name, uint64_t offset, size_t length);
+  void open_and_start(TransferPointer transfer);
+  void start_transfer(TransferPointer transfer);
+  void allocate_read_memory(Transfer& transfer) const;
+  void fail_later(TransferPointer transfer, Status status);
+  void finish_transfer(Transfer& transfer, Status status);
+  void change_namespace(const std::vector<std::string>& names, std::function<Status()> change,
+                        Done done);
+
+  Reactor& reactor_;
+  FileAccess read_access_;
+  std::unique_ptr<Directory> directory_;
+  std::unique_ptr<MappedFile> marker_;
+  std::unordered_set<std::string> synced_names_;
+  AlignedBufferPool write_buffers_;
+  Counters reads_;
+  Counters writes_;
+  FileCache files_;
+  WorkerPool namespace_workers_;
+  std::unique_ptr<IoEngine> engine_;
+  std::optional<DiskFaultInjector> faults_;
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+};
+
+DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
+                               std::unique_ptr<Directory> directory,
+                               std::unique_ptr<MappedFile> marker)
+    : reactor_(loop.get_reactor()),
+      read_access_(settings.direct_reads ? FileAccess::kDirectRead : FileAccess::kBufferedRead),
+      directory_(std::move(directory)),
+      marker_(std::move(marker)),
+      files_(reactor_, *directory_, settings.max_open_files),
+      namespace_workers_(reactor_, "picket-files", kNamespaceThreadCount) {
+  if (loop.get_fault_control() != nullptr) faults_.emplace(loop);
+  if (settings.use_io_uring) {
+    auto engine = create_uring_engine(reactor_, directory_->get_write_lock());
+    if (engine.ok()) {
+      engine_ = *std::move(engine);
+    } else {
+      log(LogLevel::kWarning, "using a thread pool for disk I/O: {}", engine.status().message());
+    }
+  }
+  if (!engine_) engine_ = create_thread_engine(reactor_);
+}
+
+Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t offset,
+                                             size_t length) {
+  const auto file = directory_->open_file(name, FileAccess::kBufferedRead);
+  if (!file.ok()) return file.status();
+  const int descriptor = file->descriptor.get();
+  // S3: what a process recovers must be durable, also if a copy tool left it in the page cache.
+  if (!synced_names_.contains(name)) {
+    if (fdatasync(descriptor) != 0) return directory_->make_error("sync", name);
+    synced_names_.insert(name);
+  }
+  length = clamp_length(*file, offset, length);
+  const auto memory = std::make_shared_for_overwrite<char[]>(length);
+  size_t size = 0;
+  while (size < length) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        pread(descriptor, memory.get() + size, length - size, static_cast<off_t>(offset + size)));
+    if (count < 0) return directory_->make_error("read", name);
+    if (count == 0) break;
+    size += static_cast<size_t>(count);
+  }
+  return Buffer(memory, {memory.get(), size});
+}
+
+void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
+                                    std::vector<Buffer> parts, Done done) {
+  size_t length = 0;
+  for (const Buffer& part : parts) length += part.size();
+  TransferPointer transfer = create_transfer(name, offset, length);
+  transfer->is_write = true;
+  transfer->write_done = std::move(done);
+  if (offset % kDiskBlockBytes != 0 || length % kDiskBlockBytes != 0 || length == 0 ||
+      length > kMaxTransferBytes) {
+    fail_later(std::move(transfer),
+               {StatusCode::kInvalidArgument,
+                fmt::format("cannot write {} bytes at offset {} of {}: both must be multiples of "
+                            "{}, and the length from one block to {}",
+                            length, offset, name, kDiskBlockBytes, kMaxTransferBytes)});
+    return;
+  }
+  transfer->memory = write_buffers_.acquire_buffer(length);
+  transfer->bytes = {transfer->memory.get(), length};
+  char* position = transfer->memory.get();
+  for (const Buffer& part : parts) position += part.view().copy(position, part.size());
+  if (!faults_) {
+    open_and_start(std::move(transfer));
+    return;
+  }
+  faults_->admit_sync(
+      [this, held = std::make_shared<TransferPointer>(std::move(transfer))](int error) {
+        if (error == 0) {
+          open_and_start(std::move(*held));
+        } else {
+          finish_transfer(**held, directory_->make_error("write", (*held)->name, error));
+        }
+      });
+}
+
+void DirectFileDisk::read(const std::string& name, uint64_t offset, size_t length, ReadDone done) {
+  TransferPointer transfer = create_transfer(name, offset, length);
+  transfer->read_done = std::move(done);
+  if (!faults_) {
+    open_and_start(std::move(transfer));
+    return;
+  }
+  faults_->admit_read([this, held = std::make_shared<TransferPointer>(std::move(transfer))] {
+    open_and_start(std::move(*held));
+  });
+}
+
+DirectFileDisk::TransferPointer DirectFileDisk::create_transfer(const std::string& name,
+                                                                uint64_t offset, size_t length) {
+  auto transfer = std::make_unique<Transfer>();
+  transfer->disk = this;
+  transfer->name = name;
+  transfer->start_time = Reactor::get_time();
+  transfer->offset = offset;
+  transfer->length = length;
+  return transfer;
+}
+
+void DirectFileDisk::open_and_start(TransferPointer transfer) {
+  const FileAccess access = transfer->is_write ? FileAccess::kWrite : read_access_;
+  transfer->file = files_.find_file(transfer->name, access);
+  if (transfer->file) {
+    start_transfer(std::move(transfer));
+    return;
+  }
+  const auto held = std::make_shared<TransferPointer>(std::move(transfer));
+  files_.open_file((*held)->name, access, [this, held](Result<SharedFile> file) {
+    if (!file.ok()) {
+      fail_later(std::move(*held), file.status());
+      return;
+    }
+    (*held)->file = *std::move(file);
+    start_transfer(std::move(*held));
+  });
+}
+
+void DirectFileDisk::start_transfer(TransferPointer transfer) {
+  const size_t available_bytes = clamp_length(*transfer->file, transfer->offset, transfer->length);
+  if (transfer->is_write && available_bytes < transfer->length) {
+    Status status(
+        StatusCode::kInvalidArgument,
+        fmt::format("cannot write {} bytes at offset {} of {}: its size is {}", transfer->length,
+                    transfer->offset, transfer->name, transfer->file->size));
+    fail_later(std::move(transfer), std::move(status));
+    return;
+  }
+  if (!transfer->is_write) {
+    transfer->length = available_bytes;
+    if (available_bytes == 0) transfer->offset = 0;
+    allocate_read_memory(*transfer);
+  }
+  transfer->descriptor = transfer->file->descriptor.get();
+  engine_->submit_request(std::move(transfer));
+}
+
+void DirectFileDisk::allocate_read_memory(Transfer& transfer) const {
+  if (read_access_ == FileAccess::kBufferedRead) {
+    const auto memory = std::make_shared_for_overwrite<char[]>(transfer.length);
+    transfer.memory = {memory, memory.get()};
+    transfer.bytes = {memory.get(), transfer.length};
+    return;
+  }
+  transfer.padding_bytes = transfer.offset % kDiskBlockBytes;
+  transfer.offset -= transfer.padding_bytes;
+  const size_t size = round_up_to_block(transfer.padding_bytes + transfer.length);
+  transfer.memory = allocate_aligned(size);
+  transfer.bytes = {transfer.memory.get(), size};
+}
+
+void DirectFileDisk::Transfer::on_complete(std::unique_ptr<IoRequest> self, int64_t result) {
+  if (result == 0 && is_write) result = -EIO;
+  if (result < 0) {
+    disk->finish_transfer(*this, disk->directory_->make_error(is_write ? "write" : "read", name,
+                                                              static_cast<int>(-result)));
+    return;
+  }
+  const auto count = static_cast<size_t>(result);
+  transferred_bytes += count;
+  if (count == 0 || transferred_bytes >= padding_bytes + length) {
+    disk->finish_transfer(*this, {});
+    return;
+  }
+  offset += count;
+  bytes = bytes.subspan(count);
+  disk->engine_->submit_request(std::move(self));
+}
+
+void DirectFileDisk::fail_later(TransferPointer transfer, Status status) {
+  transfer->file = nullptr;  // The callback may outlive the cache.
+  reactor_.defer([this, token = std::weak_ptr(lifetime_token_), status = std::move(status),
+                  held = std::shared_ptr(std::move(transfer))] {
+    if (!token.expired()) finish_transfer(*held, status);
+  });
+}
+
+void DirectFileDisk::finish_transfer(Transfer& transfer, Status status) {
+  transfer.file = nullptr;
+  Counters& counters = transfer.is_write ? writes_ : reads_;
+  ++counters.operation_count;
+  counters.byte_count += transfer.transferred_bytes;
+  counters.error_count += status.ok() ? 0 : 1;
+  counters.total_time += Reactor::get_time() - transfer.start_time;
+  if (transfer.is_write) {
+    if (transfer.memory) write_buffers_.release_buffer(std::move(transfer.memory), transfer.length);
+    transfer.write_done(std::move(status));
+  } else if (status.ok()) {
+    const std::string_view bytes(transfer.memory.get(), transfer.transferred_bytes);
+    const Buffer result =
+        Buffer(std::move(transfer.memory), bytes).slice(transfer.padding_bytes, transfer.length);
+    // A cache that keeps a small result must not retain the blocks around it.
+    const bool is_mostly_padding = result.size() < bytes.size() / 8 * 7;
+    transfer.read_done(is_mostly_padding ? Buffer::copy_from(result.view()) : result);
+  } else {
+    transfer.read_done(std::move(status));
+  }
+}
+
+void DirectFileDisk::change_namespace(const std::vector<std::string>& names,
+                                      std::function<Status()> change, Done done) {
+  auto start = [this, names, change = std::move(change), done = std::move(done)](int error) {
+    if (error != 0) {
+      done(directory_->make_error("sync", names.front(), error));
+      return;
+    }
+    const auto status = std::make_shared<Status>();
+    namespace_workers_.submit_work([change, status] { *status = change(); },
+                                   [this, names, status, done] {
+                                     for (const std::string& name : names)
+                                       files_.invalidate_name(name);
+                                     done(*status);
+                                   });
+  };
+  if (faults_) {
+    faults_->admit_sync(std::move(start));
+  } else {
+    start(0);
+  }
+}
+
+void DirectFileDisk::query_space(std::function<void(Result<DiskSpace>)> done) {
+  const auto space = std::make_shared<Result<DiskSpace>>(DiskSpace{});
+  namespace_workers_.submit_work([this, space] { *space = directory_->query_space(); },
+                                 [space, done = std::move(done)] { done(*space); });
+}
+
+void DirectFileDisk::collect_metrics(MetricSink& sink) const {
+  const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
+    sink.add_counter(name, help, static_cast<double>(get_value(reads_)), R"(operation="read")");
+    sink.add_counter(name, help, static_cast<double>(get_value(writes_)), R"(operation="write")");
+  };
+  add_family("disk_operations_total", "Finished reads and synced writes.",
+             std::mem_fn(&Counters::operation_count));
+  add_family("disk_bytes_total", "Bytes read and written.", std::mem_fn(&Counters::byte_count));
+  add_family("disk_errors_total", "Reads and writes that failed.",
+             std::mem_fn(&Counters::error_count));
+  add_family("disk_operation_seconds_total", "Sum of the latencies of reads and writes.",
+             [](const Counters& counters) {
+               return std::chrono::duration<double>(counters.total_time).count();
+             });
+  sink.add_gauge("disk_open_files", "Descriptors in the cache.", static_cast<double>(files_.size()),
+                 "");
+}
+
+}  // namespace
+
+void DiskSettings::register_settings(SettingRegistry& registry) {
+  registry
+      .add("disk_marker_file", marker_file, {},
+           "The marker's path, on a tmpfs that outlives the service. Empty: under /dev/shm.")
+      .is_tunable = false;
+  registry.add("disk_direct_reads", direct_reads, "Whether reads bypass the page cache.")
+      .is_tunable = false;
+  registry.add("disk_use_io_uring", use_io_uring, "Whether to use io_uring instead of threads.")
+      .is_tunable = false;
+  registry.add("disk_max_open_files", max_open_files, 1, 1'000'000, "Descriptors to keep open.")
+      .is_tunable = false;
+}
+
+Result<std::unique_ptr<FileDisk>> FileDisk::open(EventLoop& loop, const std::string& directory,
+                                                 const DiskSettings& settings) {
+  auto locked_directory = Directory::open(directory);
+  if (!locked_directory.ok()) return locked_directory.status();
+  auto marker = MappedFile::open(get_marker_path(directory, settings), kMarkerBytes);
+  if (!marker.ok()) return marker.status();
+  return std::unique_ptr<FileDisk>(std::make_unique<DirectFileDisk>(
+      loop, settings, *std::move(locked_directory), *std::move(marker)));
+}
+
+std::string get_default_marker_path(const std::string& directory) {
+  std::error_code error;
+  const std::filesystem::path path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error) / "";
+  return fmt::format("/dev/shm/picket-{}-{:016x}.marker", geteuid(),
+                     compute_checksum(path.native()));
+}
+
+Status discard_volatile_state(const std::string& directory, const DiskSettings& settings) {
+  const std::string marker_path = get_marker_path(directory, settings);
+  if (unlink(marker_path.c_str()) != 0 && errno != ENOENT) {
+    return make_system_error("remove " + marker_path);
+  }
+  const Status status = remove_temporary_files(directory);
+  return status.code() == StatusCode::kNotFound ? Status() : status;
+}
+
+}  // namespace picket

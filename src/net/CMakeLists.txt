@@ -1,0 +1,1 @@
+picket_add_library(net picket_base OpenSSL::SSL OpenSSL::Crypto)

@@ -1,0 +1,156 @@
+#include "net/event_loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/check.h"
+#include "net/fault_control.h"
+#include "net/transport.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kUnorderedThreadCount = 8;
+
+// A signal handler can reach only global state. The descriptor is never closed, so a signal that
+// arrives during shutdown cannot write to a reused number.
+std::atomic<int> stop_signal_event = -1;  // NOLINT(*-avoid-non-const-global-variables)
+
+void on_stop_signal(int /*signal*/) {
+  const int saved_errno = errno;
+  eventfd_write(stop_signal_event, 1);
+  errno = saved_errno;
+}
+
+std::mt19937_64 create_random_generator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class EpollEventLoop final : public EventLoop {
+ public:
+  EpollEventLoop(std::unique_ptr<Reactor> reactor, std::unique_ptr<FaultControl> faults,
+                 std::unique_ptr<Transport> transport)
+      : reactor_(std::move(reactor)), faults_(std::move(faults)), transport_(std::move(transport)) {
+    for (uint32_t queue = 0; queue < kWorkQueueCount; ++queue) {
+      pools_.emplace_back(*reactor_, "picket-work-" + std::to_string(queue),
+                          queue == kUnorderedQueue ? kUnorderedThreadCount : 1);
+    }
+  }
+
+  TimePoint get_time() override { return Reactor::get_time(); }
+  std::chrono::system_clock::time_point get_wall_time() override {
+    return std::chrono::system_clock::now();
+  }
+  uint64_t get_random() override { return random_(); }
+
+  TimerId start_timer(Duration delay, std::function<void()> callback) override {
+    return reactor_->start_timer(delay, std::move(callback));
+  }
+  void cancel_timer(TimerId timer) override { reactor_->cancel_timer(timer); }
+  void defer(std::function<void()> callback) override { reactor_->defer(std::move(callback)); }
+  void post(std::function<void()> callback) override { reactor_->post(std::move(callback)); }
+  void run_in_background(uint32_t queue, std::function<void()> work,
+                         std::function<void()> done) override {
+    pools_.at(queue).submit_work(std::move(work), std::move(done));
+  }
+
+  void set_handler(MessageHandler* handler) override {
+    if (transport_) transport_->set_handler(handler);
+  }
+  void set_address(const Endpoint& server, const std::string& address) override {
+    if (transport_) transport_->set_address(server, address);
+  }
+  void send(const Endpoint& receiver, Lane lane, const proto::Envelope& envelope,
+            std::span<const Buffer> bodies) override {
+    if (transport_) transport_->send_message(receiver, lane, envelope, bodies);
+  }
+
+  Status run() override {
+    reactor_->run();
+    for (WorkerPool& pool : pools_) pool.wait_until_idle();
+    const std::string error = std::exchange(stop_error_, "");
+    return error.empty() ? Status() : Status(StatusCode::kIoError, error);
+  }
+  void stop(const std::string& error) override {
+    if (stop_error_.empty()) stop_error_ = error;
+    reactor_->stop();
+  }
+  void handle_stop_signals(std::function<void()> callback) override;
+
+  [[nodiscard]] CredentialRole get_credential_role() const override {
+    return transport_ ? transport_->get_credential_role() : CredentialRole::kClient;
+  }
+  [[nodiscard]] std::string get_listen_address() const override {
+    return transport_ ? transport_->get_listen_address() : "";
+  }
+  [[nodiscard]] Status get_last_connect_error() const override {
+    return transport_ ? transport_->get_last_connect_error() : Status();
+  }
+  void collect_metrics(MetricSink& sink) const override {
+    sink.add_counter("loop_iterations_total", "Iterations of the event loop.",
+                     static_cast<double>(reactor_->get_iteration_count()), "");
+    sink.add_counter("loop_busy_seconds_total", "Time in which the event loop was not waiting.",
+                     std::chrono::duration<double>(reactor_->get_busy_time()).count(), "");
+    if (transport_) transport_->collect_metrics(sink);
+  }
+  Reactor& get_reactor() override { return *reactor_; }
+  [[nodiscard]] const FaultControl* get_fault_control() const override { return faults_.get(); }
+
+ private:
+  std::unique_ptr<Reactor> reactor_;
+  std::unique_ptr<FaultControl> faults_;
+  std::unique_ptr<Transport> transport_;
+  std::deque<WorkerPool> pools_;
+  std::function<void()> on_stop_signal_;
+  std::optional<Watch> signal_watch_;
+  std::mt19937_64 random_ = create_random_generator();
+  std::string stop_error_;
+};
+
+void EpollEventLoop::handle_stop_signals(std::function<void()> callback) {
+  if (stop_signal_event < 0) {
+    stop_signal_event = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK | EFD_SEMAPHORE);
+  }
+  on_stop_signal_ = std::move(callback);
+  signal_watch_.emplace(*reactor_, stop_signal_event, EPOLLIN, Lane::kControl, [this](uint32_t) {
+    eventfd_t value = 0;
+    if (eventfd_read(stop_signal_event, &value) == 0) on_stop_signal_();
+  });
+  struct sigaction action{};
+  action.sa_handler = on_stop_signal;
+  action.sa_flags = SA_RESTART;
+  for (const int signal : {SIGINT, SIGTERM}) PICKET_CHECK(sigaction(signal, &action, nullptr) == 0);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EventLoop>> EventLoop::create(const EventLoopOptions& options) {
+  auto reactor = Reactor::create();
+  if (!reactor.ok()) return reactor.status();
+  Result<std::unique_ptr<FaultControl>> faults{nullptr};
+  if (!options.settings.fault_injection_file.empty()) {
+    faults = FaultControl::open(options.settings.fault_injection_file);
+    if (!faults.ok()) return faults.status();
+  }
+  Result<std::unique_ptr<Transport>> transport{nullptr};
+  if (!options.credential.empty() || !options.listen_address.empty()) {
+    transport = Transport::create(**reactor, options, faults->get());
+    if (!transport.ok()) return transport.status();
+  }
+  return std::unique_ptr<EventLoop>(std::make_unique<EpollEventLoop>(
+      *std::move(reactor), *std::move(faults), *std::move(transport)));
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace picket

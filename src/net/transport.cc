@@ -1,0 +1,409 @@
+#include "net/transport.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "net/fault_control.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kArenaBlockBytes = size_t{128} << 10;
+constexpr size_t kResolverThreadCount = 4;
+// A queue below this size accepts a message even when the total is over its bound, so that stalled
+// peers cannot block heartbeats or the replies to healthy peers.
+constexpr size_t kGuaranteedQueueBytes = size_t{64} << 10;
+constexpr Duration kMinBackoff = 10ms;
+constexpr Duration kMaxBackoff = 200ms;
+constexpr Duration kDeniedBackoff = 1s;
+// Connections from both ends that are established within this time were opened simultaneously.
+constexpr Duration kSimultaneousOpenWindow = 2s;
+constexpr Duration kDuplicateDrainTime = 5s;
+// Reconnects after a loss, with no message waiting, to learn whether the process is gone. The first
+// one can still reach the listening socket of a process that is exiting.
+constexpr int kProbeCount = 3;
+
+Identity get_identity(const Endpoint& server) {
+  return {server.role == Role::kMonitor ? CredentialRole::kMonitor : CredentialRole::kNode,
+          static_cast<uint32_t>(server.id)};
+}
+
+Endpoint get_endpoint(Identity server) {
+  return {server.role == CredentialRole::kMonitor ? Role::kMonitor : Role::kNode, server.id};
+}
+
+Endpoint get_endpoint(const Connection& connection) {
+  const Identity peer = connection.get_peer();
+  if (peer.is_server()) return get_endpoint(peer);
+  return {Role::kClient, connection.get_number(), peer.role == CredentialRole::kAdmin};
+}
+
+// Whether the peer broke the protocol or failed to authenticate, as opposed to disconnecting.
+bool is_rejection(const Status& reason) {
+  return reason.code() != StatusCode::kUnavailable && reason.code() != StatusCode::kIoError;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Transport>> Transport::create(Reactor& reactor,
+                                                     const EventLoopOptions& options,
+                                                     const FaultControl* faults) {
+  auto credential = Credential::parse(options.credential);
+  if (!credential.ok()) return credential.status();
+  auto tls = TlsContext::create(options.settings);
+  if (!tls.ok()) return tls.status();
+  if (options.server_id >= Identity::kNoServerId) {
+    return Status(
+        StatusCode::kInvalidArgument,
+        fmt::format("server id {} is not below {}", options.server_id, Identity::kNoServerId));
+  }
+  const uint32_t own_id = options.listen_address.empty() ? Identity::kNoServerId
+                                                         : static_cast<uint32_t>(options.server_id);
+  auto transport = std::make_unique<Transport>(reactor, options.settings, *std::move(credential),
+                                               own_id, *std::move(tls), faults);
+  if (Status status = transport->open_sockets(options.listen_address); !status.ok()) return status;
+  return transport;
+}
+
+Transport::Transport(Reactor& reactor, const NetSettings& settings, Credential credential,
+                     uint32_t own_id, TlsContext tls, const FaultControl* faults)
+    : context_{reactor, *this, settings, std::move(credential), own_id, std::move(tls)},
+      identity_{context_.credential.get_role(), own_id},
+      faults_(faults),
+      resolver_(reactor, "picket-dns", kResolverThreadCount),
+      arena_block_(std::make_unique_for_overwrite<char[]>(kArenaBlockBytes)),
+      arena_(arena_block_.get(), kArenaBlockBytes) {
+  reactor.set_flush_callback([this] { flush_connections(); });
+}
+
+Transport::~Transport() { context_.reactor.set_flush_callback(nullptr); }
+
+Status Transport::open_sockets(const std::string& listen_address) {
+  const NetSettings& settings = context_.settings;
+  std::string source = settings.source_address;
+  if (!listen_address.empty()) {
+    if (!identity_.is_server()) {
+      return {StatusCode::kPermissionDenied,
+              fmt::format("a server needs a monitor or node credential, not one of the role {}",
+                          get_role_name(identity_.role))};
+    }
+    auto socket = open_listener(listen_address);
+    if (!socket.ok()) return socket.status();
+    listener_.emplace(context_.reactor, *std::move(socket), Lane::kData,
+                      std::bind_front(&Transport::on_accepted, this));
+    const SocketAddress address = listener_->get_address();
+    const bool requires_tls =
+        settings.tls == "on" || (settings.tls == "auto" && !address.is_loopback());
+    if (requires_tls && !(context_.tls.can_accept() && context_.tls.can_initiate())) {
+      return {StatusCode::kInvalidArgument,
+              fmt::format("listening on {} requires TLS: set tls_ca_file, "
+                          "tls_certificate_file and tls_key_file, or tls = \"off\"",
+                          listen_address)};
+    }
+    // Otherwise all servers on one host would connect from 127.0.0.1 (net/partition.h).
+    if (source.empty() && address.is_loopback()) source = address.format_host();
+  }
+  if (source.empty()) return {};
+  const auto addresses = resolve_address(source + ":0", NameLookup::kNumericOnly);
+  if (!addresses.ok()) {
+    return {StatusCode::kInvalidArgument,
+            fmt::format("source_address must be an IP address, not {:?}", source)};
+  }
+  source_address_ = addresses->front();
+  return {};
+}
+
+std::string Transport::get_listen_address() const {
+  return listener_ ? listener_->get_address().format_address() : "";
+}
+
+Transport::Server& Transport::get_server(Identity identity) {
+  return servers_[uint64_t{to_number(identity.role)} << 32 | identity.id];
+}
+
+Transport::Link& Transport::get_link(Identity identity, Lane lane) {
+  if (!identity_.is_server()) lane = Lane::kData;
+  std::unique_ptr<Link>& link = get_server(identity).links.at(to_number(lane));
+  if (!link) link = std::make_unique<Link>(context_, identity, lane);
+  return *link;
+}
+
+void Transport::set_address(const Endpoint& server, const std::string& address) {
+  if (server.role == Role::kClient) return;
+  Server& entry = get_server(get_identity(server));
+  if (entry.address == address || std::exchange(entry.address, address).empty()) return;
+  const Status reason(StatusCode::kUnavailable, "the server's address changed");
+  for (const std::unique_ptr<Link>& link : entry.links) {
+    if (!link) continue;
+    if (link->handshaking != nullptr) link->handshaking->close_socket(reason);
+    // A connection that the server opened may already come from its new address.
+    if (link->active != nullptr && link->active->is_initiator()) link->active->close_socket(reason);
+    link->next_connect_time = {};
+    if (link->is_connecting) {
+      link->connector.reset();
+      link->is_connecting = false;
+      schedule_connect(*link);
+    }
+  }
+}
+
+void Transport::send_message(const Endpoint& receiver, Lane lane, const proto::Envelope& envelope,
+                             std::span<const Buffer> bodies) {
+  Connection* connection = nullptr;
+  if (receiver.role == Role::kClient) {
+    const auto found = connections_.find(receiver.id);
+    if (found == connections_.end() || !found->second->is_established() ||
+        found->second->get_peer().is_server()) {
+      return;
+    }
+    connection = found->second.get();
+  } else if (identity_.is_server() && get_identity(receiver) == identity_) {
+    send_to_self(envelope, bodies);
+    return;
+  } else {
+    Link& link = get_link(get_identity(receiver), lane);
+    if (link.active == nullptr) {
+      if (enqueue_message(link.pending, envelope, bodies)) schedule_connect(link);
+      return;
+    }
+    connection = link.active;
+  }
+  if (faults_ != nullptr && faults_->is_outbound_dropped(connection->get_peer_ipv4_address()))
+    return;
+  if (enqueue_message(connection->get_queue(), envelope, bodies)) connection->schedule_flush();
+}
+
+bool Transport::enqueue_message(SendQueue& queue, const proto::Envelope& envelope,
+                                std::span<const Buffer> bodies) {
+  const NetSettings& settings = context_.settings;
+  const bool is_total_exceeded = context_.queued_bytes >= settings.total_send_queue_bytes;
+  if (queue.size() >= (is_total_exceeded ? kGuaranteedQueueBytes : settings.send_queue_bytes)) {
+    ++dropped_message_count_;
+    return false;
+  }
+  const Status status = encode_frame(
+      envelope, bodies, identity_.is_server() ? kServerFrameLimits : kClientFrameLimits, queue);
+  if (!status.ok()) {
+    ++dropped_message_count_;
+    log_warning("dropped a message: " + status.message());
+    return false;
+  }
+  ++sent_message_count_;
+  return true;
+}
+
+void Transport::send_to_self(const proto::Envelope& envelope, std::span<const Buffer> bodies) {
+  context_.reactor.defer([this, envelope, copies = std::vector(bodies.begin(), bodies.end())] {
+    if (handler_ != nullptr) handler_->on_message(get_endpoint(identity_), envelope, copies);
+  });
+}
+
+void Transport::flush_connections() {
+  for (IntrusiveList<Connection>& connections : context_.unflushed) {
+    while (!connections.empty()) connections.front().flush_queue();
+  }
+  closed_connections_.clear();
+}
+
+Connection& Transport::add_connection(Descriptor socket, const SocketAddress& peer_address,
+                                      std::optional<Identity> expected_peer, Lane lane) {
+  const uint64_t number = next_connection_number_++;
+  return *(connections_[number] = std::make_unique<Connection>(context_, number, std::move(socket),
+                                                               peer_address, expected_peer, lane));
+}
+
+void Transport::on_accepted(Descriptor socket, const SocketAddress& peer_address) {
+  if (unauthenticated_connections_.size() >= context_.settings.max_unauthenticated_connections) {
+    connections_.at(*unauthenticated_connections_.begin())
+        ->close_socket({StatusCode::kOverloaded, "net_max_unauthenticated_connections is reached"});
+  }
+  unauthenticated_connections_.insert(
+      add_connection(std::move(socket), peer_address, std::nullopt, Lane::kData).get_number());
+}
+
+void Transport::schedule_connect(Link& link) {
+  if (std::exchange(link.is_connecting, true)) return;
+  const Duration delay = link.next_connect_time - Reactor::get_time();
+  link.timer.start(delay, [this, &link] {
+    const std::string& address = get_server(link.peer).address;
+    if (address.empty()) {
+      on_connect_failed(link, {StatusCode::kUnavailable, "its address is unknown"}, false);
+      return;
+    }
+    link.connector = std::make_unique<Connector>(
+        context_.reactor, resolver_, address, source_address_, context_.settings.connect_timeout,
+        [this, &link](ConnectResult result) { on_connected(link, std::move(result)); });
+  });
+}
+
+void Transport::on_connected(Link& link, ConnectResult result) {
+  link.connector.reset();
+  if (!result.status.ok()) {
+    on_connect_failed(link, {StatusCode::kUnavailable, result.status.message()}, result.refused);
+    return;
+  }
+  link.handshaking =
+      &add_connection(std::move(result.socket), result.peer_address, link.peer, link.lane);
+  link.handshaking->start_handshake();
+}
+
+void Transport::on_connect_failed(Link& link, const Status& reason, bool refused) {
+  link.is_connecting = false;
+  if (link.active != nullptr) return;  // The peer has connected meanwhile.
+  last_connect_error_ = {
+      is_rejection(reason) ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
+      fmt::format("{} at {:?}: {}", link.peer.format_name(), get_server(link.peer).address,
+                  reason.message())};
+  if (is_rejection(reason)) log_warning(last_connect_error_.message());
+  link.backoff = is_rejection(reason) ? kDeniedBackoff
+                                      : std::clamp(2 * link.backoff, kMinBackoff, kMaxBackoff);
+  link.next_connect_time = Reactor::get_time() + link.backoff;
+  link.pending.consume_bytes(link.pending.size());
+  report_loss(get_endpoint(link.peer), refused);
+  if (refused) link.remaining_probe_count = 0;
+  if (link.remaining_probe_count > 0 && --link.remaining_probe_count > 0) schedule_connect(link);
+}
+
+void Transport::on_established(Connection& connection) {
+  unauthenticated_connections_.erase(connection.get_number());
+  if (!connection.get_peer().is_server()) {
+    if (++client_count_ > context_.settings.max_client_connections) {
+      connection.close_socket({StatusCode::kOverloaded, "net_max_client_connections is reached"});
+    }
+    return;
+  }
+  Link& link = get_link(connection.get_peer(), connection.get_lane());
+  if (link.handshaking == &connection) link.handshaking = nullptr;
+  if (link.handshaking == nullptr) {
+    link.timer.cancel();
+    link.connector.reset();
+    link.is_connecting = false;
+  }
+  Connection* previous = link.active;
+  if (previous == nullptr) {
+    activate_connection(link, connection);
+    return;
+  }
+  const bool is_simultaneous = previous->is_initiator() != connection.is_initiator() &&
+                               Reactor::get_time() - link.active_since < kSimultaneousOpenWindow;
+  if (is_simultaneous) {
+    // Both ends keep the connection that the lower identity opened, and let the other one drain.
+    const bool is_preferred = connection.is_initiator() == (identity_ < link.peer);
+    if (is_preferred) activate_connection(link, connection);
+    (is_preferred ? *previous : connection).close_after(kDuplicateDrainTime, "it is a duplicate");
+    return;
+  }
+  // The peer connects only when it has no connection, so the previous one is dead.
+  activate_connection(link, connection);
+  previous->close_socket({StatusCode::kUnavailable, "the peer replaced the connection"});
+  report_loss(get_endpoint(link.peer), false);
+}
+
+void Transport::activate_connection(Link& link, Connection& connection) {
+  link.active = &connection;
+  link.active_since = Reactor::get_time();
+  link.backoff = {};
+  link.remaining_probe_count = 0;
+  if (faults_ != nullptr && faults_->is_outbound_dropped(connection.get_peer_ipv4_address())) {
+    link.pending.consume_bytes(link.pending.size());
+  }
+  connection.get_queue().append_queue(link.pending);
+  connection.schedule_flush();
+}
+
+void Transport::on_frame(Connection& connection, std::string_view bytes,
+                         std::span<const Buffer> bodies) {
+  if (handler_ == nullptr || context_.reactor.is_stopping()) return;
+  if (faults_ != nullptr && faults_->is_inbound_dropped(connection.get_peer_ipv4_address())) return;
+  auto* envelope = google::protobuf::Arena::CreateMessage<proto::Envelope>(&arena_);
+  if (envelope->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    ++received_message_count_;
+    handler_->on_message(get_endpoint(connection), *envelope, bodies);
+  } else {
+    connection.close_socket({StatusCode::kInvalidArgument, "the envelope is not valid protobuf"});
+  }
+  arena_.Reset();
+}
+
+void Transport::on_closed(Connection& connection, const Status& reason) {
+  // The connection is on the call stack, so it is destroyed at the end of the iteration.
+  closed_connections_.push_back(std::move(connections_.extract(connection.get_number()).mapped()));
+  const bool is_unauthenticated = unauthenticated_connections_.erase(connection.get_number()) > 0;
+  if (is_rejection(reason) && (is_unauthenticated || connection.is_established())) {
+    ++rejected_connection_count_;
+    log_warning(fmt::format("closed the connection with {}: {}", connection.get_peer_address(),
+                            reason.message()));
+  }
+  if (is_unauthenticated) return;
+  if (connection.get_peer().is_server()) {
+    on_link_connection_closed(get_link(connection.get_peer(), connection.get_lane()), connection,
+                              reason);
+  } else {
+    --client_count_;
+    report_loss(get_endpoint(connection), false);
+  }
+}
+
+void Transport::on_link_connection_closed(Link& link, Connection& connection,
+                                          const Status& reason) {
+  if (link.handshaking == &connection) {
+    link.handshaking = nullptr;
+    on_connect_failed(link, reason, false);
+    return;
+  }
+  if (link.active != &connection) return;
+  link.active = nullptr;
+  ++lost_connection_count_;
+  log(LogLevel::kDebug, "lost the connection with {}: {}", link.peer.format_name(),
+      reason.message());
+  report_loss(get_endpoint(link.peer), false);
+  // A peer that closes every new connection is retried at the slowest rate, and is not probed.
+  const TimePoint now = Reactor::get_time();
+  link.next_connect_time = link.active_since + kMaxBackoff;
+  if (link.lane == Lane::kControl && now >= link.next_connect_time) {
+    link.remaining_probe_count = kProbeCount;
+    schedule_connect(link);
+  }
+}
+
+void Transport::report_loss(const Endpoint& peer, bool refused) {
+  context_.reactor.defer([this, peer, refused] {
+    if (handler_ != nullptr) handler_->on_connection_lost(peer, refused);
+  });
+}
+
+// Writes at most one line a second, so that a peer cannot flood the log.
+void Transport::log_warning(const std::string& text) {
+  const TimePoint now = Reactor::get_time();
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + 1s;
+  log(LogLevel::kWarning, "{}", text);
+}
+
+void Transport::collect_metrics(MetricSink& sink) const {
+  const auto add_counter = [&sink](std::string_view name, std::string_view help, uint64_t value) {
+    sink.add_counter(name, help, static_cast<double>(value), "");
+  };
+  add_counter("net_sent_messages_total", "Messages queued for sending.", sent_message_count_);
+  add_counter("net_received_messages_total", "Messages received.", received_message_count_);
+  add_counter("net_dropped_messages_total", "Messages dropped for a full queue or for their size.",
+              dropped_message_count_);
+  add_counter("net_sent_bytes_total", "Bytes written to sockets.", context_.sent_bytes);
+  add_counter("net_received_bytes_total", "Bytes read from sockets.", context_.received_bytes);
+  add_counter("net_writes_total", "System calls that wrote to a socket.", context_.write_count);
+  add_counter("net_reads_total", "System calls that read from a socket.", context_.read_count);
+  add_counter("net_rejected_connections_total",
+              "Connections closed for failed authentication, malformed input or a limit.",
+              rejected_connection_count_);
+  add_counter("net_lost_connections_total", "Established connections to servers that broke.",
+              lost_connection_count_);
+  sink.add_gauge("net_connections", "Open connections.", static_cast<double>(connections_.size()),
+                 "");
+  sink.add_gauge("net_queued_bytes", "Bytes in all send queues.",
+                 static_cast<double>(context_.queued_bytes), "");
+}
+
+}  // namespace picket

@@ -1,0 +1,118 @@
+// Routes messages to connections, and opens connections when they are needed.
+//
+// Two servers share one connection for each lane, whichever of them opened it, so that TCP's
+// acknowledgements travel with the replies. A client has one connection to each server.
+#pragma once
+
+#include <google/protobuf/arena.h>
+
+#include <set>
+#include <unordered_map>
+
+#include "base/metrics.h"
+#include "net/connection.h"
+#include "net/connector.h"
+#include "net/event_loop.h"
+#include "net/listener.h"
+
+namespace picket {
+
+class Transport : private ConnectionObserver {
+ public:
+  // `faults` may be null.
+  static Result<std::unique_ptr<Transport>> create(Reactor& reactor,
+                                                   const EventLoopOptions& options,
+                                                   const FaultControl* faults);
+  Transport(Reactor& reactor, const NetSettings& settings, Credential credential, uint32_t own_id,
+            TlsContext tls, const FaultControl* faults);
+  Transport(const Transport&) = delete;
+  Transport& operator=(const Transport&) = delete;
+  ~Transport() override;
+
+  void set_handler(MessageHandler* handler) { handler_ = handler; }
+  void set_address(const Endpoint& server, const std::string& address);
+  void send_message(const Endpoint& receiver, Lane lane, const proto::Envelope& envelope,
+                    std::span<const Buffer> bodies);
+
+  [[nodiscard]] CredentialRole get_credential_role() const { return identity_.role; }
+  [[nodiscard]] std::string get_listen_address() const;
+  [[nodiscard]] const Status& get_last_connect_error() const { return last_connect_error_; }
+  void collect_metrics(MetricSink& sink) const;
+
+ private:
+  // The state of one lane to one server.
+  struct Link {
+    Link(ConnectionContext& context, Identity link_peer, Lane link_lane)
+        : peer(link_peer), lane(link_lane), pending(context.queued_bytes), timer(context.reactor) {}
+
+    Identity peer;
+    Lane lane;
+    Connection* active = nullptr;  // Established, and used for sending.
+    TimePoint active_since;
+    // While connecting, exactly one of `timer`, `connector` and `handshaking` is in use.
+    bool is_connecting = false;
+    SendQueue pending;
+    ScopedTimer timer;
+    std::unique_ptr<Connector> connector;
+    Connection* handshaking = nullptr;
+    TimePoint next_connect_time;
+    Duration backoff{};
+    int remaining_probe_count = 0;
+  };
+  struct Server {
+    std::string address;
+    std::array<std::unique_ptr<Link>, kLaneCount> links;
+  };
+
+  Status open_sockets(const std::string& listen_address);
+  Server& get_server(Identity identity);
+  Link& get_link(Identity identity, Lane lane);
+  bool enqueue_message(SendQueue& queue, const proto::Envelope& envelope,
+                       std::span<const Buffer> bodies);
+  void send_to_self(const proto::Envelope& envelope, std::span<const Buffer> bodies);
+  void flush_connections();
+
+  Connection& add_connection(Descriptor socket, const SocketAddress& peer_address,
+                             std::optional<Identity> expected_peer, Lane lane);
+  void on_accepted(Descriptor socket, const SocketAddress& peer_address);
+  void schedule_connect(Link& link);
+  void on_connected(Link& link, ConnectResult result);
+  void on_connect_failed(Link& link, const Status& reason, bool refused);
+  void activate_connection(Link& link, Connection& connection);
+  void on_link_connection_closed(Link& link, Connection& connection, const Status& reason);
+  void report_loss(const Endpoint& peer, bool refused);
+  void log_warning(const std::string& text);
+
+  void on_established(Connection& connection) override;
+  void on_frame(Connection& connection, std::string_view bytes,
+                std::span<const Buffer> bodies) override;
+  void on_closed(Connection& connection, const Status& reason) override;
+
+  ConnectionContext context_;
+  Identity identity_;
+  const FaultControl* faults_;
+  MessageHandler* handler_ = nullptr;
+  std::optional<SocketAddress> source_address_;
+  WorkerPool resolver_;
+  std::unique_ptr<char[]> arena_block_;
+  google::protobuf::Arena arena_;
+
+  // A connection's number is also the id of the client that opened it.
+  uint64_t next_connection_number_ = 1;
+  std::unordered_map<uint64_t, std::unique_ptr<Connection>> connections_;
+  std::vector<std::unique_ptr<Connection>> closed_connections_;
+  std::set<uint64_t> unauthenticated_connections_;
+  size_t client_count_ = 0;
+  std::unordered_map<uint64_t, Server> servers_;
+  std::optional<Listener> listener_;
+
+  Status last_connect_error_;
+  TimePoint next_warning_time_;
+  uint64_t sent_message_count_ = 0;
+  uint64_t received_message_count_ = 0;
+  uint64_t dropped_message_count_ = 0;
+  uint64_t rejected_connection_count_ = 0;
+  uint64_t lost_connection_count_ = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,88 @@
+#include "net/worker_pool.h"
+
+#include <pthread.h>
+
+#include <algorithm>
+
+#include "net/reactor.h"
+
+namespace picket {
+
+WorkerPool::WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count)
+    : reactor_(reactor),
+      thread_name_(std::move(thread_name)),
+      max_thread_count_(max_thread_count) {}
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  work_available_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void WorkerPool::submit_work(std::function<void()> work, std::function<void()> done) {
+  size_t outstanding_count = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    queued_.push_back({std::move(work), std::move(done)});
+    outstanding_count = queued_.size() + running_count_;
+  }
+  if (threads_.size() < std::min(outstanding_count, max_thread_count_)) {
+    threads_.emplace_back([this] { run_worker(); });
+  }
+  work_available_.notify_one();
+}
+
+void WorkerPool::wait_until_idle() {
+  std::unique_lock lock(mutex_);
+  became_idle_.wait(lock, [this] { return queued_.empty() && running_count_ == 0; });
+}
+
+void WorkerPool::run_worker() {
+  pthread_setname_np(pthread_self(), thread_name_.c_str());
+  std::unique_lock lock(mutex_);
+  while (true) {
+    work_available_.wait(lock, [this] { return is_stopping_ || !queued_.empty(); });
+    if (is_stopping_) return;
+    Task task = std::move(queued_.front());
+    queued_.pop_front();
+    ++running_count_;
+    lock.unlock();
+    task.work();
+    if (!task.done) task.work = nullptr;
+    lock.lock();
+    if (--running_count_ == 0) became_idle_.notify_all();
+    if (!task.done) continue;
+    completed_.push_back(std::move(task));
+    if (completed_.size() > 1) continue;  // One posted callback collects every completion.
+    lock.unlock();
+    post_completions();
+    lock.lock();
+  }
+}
+
+void WorkerPool::post_completions() {
+  reactor_.post([this, token = std::weak_ptr(lifetime_token_)] {
+    if (!token.expired()) run_completions();
+  });
+}
+
+void WorkerPool::run_completions() {
+  {
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(completed_, std::back_inserter(delivering_));
+    completed_.clear();
+  }
+  const std::weak_ptr token = lifetime_token_;
+  while (!delivering_.empty() && !reactor_.is_stopping()) {
+    const Task task = std::move(delivering_.front());
+    delivering_.pop_front();
+    task.done();
+    if (token.expired()) return;
+  }
+  if (!delivering_.empty()) post_completions();
+}
+
+}  // namespace picket

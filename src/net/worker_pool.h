@@ -1,0 +1,57 @@
+// Threads for blocking work, started when they are first needed. With one thread, work runs and
+// completes in order. Callers bound the work that they have outstanding.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace picket {
+
+class Reactor;
+
+class WorkerPool {
+ public:
+  WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count);
+  WorkerPool(const WorkerPool&) = delete;
+  WorkerPool& operator=(const WorkerPool&) = delete;
+  // Waits for the work that is running, and discards the rest and all `done` callbacks.
+  ~WorkerPool();
+
+  // Runs `work` on a worker, then `done` on the loop, where both are destroyed. Without `done`,
+  // `work` is destroyed on the worker, and the loop is not woken.
+  void submit_work(std::function<void()> work, std::function<void()> done);
+  void wait_until_idle();
+
+ private:
+  struct Task {
+    std::function<void()> work;
+    std::function<void()> done;
+  };
+
+  void run_worker();
+  void post_completions();
+  void run_completions();
+
+  Reactor& reactor_;
+  std::string thread_name_;
+  size_t max_thread_count_;
+  std::vector<std::thread> threads_;
+  std::deque<Task> delivering_;
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable work_available_;
+  std::condition_variable became_idle_;
+  std::deque<Task> queued_;
+  std::vector<Task> completed_;
+  size_t running_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace picket
