@@ -1,7 +1,6 @@
 #include "config/config_file.h"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
@@ -12,6 +11,7 @@
 #include <sstream>
 
 #include "config/small_file.h"
+#include "config/toml_table.h"
 
 namespace picket {
 namespace {
@@ -35,9 +35,14 @@ size_t compute_edit_distance(std::string_view left, std::string_view right) {
 Status set_value(SettingRegistry& registry, const std::string& key, std::string_view value) {
   Status status = registry.set(key, value);
   if (status.ok() || registry.get_settings().contains(key)) return status;
-  std::string hint = "`picket settings describe` lists the keys";
+  constexpr size_t kMaxListedKeyCount = 16;
+  std::vector<std::string_view> names;
+  for (const auto& [name, setting] : registry.get_settings()) names.push_back(name);
+  std::string hint = names.size() > kMaxListedKeyCount
+                         ? "`picket settings describe` lists the keys"
+                         : fmt::format("the keys are {}", fmt::join(names, ", "));
   size_t best_distance = kMaxSuggestionDistance + 1;
-  for (const auto& [name, setting] : registry.get_settings()) {
+  for (const std::string_view name : names) {
     const size_t distance = compute_edit_distance(key, name);
     if (distance >= best_distance) continue;
     best_distance = distance;
@@ -46,7 +51,7 @@ Status set_value(SettingRegistry& registry, const std::string& key, std::string_
   return {status.code(), fmt::format("{}; {}", status.message(), hint)};
 }
 
-std::optional<std::string> convert_to_text(const toml::node& node) {
+std::optional<std::string> format_node(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
   if (const auto* integer = node.as_integer()) return fmt::to_string(integer->get());
   if (const auto* number = node.as_floating_point()) return fmt::to_string(number->get());
@@ -61,21 +66,6 @@ std::optional<std::string> convert_to_text(const toml::node& node) {
   return fmt::to_string(fmt::join(items, ","));
 }
 
-Status set_node(SettingRegistry& registry, const std::string& key, const toml::node& node,
-                const std::filesystem::path& directory) {
-  std::optional<std::string> value = convert_to_text(node);
-  if (!value) {
-    return {StatusCode::kInvalidArgument,
-            fmt::format("{:?} must be a string, a number, a boolean or an array of strings; "
-                        "keys are not grouped in [tables]",
-                        key)};
-  }
-  if (!value->empty() && (key.ends_with("_file") || key.ends_with("_dir"))) {
-    value = (directory / *value).lexically_normal();
-  }
-  return set_value(registry, key, *value);
-}
-
 // True if TOML reads `text` without quotes as a value that converts back to `text`.
 bool is_bare_value(const std::string& text) {
   int64_t integer = 0;
@@ -85,25 +75,47 @@ bool is_bare_value(const std::string& text) {
 
 }  // namespace
 
-Status load_config_file(const std::string& path, const SettingValues& overrides,
-                        SettingRegistry& registry) {
+Result<toml::table> parse_toml_file(const std::string& path) {
   const Result<std::string> content = read_small_file(path);
   if (!content.ok()) return content.status();
-  toml::table table;
   try {
-    table = toml::parse(*content);
+    return toml::parse(*content);
   } catch (const toml::parse_error& error) {
-    return {StatusCode::kInvalidArgument,
-            fmt::format("{}:{}: {} (the file must be TOML, saved as UTF-8)", path,
-                        error.source().begin.line, error.description())};
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("{}:{}: {} (the file must be TOML, saved as UTF-8)", path,
+                              error.source().begin.line, error.description()));
   }
+}
+
+Result<std::string> convert_to_text(const toml::key& key, const toml::node& node,
+                                    const std::string& path) {
+  if (std::optional<std::string> text = format_node(node)) return *std::move(text);
+  return add_location({StatusCode::kInvalidArgument,
+                       fmt::format("{:?} must be a string, a number, a boolean or an array of "
+                                   "strings; keys are not grouped in [tables]",
+                                   key.str())},
+                      key, path);
+}
+
+Status add_location(const Status& status, const toml::key& key, const std::string& path) {
+  if (status.ok()) return status;
+  return {status.code(), fmt::format("{}:{}: {}", path, key.source().begin.line, status.message())};
+}
+
+Status load_config_file(const std::string& path, const SettingValues& overrides,
+                        SettingRegistry& registry) {
+  const Result<toml::table> table = parse_toml_file(path);
+  if (!table.ok()) return table.status();
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
-  for (const auto& [key, node] : table) {
-    const Status status = set_node(registry, std::string(key.str()), node, directory);
-    if (!status.ok()) {
-      return {status.code(),
-              fmt::format("{}:{}: {}", path, key.source().begin.line, status.message())};
+  for (const auto& [key, node] : *table) {
+    Result<std::string> value = convert_to_text(key, node, path);
+    if (!value.ok()) return value.status();
+    const std::string name(key.str());
+    if (!value->empty() && (name.ends_with("_file") || name.ends_with("_dir"))) {
+      *value = (directory / *value).lexically_normal();
     }
+    const Status status = set_value(registry, name, *value);
+    if (!status.ok()) return add_location(status, key, path);
   }
   const Status status = apply_settings(overrides, registry);
   return status.ok() ? status : Status(status.code(), "--set: " + status.message());

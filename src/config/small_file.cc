@@ -25,19 +25,19 @@ Status make_file_error(std::string_view action, const std::string& path) {
           fmt::format("cannot {} {}: {}", action, path, std::generic_category().message(errno))};
 }
 
-Result<std::string> read_small_file(const std::string& path) {
+Result<std::string> read_small_file(const std::string& path, size_t max_bytes) {
   const ScopedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_file_error("open", path);
   std::string content;
   std::array<char, 16384> block;
-  while (content.size() <= kMaxSmallFileBytes) {
+  while (content.size() <= max_bytes) {
     const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()));
     if (count < 0) return make_file_error("read", path);
     if (count == 0) return content;
     content.append(block.data(), count);
   }
   return Status(StatusCode::kInvalidArgument,
-                fmt::format("{} is larger than {} bytes", path, kMaxSmallFileBytes));
+                fmt::format("{} is larger than {} bytes", path, max_bytes));
 }
 
 Result<std::string> read_secret_file(const std::string& path) {

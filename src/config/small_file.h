@@ -18,8 +18,7 @@ inline constexpr mode_t kSecretFileMode = 0600;
 // Describes errno after `action` (such as "open") failed for `path`.
 Status make_file_error(std::string_view action, const std::string& path);
 
-// Fails for more than kMaxSmallFileBytes.
-Result<std::string> read_small_file(const std::string& path);
+Result<std::string> read_small_file(const std::string& path, size_t max_bytes = kMaxSmallFileBytes);
 
 // Returns the content without surrounding white space. Fails if the file is empty, or if users
 // outside its owner and group have access to it.

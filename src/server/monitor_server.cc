@@ -1,0 +1,55 @@
+// Runs a Monitor on the real network and disk.
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "config/small_file.h"
+#include "config/status_error.h"
+#include "monitor/monitor.h"
+#include "server/server_process.h"
+#include "server/servers.h"
+
+namespace picket {
+namespace {
+
+// FileDisk does not list names that start with a dot.
+std::string get_bootstrap_path(const std::string& data_dir) { return data_dir + "/.bootstrap"; }
+
+}  // namespace
+
+void permit_bootstrap(const std::string& data_dir) {
+  std::filesystem::create_directories(data_dir);
+  throw_if_failed(write_small_file(get_bootstrap_path(data_dir), "", kPublicFileMode));
+}
+
+void run_monitor(ServerConfig& config) {
+  config.require_keys({"id", "listen_address", "data_dir"});
+  const ServerProcess process(config, CredentialRole::kMonitor);
+  const std::vector<std::string>& addresses = process.get_monitor_addresses();
+  if (config.id >= addresses.size() || addresses[config.id].empty()) {
+    throw_error(StatusCode::kInvalidArgument, "{}: monitors has no address at the index of id {}",
+                config.path, config.id);
+  }
+  const auto loop = process.create_loop(config.listen_address);
+  const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, config.disk));
+
+  const std::string bootstrap_path = get_bootstrap_path(config.data_dir);
+  bool may_bootstrap = std::filesystem::exists(bootstrap_path);
+  const auto on_map = [&](const ClusterMap& map) {
+    config.apply_overrides(map.settings);
+    if (std::exchange(may_bootstrap, false)) {
+      loop->run_in_background(
+          Runtime::kUnorderedQueue, [bootstrap_path] { unlink(bootstrap_path.c_str()); }, [] {});
+    }
+  };
+  const auto monitor =
+      get_or_throw(Monitor::start(*loop, *disk, config.monitor,
+                                  {.id = static_cast<uint32_t>(config.id),
+                                   .monitor_addresses = addresses,
+                                   .bootstrap = may_bootstrap,
+                                   .on_map = on_map,
+                                   .validate_setting = ServerConfig::validate_override}));
+  process.run_loop(*loop, [&] { monitor->shut_down(); });
+}
+
+}  // namespace picket

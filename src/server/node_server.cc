@@ -1,0 +1,87 @@
+// Runs a Node, its store and its reclaimer on the real network and disk.
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <thread>
+
+#include "base/log.h"
+#include "client/reclaimer.h"
+#include "config/status_error.h"
+#include "node/node.h"
+#include "server/server_process.h"
+#include "server/servers.h"
+#include "store/open_store.h"
+#include "store/rocksdb_index.h"
+
+namespace picket {
+namespace {
+
+// The reclaimer is a client of the cluster, so it has a loop and a thread of its own.
+class ReclaimerThread {
+ public:
+  ReclaimerThread(const ServerProcess& process, const ClientSettings& settings, NodeId node)
+      : settings_(settings),
+        loop_(process.create_loop("")),
+        reclaimer_(Reclaimer::start(*loop_, settings_, process.get_monitor_addresses(), node)),
+        thread_([this] { run_loop(); }) {}
+  ReclaimerThread(const ReclaimerThread&) = delete;
+  ReclaimerThread& operator=(const ReclaimerThread&) = delete;
+  ~ReclaimerThread() {
+    loop_->post([this] { loop_->stop(""); });
+    thread_.join();
+  }
+
+ private:
+  void run_loop() {
+    const Status status = loop_->run();
+    if (!status.ok()) log(LogLevel::kError, "the reclaimer stopped: {}", status.message());
+  }
+
+  ClientSettings settings_;  // A copy: the node's thread changes the original.
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<Reclaimer> reclaimer_;
+  std::thread thread_;
+};
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+NodeIdentity make_identity(const ServerConfig& config, const ServerProcess& process) {
+  const std::string& address =
+      config.advertise_address.empty() ? config.listen_address : config.advertise_address;
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:") || address.ends_with(":0")) {
+    throw_error(
+        StatusCode::kInvalidArgument,
+        "{}: advertise_address must be a \"host:port\" that other hosts can reach, not {:?}",
+        config.path, address);
+  }
+  return {.id = NodeId{static_cast<uint32_t>(config.id)},
+          .address = address,
+          .host = config.host.empty() ? get_host_name() : config.host,
+          .rack = static_cast<uint32_t>(config.rack),
+          .weight = config.weight,
+          .monitor_addresses = process.get_monitor_addresses()};
+}
+
+}  // namespace
+
+void run_node(ServerConfig& config) {
+  config.require_keys({"id", "listen_address", "data_dir"});
+  const ServerProcess process(config, CredentialRole::kNode);
+  const NodeIdentity identity = make_identity(config, process);
+  const auto loop = process.create_loop(config.listen_address);
+  const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, config.disk));
+  const auto store = get_or_throw(
+      open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store));
+  const auto node =
+      Node::start(*loop, *store, disk->get_marker(), config.node, identity,
+                  [&](const ClusterMap& map) { config.apply_overrides(map.settings); });
+  const ReclaimerThread reclaimer(process, config.client, identity.id);
+  process.run_loop(*loop, [&] { node->shut_down(); });
+}
+
+}  // namespace picket

@@ -1,0 +1,74 @@
+// The configuration of a server. Every role accepts every key and ignores those of other roles, so
+// that one set of tuning values can be given to a whole cluster.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/settings.h"
+#include "client/client_settings.h"
+#include "config/config_file.h"
+#include "config/connection_config.h"
+#include "disk/file_disk.h"
+#include "monitor/monitor_settings.h"
+#include "net/net_settings.h"
+#include "node/node_settings.h"
+#include "store/store_settings.h"
+
+namespace picket {
+
+inline constexpr uint64_t kMaxServerId = 65535;
+
+class ServerConfig {
+ public:
+  static constexpr uint64_t kUnsetId = UINT64_MAX;
+
+  // Holds the defaults.
+  ServerConfig();
+  // Throws StatusError.
+  ServerConfig(std::string config_path, const SettingValues& overrides);
+  ServerConfig(const ServerConfig&) = delete;
+  ServerConfig& operator=(const ServerConfig&) = delete;
+
+  [[nodiscard]] const SettingRegistry& get_registry() const { return registry_; }
+  // Throws StatusError unless the configuration sets each of `keys`.
+  void require_keys(const std::vector<std::string>& keys) const;
+  // Makes the cluster map's overrides current. A key that they no longer name returns to the value
+  // of the file. Cheap if they did not change.
+  void apply_overrides(const SettingValues& overrides);
+
+  // Checks tuning values that are meant for every server of a cluster.
+  static Status validate_shared_settings(const SettingValues& values);
+  // Checks a value for a running cluster.
+  static Status validate_override(const std::string& name, const std::string& value);
+
+  std::string path;
+  uint64_t id = kUnsetId;
+  std::string listen_address;
+  std::string advertise_address;
+  std::string status_address;
+  std::string data_dir;
+  std::string host;
+  uint64_t rack = 0;
+  double weight = 1;
+  std::string log_level = "info";
+
+  ConnectionConfig connection;
+  NetSettings net;
+  DiskSettings disk;
+  StoreSettings store;
+  NodeSettings node;
+  MonitorSettings monitor;
+  ClientSettings client;
+
+ private:
+  SettingRegistry registry_;
+  SettingValues overrides_;
+  SettingValues overridden_values_;
+};
+
+// Returns those of `values` that client.toml accepts.
+SettingValues select_client_settings(const SettingValues& values);
+
+}  // namespace picket

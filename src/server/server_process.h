@@ -1,0 +1,42 @@
+// What every server role does around its own logic: logging, the event loop, stop signals and the
+// report that it has started.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "server/logging.h"
+#include "server/server_config.h"
+
+namespace picket {
+
+// If this variable names a file descriptor, the server writes its pid_t there once it has started.
+inline constexpr const char* kReadyDescriptorVariable = "PICKET_READY_FD";
+
+// Every call throws StatusError for a failure.
+class ServerProcess {
+ public:
+  // `config` must outlive the process. Its credential must be that of `role`.
+  ServerProcess(const ServerConfig& config, CredentialRole role);
+
+  [[nodiscard]] const std::vector<std::string>& get_monitor_addresses() const {
+    return monitor_addresses_;
+  }
+  // A monitor or node passes its `listen_address`. With an empty one, the loop is a client's.
+  [[nodiscard]] std::unique_ptr<EventLoop> create_loop(const std::string& listen_address) const;
+
+  // Reports that the server has started, and runs `loop` until it stops. The first SIGTERM or
+  // SIGINT calls `shut_down`; a second one stops the loop at once.
+  void run_loop(EventLoop& loop, std::function<void()> shut_down) const;
+
+ private:
+  const ServerConfig& config_;
+  std::vector<std::string> monitor_addresses_;
+  std::string credential_;
+  AsyncLogging logging_;
+};
+
+}  // namespace picket
