@@ -1,0 +1,1 @@
+picket_add_library(deploy picket_server nlohmann_json::nlohmann_json)

@@ -1,0 +1,34 @@
+// `picket deploy`: turns an inventory into the files that each host needs.
+//
+//   OUTPUT/hosts/NAME/   the host's /etc/picket: monitor.toml, node-0.toml, ..., gateway.toml
+//   OUTPUT/client/       client.toml for applications
+//   OUTPUT/admin/        client.toml with an administrator's credential
+//   OUTPUT/secrets/      the cluster secret and the certificate authority, which no host needs
+//   OUTPUT/state.json    the id of each server
+//
+// A later run keeps the secrets, certificates and ids, and never gives an id to a second server.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "deploy/inventory.h"
+
+namespace picket {
+
+struct DeployedServer {
+  std::string role;
+  uint64_t id = 0;
+  std::string host;
+  std::string config_name;
+  std::string address;
+  std::string status_address;
+  bool is_new = false;
+};
+
+// Throws StatusError or std::filesystem::filesystem_error.
+std::vector<DeployedServer> write_deployment(const Inventory& inventory,
+                                             const std::string& output_directory);
+
+}  // namespace picket

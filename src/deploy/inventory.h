@@ -1,0 +1,41 @@
+// An inventory: the hosts of a cluster with their racks and roles, in a TOML file.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/config_file.h"
+
+namespace picket {
+
+inline constexpr size_t kMaxInventoryHostCount = 10'000;
+inline constexpr size_t kMaxDataDirCount = 90;
+
+struct InventoryHost {
+  std::string name;
+  std::string address;  // Without a port.
+  uint64_t rack = 0;
+  double weight = 1;
+  bool is_monitor = false;
+  bool is_gateway = false;
+  std::vector<std::string> node_data_dirs;  // One node for each.
+  std::string monitor_data_dir;
+  uint64_t base_port = 0;
+  uint64_t gateway_port = 0;
+  std::string listen_host;
+  std::string status_host;
+};
+
+struct Inventory {
+  std::vector<InventoryHost> hosts;
+  SettingValues settings;
+};
+
+// Throws StatusError, which names the file, the line and the key.
+Inventory load_inventory(const std::string& path);
+
+// Expands each numeric range: "store{08..10}" is store08, store09 and store10.
+std::vector<std::string> expand_host_pattern(const std::string& pattern);
+
+}  // namespace picket

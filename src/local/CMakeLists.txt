@@ -1,0 +1,1 @@
+picket_add_library(local picket_deploy)

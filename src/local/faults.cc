@@ -1,0 +1,282 @@
+#include "local/faults.h"
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+
+#include "base/log.h"
+#include "config/status_error.h"
+#include "net/fault_control.h"
+#include "proto/admin.pb.h"
+
+namespace picket {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMaxDelayMs = 3'600'000;
+
+struct Fault {
+  LocalCluster& cluster;
+  ServerSelection targets;
+  bool is_whole_cluster = false;
+
+  bool power_loss = false;
+  bool graceful = false;
+  std::string peers = "all";
+  std::string direction = "both";
+  uint64_t fsync_delay_ms = 0;
+  uint64_t read_delay_ms = 0;
+  double probability = 1;
+};
+
+struct Action {
+  std::string name;
+  std::vector<std::string> parameters;
+  std::string description;
+  void (*apply)(Fault&);
+  bool is_undo = false;
+};
+
+void set_parameters(Fault& fault, const Action& action, const SettingValues& parameters) {
+  for (const auto& [name, value] : parameters) {
+    if (std::ranges::count(action.parameters, name) > 0) continue;
+    throw_error(
+        StatusCode::kInvalidArgument, "{} has no parameter {:?}; it takes: {}", action.name, name,
+        action.parameters.empty() ? "none" : fmt::to_string(fmt::join(action.parameters, ", ")));
+  }
+  SettingRegistry registry;
+  registry.add("power_loss", fault.power_loss, "");
+  registry.add("graceful", fault.graceful, "");
+  registry.add("peers", fault.peers, {"all", "servers"}, "");
+  registry.add("direction", fault.direction, {"both", "inbound", "outbound"}, "");
+  registry.add("fsync_delay_ms", fault.fsync_delay_ms, 0, kMaxDelayMs, "");
+  registry.add("read_delay_ms", fault.read_delay_ms, 0, kMaxDelayMs, "");
+  registry.add("probability", fault.probability, 0.0, 1.0, "");
+  throw_if_failed(apply_settings(parameters, registry));
+}
+
+std::unique_ptr<FaultControl> open_fault_control(const LocalCluster& cluster,
+                                                 const LocalServer& server) {
+  return get_or_throw(FaultControl::open(cluster.get_fault_path(server)));
+}
+
+void install_partitions(LocalCluster& cluster) {
+  // Saved first, so that `local down` finds a packet filter even if this command is interrupted.
+  if (!cluster.partitions.empty()) cluster.save();
+  const Status status =
+      install_packet_filter(fmt::format("{:x}", cluster.first_ip_address), cluster.partitions);
+  const bool has_packet_filter = status.code() != StatusCode::kPermissionDenied;
+  if (has_packet_filter) {
+    throw_if_failed(status);
+  } else if (!cluster.partitions.empty()) {
+    log(LogLevel::kWarning, "{}; the servers discard whole messages instead of packets",
+        status.message());
+  }
+  if (!has_packet_filter || cluster.partitions.empty()) {
+    for (const LocalServer& server : cluster.servers) {
+      throw_if_failed(open_fault_control(cluster, server)
+                          ->set_partitions(cluster.get_ip_address(server), cluster.partitions));
+    }
+  }
+}
+
+void kill_targets(Fault& fault) {
+  fault.cluster.stop_servers(fault.targets, fault.graceful ? StopMode::kGraceful : StopMode::kKill);
+  if (fault.power_loss) fault.cluster.cut_power(fault.targets);
+}
+
+void restart_targets(Fault& fault) {
+  kill_targets(fault);
+  fault.cluster.start_servers(fault.targets);
+}
+
+template <int kSignalNumber>
+void signal_targets(Fault& fault) {
+  for (const LocalServer* server : fault.targets) send_signal(server->process, kSignalNumber);
+}
+
+void partition_targets(Fault& fault) {
+  Partition partition{.drop_inbound = fault.direction != "outbound",
+                      .drop_outbound = fault.direction != "inbound"};
+  const std::set<const LocalServer*> targets(fault.targets.begin(), fault.targets.end());
+  for (const LocalServer& server : fault.cluster.servers) {
+    const std::string address = fault.cluster.get_ip_address(server);
+    const bool is_target = targets.contains(&server);
+    const bool is_peer = fault.peers == "all" || server.role != kGatewayRole;
+    if (is_target && (is_peer || !fault.is_whole_cluster)) partition.inside.push_back(address);
+    // The target `all` cuts every server off from every other one.
+    if (is_peer && (!is_target || fault.is_whole_cluster)) partition.outside.push_back(address);
+  }
+  if (fault.peers == "all") partition.outside.emplace_back(kLocalClientAddress);
+  fault.cluster.partitions.push_back(std::move(partition));
+  install_partitions(fault.cluster);
+}
+
+void heal_targets(Fault& fault) {
+  std::vector<Partition>& partitions = fault.cluster.partitions;
+  if (partitions.empty()) return;
+  for (const LocalServer* server : fault.targets) {
+    const std::string address = fault.cluster.get_ip_address(*server);
+    for (Partition& partition : partitions) {
+      // The healed server joins the side from which the others stay cut off.
+      if (std::erase(partition.inside, address) > 0 &&
+          std::ranges::count(partition.outside, address) == 0) {
+        partition.outside.push_back(address);
+      }
+    }
+  }
+  std::erase_if(partitions, [](const Partition& partition) { return partition.inside.empty(); });
+  install_partitions(fault.cluster);
+}
+
+void set_disk_faults(Fault& fault, const DiskFaults& disk_faults) {
+  for (const LocalServer* server : fault.targets) {
+    open_fault_control(fault.cluster, *server)->set_disk_faults(disk_faults);
+  }
+}
+
+void slow_disks(Fault& fault) {
+  if (fault.fsync_delay_ms == 0 && fault.read_delay_ms == 0) {
+    throw_error(StatusCode::kInvalidArgument,
+                "slow_disk needs --param fsync_delay_ms=N or --param read_delay_ms=N");
+  }
+  set_disk_faults(fault, {.fsync_delay_ms = static_cast<uint32_t>(fault.fsync_delay_ms),
+                          .read_delay_ms = static_cast<uint32_t>(fault.read_delay_ms),
+                          .probability = fault.probability});
+}
+
+void fail_disks(Fault& fault) {
+  set_disk_faults(fault, {.probability = fault.probability, .fail_syncs = true});
+}
+
+void restore_disks(Fault& fault) { set_disk_faults(fault, {}); }
+
+void wipe_disks(Fault& fault) {
+  kill_targets(fault);
+  for (const LocalServer* server : fault.targets) {
+    // The directory itself may be a mount point or a symbolic link.
+    const fs::path data_dir = fault.cluster.get_data_dir(*server);
+    fs::create_directories(data_dir);
+    for (const fs::directory_entry& entry : fs::directory_iterator(data_dir)) fs::remove_all(entry);
+  }
+}
+
+void remove_targets(Fault& fault) {
+  if (fault.is_whole_cluster) {
+    throw_error(StatusCode::kInvalidArgument, "to remove a cluster, stop it and delete its --dir");
+  }
+  fault.power_loss = true;
+  wipe_disks(fault);
+  heal_targets(fault);
+  restore_disks(fault);
+  std::set<std::string> names;
+  for (const LocalServer* server : std::exchange(fault.targets, {})) {
+    names.insert(server->get_name());
+  }
+  std::erase_if(fault.cluster.servers,
+                [&](const LocalServer& server) { return names.contains(server.get_name()); });
+}
+
+const std::vector<Action>& get_actions() {
+  static const std::vector<Action> actions{
+      {"kill", {"power_loss", "graceful"}, "SIGKILL, or with graceful=true SIGTERM", kill_targets},
+      {"restart", {"power_loss", "graceful"}, "kill if it runs, then start", restart_targets, true},
+      {"pause", {}, "SIGSTOP", signal_targets<SIGSTOP>},
+      {"resume", {}, "SIGCONT", signal_targets<SIGCONT>, true},
+      {"partition", {"peers", "direction"}, "drop packets silently", partition_targets},
+      {"heal", {}, "end the partitions", heal_targets, true},
+      {"slow_disk", {"fsync_delay_ms", "read_delay_ms", "probability"}, "delay I/O", slow_disks},
+      {"fail_disk", {"probability"}, "fail syncs with EIO", fail_disks},
+      {"restore_disk", {}, "end slow_disk and fail_disk", restore_disks, true},
+      {"wipe_disk", {"power_loss"}, "kill, and empty the data directory", wipe_disks},
+      {"remove", {}, "wipe_disk, and drop the server from cluster.json", remove_targets}};
+  return actions;
+}
+
+const Action& find_action(const std::string& name) {
+  const auto action = std::ranges::find(get_actions(), name, &Action::name);
+  if (action == get_actions().end()) {
+    throw_error(StatusCode::kInvalidArgument, "unknown action {:?}; the actions are:\n{}", name,
+                describe_fault_actions());
+  }
+  return *action;
+}
+
+// A fault deposes the leader, so the action that undoes it selects the same monitor again.
+uint32_t select_leader(LocalCluster& cluster, const Action& action) {
+  const std::optional<uint32_t> previous = std::exchange(cluster.targeted_leader, std::nullopt);
+  if (action.is_undo && previous) {
+    const bool is_dead = std::ranges::any_of(
+        cluster.select_servers(kMonitorRole),
+        [&](auto* server) { return server->id == *previous && !is_running(server->process); });
+    if (is_dead || action.name != "restart") return *previous;
+  }
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const uint32_t leader =
+      get_or_throw(cluster.connect(20s)->run_command(request)).status().monitor_leader();
+  if (!action.is_undo) cluster.targeted_leader = leader;
+  return leader;
+}
+
+ServerSelection select_targets(LocalCluster& cluster, const Action& action,
+                               const std::string& target) {
+  if (target == "all") return cluster.select_servers();
+  const size_t separator = target.find(':');
+  const std::string kind = target.substr(0, separator);
+  const std::optional<uint32_t> id = target == "monitor:leader"
+                                         ? select_leader(cluster, action)
+                                         : parse_unsigned<uint32_t>(target.substr(separator + 1));
+  const bool is_rack = kind == "rack";
+  if (!id || (!is_rack && kind != kNodeRole && kind != kMonitorRole && kind != kGatewayRole)) {
+    throw_error(StatusCode::kInvalidArgument,
+                "TARGET must be node:N, rack:N, monitor:N, monitor:leader, gateway:N or all, not "
+                "{:?}",
+                target);
+  }
+  ServerSelection selection = cluster.select_servers(is_rack ? kNodeRole : kind);
+  std::erase_if(selection,
+                [&](auto* server) { return (is_rack ? server->rack : server->id) != id; });
+  if (selection.empty()) throw_error(StatusCode::kNotFound, "the cluster has no {} {}", kind, *id);
+  return selection;
+}
+
+}  // namespace
+
+std::string describe_fault_actions() {
+  std::string text;
+  for (const Action& action : get_actions()) {
+    text += fmt::format("  {:<14}{}", action.name, action.description);
+    if (!action.parameters.empty())
+      text += fmt::format(" [{}]", fmt::join(action.parameters, ", "));
+    if (&action != &get_actions().back()) text += '\n';
+  }
+  return text;
+}
+
+std::vector<std::string> inject_fault(LocalCluster& cluster, const std::string& action_name,
+                                      const std::string& target, const SettingValues& parameters) {
+  const Action& action = find_action(action_name);
+  Fault fault{.cluster = cluster, .is_whole_cluster = target == "all"};
+  set_parameters(fault, action, parameters);
+  fault.targets = select_targets(cluster, action, target);
+  std::vector<std::string> names;
+  names.reserve(fault.targets.size());
+  for (const LocalServer* server : fault.targets) names.push_back(server->get_name());
+  action.apply(fault);
+  cluster.save();
+  return names;
+}
+
+void clear_faults(LocalCluster& cluster) {
+  Fault fault{.cluster = cluster, .targets = cluster.select_servers()};
+  signal_targets<SIGCONT>(fault);
+  heal_targets(fault);
+  restore_disks(fault);
+  cluster.targeted_leader.reset();
+  cluster.save();
+}
+
+}  // namespace picket
