@@ -1,0 +1,163 @@
+#include "cli/command_line.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "config/small_file.h"
+#include "config/status_error.h"
+
+namespace picket {
+namespace {
+
+enum ExitCode {
+  kExitDone = 0,
+  kExitFailed = 1,
+  kExitUsage = 2,
+  kExitNotFound = 3,
+  kExitConditionFailed = 4,
+  kExitUnavailable = 5,
+};
+
+ExitCode get_exit_code(StatusCode code) {
+  switch (code) {
+    case StatusCode::kInvalidArgument:
+      return kExitUsage;
+    case StatusCode::kNotFound:
+    case StatusCode::kNoBucket:
+      return kExitNotFound;
+    case StatusCode::kConditionFailed:
+      return kExitConditionFailed;
+    case StatusCode::kUnavailable:
+    case StatusCode::kOverloaded:
+    case StatusCode::kOutcomeUnknown:
+      return kExitUnavailable;
+    default:
+      return kExitFailed;
+  }
+}
+
+template <class Field>
+CLI::Option* add_argument(CLI::App& app, const std::string& name, Field& field,
+                          const std::string& description) {
+  return app.add_option(name, field, description)->required(!name.starts_with("--"));
+}
+
+ExitCode report_failure(const std::exception& error, ExitCode code) {
+  std::fflush(stdout);
+  fmt::print(stderr, "picket: {}\n", error.what());
+  return code;
+}
+
+// Describes a parse error of the innermost command. CLI11 would report a misspelled command as a
+// missing one.
+std::string describe_parse_error(const CLI::App* app, const CLI::Error& error) {
+  std::string command = app->get_name();
+  while (!app->get_subcommands().empty()) {
+    app = app->get_subcommands().front();
+    command += " " + app->get_name();
+  }
+  const std::vector<std::string> unknown = app->remaining();
+  const std::string cause =
+      unknown.empty() ? error.what() : fmt::format("unknown argument {:?}", unknown.front());
+  return fmt::format("picket: {}\nRun `{} --help` for the usage.\n", cause, command);
+}
+
+}  // namespace
+
+Command Command::add_command(const std::string& name, const std::string& description) {
+  CLI::App* command = app_->add_subcommand(name, description);
+  command->group(heading_.empty() ? "Commands" : heading_)->footer("");
+  // A command that has no action of its own needs a subcommand.
+  command->require_subcommand(1);
+  return Command(*command);
+}
+
+void Command::set_heading(const std::string& heading) { heading_ = heading; }
+
+Command& Command::add(const std::string& name, bool& flag, const std::string& description) {
+  app_->add_flag(name, flag, description);
+  return *this;
+}
+
+Command& Command::add(const std::string& name, std::string& field, const std::string& description) {
+  add_argument(*app_, name, field, description)->capture_default_str();
+  return *this;
+}
+
+Command& Command::add(const std::string& name, std::optional<std::string>& field,
+                      const std::string& description) {
+  app_->add_option_function<std::string>(
+      name, [&field](const std::string& value) { field = value; }, description);
+  return *this;
+}
+
+Command& Command::add(const std::string& name, std::vector<std::string>& field,
+                      const std::string& description) {
+  add_argument(*app_, name, field, description)->allow_extra_args(!name.starts_with("--"));
+  return *this;
+}
+
+Command& Command::add(const std::string& name, uint32_t& field, const std::string& description) {
+  CLI::Option* option = add_argument(*app_, name, field, description);
+  if (field != 0) option->capture_default_str();
+  return *this;
+}
+
+Command& Command::add(const std::string& name, std::optional<uint32_t>& field,
+                      const std::string& description) {
+  app_->add_option_function<uint32_t>(
+      name, [&field](uint32_t value) { field = value; }, description);
+  return *this;
+}
+
+Command& Command::add(const std::string& name, double& field, const std::string& description) {
+  CLI::Option* option = add_argument(*app_, name, field, description);
+  option->check(CLI::Range(0.0, 1e9).description(""));
+  if (field != 0) option->capture_default_str();
+  return *this;
+}
+
+Command& Command::set_footer(const std::string& text) {
+  app_->footer(text);
+  return *this;
+}
+
+Command& Command::require_option() {
+  app_->get_options().back()->required();
+  return *this;
+}
+
+void Command::set_action(std::function<void()> action) {
+  app_->require_subcommand(0, 1);
+  app_->callback([app = app_, action = std::move(action)] {
+    if (app->get_subcommands().empty()) action();
+  });
+}
+
+int run_command_line(int argument_count, char** arguments,
+                     const std::function<void(Command&)>& add_commands) {
+  CLI::App app("Picket: a replicated object store.", "picket");
+  app.set_version_flag("--version", "picket " PICKET_VERSION);
+  app.require_subcommand(1);
+  app.failure_message(describe_parse_error);
+  app.footer(
+      "Exit codes: 0 done, 2 usage, 3 not found, 4 condition failed, 5 unavailable or outcome\n"
+      "unknown, 1 anything else.");
+  Command program(app);
+  add_commands(program);
+  try {
+    app.parse(argument_count, arguments);
+    if (std::fflush(stdout) != 0) throw StatusError(make_file_error("write", "standard output"));
+    return kExitDone;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kExitDone : kExitUsage;
+  } catch (const StatusError& error) {
+    return report_failure(error, get_exit_code(error.get_code()));
+  } catch (const std::exception& error) {
+    return report_failure(error, kExitFailed);
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,28 @@
+// The groups of subcommands of `picket`. `session` must outlive the parse.
+#pragma once
+
+#include "cli/command_line.h"
+#include "cli/session.h"
+
+namespace picket {
+
+inline constexpr const char* kTargetHelp = "node:N or rack:N";
+inline constexpr const char* kTimeoutHelp = "Seconds that --wait may take (default: no limit)";
+
+// bucket, put, get, stat, delete, list, locate
+void add_object_commands(Command& program, Session& session);
+// status, group, events, scrub, ok-to-stop
+void add_status_commands(Command& program, Session& session);
+// maintenance, recovery, primary-affinity, accept-loss
+void add_maintenance_commands(Command& program, Session& session);
+void add_settings_commands(Command& program, Session& session);
+void add_access_key_commands(Command& program, Session& session);
+// The subcommands of `picket node` and `picket monitor`.
+void add_node_commands(Command& node, Session& session);
+void add_monitor_commands(Command& monitor, Session& session);
+// monitor, node
+void add_server_commands(Command& program, Session& session);
+void add_local_commands(Command& program);
+void add_deploy_command(Command& program);
+
+}  // namespace picket

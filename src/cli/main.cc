@@ -1,0 +1,29 @@
+// The `picket` program.
+#include "bench/commands.h"
+#include "cli/commands.h"
+#include "net/event_loop.h"
+#include "server/logging.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace picket;
+  raise_descriptor_limit();
+  configure_command_logging();
+  Session session;
+  int bench_exit_code = 0;
+  const int exit_code = run_command_line(argument_count, arguments, [&](Command& program) {
+    session.add_config_options(program);
+    program.set_heading("Objects");
+    add_object_commands(program, session);
+    program.set_heading("Operation");
+    add_status_commands(program, session);
+    add_maintenance_commands(program, session);
+    add_settings_commands(program, session);
+    add_access_key_commands(program, session);
+    program.set_heading("Servers");
+    add_server_commands(program, session);
+    add_local_commands(program);
+    add_deploy_command(program);
+    bench::register_commands(program.get_app(), bench_exit_code);
+  });
+  return exit_code != 0 ? exit_code : bench_exit_code;
+}

@@ -1,0 +1,73 @@
+// The commands that change the set of monitors, and that save and rebuild their state.
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/connection_config.h"
+#include "config/small_file.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxBackupBytes = size_t{256} << 20;
+
+struct MonitorArguments {
+  uint32_t id = 0;
+  std::string address;
+  std::string backup_path;
+  bool force = false;
+};
+
+void change_monitor(Session& session, const MonitorArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_change_monitor()->set_id(arguments.id);
+  request.mutable_change_monitor()->set_address(arguments.address);
+  session.run_and_report(request);
+}
+
+void add_monitor(Session& session, const MonitorArguments& arguments) {
+  if (!is_valid_address(arguments.address)) {
+    throw_error(StatusCode::kInvalidArgument, "ADDRESS must be \"host:port\", not {:?}",
+                arguments.address);
+  }
+  change_monitor(session, arguments);
+}
+
+void save_backup(Session& session, const MonitorArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_get_backup();
+  const std::string backup = session.run_command(request).backup();
+  throw_if_failed(write_small_file(arguments.backup_path, backup, kSecretFileMode));
+  if (session.is_json()) print_json({{"file", arguments.backup_path}, {"size", backup.size()}});
+}
+
+void rebuild_monitors(Session& session, const MonitorArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_rebuild()->set_force(arguments.force);
+  if (!arguments.backup_path.empty()) {
+    request.mutable_rebuild()->set_backup(
+        get_or_throw(read_small_file(arguments.backup_path, kMaxBackupBytes)));
+  }
+  session.run_and_report(request);
+}
+
+}  // namespace
+
+void add_monitor_commands(Command& monitor, Session& session) {
+  const auto arguments = std::make_shared<MonitorArguments>();
+  const auto bind = [&](auto action) { return session.bind_action(action, arguments); };
+  session.add_command(monitor, "add", "Add a running, empty monitor, or change an address")
+      .add("ID", arguments->id, "The monitor's id")
+      .add("ADDRESS", arguments->address, "Its host:port")
+      .set_action(bind(add_monitor));
+  session.add_command(monitor, "remove", "Remove a monitor from the quorum")
+      .add("ID", arguments->id, "The monitor's id")
+      .set_action(bind(change_monitor));
+  session.add_command(monitor, "backup", "Save the monitors' state, which includes the access keys")
+      .add("FILE", arguments->backup_path, "The file to write")
+      .set_action(bind(save_backup));
+  session.add_command(monitor, "rebuild", "Refill newly bootstrapped monitors from the nodes")
+      .add("--backup", arguments->backup_path, "A file from `picket monitor backup`")
+      .add("--force", arguments->force, "Proceed without the nodes that do not make contact")
+      .set_action(bind(rebuild_monitors));
+}
+
+}  // namespace picket

@@ -1,0 +1,140 @@
+// The commands that change where data lives and which nodes serve it.
+#include <algorithm>
+
+#include "cli/arguments.h"
+#include "cli/commands.h"
+
+namespace picket {
+namespace {
+
+struct NodeArguments {
+  std::vector<std::string> targets;
+  std::string target;
+  double value = 0;
+  double duration_s = 3600;
+  bool wait = false;
+  double timeout_s = 0;
+  uint32_t group = 0;
+  bool is_confirmed = false;
+};
+
+void wait_until_empty(Session& session, const proto::NodeSelector& selector, double timeout_s) {
+  const auto holds_replicas = [&](const proto::NodeStatus& node) {
+    return node.replica_count() > 0 && (std::ranges::count(selector.nodes(), node.id()) > 0 ||
+                                        std::ranges::count(selector.racks(), node.rack()) > 0);
+  };
+  proto::AdminRequest query;
+  query.mutable_get_status();
+  session.wait_until(query, timeout_s, "the nodes hold no replica", [&](const auto& result) {
+    return std::ranges::none_of(result.status().nodes(), holds_replicas);
+  });
+}
+
+void change_nodes(Session& session, const NodeArguments& arguments, proto::NodeAction action) {
+  proto::AdminRequest request;
+  proto::NodeChange& change = *request.mutable_change_nodes();
+  *change.mutable_selector() = parse_node_targets(
+      arguments.targets.empty() ? std::vector{arguments.target} : arguments.targets);
+  change.set_action(action);
+  change.set_value(arguments.value);
+  change.set_duration_ms(static_cast<uint64_t>(arguments.duration_s * 1000));
+  session.run_and_report(request);
+  if (arguments.wait) wait_until_empty(session, change.selector(), arguments.timeout_s);
+}
+
+void accept_loss(Session& session, const NodeArguments& arguments) {
+  if (!arguments.is_confirmed) {
+    throw_error(StatusCode::kInvalidArgument,
+                "this discards the writes to group {} that only its absent members hold; pass "
+                "--confirm-data-loss if their disks are gone for good",
+                arguments.group);
+  }
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_group(arguments.group);
+  session.run_and_report(request);
+}
+
+void set_recovery_paused(Session& session, bool paused) {
+  proto::AdminRequest request;
+  request.set_set_recovery_paused(paused);
+  session.run_and_report(request);
+}
+
+// Adds commands that each apply one NodeAction.
+class NodeCommandBuilder {
+ public:
+  explicit NodeCommandBuilder(Session& session) : session_(session) {}
+
+  Command add_change(Command& parent, const std::string& name, const std::string& description,
+                     proto::NodeAction action) {
+    return add_command(parent, name, description, action)
+        .add("TARGET", arguments->targets, kTargetHelp);
+  }
+
+  void add_value_change(Command& parent, const std::string& name, const std::string& description,
+                        proto::NodeAction action, const std::string& value_description) {
+    add_command(parent, name, description, action)
+        .add("TARGET", arguments->target, kTargetHelp)
+        .add("VALUE", arguments->value, value_description);
+  }
+
+  std::shared_ptr<NodeArguments> arguments = std::make_shared<NodeArguments>();
+
+ private:
+  Command add_command(Command& parent, const std::string& name, const std::string& description,
+                      proto::NodeAction action) {
+    Command command = session_.add_command(parent, name, description);
+    command.set_action(session_.bind_action(
+        [action](Session& session, const auto& values) { change_nodes(session, values, action); },
+        arguments));
+    return command;
+  }
+
+  Session& session_;
+};
+
+}  // namespace
+
+void add_node_commands(Command& node, Session& session) {
+  NodeCommandBuilder builder(session);
+  builder.add_change(node, "out", "Copy the nodes' data elsewhere now", proto::NODE_MARK_OUT);
+  builder.add_change(node, "in", "Let the nodes hold data again", proto::NODE_MARK_IN);
+  builder
+      .add_change(node, "drain", "As `out`, but only if the other nodes can hold three copies",
+                  proto::NODE_DRAIN)
+      .add("--wait", builder.arguments->wait, "Wait until the nodes hold nothing")
+      .add("--timeout", builder.arguments->timeout_s, kTimeoutHelp);
+  builder.add_change(node, "remove", "Forget drained and stopped nodes", proto::NODE_REMOVE);
+  builder.add_value_change(node, "weight", "Set the nodes' share of the data",
+                           proto::NODE_SET_WEIGHT, "The weight, relative to other nodes");
+}
+
+void add_maintenance_commands(Command& program, Session& session) {
+  NodeCommandBuilder builder(session);
+  Command maintenance =
+      session.add_command(program, "maintenance", "Announce that nodes will be down for a while");
+  builder
+      .add_change(maintenance, "start", "Move primaries away, and do not mark the nodes out",
+                  proto::NODE_START_MAINTENANCE)
+      .add("--duration", builder.arguments->duration_s, "Seconds until the maintenance expires");
+  builder.add_change(maintenance, "end", "End the maintenance", proto::NODE_END_MAINTENANCE);
+
+  Command recovery = session.add_command(program, "recovery", "Pause or resume background copying");
+  session.add_command(recovery, "pause", "Pause it").set_action([&session] {
+    set_recovery_paused(session, true);
+  });
+  session.add_command(recovery, "resume", "Resume it").set_action([&session] {
+    set_recovery_paused(session, false);
+  });
+
+  builder.add_value_change(program, "primary-affinity", "Make nodes primary more or less often",
+                           proto::NODE_SET_PRIMARY_AFFINITY,
+                           "From 0 (only as a last resort) over 1 (the default) to 100 (always)");
+  session.add_command(program, "accept-loss", "Reopen a group that lost two copies for good")
+      .add("GROUP", builder.arguments->group, "The group's id")
+      .add("--confirm-data-loss", builder.arguments->is_confirmed,
+           "Accept that acknowledged writes may be lost and deleted objects may reappear")
+      .set_action(session.bind_action(accept_loss, builder.arguments));
+}
+
+}  // namespace picket

@@ -1,0 +1,271 @@
+// The commands for buckets and objects.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "cli/arguments.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/output_file.h"
+#include "config/config_file.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kReadBlockBytes = size_t{1} << 20;
+
+struct ObjectArguments {
+  std::string bucket;
+  std::optional<std::string> bucket_filter;
+  std::string path;
+  std::string file;
+  bool if_absent = false;
+  std::optional<std::string> if_version;
+  std::vector<std::string> metadata;
+  std::optional<std::string> range;
+  std::string delimiter;
+  std::string start_after;
+  uint32_t limit = 0;
+  bool is_long = false;
+};
+
+WriteOptions make_write_options(const ObjectArguments& arguments) {
+  WriteOptions options{.if_absent = arguments.if_absent,
+                       .metadata = get_or_throw(parse_assignments(arguments.metadata))};
+  if (arguments.if_version) options.if_version = parse_version(*arguments.if_version);
+  return options;
+}
+
+Json convert_object_info(const ObjectInfo& info) {
+  return {{"key", info.key},   {"version", format_version(info.version)},
+          {"size", info.size}, {"modified_time", format_time(info.modified_time)},
+          {"etag", info.etag}, {"metadata", info.metadata}};
+}
+
+// Fills a block, unless the file ends first.
+Result<Buffer> read_block(int descriptor, const std::string& path) {
+  auto block = std::make_shared_for_overwrite<char[]>(kReadBlockBytes);
+  size_t size = 0;
+  while (size < kReadBlockBytes) {
+    const ssize_t count =
+        TEMP_FAILURE_RETRY(read(descriptor, block.get() + size, kReadBlockBytes - size));
+    if (count < 0) return make_file_error("read", path);
+    if (count == 0) break;
+    size += count;
+  }
+  const std::string_view bytes(block.get(), size);
+  return Buffer(std::move(block), bytes);
+}
+
+void put_object(Session& session, const ObjectArguments& arguments) {
+  const ObjectPath path = parse_object_path(arguments.path);
+  const WriteOptions options = make_write_options(arguments);
+  const ScopedDescriptor file(arguments.file == "-" ? dup(STDIN_FILENO)
+                                                    : open(arguments.file.c_str(), O_RDONLY));
+  struct stat attributes{};
+  if (!file.is_open() || fstat(file.get(), &attributes) != 0) {
+    throw StatusError(make_file_error("open", arguments.file));
+  }
+  ProgressMeter progress;
+  bool is_at_end = false;
+  const auto read_next_block = [&]() -> Result<Buffer> {
+    if (is_at_end) return Buffer();
+    Result<Buffer> block = read_block(file.get(), arguments.file);
+    if (!block.ok()) return block;
+    is_at_end = block->size() < kReadBlockBytes;
+    progress.add_bytes(block->size(), attributes.st_size);
+    return block;
+  };
+  const Version version = get_or_throw(
+      session.get_client().put_stream(path.bucket, path.key, read_next_block, options));
+  if (session.is_json()) {
+    print_json({{"key", path.key},
+                {"version", format_version(version)},
+                {"size", progress.get_byte_count()}});
+  }
+}
+
+void get_object(Session& session, const ObjectArguments& arguments) {
+  const ObjectPath path = parse_object_path(arguments.path);
+  const ReadOptions options = arguments.range ? parse_range(*arguments.range) : ReadOptions();
+  if (arguments.file == "-" && session.is_json()) {
+    throw_error(StatusCode::kInvalidArgument, "--json and FILE - both need standard output");
+  }
+  OutputFile file(arguments.file);
+  ProgressMeter progress;
+  const auto write_block = [&](const ObjectInfo& info, const Buffer& bytes) {
+    progress.add_bytes(bytes.size(), arguments.range ? 0 : info.size);
+    return file.write(bytes.view());
+  };
+  const ObjectInfo info =
+      get_or_throw(session.get_client().get_stream(path.bucket, path.key, write_block, options));
+  file.commit();
+  if (session.is_json()) print_json(convert_object_info(info));
+}
+
+void stat_object(Session& session, const ObjectArguments& arguments) {
+  const ObjectPath path = parse_object_path(arguments.path);
+  const ObjectInfo info = get_or_throw(session.get_client().stat(path.bucket, path.key));
+  if (session.is_json()) return print_json(convert_object_info(info));
+  std::vector<TableRow> rows{{"key", escape_text(info.key)},
+                             {"version", format_version(info.version)},
+                             {"size", fmt::to_string(info.size)},
+                             {"modified", format_time(info.modified_time)}};
+  if (!info.etag.empty()) rows.push_back({"etag", escape_text(info.etag)});
+  for (const auto& [name, value] : info.metadata) {
+    rows.push_back({"metadata", escape_text(name) + "=" + escape_text(value)});
+  }
+  print_table(rows);
+}
+
+void delete_object(Session& session, const ObjectArguments& arguments) {
+  const ObjectPath path = parse_object_path(arguments.path);
+  const WriteOptions options = make_write_options(arguments);
+  throw_if_failed(session.get_client().remove(path.bucket, path.key, options));
+  if (session.is_json()) print_json({{"key", path.key}});
+}
+
+void print_page(const ListPage& page, bool is_long) {
+  constexpr std::string_view kLongFormat = "{:>14}  {:<20}  {}\n";
+  auto prefix = page.common_prefixes.begin();
+  auto object = page.objects.begin();
+  while (prefix != page.common_prefixes.end() || object != page.objects.end()) {
+    const bool is_prefix = object == page.objects.end() ||
+                           (prefix != page.common_prefixes.end() && *prefix < object->key);
+    const std::string name = escape_text(is_prefix ? *prefix : object->key);
+    if (!is_long) {
+      fmt::print("{}\n", name);
+    } else if (is_prefix) {
+      fmt::print(kLongFormat, "prefix", "", name);
+    } else {
+      fmt::print(kLongFormat, object->size, format_time(object->modified_time), name);
+    }
+    if (is_prefix) {
+      ++prefix;
+    } else {
+      ++object;
+    }
+  }
+}
+
+// Prints each page as it arrives, so that memory does not grow with the number of objects.
+void list_objects(Session& session, const ObjectArguments& arguments) {
+  const ObjectPath path = parse_prefix_path(arguments.path);
+  ListOptions options{.prefix = path.key, .delimiter = arguments.delimiter};
+  uint64_t remaining_count = arguments.limit == 0 ? UINT64_MAX : arguments.limit;
+  std::optional<std::string> next_start_after = arguments.start_after;
+  Json common_prefixes = Json::array();
+  const char* separator = "";
+  for (bool is_first = true; next_start_after && remaining_count > 0; is_first = false) {
+    options.start_after = *next_start_after;
+    options.limit = std::min<uint64_t>(remaining_count, kMaxListLimit);
+    const ListPage page = get_or_throw(session.get_client().list(path.bucket, options));
+    remaining_count -= page.objects.size() + page.common_prefixes.size();
+    next_start_after = page.next_start_after;
+    if (!session.is_json()) {
+      print_page(page, arguments.is_long);
+      continue;
+    }
+    if (is_first) fmt::print("{{\"objects\":[");
+    for (const ObjectInfo& info : page.objects) {
+      fmt::print("{}{}", std::exchange(separator, ","), format_json(convert_object_info(info)));
+    }
+    for (const std::string& prefix : page.common_prefixes) common_prefixes.push_back(prefix);
+  }
+  if (session.is_json()) {
+    fmt::print("],\"common_prefixes\":{},\"next_start_after\":{}}}\n", format_json(common_prefixes),
+               format_json(next_start_after ? Json(*next_start_after) : Json()));
+  }
+}
+
+void locate_object(Session& session, const ObjectArguments& arguments) {
+  const ObjectPath path = parse_object_path(arguments.path);
+  const Location location = get_or_throw(session.get_client().locate(path.bucket, path.key));
+  if (session.is_json()) {
+    return print_json({{"group", location.group},
+                       {"primary", location.primary},
+                       {"members", location.members},
+                       {"epoch", to_number(location.epoch)}});
+  }
+  fmt::print("group {} is on nodes {}, with primary {} (epoch {})\n", location.group,
+             fmt::join(location.members, ", "), location.primary, to_number(location.epoch));
+}
+
+void create_bucket(Session& session, const ObjectArguments& arguments) {
+  throw_if_failed(session.get_client().create_bucket(arguments.bucket));
+  if (session.is_json()) print_json({{"name", arguments.bucket}});
+}
+
+void delete_bucket(Session& session, const ObjectArguments& arguments) {
+  throw_if_failed(session.get_client().delete_bucket(arguments.bucket));
+  if (session.is_json()) print_json({{"name", arguments.bucket}});
+}
+
+void list_buckets(Session& session, const ObjectArguments& arguments) {
+  Json buckets = Json::array();
+  for (const BucketInfo& bucket : get_or_throw(session.get_client().list_buckets())) {
+    if (arguments.bucket_filter && bucket.name != *arguments.bucket_filter) continue;
+    buckets.push_back(
+        {{"name", bucket.name}, {"creation_time", format_time(bucket.creation_time)}});
+    if (!session.is_json()) fmt::print("{}\n", bucket.name);
+  }
+  if (arguments.bucket_filter && buckets.empty()) {
+    throw_error(StatusCode::kNoBucket, "bucket {:?} does not exist", *arguments.bucket_filter);
+  }
+  if (session.is_json()) print_json({{"buckets", buckets}});
+}
+
+}  // namespace
+
+void add_object_commands(Command& program, Session& session) {
+  const auto arguments = std::make_shared<ObjectArguments>();
+  const auto bind = [&](auto action) { return session.bind_action(action, arguments); };
+  const std::string path_help = "BUCKET/KEY";
+  const std::string version_help = "Fail with exit code 4 unless the object has this version";
+
+  Command bucket = session.add_command(program, "bucket", "Create, delete or list buckets");
+  session.add_command(bucket, "create", "Create a bucket")
+      .add("BUCKET", arguments->bucket, "3 to 63 characters: a-z, 0-9, '.' and '-'")
+      .set_action(bind(create_bucket));
+  session.add_command(bucket, "delete", "Delete an empty bucket")
+      .add("BUCKET", arguments->bucket, "Its name")
+      .set_action(bind(delete_bucket));
+  session.add_command(bucket, "list", "List the buckets")
+      .add("BUCKET", arguments->bucket_filter, "Only this bucket")
+      .set_action(bind(list_buckets));
+
+  session.add_command(program, "put", "Upload a file as an object")
+      .add("OBJECT", arguments->path, path_help)
+      .add("FILE", arguments->file, "The file to read, or - for standard input")
+      .add("--if-absent", arguments->if_absent, "Fail with exit code 4 if the object exists")
+      .add("--if-version", arguments->if_version, version_help)
+      .add("--metadata", arguments->metadata, "NAME=VALUE: stored with the object")
+      .set_action(bind(put_object));
+  session.add_command(program, "get", "Download an object")
+      .add("OBJECT", arguments->path, path_help)
+      .add("FILE", arguments->file, "The file to write, or - for standard output")
+      .add("--range", arguments->range, "Bytes FIRST-LAST, FIRST-, -LENGTH or OFFSET+LENGTH")
+      .set_action(bind(get_object));
+  session.add_command(program, "stat", "Show an object's version, size and metadata")
+      .add("OBJECT", arguments->path, path_help)
+      .set_action(bind(stat_object));
+  session.add_command(program, "delete", "Delete an object, if it exists")
+      .add("OBJECT", arguments->path, path_help)
+      .add("--if-version", arguments->if_version, version_help)
+      .set_action(bind(delete_object));
+  session.add_command(program, "list", "List keys in byte order")
+      .add("PREFIX", arguments->path, "BUCKET[/PREFIX]")
+      .add("--delimiter", arguments->delimiter, "Group keys up to this text, such as /")
+      .add("--start-after", arguments->start_after, "List only the keys after this one")
+      .add("--limit", arguments->limit, "List at most this many (default: all)")
+      .add("--long", arguments->is_long, "Also print sizes and times")
+      .set_action(bind(list_objects));
+  session.add_command(program, "locate", "Show the group and the nodes that hold a key")
+      .add("OBJECT", arguments->path, path_help)
+      .set_action(bind(locate_object));
+}
+
+}  // namespace picket

@@ -1,0 +1,141 @@
+#include "cli/output.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <google/protobuf/descriptor.h>
+#include <google/protobuf/message.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+namespace picket {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+constexpr std::chrono::milliseconds kProgressInterval{200};
+constexpr std::string_view kClearLine = "\r\x1b[K";
+
+// Converts a singular field, or with `index` of 0 or more one item of a repeated field.
+Json convert_field(const Message& message, const FieldDescriptor* field, int index) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+#define PICKET_GET_FIELD(Type)                      \
+  (index < 0 ? reflection.Get##Type(message, field) \
+             : reflection.GetRepeated##Type(message, field, index))
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      return PICKET_GET_FIELD(Int32);
+    case FieldDescriptor::CPPTYPE_INT64:
+      return PICKET_GET_FIELD(Int64);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return PICKET_GET_FIELD(UInt32);
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return PICKET_GET_FIELD(UInt64);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return PICKET_GET_FIELD(Double);
+    case FieldDescriptor::CPPTYPE_FLOAT:
+      return PICKET_GET_FIELD(Float);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return PICKET_GET_FIELD(Bool);
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return PICKET_GET_FIELD(Enum)->name();
+    case FieldDescriptor::CPPTYPE_STRING:
+      return PICKET_GET_FIELD(String);
+    case FieldDescriptor::CPPTYPE_MESSAGE:
+      return convert_to_json(PICKET_GET_FIELD(Message));
+  }
+#undef PICKET_GET_FIELD
+  return nullptr;
+}
+
+}  // namespace
+
+std::string format_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+void print_json(const Json& value) { fmt::print("{}\n", format_json(value)); }
+
+Json convert_to_json(const Message& message) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  Json object = Json::object();
+  for (int field_index = 0; field_index < message.GetDescriptor()->field_count(); ++field_index) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(field_index);
+    Json& value = object[field->name()];
+    if (field->is_repeated()) {
+      value = Json::array();
+      for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+        value.push_back(convert_field(message, field, index));
+      }
+    } else if (!field->has_optional_keyword() || reflection.HasField(message, field)) {
+      value = convert_field(message, field, -1);
+    }
+  }
+  return object;
+}
+
+std::string escape_text(std::string_view text) {
+  std::string quoted = fmt::format("{:?}", text);
+  return quoted.size() == text.size() + 2 ? std::string(text) : quoted;
+}
+
+std::string format_bytes(double bytes) {
+  constexpr std::array kUnits{"B", "KiB", "MiB", "GiB", "TiB", "PiB"};
+  size_t unit = 0;
+  for (; bytes >= 1024 && unit + 1 < kUnits.size(); ++unit) bytes /= 1024;
+  return fmt::format("{:.{}f} {}", bytes, unit == 0 ? 0 : 1, kUnits[unit]);
+}
+
+std::string format_duration(double duration_s) {
+  if (duration_s < 120) return fmt::format("{:.0f} s", duration_s);
+  if (duration_s < 7200) return fmt::format("{:.0f} min", duration_s / 60);
+  return fmt::format("{:.1f} h", duration_s / 3600);
+}
+
+std::string format_time(std::chrono::system_clock::time_point time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+void print_table(const std::vector<TableRow>& rows) {
+  if (rows.empty()) return;
+  std::vector<size_t> widths(rows.front().size());
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column < widths.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  for (const TableRow& row : rows) {
+    for (size_t column = 0; column + 1 < widths.size(); ++column) {
+      fmt::print("{:<{}}  ", row[column], widths[column]);
+    }
+    fmt::print("{}\n", row.back());
+  }
+}
+
+ProgressMeter::ProgressMeter()
+    : is_terminal_(isatty(STDERR_FILENO) != 0),
+      start_time_(std::chrono::steady_clock::now()),
+      print_time_(start_time_) {}
+
+ProgressMeter::~ProgressMeter() {
+  if (print_time_ != start_time_) std::fwrite(kClearLine.data(), 1, kClearLine.size(), stderr);
+}
+
+void ProgressMeter::add_bytes(uint64_t bytes, uint64_t total_bytes) {
+  byte_count_ += bytes;
+  const auto now = std::chrono::steady_clock::now();
+  if (!is_terminal_ || now - print_time_ < kProgressInterval) return;
+  print_time_ = now;
+  const double rate = byte_count_ / std::chrono::duration<double>(now - start_time_).count();
+  std::string line = fmt::format("{} at {}/s", format_bytes(byte_count_), format_bytes(rate));
+  if (byte_count_ > 0 && total_bytes >= byte_count_) {
+    line +=
+        fmt::format(", {}% of {}, {} left", 100 * byte_count_ / total_bytes,
+                    format_bytes(total_bytes), format_duration((total_bytes - byte_count_) / rate));
+  }
+  fmt::print(stderr, "{}{}", kClearLine, line);
+}
+
+}  // namespace picket

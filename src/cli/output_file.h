@@ -1,0 +1,34 @@
+// The destination of a download. A regular file changes only at commit(), atomically, so a failed
+// or interrupted download leaves neither a partial file nor a damaged old one.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "config/small_file.h"
+
+namespace picket {
+
+class OutputFile {
+ public:
+  // "-" is standard output. That, devices and pipes are written directly. Throws StatusError. Only
+  // one OutputFile may exist at a time.
+  explicit OutputFile(std::string path);
+  OutputFile(const OutputFile&) = delete;
+  OutputFile& operator=(const OutputFile&) = delete;
+  ~OutputFile();
+
+  Status write(std::string_view bytes);
+  // Throws StatusError.
+  void commit();
+
+ private:
+  void create_temporary_file(mode_t mode);
+
+  std::string path_;
+  std::string temporary_path_;            // Empty if the destination is written directly.
+  std::optional<ScopedDescriptor> file_;  // Empty for standard output.
+};
+
+}  // namespace picket

@@ -1,0 +1,233 @@
+// The commands that show a cluster's condition.
+#include <algorithm>
+
+#include "cli/arguments.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace picket {
+namespace {
+
+struct StatusArguments {
+  bool show_nodes = false;
+  std::optional<std::string> awaited_state;
+  double timeout_s = 0;
+  uint32_t group = 0;
+  uint32_t limit = 50;
+  bool wait = false;
+  std::vector<std::string> targets;
+};
+
+std::string describe_monitors(const proto::ClusterStatus& status) {
+  return fmt::format("{} of {} reachable, {}",
+                     std::ranges::count_if(status.monitors(), &proto::MonitorStatus::is_reachable),
+                     status.monitors_size(),
+                     status.has_monitor_leader()
+                         ? fmt::format("monitor {} leads", status.monitor_leader())
+                         : "no leader");
+}
+
+std::string describe_data(const proto::ClusterStatus& status) {
+  double live_bytes = 0;
+  double free_bytes = 0;
+  uint64_t object_count = 0;
+  for (const proto::NodeStatus& node : status.nodes()) {
+    live_bytes += node.disk().live_bytes();
+    free_bytes += node.disk().free_bytes();
+    object_count += node.disk().object_count();
+  }
+  return fmt::format("{} buckets; {} object copies in {}; {} free", status.bucket_count(),
+                     object_count, format_bytes(live_bytes), format_bytes(free_bytes));
+}
+
+std::string describe_recovery(const proto::RecoveryStatus& recovery) {
+  if (recovery.missing_body_count() + recovery.running_move_count() +
+          recovery.waiting_move_count() ==
+      0) {
+    return recovery.paused() ? "paused, with nothing to copy" : "nothing to copy";
+  }
+  const std::string work = fmt::format("{} objects to copy, {} groups moving, {} waiting to move",
+                                       recovery.missing_body_count(), recovery.running_move_count(),
+                                       recovery.waiting_move_count());
+  if (recovery.paused()) return "paused; " + work;
+  return fmt::format("{}; {}/s; {}", work, format_bytes(recovery.bytes_per_s()),
+                     recovery.has_remaining_s()
+                         ? fmt::format("about {} left", format_duration(recovery.remaining_s()))
+                         : "no estimate of the time left yet");
+}
+
+void print_nodes(const proto::ClusterStatus& status) {
+  std::vector<TableRow> rows{{"NODE", "RACK", "HOST", "ADDRESS", "WEIGHT", "REPLICAS", "PRIMARY",
+                              "USED", "FREE", "STATE"}};
+  for (const proto::NodeStatus& node : status.nodes()) {
+    rows.push_back({fmt::to_string(node.id()), fmt::to_string(node.rack()),
+                    escape_text(node.host()), escape_text(node.address()),
+                    fmt::to_string(node.weight()), fmt::to_string(node.replica_count()),
+                    fmt::to_string(node.primary_count()), format_bytes(node.disk().live_bytes()),
+                    format_bytes(node.disk().free_bytes()),
+                    fmt::format("{}, {}{}{}", node.up() ? "up" : "down", node.in() ? "in" : "out",
+                                node.slow() ? ", slow" : "",
+                                node.in_maintenance() ? ", in maintenance" : "")});
+  }
+  fmt::print("\n");
+  print_table(rows);
+}
+
+void print_status(const proto::ClusterStatus& status) {
+  const proto::GroupCounts& groups = status.groups();
+  const auto count_nodes = [&](auto test) { return std::ranges::count_if(status.nodes(), test); };
+  print_table(
+      {{"Health:", fmt::format("{} (epoch {})", status.health(), status.epoch())},
+       {"Monitors:", describe_monitors(status)},
+       {"Nodes:", fmt::format("{} of {} up, {} in, {} slow", count_nodes(&proto::NodeStatus::up),
+                              status.nodes_size(), count_nodes(&proto::NodeStatus::in),
+                              count_nodes(&proto::NodeStatus::slow))},
+       {"Groups:", fmt::format("{} of {} active, {} clean, {} degraded, {} moving", groups.active(),
+                               groups.total(), groups.clean(), groups.degraded(), groups.moving())},
+       {"Data:", describe_data(status)},
+       {"Recovery:", describe_recovery(status.recovery())}});
+  if (!status.problems().empty()) fmt::print("\nProblems:\n");
+  for (const std::string& problem : status.problems()) fmt::print("  {}\n", problem);
+}
+
+void show_status(Session& session, const StatusArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const std::string state = arguments.awaited_state.value_or("active");
+  if (state != "active" && state != "clean") {
+    throw_error(StatusCode::kInvalidArgument, "--wait must be active or clean, not {:?}", state);
+  }
+  const auto is_reached = [&](const proto::AdminResult& result) {
+    const proto::GroupCounts& groups = result.status().groups();
+    return groups.total() > 0 &&
+           groups.total() == (state == "active" ? groups.active() : groups.clean());
+  };
+  const proto::AdminResult result =
+      arguments.awaited_state
+          ? session.wait_until(request, arguments.timeout_s, "every group is " + state, is_reached)
+          : session.run_command(request);
+  if (session.is_json()) return print_json(convert_to_json(result.status()));
+  print_status(result.status());
+  if (arguments.show_nodes) print_nodes(result.status());
+}
+
+void print_replicas(const proto::GroupDetails& group) {
+  std::vector<TableRow> rows{{"NODE", "INCARNATION", "ROLE", "DURABLE", "MISSING", "STATE"}};
+  const auto add_rows = [&](const auto& members, const std::string& role) {
+    for (const proto::Member& member : members) {
+      const bool is_primary = role == "member" && member.node() == group.record().primary();
+      TableRow& row = rows.emplace_back(
+          TableRow{fmt::to_string(member.node()), fmt::to_string(member.incarnation()),
+                   is_primary ? "primary" : role, "-", "-", "no report"});
+      for (const proto::ReplicaReport& replica : group.report().replicas()) {
+        if (replica.node() != member.node() || replica.incarnation() != member.incarnation()) {
+          continue;
+        }
+        row[3] = fmt::to_string(replica.durable_sequence());
+        row[4] = fmt::to_string(replica.missing_body_count());
+        row[5] = replica.complete() ? "complete" : replica.caught_up() ? "copying" : "behind";
+      }
+    }
+  };
+  add_rows(group.record().members(), "member");
+  add_rows(group.record().next_members(), "next member");
+  add_rows(group.record().learners(), "learner");
+  add_rows(group.record().former_members(), "former member");
+  print_table(rows);
+}
+
+void show_group(Session& session, const StatusArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_get_group()->set_group(arguments.group);
+  const proto::GroupDetails group = session.run_command(request).group();
+  if (session.is_json()) return print_json(convert_to_json(group));
+  fmt::print("Group {} is {}active and {}clean. {}\n", arguments.group,
+             group.active() ? "" : "not ", group.clean() ? "" : "not ", group.explanation());
+  fmt::print("Its interval began at epoch {}. Placement puts it on nodes {}.\n",
+             group.record().interval_epoch(), fmt::join(group.target_nodes(), ", "));
+  if (group.has_report()) {
+    fmt::print("Its log ends at sequence {}, and is committed up to {}.\n",
+               group.report().last_sequence(), group.report().commit_sequence());
+  }
+  fmt::print("\n");
+  print_replicas(group);
+}
+
+void show_events(Session& session, const StatusArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_list_events()->set_limit(arguments.limit);
+  const proto::AdminResult result = session.run_command(request);
+  if (session.is_json()) return print_json({{"events", convert_to_json(result)["events"]}});
+  for (const proto::Event& event : result.events()) {
+    const std::chrono::system_clock::time_point time(
+        std::chrono::milliseconds(event.wall_time_ms()));
+    fmt::print("{}  epoch {}  {}\n", format_time(time), event.epoch(), event.text());
+  }
+}
+
+void run_scrub(Session& session, const StatusArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  proto::ScrubStatus scrub = session.run_command(request).scrub();
+  if (arguments.wait) {
+    request.mutable_get_scrub();
+    const auto is_finished = [&](const proto::AdminResult& result) {
+      return result.scrub().scrub_id() >= scrub.scrub_id() && result.scrub().finished();
+    };
+    scrub = session.wait_until(request, arguments.timeout_s, "the scrub ends", is_finished).scrub();
+  }
+  if (session.is_json()) return print_json(convert_to_json(scrub));
+  if (!scrub.finished()) return fmt::print("Scrub {} has started.\n", scrub.scrub_id());
+  fmt::print("Scrub {} checked {} objects on {} nodes: {} mismatches, {} repaired.\n",
+             scrub.scrub_id(), scrub.object_count(), scrub.node_count(), scrub.mismatch_count(),
+             scrub.repaired_count());
+}
+
+void check_stop(Session& session, const StatusArguments& arguments) {
+  proto::AdminRequest request;
+  *request.mutable_check_stop() = parse_node_targets(arguments.targets);
+  const auto is_ok = [](const proto::AdminResult& result) { return result.stop_check().ok(); };
+  const proto::StopCheck check =
+      (arguments.wait ? session.wait_until(request, arguments.timeout_s, "stopping is safe", is_ok)
+                      : session.run_command(request))
+          .stop_check();
+  if (session.is_json()) {
+    print_json(convert_to_json(check));
+  } else if (check.ok()) {
+    fmt::print("Every group keeps two complete replicas without these nodes.\n");
+  }
+  if (!check.ok()) {
+    throw_error(StatusCode::kConditionFailed,
+                "{} groups would have fewer than two complete replicas:\n  {}",
+                check.blocked_group_count(), fmt::join(check.reasons(), "\n  "));
+  }
+}
+
+}  // namespace
+
+void add_status_commands(Command& program, Session& session) {
+  const auto arguments = std::make_shared<StatusArguments>();
+  const auto bind = [&](auto action) { return session.bind_action(action, arguments); };
+  session.add_command(program, "status", "Show the cluster's health, and what is wrong")
+      .add("--nodes", arguments->show_nodes, "Also list every node")
+      .add("--wait", arguments->awaited_state, "First wait until every group is active, or clean")
+      .add("--timeout", arguments->timeout_s, kTimeoutHelp)
+      .set_action(bind(show_status));
+  session.add_command(program, "group", "Show one group's members, interval and log positions")
+      .add("ID", arguments->group, "The group, as `picket locate` prints it")
+      .set_action(bind(show_group));
+  session.add_command(program, "events", "Show why nodes were marked down, slow or out")
+      .add("--limit", arguments->limit, "The number of recent events; 0 shows all that are kept")
+      .set_action(bind(show_events));
+  session.add_command(program, "scrub", "Verify every replica, and repair damage")
+      .add("--wait", arguments->wait, "Wait for the result")
+      .add("--timeout", arguments->timeout_s, kTimeoutHelp)
+      .set_action(bind(run_scrub));
+  session.add_command(program, "ok-to-stop", "Exit with 4 if stopping nodes would block a group")
+      .add("TARGET", arguments->targets, kTargetHelp)
+      .add("--wait", arguments->wait, "Wait until it would not")
+      .add("--timeout", arguments->timeout_s, kTimeoutHelp)
+      .set_action(bind(check_stop));
+}
+
+}  // namespace picket
