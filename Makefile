@@ -1,0 +1,87 @@
+# The entry points for building, trying, testing and packaging Picket on Debian 12.
+# docs/development.md describes each target.
+
+BUILD_PACKAGES := g++ cmake ninja-build pkgconf ccache mold protobuf-compiler libprotobuf-dev \
+  libboost1.81-dev libcli11-dev libcsv-dev libfmt-dev libisal-dev libpugixml-dev librocksdb-dev \
+  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 git mypy python3 python3-matplotlib shellcheck
+TEST_PACKAGES := libgtest-dev libgmock-dev librapidcheck-dev nftables prometheus python3-pytest \
+  python3-pytest-xdist spin
+PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
+
+# A compiler process may need 1.5 GiB.
+JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { jobs = int($$2 / 1572864); \
+  print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
+# One cluster test keeps about four cores busy.
+CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Debian's interpreter sees Debian's modules; another python3 on PATH may not.
+PYTHON ?= /usr/bin/python3
+PYTEST := $(PYTHON) -m pytest -n $(CLUSTER_JOBS)
+DEMO_DIR ?= build/demo
+
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+SHELL_SCRIPTS = $(shell grep -lE '^\#!/(bin/|usr/bin/env ba)sh' $(call list_files,':!*.*' '*.sh'))
+
+.NOTPARALLEL:
+.PHONY: build run stop package clean format lint tidy test test-unit test-model test-cluster \
+  test-asan test-tsan build-packages test-packages
+
+build: build-packages build/release/build.ninja
+	cmake --build build/release --parallel $(JOBS)
+
+run: build
+	@examples/demo build/release/bin/picket $(DEMO_DIR)
+
+stop:
+	build/release/bin/picket local down --dir $(DEMO_DIR)
+
+package: build
+	@packaging/install-packages $(PACKAGING_PACKAGES)
+	packaging/build-packages build/release build/package
+
+test: lint test-unit test-model test-cluster test-asan test-tsan tidy
+	@echo "All checks passed."
+
+lint:
+	@packaging/install-packages $(LINT_PACKAGES)
+	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
+	@shellcheck $(SHELL_SCRIPTS)
+	@$(PYTHON) -m flake8 $(call list_files,'*.py')
+	@$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests')
+
+format:
+	@clang-format-19 -i $(call list_files,'*.cc' '*.h')
+
+# TIDY_FILES is a regular expression for paths, such as src/store/.
+TIDY_FILES ?= (src|tests|examples)/
+tidy: test-packages build/test/build.ninja
+	cmake --build build/test --parallel $(JOBS) --target picket_proto
+	run-clang-tidy-19 -quiet -j $(JOBS) -p build/test '^$(CURDIR)/$(TIDY_FILES)'
+
+# The unit tests, and the simulator's scenarios and fixed seeds.
+test-unit: test-packages build/test/build.ninja
+	cmake --build build/test --parallel $(JOBS)
+	ctest --test-dir build/test --parallel $(JOBS) --output-on-failure --timeout 7200
+
+test-model: test-packages
+	model/check
+
+test-cluster: test-packages package
+	$(PYTEST) tests
+
+test-asan test-tsan: test-%: test-packages build/%/build.ninja
+	cmake --build build/$* --parallel $(JOBS) --target picket
+	PICKET_BINARY=build/$*/bin/picket $(PYTEST) -m fault tests
+
+build/%/build.ninja:
+	cmake --preset $*
+
+build-packages:
+	@packaging/install-packages $(BUILD_PACKAGES)
+
+test-packages:
+	@packaging/install-packages $(BUILD_PACKAGES) $(LINT_PACKAGES) $(TEST_PACKAGES)
+
+clean:
+	@if [ -f $(DEMO_DIR)/cluster.json ]; then $(MAKE) stop; fi
+	rm -rf build

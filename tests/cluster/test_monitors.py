@@ -1,0 +1,115 @@
+"""The monitors fail, are replaced and are rebuilt while clients are served."""
+
+import shutil
+
+import pytest
+
+from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT, run_picket, wait_until
+
+pytestmark = pytest.mark.fault
+
+MONITORS = ["monitor:0", "monitor:1", "monitor:2"]
+
+
+def test_clients_are_served_without_a_quorum(cluster):
+    load = cluster.start_load()
+    for monitor in MONITORS:
+        cluster.inject_fault("pause", monitor)
+    cluster.run("status", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE)
+    load.wait_for_writes(300)
+    for monitor in MONITORS:
+        cluster.inject_fault("resume", monitor)
+    assert load.finish()["error_count"] == 0
+
+
+def test_every_monitor_is_wiped_in_turn(cluster):
+    load = cluster.start_load()
+    for index, monitor in enumerate(MONITORS):
+        epoch = cluster.get_status()["epoch"]
+        cluster.inject_fault("wipe_disk", monitor)
+        cluster.inject_fault("restart", monitor)
+        cluster.run("bucket", "create", f"bucket-{index}")
+        assert cluster.wait_until_healthy()["epoch"] > epoch
+    assert len(cluster.run_json("bucket", "list")["buckets"]) == 4
+    load.finish()
+
+
+def test_rolled_back_monitor_forms_no_quorum_that_forgets_a_change(cluster, tmp_path):
+    data_dir = cluster.get_process("monitor", 1)["data_dir"]
+    cluster.inject_fault("kill", "monitor:1")
+    shutil.copytree(data_dir, tmp_path / "image")
+    cluster.inject_fault("restart", "monitor:1")
+    cluster.run("bucket", "create", "early")
+    cluster.wait_until_healthy()
+
+    cluster.inject_fault("kill", "monitor:2")
+    cluster.run("bucket", "create", "late")
+    cluster.inject_fault("pause", "monitor:0")
+    cluster.inject_fault("kill", "monitor:1")
+    shutil.rmtree(data_dir)
+    shutil.copytree(tmp_path / "image", data_dir)
+    cluster.inject_fault("restart", "monitor:1")
+    cluster.inject_fault("restart", "monitor:2")
+    cluster.run("bucket", "create", "refused", "--set", "client_request_timeout_ms=5000",
+                expected_code=EXIT_UNAVAILABLE)
+
+    cluster.inject_fault("resume", "monitor:0")
+    cluster.wait_until_healthy()
+    cluster.run("bucket", "list", "late")
+
+
+def test_monitor_is_replaced_by_one_at_another_address(cluster):
+    load = cluster.start_load()
+    cluster.start(monitors=4)
+    cluster.run("monitor", "remove", 0)
+    cluster.inject_fault("remove", "monitor:0")
+    assert [monitor["id"] for monitor in cluster.wait_until_healthy()["monitors"]] == [1, 2, 3]
+
+    # The quorum now needs the new monitor, which the running nodes were not configured with.
+    cluster.inject_fault("kill", "monitor:1")
+    cluster.inject_fault("kill", "node:0")
+    cluster.wait_until_down(0)
+    cluster.wait_until_active()
+    load.wait_for_writes()
+    cluster.inject_fault("restart", "node:0")
+    load.finish()
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_monitors_are_rebuilt_after_every_one_is_wiped(cluster, tmp_path, has_backup):
+    backup = tmp_path / "monitors.backup"
+    access_key = cluster.run_json("access-key", "create", "--read", "*")["access_key"]
+    cluster.run("monitor", "backup", backup)
+    assert backup.stat().st_mode & 0o077 == 0
+
+    # The backup lacks these buckets and this change of primaries.
+    cluster.run("bucket", "create", "photos")
+    bodies = {f"photos/{index}": b"body %d" % index for index in range(40)}
+    for path, body in bodies.items():
+        cluster.put(path, body)
+    load = cluster.start_load()
+    cluster.inject_fault("restart", "node:0")
+    load.wait_for_writes()
+    epoch = cluster.wait_until_clean()["epoch"]
+
+    for monitor in MONITORS:
+        cluster.inject_fault("wipe_disk", monitor)
+    for monitor in MONITORS:
+        cluster.inject_fault("restart", monitor)
+    cluster.run("bucket", "create", "refused", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE)
+    for index, monitor in enumerate(MONITORS):
+        cluster.inject_fault("wipe_disk", monitor)
+        run_picket("monitor", "bootstrap", "--config",
+                   cluster.get_process("monitor", index)["config"])
+    for monitor in MONITORS:
+        cluster.inject_fault("restart", monitor)
+    options = ["--backup", backup] if has_backup else []
+    wait_until(lambda: cluster.run("monitor", "rebuild", *options,
+                                   expected_code=None).returncode == 0, "the rebuild succeeds")
+
+    assert cluster.wait_until_clean()["epoch"] > epoch
+    for path, body in bodies.items():
+        assert cluster.get(path) == body
+    assert (access_key in cluster.run("access-key", "list").stdout.decode()) == has_backup
+    cluster.inject_fault("restart", "node:1")
+    load.finish()

@@ -1,0 +1,39 @@
+"""Silent packet loss under load."""
+
+import pytest
+
+from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT
+
+pytestmark = pytest.mark.fault
+
+
+@pytest.mark.parametrize("peers, direction", [("all", "both"), ("servers", "both"),
+                                              ("servers", "inbound"), ("servers", "outbound")])
+def test_partitioned_primary_is_replaced(cluster, peers, direction):
+    load = cluster.start_load()
+    primary = cluster.run_json("locate", "bench/load-0/object/0")["primary"]
+    cluster.inject_fault("partition", f"node:{primary}", peers=peers, direction=direction)
+    cluster.wait_until_down(primary)
+    cluster.wait_until_active()
+    load.wait_for_writes()
+    cluster.inject_fault("heal", f"node:{primary}")
+    load.finish()
+
+
+def test_partition_moves_from_rack_to_rack(cluster):
+    load = cluster.start_load(read_fraction=0.5)
+    for rack in range(3):
+        cluster.inject_fault("partition", f"rack:{rack}", peers="servers")
+        cluster.wait_until_down(rack, rack + 3)
+        cluster.wait_until_active()
+        load.wait_for_writes()
+        cluster.inject_fault("heal", f"rack:{rack}")
+    load.finish()
+
+
+def test_isolated_servers_acknowledge_no_write(cluster):
+    load = cluster.start_load()
+    cluster.inject_fault("partition", "all", peers="servers")
+    cluster.put("bench/isolated", b"body", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE)
+    cluster.inject_fault("heal", "all")
+    load.finish()

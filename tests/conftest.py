@@ -1,0 +1,55 @@
+"""Fixtures for the tests that run real processes."""
+
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    item.has_failed = getattr(item, "has_failed", False) or report.failed
+
+
+@pytest.fixture
+def start_cluster(request, tmp_path):
+    """Starts clusters with the options of `picket local up`. A failed test keeps their files."""
+    clusters = []
+
+    def start(**options):
+        clusters.append(Cluster(tmp_path / f"cluster-{len(clusters)}"))
+        clusters[-1].start(**options)
+        return clusters[-1]
+
+    yield start
+    has_failed = request.node.has_failed
+    for cluster in clusters:
+        if has_failed:
+            cluster.print_diagnostics()
+        cluster.close()
+    for cluster in clusters:
+        cluster.check_logs()
+    if not has_failed:
+        shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """One cluster for the tests of a module that inject no fault."""
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.close()
+    cluster.check_logs()
+    shutil.rmtree(cluster.directory)

@@ -1,0 +1,225 @@
+"""Drives a local cluster through the `picket` command, as a user would."""
+
+import json
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+PICKET = Path(os.environ.get("PICKET_BINARY", REPOSITORY / "build/release/bin/picket")).resolve()
+IMAGE = REPOSITORY / "examples/fence.jpg"
+
+# No test measures speed: this only ends a wait for something that will never happen.
+TIMEOUT_S = 180
+
+EXIT_FAILED = 1
+EXIT_USAGE = 2
+EXIT_NOT_FOUND = 3
+EXIT_CONDITION_FAILED = 4
+EXIT_UNAVAILABLE = 5
+
+DEFECT_PATTERN = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called", re.I)
+SHORT_TIMEOUT = ("--set", "client_request_timeout_ms=2000")
+
+
+def run_picket(*arguments, expected_code=0, binary=PICKET, **options):
+    """Returns the finished process, with `stderr` as text. `expected_code=None` accepts any."""
+    result = subprocess.run([binary, *map(str, arguments)], capture_output=True,
+                            timeout=2 * TIMEOUT_S, **options)
+    result.stderr = result.stderr.decode(errors="replace")
+    assert not DEFECT_PATTERN.search(result.stderr), result.stderr
+    assert expected_code in (None, result.returncode), f"picket {arguments}: {result.stderr}"
+    return result
+
+
+def wait_until(get_result, description):
+    """Returns the first true value of `get_result()`."""
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"timed out waiting until {description}"
+        time.sleep(0.1)
+    return result
+
+
+def find_free_ports(count):
+    """Returns the first of `count` consecutive free ports, below the ephemeral range."""
+    while True:
+        first_port = random.SystemRandom().randrange(20000, 32000)
+        try:
+            for port in range(first_port, first_port + count):
+                with socket.socket() as probe:
+                    probe.bind(("127.0.0.1", port))
+            return first_port
+        except OSError:
+            continue
+
+
+def format_options(options):
+    """Converts read_fraction=0.5 to --read-fraction 0.5."""
+    return [text for name, value in options.items()
+            for text in ("--" + name.replace("_", "-"), str(value))]
+
+
+def format_assignments(option, values):
+    return [text for name, value in values.items()
+            for text in (option, f"{name}={value if isinstance(value, str) else json.dumps(value)}")]
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.config = self.directory / "client.toml"
+        self.loads = []
+
+    def start(self, settings=None, **options):
+        if not self.config.exists():
+            options = {"groups": 32, "base_port": find_free_ports(4), **options}
+        run_picket("local", "up", "--dir", self.directory, "--timeout", TIMEOUT_S,
+                   *format_options(options), *format_assignments("--set", settings or {}))
+
+    def stop(self):
+        run_picket("local", "down", "--dir", self.directory)
+
+    def close(self):
+        for load in self.loads:
+            load.process.kill()
+            load.process.wait()
+        if (self.directory / "cluster.json").exists():
+            self.stop()
+
+    def run(self, *arguments, **options):
+        return run_picket(*arguments, "--config", self.config, **options)
+
+    def run_json(self, *arguments, **options):
+        return json.loads(self.run(*arguments, "--json", **options).stdout)
+
+    def put(self, path, body, *arguments, **options):
+        return self.run("put", path, "-", *arguments, input=body, **options)
+
+    def get(self, path, *arguments):
+        return self.run("get", path, "-", *arguments).stdout
+
+    def inject_fault(self, action, target, binary=PICKET, **parameters):
+        """Returns the names of the servers that `target` selected."""
+        result = run_picket("local", "fault", "--dir", self.directory, action, target, "--json",
+                            *format_assignments("--param", parameters), binary=binary)
+        return json.loads(result.stdout)["servers"]
+
+    def read_record(self):
+        return json.loads((self.directory / "cluster.json").read_text())
+
+    def get_process(self, role, server_id):
+        return next(process for process in self.read_record()["processes"]
+                    if (process["role"], process["id"]) == (role, server_id))
+
+    def get_status(self):
+        return self.run_json("status")
+
+    def wait_for_status(self, is_reached, description):
+        def get_matching_status():
+            result = self.run("status", "--json", *SHORT_TIMEOUT, expected_code=None)
+            status = json.loads(result.stdout) if result.returncode == 0 else None
+            return status and is_reached(status) and status
+
+        return wait_until(get_matching_status, description)
+
+    def wait_until_down(self, *node_ids):
+        return self.wait_for_status(
+            lambda status: not any(node["up"] for node in status["nodes"]
+                                   if node["id"] in node_ids),
+            f"nodes {node_ids} are down")
+
+    def wait_until_active(self):
+        return self.wait_for_status(
+            lambda status: status["groups"]["active"] == status["groups"]["total"] > 0,
+            "every group is active")
+
+    def wait_until_clean(self):
+        return self.wait_for_status(
+            lambda status: status["groups"]["clean"] == status["groups"]["total"] > 0,
+            "every group is clean")
+
+    def wait_until_healthy(self):
+        return self.wait_for_status(lambda status: status["health"] == "ok", "the health is ok")
+
+    def scrub(self):
+        return self.run_json("scrub", "--wait", "--timeout", TIMEOUT_S)
+
+    def start_load(self, **options):
+        self.loads.append(Load(self, f"load-{len(self.loads)}", options))
+        self.loads[-1].wait_for_writes()
+        return self.loads[-1]
+
+    def check_logs(self):
+        for log in self.directory.glob("logs/*.log"):
+            text = log.read_text(errors="replace")
+            match = DEFECT_PATTERN.search(text)
+            assert not match, f"{log}: {text[max(0, match.start() - 500):match.start() + 5000]}"
+
+    def print_diagnostics(self):
+        print(f"The files of the cluster are in {self.directory}.")
+        for command in (("status", "--nodes"), ("events",)):
+            result = self.run(*command, *SHORT_TIMEOUT, expected_code=None)
+            print(result.stdout.decode(errors="replace"), result.stderr)
+        for log in sorted(self.directory.glob("logs/*.log")):
+            print(f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-6:], sep="\n")
+
+
+class Load:
+    """A running `picket bench`: 88% reads, Zipf keys, replaces and deletes, with a history."""
+
+    def __init__(self, cluster, name, options):
+        self.cluster = cluster
+        self.history = cluster.directory / f"{name}.jsonl"
+        self.report = cluster.directory / f"{name}.json"
+        self.errors = cluster.directory / f"{name}.err"
+        options = {"rate": 600, "duration": 1800, "objects": 300, "size": 4096, "clients": 3,
+                   "read_fraction": 0.88, "delete_fraction": 0.02, "zipf": 0.99, "seed": 1,
+                   "key_prefix": f"{name}/", **options}
+        self.history.touch()
+        with self.report.open("w") as report, self.errors.open("w") as errors:
+            self.process = subprocess.Popen(
+                [PICKET, "bench", "--config", cluster.config, "--history", self.history,
+                 "--read-back", "--json", *format_options(options)], stdout=report, stderr=errors)
+
+    def wait_for_writes(self, count=100):
+        """Waits until `count` writes that start after this call are acknowledged."""
+        start_ns = time.time_ns()
+        write_count = 0
+        with self.history.open("rb") as history:
+            history.seek(0, os.SEEK_END)
+
+            def has_enough_writes():
+                nonlocal write_count
+                assert self.process.poll() is None, self.errors.read_text()
+                for line in history:
+                    # The first and the last line may be incomplete.
+                    if line.startswith(b"{") and line.endswith(b"\n"):
+                        operation = json.loads(line)
+                        write_count += (operation["op"] == "put" and operation["outcome"] == "ok"
+                                        and operation["start_ns"] > start_ns)
+                return write_count >= count
+
+            wait_until(has_enough_writes, f"{count} writes are acknowledged")
+
+    def finish(self):
+        """Checks the promises on a cluster whose faults have ended, and returns the report.
+
+        The history includes a final read of every key, so a lost write makes it non-linearizable.
+        """
+        self.cluster.wait_until_clean()
+        self.wait_for_writes()
+        self.process.send_signal(signal.SIGINT)
+        assert self.process.wait(TIMEOUT_S) == 0, self.errors.read_text()
+        report = json.loads(self.report.read_text())
+        assert report["wrong_result_count"] == 0
+        assert report["read_back_count"] > 0
+        run_picket("check-history", self.history)
+        self.cluster.wait_until_clean()
+        assert self.cluster.scrub()["mismatch_count"] == 0
+        return report
