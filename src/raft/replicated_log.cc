@@ -111,14 +111,9 @@ class RaftLog final : public ReplicatedLog {
 
   void on_message(const Endpoint& sender, const proto::RaftMessage& message,
                   std::span<const Buffer> /*bodies*/) override {
-    if (!is_monitor(sender)) {
-      return;
+    if (is_monitor(sender)) {
+      run_event([&] { core_.on_message(static_cast<uint32_t>(sender.id), message); });
     }
-    const auto id = static_cast<uint32_t>(sender.id);
-    if (!addresses_.contains(id) && raft::is_valid_address(message.sender_address())) {
-      set_address(id, message.sender_address());
-    }
-    run_event([&] { core_.on_message(id, message); });
   }
 
   void on_connection_lost(const Endpoint& peer, bool refused) override {
@@ -268,7 +263,6 @@ class RaftLog final : public ReplicatedLog {
     proto::Envelope envelope;
     for (raft::OutgoingMessage& outgoing : core_.take_messages()) {
       *envelope.mutable_raft() = std::move(outgoing.message);
-      envelope.mutable_raft()->set_sender_address(options_.monitor_addresses[options_.id]);
       runtime_.send(make_monitor_endpoint(outgoing.receiver), Lane::kControl, envelope, {});
     }
   }
