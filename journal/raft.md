@@ -1,0 +1,82 @@
+# Consensus for the monitors
+
+## Problem
+
+The monitors must never issue an epoch twice, although any of them may come back with an empty or
+old disk. Plain Raft assumes that a disk remembers every vote and acknowledgement. A failover also
+has to fit into T3: 3 s for losing the leader and then detecting a failed rack. Debian has no
+maintained Raft library, so `src/raft` is our own.
+
+Times below are simulated (0.1 to 0.5 ms one way, 0.1 to 1 ms for a sync), not measured on hosts.
+
+## Failover
+
+| Choice | Why |
+| --- | --- |
+| Heartbeat 100 ms, election timeout 500 to 750 ms, pre-vote | A false election needs a majority that heard nothing for 500 ms. In the test, leader pauses of 350 ms and follower pauses of 3 s change no term. |
+| Of two simultaneous pre-candidates, the lower id continues | A split vote costs a second timeout, which would pass 1.2 s. |
+| A refused connection starts the pre-vote after 25 to 75 ms | Over 100 seeds each, with 3 and 5 monitors, a silent leader is replaced within 800 ms and a killed one within 150 ms. |
+| Followers answer before their sync, and again after it | Liveness does not wait for a disk. With the leader's disk hung, a command commits within 5 ms, and the leader hands over after 1 s. It does so only if others commit without it, so uniformly slow disks cause no handover. |
+| The timeout grows with each failed election | With syncs of 800 to 900 ms, a fixed timeout would expire before any vote is durable. |
+
+No alternative timeouts were measured.
+
+## Storage
+
+One checkpoint file and one preallocated log file, with one write in flight. Serial writes make the
+rule for damage simple: an invalid record before a valid one cannot be a torn write. Every start
+rewrites the checkpoint. That syncs what a crashed process left in the page cache, and no new record
+ever lands on the remains of a torn one.
+
+The cost: a monitor acknowledges nothing while it writes a checkpoint, once for every 2,048 records
+or 8 MiB. Segments with a background snapshot would avoid that, with more recovery states to get
+right. Revisit it if checkpoints of a 20 MB map show up in failover times.
+
+## Where S16 needed interpretation
+
+1. **"Every monitor" includes learners, and monitors whose removal is not known to be committed.**
+   The first guess was "every voter". Counterexample: voters A and B promote C; A and C commit x,
+   while B still knows C as a learner; A is wiped; A and B are unanimous, and x is lost with one
+   lost disk. Replacing one of three monitors passes through that state. `UnanimityIncludesLearners`
+   reproduces it with the rule weakened.
+2. **Silence counts only while the observer hears a majority, and nobody that it hears reports the
+   silent monitor.** Read literally, a monitor that was cut off for 10 minutes may omit a leader that
+   was working a moment ago, and trust a follower whose disk has just been rolled back. All monitors
+   therefore exchange a presence message every 500 ms, which also keeps their connections open.
+3. **`bootstrap` may stay set.** A candidate with an empty log needs every listed monitor's vote, and
+   a monitor with a log refuses it. The 10-minute exception excludes empty voters. The flag matters
+   only when every listed monitor is empty, which includes a wiped cluster of one monitor.
+4. **A cluster id** keeps a rebuilt cluster apart from survivors of the old one. It is compared only
+   once committed: an uncommitted first entry can legitimately be replaced.
+
+## Bugs that the random test found
+
+Both were stalls, in 4 of the first 2,700 seeds; the 300 default seeds showed neither. Each now has a
+scripted test.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| No leader after all hosts rebooted | A removed monitor had the newest log and knew of its removal, so it did not campaign. The others did not know, needed its vote, and were refused. | Any monitor with a log campaigns, non-voters later, and hands over after winning. |
+| The same | Addresses came from the newest configuration only, so a monitor whose removal was uncommitted got no vote request. | Addresses come from every configuration since the commit index. |
+
+The first scripted version of figure 8 passed even with its rule weakened: the command was one byte
+longer than a chunk, so its tail travelled with the new term's no-op. Every such scenario therefore
+runs twice, and must fail with the rule weakened.
+
+## Residual risks
+
+- A unanimous election picks the newest surviving log. If a majority of the disks is lost or rolled
+  back at once, that log may lack committed entries. The rule is kept, because a cluster restored
+  from one copy has to start by itself. A single monitor has no protection against its own rollback,
+  and neither has one that is rolled back to a time when it was the only monitor.
+- The 10-minute exception trusts a rollback that no marker or record shows.
+- A marker that is restored together with its disk, as by a snapshot of a running VM, hides the
+  rollback.
+
+## The group model
+
+`model/group.pml` found no violation of S1 to S15 outside exception (c). Its first bounds were too
+large: leases with 4 intervals, and down marks with 3 intervals and 2 writes, each passed 32 million
+states and 4 GiB without finishing. Erasing the records of intervals that every node has left, and
+the acknowledgements of committed entries, halved the `peering` case from 8.4 to 4.1 million states.
+The features are checked in pairs, because all of them together do not fit.
