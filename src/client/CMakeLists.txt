@@ -1,1 +1,1 @@
-picket_add_library(client picket_base picket_map picket_monitor_client picket_config)
+picket_add_library(client picket_base picket_map picket_monitor_client picket_net picket_config)

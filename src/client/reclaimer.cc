@@ -18,6 +18,7 @@ namespace {
 
 // For each key space. Records beyond it wait until earlier ones are gone.
 constexpr size_t kMaxTrackedCount = 8192;
+constexpr Duration kFirstPassDelay = std::chrono::seconds(1);  // For the map to arrive.
 
 class NodeReclaimer final : public Reclaimer, public MessageHandler {
  public:
@@ -25,7 +26,7 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
                 std::vector<std::string> monitor_addresses, NodeId node)
       : dispatcher_(runtime, adapt_settings(settings), std::move(monitor_addresses)), node_(node) {
     runtime.set_handler(this);
-    schedule_pass();
+    runtime.start_timer(kFirstPassDelay, [this] { start_pass(); });
   }
 
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,

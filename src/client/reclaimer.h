@@ -14,6 +14,10 @@ namespace picket {
 
 class Reclaimer {
  public:
+  // Only upload and reclaim records sort after this storage key. A node whose groups have none
+  // needs no reclaimer, and saves its copy of the map.
+  static constexpr const char* kWorkStartKey = "q";
+
   // The reclaimer is a client of the cluster: `runtime` is a client's runtime of its own, not the
   // node's, and gets the reclaimer as its handler. It must run no callback after the reclaimer is
   // destroyed.
