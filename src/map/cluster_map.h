@@ -80,7 +80,7 @@ struct ClusterMap {
   BucketId last_bucket_id{};
   std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
   bool recovery_paused = false;
-  uint64_t scrub_id = 0;            // Incremented to request a scrub of every node.
+  uint64_t scrub_id = 0;            // Increased to request a scrub of every node.
   uint64_t access_key_version = 0;  // Changes whenever the monitors' access keys do.
 
   // Each group owns a contiguous range of the hash. Requires that the groups exist.

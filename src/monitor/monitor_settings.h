@@ -17,8 +17,34 @@ struct MonitorSettings {
   uint64_t group_count = 0;
   uint64_t initial_node_count = 3;
 
+  // The rest of this struct holds the mechanisms against storms, slow disks and recovery floods.
+  // All are on by default. Switch one off (false, or 0) only to measure what it gains.
+
+  // journal/failure-detection.md.
+  Duration epoch_interval = std::chrono::milliseconds(100);  // 0: a rack costs an epoch per node.
+  Duration report_timeout = std::chrono::milliseconds(800);
+  Duration start_grace = std::chrono::seconds(10);  // 0: a cold start marks healthy nodes down.
+  bool discount_accusers = true;  // Off: two deaf nodes can take their healthy peers down.
+  bool replace_unreachable_primaries = true;         // Off: a partial partition can stop a group.
+  Duration flap_backoff = std::chrono::seconds(10);  // 0: every flap costs a failover.
+  uint64_t primary_returns_per_s = 16;  // 0: all of a node's primaries move back at once.
+
+  // journal/slow-disk-detection.md.
+  bool demote_slow_disks = true;  // Off: a slow disk is masked, but stays primary.
+  Duration slow_disk_tail_floor = std::chrono::milliseconds(100);
+  Duration slow_disk_median_floor = std::chrono::milliseconds(20);
+  double slow_disk_ratio = 5;
+  double slow_disk_max_fraction = 0.1;
+  Duration slow_disk_restore_delay = std::chrono::seconds(60);
+  Duration slow_disk_drain_delay = std::chrono::minutes(30);
+
+  // journal/placement.md.
   Duration mark_out_delay = std::chrono::minutes(10);
   Duration long_down_delay = std::chrono::minutes(10);
+  uint64_t max_moves_per_node = 8;  // 0: every move starts at once.
+
+  Duration store_position_interval = std::chrono::seconds(5);
+  Duration bucket_mark_timeout = std::chrono::seconds(60);
 
   // Also registers `raft`.
   void register_settings(SettingRegistry& registry);

@@ -1,0 +1,1 @@
+picket_add_library(monitor picket_map picket_monitor_client picket_raft)

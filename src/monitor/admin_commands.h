@@ -1,0 +1,60 @@
+// The commands that change the cluster. Each validates its request completely before its first
+// edit of the draft, so one that fails changes nothing.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "monitor/cluster_view.h"
+#include "picket/result.h"
+
+namespace picket {
+
+using CommandResult = Result<proto::AdminResult>;
+using SettingValidator = std::function<Status(const std::string& name, const std::string& value)>;
+
+inline proto::AdminResult make_message_result(const std::string& message) {
+  proto::AdminResult result;
+  result.set_message(message);
+  return result;
+}
+
+class BucketCommands {
+ public:
+  explicit BucketCommands(ClusterView& view) : view_(view) {}
+
+  CommandResult create_bucket(const std::string& name);
+  CommandResult mark_bucket(const std::string& name);
+  CommandResult remove_bucket(const proto::BucketMark& mark);
+  CommandResult unmark_bucket(const proto::BucketMark& mark);
+  // Abandons the deletions whose client has gone.
+  void expire_marks();
+
+ private:
+  [[nodiscard]] bool is_in_force(const proto::BucketMark& mark) const;
+  void clear_mark(BucketId id);
+
+  ClusterView& view_;
+  std::map<BucketId, TimePoint> mark_times_;
+};
+
+// Returns the selected nodes in increasing order, or an error that names an unknown one.
+Result<std::vector<NodeId>> select_nodes(const ClusterView& view,
+                                         const proto::NodeSelector& selector);
+Status validate_group(const ClusterView& view, uint32_t group);
+
+CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change);
+CommandResult accept_loss(ClusterView& view, uint32_t group);
+
+CommandResult start_scrub(ClusterView& view);
+CommandResult set_recovery_paused(ClusterView& view, bool paused);
+CommandResult change_setting(ClusterView& view, const proto::SettingChange& change,
+                             const SettingValidator& validate);
+CommandResult put_access_key(ClusterView& view, const proto::AccessKey& key);
+CommandResult revoke_access_key(ClusterView& view, const std::string& id);
+
+Status validate_bucket_name(std::string_view name);
+
+}  // namespace picket

@@ -1,0 +1,130 @@
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+#include "monitor/admin_commands.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMinBucketNameBytes = 3;
+constexpr size_t kMaxBucketNameBytes = 63;
+
+proto::AdminResult make_bucket_result(BucketId id, Epoch mark_epoch) {
+  proto::AdminResult result;
+  result.mutable_bucket()->set_bucket_id(to_number(id));
+  result.mutable_bucket()->set_mark_epoch(to_number(mark_epoch));
+  return result;
+}
+
+}  // namespace
+
+Status validate_bucket_name(std::string_view name) {
+  const auto is_alphanumeric = [](char character) {
+    return (character >= 'a' && character <= 'z') || (character >= '0' && character <= '9');
+  };
+  const auto is_allowed = [&](char character) {
+    return is_alphanumeric(character) || character == '.' || character == '-';
+  };
+  if (name.size() >= kMinBucketNameBytes && name.size() <= kMaxBucketNameBytes &&
+      std::ranges::all_of(name, is_allowed) && is_alphanumeric(name.front()) &&
+      is_alphanumeric(name.back())) {
+    return {};
+  }
+  return {StatusCode::kInvalidArgument,
+          fmt::format("bucket name {:?} must have {} to {} of the characters a-z, 0-9, '.' and "
+                      "'-', and a letter or digit at each end",
+                      name.substr(0, 2 * kMaxBucketNameBytes), kMinBucketNameBytes,
+                      kMaxBucketNameBytes)};
+}
+
+CommandResult BucketCommands::create_bucket(const std::string& name) {
+  if (Status status = validate_bucket_name(name); !status.ok()) return status;
+  if (view_.get_map().groups.empty()) {
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("cannot create a bucket before the groups exist, which takes {} "
+                              "nodes (initial_node_count)",
+                              view_.get_settings().initial_node_count));
+  }
+  if (view_.get_map().bucket_ids.contains(name)) {
+    return Status(StatusCode::kAlreadyExists, fmt::format("bucket {:?} already exists", name));
+  }
+  if (view_.get_map().buckets.size() >= kMaxBucketCount) {
+    return Status(StatusCode::kNoSpace,
+                  fmt::format("the cluster has {} buckets, which is the limit", kMaxBucketCount));
+  }
+  Draft& draft = view_.get_draft();
+  ClusterMap& map = draft.edit_globals();
+  // Following the epoch keeps ids unique when the monitors are rebuilt from an old backup.
+  const BucketId id{std::max(to_number(map.last_bucket_id) + 1, to_number(draft.get_next_epoch()))};
+  map.last_bucket_id = id;
+  map.buckets[id] = {.name = name, .creation_time = view_.get_runtime().get_wall_time()};
+  map.bucket_ids[name] = id;
+  draft.add_event(fmt::format("created bucket {:?}", name));
+  return make_bucket_result(id, Epoch{});
+}
+
+CommandResult BucketCommands::mark_bucket(const std::string& name) {
+  if (Status status = validate_bucket_name(name); !status.ok()) return status;
+  const auto found = view_.get_map().bucket_ids.find(name);
+  if (found == view_.get_map().bucket_ids.end()) {
+    return Status(StatusCode::kNoBucket, fmt::format("bucket {:?} does not exist", name));
+  }
+  const BucketId id = found->second;
+  if (!view_.get_map().buckets.at(id).deleting) {
+    BucketRecord& bucket = view_.get_draft().edit_globals().buckets.at(id);
+    bucket.deleting = true;
+    bucket.mark_epoch = view_.get_draft().get_next_epoch();
+  }
+  mark_times_[id] = view_.get_time();
+  return make_bucket_result(id, view_.get_map().buckets.at(id).mark_epoch);
+}
+
+bool BucketCommands::is_in_force(const proto::BucketMark& mark) const {
+  const auto found = view_.get_map().buckets.find(BucketId{mark.bucket_id()});
+  return found != view_.get_map().buckets.end() && found->second.deleting &&
+         found->second.mark_epoch == Epoch{mark.mark_epoch()};
+}
+
+CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
+  const BucketId id{mark.bucket_id()};
+  if (!view_.get_map().buckets.contains(id)) {
+    return Status(StatusCode::kNoBucket, "the bucket has already been deleted");
+  }
+  if (!is_in_force(mark) && !PICKET_WEAKENED("remove_bucket_without_mark")) {
+    return Status(StatusCode::kConditionFailed,
+                  "the bucket has accepted puts since it was found empty; delete it again");
+  }
+  ClusterMap& map = view_.get_draft().edit_globals();
+  const std::string name = map.buckets.at(id).name;
+  map.buckets.erase(id);
+  map.bucket_ids.erase(name);
+  mark_times_.erase(id);
+  view_.get_draft().add_event(fmt::format("deleted bucket {:?}", name));
+  return proto::AdminResult();
+}
+
+CommandResult BucketCommands::unmark_bucket(const proto::BucketMark& mark) {
+  if (is_in_force(mark)) clear_mark(BucketId{mark.bucket_id()});
+  return proto::AdminResult();
+}
+
+void BucketCommands::clear_mark(BucketId id) {
+  BucketRecord& bucket = view_.get_draft().edit_globals().buckets.at(id);
+  bucket.deleting = false;
+  bucket.mark_epoch = {};
+  mark_times_.erase(id);
+}
+
+void BucketCommands::expire_marks() {
+  for (const auto& [id, bucket] : view_.get_map().buckets) {
+    if (!bucket.deleting) continue;
+    const TimePoint mark_time = mark_times_.try_emplace(id, view_.get_time()).first->second;
+    if (view_.get_time() - mark_time < view_.get_settings().bucket_mark_timeout) continue;
+    PICKET_COVER("bucket_mark_expired");
+    clear_mark(id);
+    view_.get_draft().add_event(
+        fmt::format("the deletion of bucket {:?} was abandoned by its client", bucket.name));
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,309 @@
+#include "monitor/cluster_view.h"
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The leader's timer fires several times within this, unless the process stalls.
+constexpr Duration kStallThreshold = 300ms;
+// Primaries repeat their group reports every 3 s.
+constexpr Duration kGroupReportLifetime = 7s;
+constexpr size_t kMaxBlockedReasonBytes = 300;
+
+template <class Visitor>
+void visit_nodes(const GroupRecord& record, const Visitor& visit) {
+  boost::container::small_vector<NodeId, 2 * kReplicaCount> visited;
+  const auto visit_list = [&](const auto& list) {
+    for (const Member& member : list) {
+      if (std::ranges::find(visited, member.node) != visited.end()) continue;
+      visited.push_back(member.node);
+      visit(member.node);
+    }
+  };
+  visit_list(record.members);
+  visit_list(record.next_members);
+  visit_list(record.learners);
+  visit_list(record.former_members);
+}
+
+}  // namespace
+
+ClusterView::ClusterView(Runtime& runtime, const MonitorSettings& settings,
+                         const MonitorState& state)
+    : runtime_(runtime),
+      settings_(settings),
+      draft_(runtime, state.get_map(), state.get_tables()),
+      time_(runtime.get_time()),
+      resume_time_(time_) {
+  rebuild_indexes();
+}
+
+void ClusterView::rebuild_indexes() {
+  nodes_.clear();
+  grow_nodes();
+  groups_.assign(get_map().groups.size(), {});
+  for (uint32_t group = 0; group < groups_.size(); ++group) {
+    groups_[group].interval_start_time = groups_[group].return_time = time_;
+    add_to_indexes(GroupId{group});
+    mark_group_dirty(GroupId{group});
+  }
+  request_placement(true);
+}
+
+void ClusterView::grow_nodes() {
+  while (nodes_.size() < get_map().nodes.size()) {
+    const NodeId id{static_cast<uint32_t>(nodes_.size())};
+    NodeObservation& node = nodes_.emplace_back();
+    node.heard_time = node.grace_end_time = node.transition_time = node.backoff_end_time = time_;
+    node.maintenance_end_time =
+        time_ + std::chrono::milliseconds(draft_.get_details(id).maintenance_remaining_ms());
+    // A report made before the tenure may predate changes that this leader never saw.
+    node.up_epoch = get_map().epoch;
+  }
+}
+
+void ClusterView::advance_time() {
+  const TimePoint now = runtime_.get_time();
+  const Duration gap = now - std::exchange(time_, now);
+  if (gap < kStallThreshold) return;
+  PICKET_COVER("monitor_leader_stalled");
+  resume_time_ = now;
+  for (NodeObservation& node : nodes_) {
+    // The reports of the stall are still queued, and the accusations from before it are outdated.
+    node.heard_time += gap;
+    node.transition_time += gap;
+    node.suspects.clear();
+    node.accusers.clear();
+  }
+}
+
+bool ClusterView::accept_report(const proto::NodeReport& report) {
+  const NodeId id{report.node()};
+  if (!has_node(report.node())) return false;
+  NodeObservation& node = get_node(id);
+  const bool is_current = BootId{report.boot_id()} == get_map().get_node(id).boot_id &&
+                          (!node.has_reported || report.report_sequence() > node.report_sequence);
+  if (!is_current && !PICKET_WEAKENED("accept_stale_report")) return false;
+
+  if (node.has_reported) {
+    const auto get_increase = [](uint64_t value, uint64_t old) {
+      return value - std::min(value, old);
+    };
+    recovered_body_count_ += get_increase(report.recovered_body_count(), node.recovered_body_count);
+    recovered_bytes_ += get_increase(report.recovered_bytes(), node.recovered_bytes);
+  }
+  const bool was_heard = is_heard(id) && node.has_reported;
+  node.has_reported = true;
+  node.report_sequence = report.report_sequence();
+  node.heard_time = time_;
+  node.is_refusing = false;
+  node.peer_count = report.peer_count();
+  node.store_position = std::max(node.store_position, report.store_position());
+  node.missing_body_count = report.missing_body_count();
+  node.recovered_body_count = report.recovered_body_count();
+  node.recovered_bytes = report.recovered_bytes();
+  node.disk = report.disk();
+  node.scrub = report.scrub();
+  if (std::exchange(node.is_stopping, report.stopping()) != report.stopping() || !was_heard) {
+    mark_groups_dirty(id);
+  }
+
+  std::vector<NodeId> suspects;
+  for (const proto::Suspect& suspect : report.suspects()) {
+    if (has_node(suspect.node()) && suspect.node() != report.node() &&
+        get_map().nodes[suspect.node()].boot_id == BootId{suspect.boot_id()}) {
+      suspects.push_back(NodeId{suspect.node()});
+    }
+  }
+  const bool has_new_suspects = replace_suspects(id, std::move(suspects));
+  for (const proto::GroupReport& group : report.groups()) accept_group_report(report, group);
+  return has_new_suspects || !dirty_groups_.empty();
+}
+
+bool ClusterView::replace_suspects(NodeId reporter, std::vector<NodeId> suspects) {
+  std::ranges::sort(suspects);
+  suspects.erase(std::unique(suspects.begin(), suspects.end()), suspects.end());
+  NodeObservation& node = get_node(reporter);
+  if (suspects == node.suspects) return false;
+  for (const NodeId suspect : node.suspects) std::erase(get_node(suspect).accusers, reporter);
+  for (const NodeId suspect : suspects) get_node(suspect).accusers.push_back(reporter);
+  node.suspects = std::move(suspects);
+  mark_groups_dirty(reporter);
+  return true;
+}
+
+void ClusterView::accept_group_report(const proto::NodeReport& sender,
+                                      const proto::GroupReport& report) {
+  if (report.group() >= groups_.size()) return;
+  const GroupId id{report.group()};
+  const GroupRecord& record = get_map().get_group(id);
+  const bool is_current = record.primary == NodeId{sender.node()} &&
+                          record.interval_epoch == Epoch{report.interval_epoch()};
+  if (!is_current && !PICKET_WEAKENED("accept_stale_report")) {
+    PICKET_COVER("monitor_refused_stale_group_report");
+    return;
+  }
+  GroupObservation& group = get_group(id);
+  group.interval_epoch = record.interval_epoch;
+  group.map_epoch = Epoch{sender.map_epoch()};
+  group.report_time = time_;
+  group.phase = report.phase();
+  group.requests_handover = report.requests_handover();
+  group.last_sequence = report.last_sequence();
+  group.commit_sequence = report.commit_sequence();
+  group.blocked_reason = report.blocked_reason().size() <= kMaxBlockedReasonBytes
+                             ? report.blocked_reason()
+                             : std::string();
+  group.replicas.clear();
+  for (const proto::ReplicaReport& replica : report.replicas()) {
+    if (group.replicas.size() == 3 * kReplicaCount) break;
+    group.replicas.push_back({.member = {NodeId{replica.node()}, replica.incarnation()},
+                              .boot_id = BootId{replica.boot_id()},
+                              .durable_sequence = replica.durable_sequence(),
+                              .missing_body_count = replica.missing_body_count(),
+                              .is_caught_up = replica.caught_up(),
+                              .is_complete = replica.complete()});
+  }
+  mark_group_dirty(id);
+}
+
+void ClusterView::reset_node(NodeId id) {
+  grow_nodes();
+  replace_suspects(id, {});
+  NodeObservation& node = get_node(id);
+  for (const NodeId accuser : std::exchange(node.accusers, {})) {
+    std::erase(get_node(accuser).suspects, id);
+  }
+  node.has_reported = node.is_stopping = node.is_refusing = false;
+  node.store_position = node.missing_body_count = 0;
+  node.disk.Clear();
+  node.scrub.Clear();
+  node.heard_time = time_;
+  node.grace_end_time = time_ + settings_.start_grace;
+}
+
+Duration ClusterView::get_silence(NodeId id) const {
+  const NodeObservation& node = get_node(id);
+  return node.is_refusing ? Duration::max() : time_ - node.heard_time;
+}
+
+bool ClusterView::is_active(GroupId id) const {
+  const GroupRecord& record = get_map().get_group(id);
+  const GroupObservation& group = get_group(id);
+  return group.interval_epoch == record.interval_epoch && group.phase == proto::GROUP_ACTIVE &&
+         time_ - group.report_time < kGroupReportLifetime &&
+         get_map().get_node(record.primary).up &&
+         group.map_epoch >= get_node(record.primary).up_epoch &&
+         get_silence(record.primary) < 2 * settings_.report_timeout &&
+         has_available_majority(record.members) && has_available_majority(record.next_members);
+}
+
+const ReplicaObservation* ClusterView::find_replica(GroupId id, Member member) const {
+  const GroupRecord& record = get_map().get_group(id);
+  const GroupObservation& group = get_group(id);
+  if (group.interval_epoch != record.interval_epoch || !is_available(member)) return nullptr;
+  if (PICKET_WEAKENED("accept_stale_report")) {
+    const auto found = std::ranges::find(group.replicas, member.node,
+                                         [](const auto& replica) { return replica.member.node; });
+    return found != group.replicas.end() ? &*found : nullptr;
+  }
+  if (group.map_epoch < get_node(member.node).up_epoch ||
+      (group.map_epoch < group.learner_epoch && contains_member(record.learners, member))) {
+    return nullptr;
+  }
+  const auto found = std::ranges::find(group.replicas, member, &ReplicaObservation::member);
+  const bool is_current =
+      found != group.replicas.end() && found->boot_id == get_map().get_node(member.node).boot_id;
+  return is_current ? &*found : nullptr;
+}
+
+bool ClusterView::is_caught_up(GroupId group, Member member) const {
+  const ReplicaObservation* replica = find_replica(group, member);
+  return replica != nullptr && replica->is_caught_up;
+}
+
+bool ClusterView::is_complete(GroupId group, Member member) const {
+  const ReplicaObservation* replica = find_replica(group, member);
+  return replica != nullptr && replica->is_complete;
+}
+
+void ClusterView::update_group(GroupId id, GroupRecord record, bool restarts_interval) {
+  const GroupRecord& old = get_map().get_group(id);
+  if (record == old && !restarts_interval) return;
+  GroupObservation& group = get_group(id);
+  if (restarts_interval || record.primary != old.primary || record.members != old.members ||
+      record.next_members != old.next_members) {
+    record.interval_epoch = draft_.get_next_epoch();
+    group.interval_start_time = time_;
+  }
+  if (record.learners != old.learners) group.learner_epoch = draft_.get_next_epoch();
+  primary_change_count_ += record.primary != old.primary ? 1 : 0;
+  // A failover changes thousands of groups at once, and none of their lists.
+  const bool has_same_nodes =
+      record.members == old.members && record.next_members == old.next_members &&
+      record.learners == old.learners && record.former_members == old.former_members;
+  has_same_nodes ? add_to_counts(old, -1) : remove_from_indexes(id);
+  const GroupRecord& stored = draft_.edit_group(id) = std::move(record);
+  has_same_nodes ? add_to_counts(stored, 1) : add_to_indexes(id);
+}
+
+void ClusterView::create_groups(std::span<const GroupPlacement> placements) {
+  draft_.create_groups(placements.size());
+  groups_.resize(placements.size());
+  for (uint32_t group = 0; group < placements.size(); ++group) {
+    GroupRecord& record = draft_.edit_group(GroupId{group});
+    record.primary = placements[group].primary;
+    record.interval_epoch = draft_.get_next_epoch();
+    for (const NodeId node : placements[group].nodes) {
+      record.members.push_back({node, get_map().get_node(node).incarnation});
+    }
+    groups_[group].interval_start_time = groups_[group].return_time = time_;
+    add_to_indexes(GroupId{group});
+    mark_group_dirty(GroupId{group});
+  }
+  for (NodeObservation& node : nodes_) node.grace_end_time = time_ + settings_.start_grace;
+}
+
+void ClusterView::add_to_indexes(GroupId group) {
+  const GroupRecord& record = get_map().get_group(group);
+  visit_nodes(record, [&](NodeId node) { get_node(node).groups.push_back(group); });
+  add_to_counts(record, 1);
+}
+
+void ClusterView::remove_from_indexes(GroupId group) {
+  const GroupRecord& record = get_map().get_group(group);
+  visit_nodes(record, [&](NodeId node) { std::erase(get_node(node).groups, group); });
+  add_to_counts(record, -1);
+}
+
+void ClusterView::add_to_counts(const GroupRecord& record, int count) {
+  NodeObservation& primary = get_node(record.primary);
+  primary.primary_count += count;
+  for (const Member& learner : record.learners) {
+    get_node(learner.node).incoming_move_count += count;
+    primary.outgoing_move_count += count;
+  }
+}
+
+void ClusterView::mark_group_dirty(GroupId group) {
+  if (!std::exchange(get_group(group).is_dirty, true)) dirty_groups_.push_back(group);
+}
+
+void ClusterView::mark_groups_dirty(NodeId node) {
+  for (const GroupId group : get_node(node).groups) mark_group_dirty(group);
+}
+
+std::vector<GroupId> ClusterView::take_dirty_groups() {
+  for (const GroupId group : dirty_groups_) get_group(group).is_dirty = false;
+  return std::exchange(dirty_groups_, {});
+}
+
+void ClusterView::request_placement(bool changes_capacity) {
+  placement_request_.is_pending = true;
+  placement_request_.changes_capacity |= changes_capacity;
+}
+
+}  // namespace picket

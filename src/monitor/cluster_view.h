@@ -1,0 +1,194 @@
+// All that the leader knows: its draft of the map, and what the nodes have reported in its tenure.
+// The policies read it and change the draft through it, which keeps its indexes and S1 intact.
+//
+// A report is evidence only for the boots, incarnations and interval that it names. That comparison
+// against the draft is the compare-and-swap of S1: the reports are the requests to change a record.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <ranges>
+#include <string>
+#include <vector>
+
+#include "map/placement.h"
+#include "monitor/draft.h"
+#include "monitor/monitor_settings.h"
+
+namespace picket {
+
+struct NodeObservation {
+  // From the newest report of the current boot.
+  uint64_t report_sequence = 0;
+  bool has_reported = false;
+  bool is_stopping = false;
+  uint32_t peer_count = 0;
+  uint64_t store_position = 0;
+  uint64_t missing_body_count = 0;
+  uint64_t recovered_body_count = 0;
+  uint64_t recovered_bytes = 0;
+  proto::DiskReport disk;
+  proto::ScrubReport scrub;
+  std::vector<NodeId> suspects;  // Sorted.
+  std::vector<NodeId> accusers;  // The nodes that list this one among their suspects.
+
+  TimePoint heard_time;        // Also set when the tenure starts, and after a stall.
+  bool is_refusing = false;    // Its host refused a connection since then.
+  TimePoint grace_end_time;    // Until then its links may still be cold.
+  TimePoint transition_time;   // When it last went up or down, or the tenure started.
+  TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
+  TimePoint maintenance_end_time;
+  Epoch up_epoch{};  // Reports made before this map say nothing of the node's replicas.
+
+  std::vector<GroupId> groups;  // Those that name it in any list.
+  uint32_t primary_count = 0;
+  uint32_t incoming_move_count = 0;
+  uint32_t outgoing_move_count = 0;  // Of groups that it is primary for.
+};
+
+struct ReplicaObservation {
+  Member member;
+  BootId boot_id{};
+  uint64_t durable_sequence = 0;
+  uint64_t missing_body_count = 0;
+  bool is_caught_up = false;
+  bool is_complete = false;
+};
+
+// The newest report of a group's primary. It is current if `interval_epoch` is the record's.
+struct GroupObservation {
+  Epoch interval_epoch{};
+  Epoch map_epoch{};  // The reporter's.
+  TimePoint report_time;
+  proto::GroupPhase phase = proto::GROUP_QUERYING;
+  bool requests_handover = false;
+  uint64_t last_sequence = 0;
+  uint64_t commit_sequence = 0;
+  boost::container::small_vector<ReplicaObservation, kReplicaCount> replicas;
+  std::string blocked_reason;
+
+  Epoch learner_epoch{};  // A node that was a learner before may have erased its replica since.
+  TimePoint interval_start_time;
+  TimePoint return_time;  // Until then the primary role does not go back to the preferred node.
+  bool is_dirty = false;
+};
+
+template <class List>
+bool contains_node(const List& list, NodeId node) {
+  return std::ranges::find(list, node, &Member::node) != list.end();
+}
+
+template <class List>
+bool contains_member(const List& list, Member member) {
+  return std::ranges::find(list, member) != list.end();
+}
+
+class ClusterView {
+ public:
+  ClusterView(Runtime& runtime, const MonitorSettings& settings, const MonitorState& state);
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] const MonitorSettings& get_settings() const { return settings_; }
+  [[nodiscard]] const ClusterMap& get_map() const { return draft_.get_map(); }
+  [[nodiscard]] const Draft& get_draft() const { return draft_; }
+  Draft& get_draft() { return draft_; }
+
+  // The time of the event that is being handled.
+  [[nodiscard]] TimePoint get_time() const { return time_; }
+  // Call first in each event. After a stall of this process, no node counts as silent.
+  void advance_time();
+  // When the tenure started, or the last stall ended.
+  [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
+
+  // The ids that have a node.
+  [[nodiscard]] auto get_node_ids() const {
+    return std::views::iota(uint32_t{0}, static_cast<uint32_t>(nodes_.size())) |
+           std::views::transform([](uint32_t id) { return NodeId{id}; }) |
+           std::views::filter([this](NodeId id) { return has_node(to_number(id)); });
+  }
+  [[nodiscard]] bool has_node(uint64_t id) const {
+    return id < nodes_.size() && get_map().nodes[id].incarnation != 0;
+  }
+  [[nodiscard]] const NodeObservation& get_node(NodeId id) const { return nodes_[to_number(id)]; }
+  NodeObservation& get_node(NodeId id) { return nodes_[to_number(id)]; }
+  [[nodiscard]] const GroupObservation& get_group(GroupId id) const {
+    return groups_[to_number(id)];
+  }
+  GroupObservation& get_group(GroupId id) { return groups_[to_number(id)]; }
+
+  // Returns whether the report gave the policies something to act on.
+  bool accept_report(const proto::NodeReport& report);
+  // Forgets what the previous process of `node` reported, and what was reported about it.
+  void reset_node(NodeId node);
+  // Call after Draft::restore().
+  void rebuild_indexes();
+
+  [[nodiscard]] Duration get_silence(NodeId node) const;
+  [[nodiscard]] bool is_heard(NodeId node) const {
+    return get_silence(node) < settings_.report_timeout;
+  }
+  [[nodiscard]] bool is_in_maintenance(NodeId node) const {
+    return draft_.get_details(node).maintenance_remaining_ms() > 0;
+  }
+  [[nodiscard]] bool is_available(Member member) const {
+    return get_map().get_node(member.node).up && !get_map().is_retired(member);
+  }
+  template <class List>
+  [[nodiscard]] bool has_available_majority(const List& list) const {
+    const size_t count =
+        std::ranges::count_if(list, [this](Member member) { return is_available(member); });
+    return list.empty() || 2 * count > list.size();
+  }
+  // Whether the primary recently reported that the current interval is active.
+  [[nodiscard]] bool is_active(GroupId group) const;
+  // What the current interval's primary reported about the current process of `member`, or null.
+  [[nodiscard]] const ReplicaObservation* find_replica(GroupId group, Member member) const;
+  [[nodiscard]] bool is_caught_up(GroupId group, Member member) const;
+  [[nodiscard]] bool is_complete(GroupId group, Member member) const;
+
+  // Stores `record`, in a new interval if S1 or `restarts_interval` asks for one.
+  void update_group(GroupId group, GroupRecord record, bool restarts_interval = false);
+  void create_groups(std::span<const GroupPlacement> placements);
+  // Queues groups for the primary and membership policies.
+  void mark_group_dirty(GroupId group);
+  void mark_groups_dirty(NodeId node);
+  std::vector<GroupId> take_dirty_groups();
+
+  // Asks for a new placement. After a change of capacity, no group is clean until it arrives.
+  void request_placement(bool changes_capacity);
+  struct PlacementRequest {
+    bool is_pending = true;
+    bool changes_capacity = true;
+  };
+  PlacementRequest& get_placement_request() { return placement_request_; }
+  [[nodiscard]] const PlacementRequest& get_placement_request() const { return placement_request_; }
+
+  // Sums over all nodes and their boots since the tenure started.
+  [[nodiscard]] uint64_t get_recovered_body_count() const { return recovered_body_count_; }
+  [[nodiscard]] uint64_t get_recovered_bytes() const { return recovered_bytes_; }
+  [[nodiscard]] uint64_t get_primary_change_count() const { return primary_change_count_; }
+
+ private:
+  void grow_nodes();
+  bool replace_suspects(NodeId reporter, std::vector<NodeId> suspects);
+  void accept_group_report(const proto::NodeReport& sender, const proto::GroupReport& report);
+  void add_to_indexes(GroupId group);
+  void remove_from_indexes(GroupId group);
+  void add_to_counts(const GroupRecord& record, int count);
+
+  Runtime& runtime_;
+  const MonitorSettings& settings_;
+  Draft draft_;
+  TimePoint time_;
+  TimePoint resume_time_;
+  std::vector<NodeObservation> nodes_;
+  std::vector<GroupObservation> groups_;
+  std::vector<GroupId> dirty_groups_;
+  PlacementRequest placement_request_;
+  uint64_t recovered_body_count_ = 0;
+  uint64_t recovered_bytes_ = 0;
+  uint64_t primary_change_count_ = 0;
+};
+
+}  // namespace picket

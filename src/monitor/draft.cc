@@ -1,0 +1,116 @@
+#include "monitor/draft.h"
+
+#include "base/log.h"
+#include "map/map_codec.h"
+#include "map/placement.h"
+
+namespace picket {
+
+Draft::Draft(Runtime& runtime, ClusterMap map, MonitorTables tables)
+    : runtime_(runtime),
+      map_(std::move(map)),
+      tables_(std::move(tables)),
+      next_epoch_{to_number(map_.epoch) + 1} {}
+
+NodeRecord& Draft::edit_node(NodeId node) {
+  if (to_number(node) >= map_.nodes.size()) {
+    map_.nodes.resize(to_number(node) + 1);
+    grow_tables();
+  }
+  changed_nodes_.insert(node);
+  return map_.nodes[to_number(node)];
+}
+
+GroupRecord& Draft::edit_group(GroupId group) {
+  changed_groups_.insert(group);
+  return map_.groups[to_number(group)];
+}
+
+ClusterMap& Draft::edit_globals() {
+  has_global_changes_ = true;
+  return map_;
+}
+
+void Draft::create_groups(size_t group_count) {
+  map_.groups.resize(group_count);
+  grow_tables();
+}
+
+void Draft::restore(ClusterMap map, MonitorTables tables, Epoch next_epoch) {
+  tables.sequence = tables_.sequence;
+  map_ = std::move(map);
+  tables_ = std::move(tables);
+  grow_tables();
+  next_epoch_ = next_epoch;
+  has_global_changes_ = is_restored_ = true;
+}
+
+void Draft::grow_tables() {
+  while (tables_.nodes.size() < map_.nodes.size()) {
+    const size_t node = tables_.nodes.size();
+    tables_.nodes.emplace_back().set_node(node);
+  }
+  tables_.preferred_primaries.resize(map_.groups.size(), kNoNode);
+}
+
+proto::NodeDetails& Draft::edit_details(NodeId node) {
+  has_table_changes_ = true;
+  changed_details_.insert(node);
+  return tables_.nodes[to_number(node)];
+}
+
+void Draft::set_preferred_primary(GroupId group, NodeId node) {
+  if (std::exchange(tables_.preferred_primaries[to_number(group)], node) == node) return;
+  has_table_changes_ = true;
+  change_.add_preferred_primaries(to_number(group));
+  change_.add_preferred_primaries(to_number(node));
+}
+
+void Draft::put_access_key(const proto::AccessKey& key) {
+  tables_.put_access_key(key);
+  *change_.add_access_keys() = key;
+  edit_globals().access_key_version = to_number(next_epoch_);
+}
+
+void Draft::add_event(const std::string& text) {
+  log(LogLevel::kInfo, "epoch {}: {}", to_number(get_latest_epoch()), text);
+  proto::Event& event = *change_.add_events();
+  event.set_epoch(to_number(get_latest_epoch()));
+  event.set_wall_time_ms(runtime_.get_wall_time().time_since_epoch() /
+                         std::chrono::milliseconds(1));
+  event.set_text(text);
+  tables_.add_event(event);
+  has_table_changes_ = true;
+}
+
+void Draft::add_reply(const proto::CommandReply& reply) {
+  tables_.add_reply(reply);
+  *change_.add_replies() = reply;
+  has_table_changes_ = true;
+}
+
+proto::StateChange Draft::take_change() {
+  proto::StateChange change = std::exchange(change_, {});
+  change.set_format_version(kMonitorStateFormatVersion);
+  change.set_sequence(++tables_.sequence);
+  for (const NodeId node : changed_details_) *change.add_nodes() = get_details(node);
+  if (has_map_changes()) {
+    const Epoch base_epoch = std::exchange(map_.epoch, next_epoch_);
+    next_epoch_ = Epoch{to_number(next_epoch_) + 1};
+    if (is_restored_) {
+      change = encode_state(map_, tables_);
+    } else {
+      const MapChange ids{{changed_nodes_.begin(), changed_nodes_.end()},
+                          {changed_groups_.begin(), changed_groups_.end()},
+                          has_global_changes_};
+      change.set_map_delta(encode_map_delta(map_, base_epoch, ids));
+    }
+  }
+  changed_nodes_.clear();
+  changed_groups_.clear();
+  changed_details_.clear();
+  has_global_changes_ = has_table_changes_ = is_restored_ = false;
+  return change;
+}
+
+}  // namespace picket

@@ -1,0 +1,70 @@
+// The leader's working copy of the replicated state: what is committed, plus every decision that it
+// has made since. Nothing in it may be shown to anyone before the change that carries it commits.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/runtime.h"
+#include "map/cluster_map.h"
+#include "monitor/monitor_state.h"
+
+namespace picket {
+
+class Draft {
+ public:
+  Draft(Runtime& runtime, ClusterMap map, MonitorTables tables);
+
+  // Its `epoch` is that of the last change taken, although it includes later edits.
+  [[nodiscard]] const ClusterMap& get_map() const { return map_; }
+  [[nodiscard]] const MonitorTables& get_tables() const { return tables_; }
+  [[nodiscard]] const proto::NodeDetails& get_details(NodeId node) const {
+    return tables_.nodes[to_number(node)];
+  }
+  // The epoch that edits made now will have.
+  [[nodiscard]] Epoch get_next_epoch() const { return next_epoch_; }
+  // The epoch of the first map that includes every edit so far.
+  [[nodiscard]] Epoch get_latest_epoch() const {
+    return has_map_changes() ? next_epoch_ : map_.epoch;
+  }
+
+  // Edits that issue an epoch. edit_node() grows the node table, which invalidates references.
+  NodeRecord& edit_node(NodeId node);
+  GroupRecord& edit_group(GroupId group);
+  ClusterMap& edit_globals();
+  void create_groups(size_t group_count);
+  // Replaces the empty state. The next change is a snapshot with epoch `next_epoch`.
+  void restore(ClusterMap map, MonitorTables tables, Epoch next_epoch);
+
+  // Edits that issue none.
+  proto::NodeDetails& edit_details(NodeId node);
+  void set_preferred_primary(GroupId group, NodeId node);
+  void put_access_key(const proto::AccessKey& key);
+  void add_event(const std::string& text);
+  void add_reply(const proto::CommandReply& reply);
+
+  [[nodiscard]] bool has_changes() const { return has_table_changes_ || has_map_changes(); }
+  [[nodiscard]] bool has_map_changes() const {
+    return has_global_changes_ || !changed_nodes_.empty() || !changed_groups_.empty();
+  }
+  // Returns the edits since the last call, as the next command of the log.
+  proto::StateChange take_change();
+
+ private:
+  void grow_tables();
+
+  Runtime& runtime_;
+  ClusterMap map_;
+  MonitorTables tables_;
+  Epoch next_epoch_;
+
+  std::set<NodeId> changed_nodes_;
+  std::set<GroupId> changed_groups_;
+  std::set<NodeId> changed_details_;
+  proto::StateChange change_;  // Holds the table edits other than `changed_details_`.
+  bool has_global_changes_ = false;
+  bool has_table_changes_ = false;
+  bool is_restored_ = false;
+};
+
+}  // namespace picket

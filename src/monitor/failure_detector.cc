@@ -1,0 +1,146 @@
+#include "monitor/failure_detector.h"
+
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+#include "monitor/node_lifecycle.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A node without groups has no peer that could accuse it.
+constexpr int kPeerlessTimeoutFactor = 8;
+// A node that the leader hears goes down when this share of its peers accuses it, and comes up
+// when half of that share does.
+constexpr uint32_t kAccuserShareDivisor = 3;
+
+bool is_in_grace(const ClusterView& view, NodeId node) {
+  return view.get_time() < view.get_node(node).grace_end_time;
+}
+
+// Links are slow while they are cold, so neither end's start is evidence against a live node.
+bool is_accusation_current(const ClusterView& view, NodeId accuser, NodeId suspect) {
+  return view.get_silence(accuser) < 2 * view.get_settings().report_timeout &&
+         !(view.is_heard(suspect) && (is_in_grace(view, accuser) || is_in_grace(view, suspect)));
+}
+
+bool accuses(const ClusterView& view, NodeId accuser, NodeId suspect) {
+  return std::ranges::binary_search(view.get_node(accuser).suspects, suspect) &&
+         is_accusation_current(view, accuser, suspect);
+}
+
+bool accuses_most_peers(const NodeObservation& node) {
+  return 2 * node.suspects.size() > node.peer_count;
+}
+
+struct Accusations {
+  uint32_t count = 0;
+  bool spans_racks = false;
+};
+
+template <class Predicate>
+Accusations count_accusations(const ClusterView& view, NodeId suspect, const Predicate& counts) {
+  Accusations accusations;
+  uint32_t first_rack = 0;
+  for (const NodeId accuser : view.get_node(suspect).accusers) {
+    if (!is_accusation_current(view, accuser, suspect) || !counts(accuser)) continue;
+    const uint32_t rack = view.get_map().get_node(accuser).rack;
+    if (accusations.count++ == 0) first_rack = rack;
+    accusations.spans_racks |= rack != first_rack;
+  }
+  return accusations;
+}
+
+}  // namespace
+
+bool has_working_link(const ClusterView& view, NodeId first, NodeId second) {
+  return !accuses(view, first, second) && !accuses(view, second, first);
+}
+
+FailureDetector::FailureDetector(ClusterView& view)
+    : view_(view), start_time_(view.get_time()), minority_time_(start_time_) {}
+
+void FailureDetector::update_nodes() {
+  size_t up_count = 0;
+  size_t heard_count = 0;
+  for (const NodeId id : view_.get_node_ids()) {
+    if (!view_.get_map().get_node(id).up) continue;
+    ++up_count;
+    heard_count += view_.is_heard(id) && view_.get_node(id).has_reported ? 1 : 0;
+  }
+  const bool hears_majority = 2 * heard_count > up_count;
+  if (!hears_majority) minority_time_ = view_.get_time();
+  // The first nodes of a cold start accuse all that have not started yet.
+  const bool is_cold_start =
+      !hears_majority && view_.get_time() - start_time_ < view_.get_settings().start_grace;
+
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeObservation& node = view_.get_node(id);
+    if (view_.get_map().get_node(id).up) {
+      if (is_cold_start && !node.is_stopping) continue;
+      if (const auto reason = find_failure(id)) mark_node_down(view_, id, *reason);
+    } else if (node.has_reported && node.heard_time > node.transition_time && view_.is_heard(id) &&
+               !find_failure(id)) {
+      mark_node_up(view_, id);
+    }
+  }
+}
+
+std::optional<std::string> FailureDetector::find_failure(NodeId id) const {
+  if (!view_.is_heard(id)) return find_silent_failure(id);
+  const NodeObservation& node = view_.get_node(id);
+  if (node.accusers.empty()) return std::nullopt;
+  const bool discounts = view_.get_settings().discount_accusers;
+  const Accusations accusations = count_accusations(view_, id, [&](NodeId accuser) {
+    return view_.get_map().get_node(accuser).up &&
+           !(discounts && accuses_most_peers(view_.get_node(accuser)));
+  });
+  if (!accusations.spans_racks) return std::nullopt;
+  const uint32_t divisor = kAccuserShareDivisor * (view_.get_map().get_node(id).up ? 1 : 2);
+  if (discounts && (accusations.count * divisor < node.peer_count || is_needed_for_quorum(id))) {
+    PICKET_COVER("accusations_discounted");
+    return std::nullopt;
+  }
+  return fmt::format("{} peers in several racks miss its heartbeats", accusations.count);
+}
+
+std::optional<std::string> FailureDetector::find_silent_failure(NodeId id) const {
+  const NodeObservation& node = view_.get_node(id);
+  if (node.is_stopping) return "it stopped on request";
+  const Duration timeout = view_.get_settings().report_timeout;
+  const Duration silence = view_.get_silence(id);
+  const char* evidence = node.is_refusing ? "its host refuses connections" : "its reports stopped";
+  if (node.groups.empty()) {
+    const Duration observed_time = view_.get_time() - minority_time_;
+    const bool is_dead =
+        node.is_refusing || std::min(silence, observed_time) >= kPeerlessTimeoutFactor * timeout;
+    return is_dead ? std::optional<std::string>(evidence) : std::nullopt;
+  }
+  const Accusations accusations = count_accusations(view_, id, [&](NodeId accuser) {
+    return view_.is_heard(accuser) && view_.get_map().get_node(accuser).up;
+  });
+  if (!accusations.spans_racks && (accusations.count == 0 || silence < 2 * timeout)) {
+    return std::nullopt;
+  }
+  return fmt::format("{}, and {} peers miss its heartbeats", evidence, accusations.count);
+}
+
+// When a partition splits the nodes but not the monitors, each side accuses the other. A node that
+// forms the only working pair of some group then has to stay up.
+bool FailureDetector::is_needed_for_quorum(NodeId id) const {
+  return std::ranges::any_of(view_.get_node(id).groups, [&](GroupId group) {
+    const auto& members = view_.get_map().get_group(group).members;
+    if (!contains_node(members, id)) return false;
+    boost::container::static_vector<NodeId, kReplicaCount> others;
+    for (const Member& member : members) {
+      if (member.node != id && view_.is_available(member)) others.push_back(member.node);
+    }
+    if (others.size() == 2 && has_working_link(view_, others[0], others[1])) return false;
+    return std::ranges::any_of(others,
+                               [&](NodeId other) { return has_working_link(view_, id, other); });
+  });
+}
+
+}  // namespace picket

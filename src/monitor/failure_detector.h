@@ -1,0 +1,35 @@
+// Decides which nodes are up, from their peers' accusations and from whether the leader hears them.
+// The leader's own opinion never suffices for a node that has peers, so a leader that is cut off
+// marks nobody down. A wrong decision costs availability, never safety.
+// See journal/failure-detection.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+// Whether `first` and `second` can be expected to exchange messages.
+bool has_working_link(const ClusterView& view, NodeId first, NodeId second);
+
+class FailureDetector {
+ public:
+  explicit FailureDetector(ClusterView& view);
+
+  // Marks nodes down and up.
+  void update_nodes();
+
+ private:
+  // Returns why `node` should be down, or nothing.
+  [[nodiscard]] std::optional<std::string> find_failure(NodeId node) const;
+  [[nodiscard]] std::optional<std::string> find_silent_failure(NodeId node) const;
+  [[nodiscard]] bool is_needed_for_quorum(NodeId node) const;
+
+  ClusterView& view_;
+  TimePoint start_time_;
+  TimePoint minority_time_;  // When the leader last heard no more than half of the nodes.
+};
+
+}  // namespace picket

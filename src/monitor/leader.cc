@@ -1,0 +1,249 @@
+#include "monitor/leader.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "monitor/node_lifecycle.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStepInterval = 50ms;
+constexpr Duration kProbeInterval = 200ms;
+// A status takes milliseconds at this many groups, so clients that poll it share one.
+constexpr size_t kMinCachedStatusGroupCount = 4096;
+constexpr Duration kStatusLifetime = 100ms;
+
+Status validate_boot_request(const Endpoint& sender, const proto::BootRequest& request) {
+  const auto make_error = [](std::string message) {
+    return Status(StatusCode::kInvalidArgument, std::move(message));
+  };
+  if (request.node() != sender.id) {
+    return make_error(fmt::format("node {} cannot boot as node {}", sender.id, request.node()));
+  }
+  if (request.node() >= kMaxNodeCount) {
+    return make_error(fmt::format("node id {} must be below {}", request.node(), kMaxNodeCount));
+  }
+  if (request.address().empty() || request.address().size() > kMaxAddressBytes ||
+      request.host().size() > kMaxAddressBytes) {
+    return make_error(fmt::format("address and host must have 1 to {} bytes", kMaxAddressBytes));
+  }
+  if (!(request.weight() >= 0 && request.weight() <= kMaxNodeWeight)) {
+    return make_error(
+        fmt::format("weight must be from 0 to {}, not {}", kMaxNodeWeight, request.weight()));
+  }
+  if (request.incarnation() > std::numeric_limits<int32_t>::max()) {
+    return make_error(fmt::format("incarnation {} is out of range", request.incarnation()));
+  }
+  return {};
+}
+
+}  // namespace
+
+Leader::Leader(Context context)
+    : context_(std::move(context)),
+      runtime_(context_.runtime),
+      term_(context_.log.get_term()),
+      proposer_id_(runtime_.get_random()),
+      view_(runtime_, context_.settings, context_.state) {
+  add_periodic_tasks();
+  schedule_step(0s);
+}
+
+Leader::~Leader() { runtime_.cancel_timer(step_timer_); }
+
+void Leader::add_periodic_tasks() {
+  const auto add_task = [this](Duration interval, std::function<void()> run) {
+    periodic_tasks_.push_back({[interval] { return interval; }, std::move(run), view_.get_time()});
+  };
+  add_task(kProbeInterval, [this] { probe_silent_nodes(); });
+  add_task(SlowDiskDetector::kSampleInterval, [this] { slow_disk_detector_.update_nodes(); });
+  add_task(MembershipPolicy::kMoveInterval, [this] { membership_policy_.start_moves(); });
+  add_task(PrimaryPolicy::kReturnInterval, [this] { primary_policy_.return_primaries(); });
+  add_task(250ms, [this] { run_node_timers(view_); });
+  add_task(1s, [this] { buckets_.expire_marks(); });
+  add_task(1s, [this] { status_reporter_.sample_progress(); });
+  periodic_tasks_.push_back({[this] { return context_.settings.store_position_interval; },
+                             [this] { persist_observations(view_); }, view_.get_time()});
+}
+
+void Leader::schedule_step(Duration delay) {
+  const TimePoint time = runtime_.get_time() + delay;
+  if (step_timer_ != TimerId{} && step_time_ <= time) return;
+  runtime_.cancel_timer(step_timer_);
+  step_time_ = time;
+  step_timer_ = runtime_.start_timer(delay, [this] {
+    step_timer_ = {};
+    run_step();
+  });
+}
+
+void Leader::run_step() {
+  view_.advance_time();
+  release_waiters();
+  failure_detector_.update_nodes();
+  planner_.update_plan();
+  for (PeriodicTask& task : periodic_tasks_) {
+    // Steps come at irregular times, so a task that is almost due runs now.
+    if (view_.get_time() - task.last_time < task.get_interval() - kStepInterval / 4) continue;
+    task.last_time = view_.get_time();
+    task.run();
+  }
+  for (const GroupId group : view_.take_dirty_groups()) {
+    primary_policy_.update_group(group);
+    membership_policy_.update_group(group);
+  }
+  schedule_step(planner_.is_plan_current() || view_.get_map().groups.empty() ? kStepInterval
+                                                                             : kStepInterval / 5);
+  propose_change();
+}
+
+void Leader::propose_change() {
+  Draft& draft = view_.get_draft();
+  if (has_change_in_flight_ || !draft.has_changes() || !context_.log.is_leader()) return;
+  if (draft.has_map_changes()) {
+    const TimePoint now = runtime_.get_time();
+    if (epoch_time_ && now - *epoch_time_ < context_.settings.epoch_interval) {
+      schedule_step(*epoch_time_ + context_.settings.epoch_interval - now);
+      return;
+    }
+    epoch_time_ = now;
+  }
+  proto::StateChange change = draft.take_change();
+  change.set_proposer_id(proposer_id_);
+  has_change_in_flight_ = true;
+  context_.log.propose(change.SerializeAsString());
+}
+
+void Leader::on_change_applied() {
+  has_change_in_flight_ = false;
+  schedule_step(0s);
+}
+
+void Leader::wait_for_commit(std::function<void()> callback) {
+  const Draft& draft = view_.get_draft();
+  const uint64_t sequence = draft.get_tables().sequence + (draft.has_changes() ? 1 : 0);
+  if (sequence <= context_.state.get_tables().sequence || PICKET_WEAKENED("reply_before_commit")) {
+    callback();
+  } else {
+    waiters_.push_back({sequence, std::move(callback)});
+    schedule_step(kBatchDelay);
+  }
+}
+
+void Leader::release_waiters() {
+  while (!waiters_.empty() && waiters_.front().sequence <= context_.state.get_tables().sequence) {
+    const std::function<void()> callback = std::move(waiters_.front().callback);
+    waiters_.pop_front();
+    callback();
+  }
+}
+
+// A notice reaches a node that missed the change of leader, and finds out whether its host refuses.
+void Leader::probe_silent_nodes() {
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeObservation& node = view_.get_node(id);
+    if (view_.get_map().get_node(id).up && !(node.has_reported && view_.is_heard(id))) {
+      context_.publisher.send_notice(make_endpoint(id));
+    }
+  }
+}
+
+void Leader::on_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                        std::span<const Buffer> bodies) {
+  view_.advance_time();
+  if (message.has_command_request()) {
+    on_command(sender, message.command_request());
+  } else if (sender.role != Role::kNode) {
+    return;
+  } else if (message.has_boot_request()) {
+    on_boot_request(sender, message.boot_request(), message.boot_token());
+  } else if (message.has_node_report() && message.node_report().node() == sender.id) {
+    on_node_report(sender, message.node_report());
+  } else if (message.has_map_update() && view_.get_draft().get_latest_epoch() == Epoch{}) {
+    rebuilder_.on_map_update(bodies);
+  }
+}
+
+void Leader::on_connection_lost(const Endpoint& peer, bool refused) {
+  if (peer.role != Role::kNode || !view_.has_node(peer.id)) return;
+  view_.advance_time();
+  const NodeId id{static_cast<uint32_t>(peer.id)};
+  if (!view_.get_map().get_node(id).up) return;
+  if (refused) {
+    view_.get_node(id).is_refusing = true;
+    schedule_step(kBatchDelay);
+  } else if (view_.is_heard(id)) {
+    context_.publisher.send_notice(peer);
+  }
+}
+
+void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& report) {
+  if (view_.get_draft().get_latest_epoch() != Epoch{}) {
+    if (view_.accept_report(report)) schedule_step(kBatchDelay);
+  } else if (sender.id < kMaxNodeCount) {
+    rebuilder_.on_node_epoch(NodeId{report.node()}, Epoch{report.map_epoch()});
+  }
+}
+
+void Leader::on_boot_request(const Endpoint& sender, const proto::BootRequest& request,
+                             uint64_t token) {
+  Draft& draft = view_.get_draft();
+  const bool has_map = draft.get_latest_epoch() != Epoch{};
+  Status status = validate_boot_request(sender, request);
+  if (status.ok() && has_map && request.cluster_id() != 0 &&
+      request.cluster_id() != view_.get_map().cluster_id) {
+    status = {StatusCode::kInvalidArgument,
+              fmt::format("the disk belongs to cluster {:x}, and the monitors to cluster {:x}",
+                          request.cluster_id(), view_.get_map().cluster_id)};
+  }
+  if (waiters_.size() >= kMaxWaiterCount) return;
+  proto::MonitorMessage reply;
+  if (!status.ok()) {
+    reply.mutable_boot_reply()->set_nonce(request.nonce());
+    reply.mutable_boot_reply()->set_error(status.message());
+    wait_for_commit([this, sender, reply] { send_monitor_message(runtime_, sender, reply); });
+    return;
+  }
+  if (!has_map) {
+    rebuilder_.on_boot_request(request);
+    if (rebuilder_.hears_existing_cluster()) return;
+  }
+
+  const NodeId id{request.node()};
+  const bool is_known = view_.has_node(request.node());
+  if (!is_known || draft.get_details(id).boot_nonce() != request.nonce()) {
+    const uint64_t boot_id = is_known ? to_number(view_.get_map().get_node(id).boot_id) : 0;
+    // A boot id is an epoch, so one epoch cannot hold two boots of a node.
+    if (Epoch{boot_id} == draft.get_next_epoch()) return;
+    if (token != boot_id && !PICKET_WEAKENED("boot_without_token")) {
+      reply.mutable_boot_challenge()->set_nonce(request.nonce());
+      reply.mutable_boot_challenge()->set_token(boot_id);
+      send_monitor_message(runtime_, sender, std::move(reply));
+      return;
+    }
+    if (!has_map) draft.edit_globals().cluster_id = runtime_.get_random() | 1;
+    boot_node(view_, request);
+  }
+  *reply.mutable_boot_reply() = make_boot_reply(view_, id);
+  wait_for_commit([this, sender, reply] { send_monitor_message(runtime_, sender, reply); });
+}
+
+const proto::ClusterStatus& Leader::get_status() {
+  view_.advance_time();
+  if (!status_time_ || view_.get_time() - *status_time_ >= kStatusLifetime ||
+      view_.get_map().groups.size() < kMinCachedStatusGroupCount) {
+    status_ = status_reporter_.make_status();
+    if (view_.get_map().groups.empty() && rebuilder_.hears_existing_cluster()) {
+      status_.add_problems(
+          "the monitors are empty, but nodes of an existing cluster are calling: rebuild the "
+          "monitors, or erase those nodes' disks");
+    }
+    context_.complete_status(status_);
+    status_time_ = view_.get_time();
+  }
+  return status_;
+}
+
+}  // namespace picket

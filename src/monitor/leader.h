@@ -1,0 +1,115 @@
+// One tenure of a monitor as the leader. It feeds reports and commands to the policies, proposes
+// their decisions in batches, and answers a request only after all that the answer reveals has
+// committed. The object is destroyed when the tenure ends, and its uncommitted decisions with it.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <set>
+
+#include "monitor/admin_commands.h"
+#include "monitor/failure_detector.h"
+#include "monitor/map_publisher.h"
+#include "monitor/membership_policy.h"
+#include "monitor/rebuilder.h"
+#include "monitor/slow_disk_detector.h"
+#include "monitor/status_reporter.h"
+
+namespace picket {
+
+class Leader {
+ public:
+  struct Context {
+    Runtime& runtime;
+    const MonitorSettings& settings;
+    const MonitorState& state;
+    ReplicatedLog& log;
+    MapPublisher& publisher;
+    SettingValidator validate_setting;
+    // Adds the monitors, and the overall health, to a status.
+    std::function<void(proto::ClusterStatus&)> complete_status;
+  };
+
+  explicit Leader(Context context);
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+  ~Leader();
+
+  [[nodiscard]] uint64_t get_term() const { return term_; }
+  [[nodiscard]] uint64_t get_proposer_id() const { return proposer_id_; }
+  [[nodiscard]] uint64_t get_primary_change_count() const {
+    return view_.get_primary_change_count();
+  }
+  const proto::ClusterStatus& get_status();
+
+  void on_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                  std::span<const Buffer> bodies);
+  void on_connection_lost(const Endpoint& peer, bool refused);
+  // The change that this object proposed last has been applied.
+  void on_change_applied();
+
+ private:
+  struct PeriodicTask {
+    std::function<Duration()> get_interval;
+    std::function<void()> run;
+    TimePoint last_time;
+  };
+
+  struct Waiter {
+    uint64_t sequence = 0;
+    std::function<void()> callback;
+  };
+
+  void add_periodic_tasks();
+  void schedule_step(Duration delay);
+  void run_step();
+  void propose_change();
+  void probe_silent_nodes();
+  // Runs `callback` once every decision made so far has committed.
+  void wait_for_commit(std::function<void()> callback);
+  void release_waiters();
+
+  void on_boot_request(const Endpoint& sender, const proto::BootRequest& request, uint64_t token);
+  void on_node_report(const Endpoint& sender, const proto::NodeReport& report);
+
+  // In leader_commands.cc.
+  void on_command(const Endpoint& sender, const proto::CommandRequest& command);
+  CommandResult run_query(const proto::AdminRequest& request);
+  CommandResult run_change(const proto::AdminRequest& request);
+  void change_monitor(const Endpoint& sender, const proto::CommandRequest& command);
+  [[nodiscard]] proto::CommandReply make_reply(uint64_t command_id, CommandResult result) const;
+
+  // Bounds the requests that wait for a commit. Their senders retry.
+  static constexpr size_t kMaxWaiterCount = 8192;
+  // Lets the reports of one failure gather, so that they share an epoch.
+  static constexpr Duration kBatchDelay = std::chrono::milliseconds(2);
+
+  Context context_;
+  Runtime& runtime_;
+  uint64_t term_;
+  uint64_t proposer_id_;
+  ClusterView view_;
+  FailureDetector failure_detector_{view_};
+  SlowDiskDetector slow_disk_detector_{view_};
+  Planner planner_{view_};
+  PrimaryPolicy primary_policy_{view_};
+  MembershipPolicy membership_policy_{view_, planner_, primary_policy_};
+  BucketCommands buckets_{view_};
+  StatusReporter status_reporter_{view_, planner_};
+  Rebuilder rebuilder_{view_};
+
+  std::vector<PeriodicTask> periodic_tasks_;
+  TimerId step_timer_{};
+  TimePoint step_time_;
+  bool has_change_in_flight_ = false;
+  std::optional<TimePoint> epoch_time_;  // When the last epoch was proposed.
+  std::deque<Waiter> waiters_;
+  std::set<uint64_t> running_monitor_changes_;  // Command ids.
+  proto::ClusterStatus status_;
+  std::optional<TimePoint> status_time_;
+  // Expires with this object, for callbacks that the log holds.
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace picket

@@ -1,0 +1,164 @@
+// How the leader executes administrative commands. The reply to a change is replicated with it, so
+// a retry, also at another leader, gets the first result. A query is answered only after a quorum
+// has confirmed the leadership, so it reflects every command that finished before it.
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+#include "monitor/leader.h"
+#include "monitor_client/command_kind.h"
+
+namespace picket {
+namespace {
+
+using Command = proto::AdminRequest::CommandCase;
+
+bool needs_administrator(const proto::AdminRequest& request) {
+  if (is_query(request)) return request.has_list_access_keys() || request.has_get_backup();
+  return !request.has_create_bucket() && !request.has_mark_bucket() &&
+         !request.has_remove_bucket() && !request.has_unmark_bucket();
+}
+
+void send_reply(Runtime& runtime, const Endpoint& receiver, const proto::CommandReply& reply) {
+  proto::MonitorMessage message;
+  *message.mutable_command_reply() = reply;
+  send_monitor_message(runtime, receiver, std::move(message));
+}
+
+proto::CommandReply encode_reply(uint64_t command_id, CommandResult result) {
+  proto::CommandReply reply;
+  reply.set_command_id(command_id);
+  reply.set_status_code(to_number(result.status().code()));
+  *reply.mutable_result() =
+      result.ok() ? std::move(*result) : make_message_result(result.status().message());
+  return reply;
+}
+
+}  // namespace
+
+proto::CommandReply Leader::make_reply(uint64_t command_id, CommandResult result) const {
+  proto::CommandReply reply = encode_reply(command_id, std::move(result));
+  reply.set_epoch(to_number(view_.get_draft().get_latest_epoch()));
+  return reply;
+}
+
+void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& command) {
+  const proto::AdminRequest& request = command.request();
+  const uint64_t id = command.command_id();
+  if (needs_administrator(request) && !(sender.role == Role::kClient && sender.is_admin)) {
+    send_reply(runtime_, sender,
+               encode_reply(id, Status(StatusCode::kPermissionDenied,
+                                       "this command needs an administrator's credential")));
+    return;
+  }
+  if (waiters_.size() >= kMaxWaiterCount) return;
+  const auto answer = [&runtime = runtime_, &publisher = context_.publisher, sender,
+                       known_epoch =
+                           Epoch{command.known_epoch()}](const proto::CommandReply& reply) {
+    if (known_epoch != Epoch{}) publisher.send_update(sender, known_epoch);
+    send_reply(runtime, sender, reply);
+  };
+  if (is_query(request)) {
+    const auto reply = std::make_shared<proto::CommandReply>(make_reply(id, run_query(request)));
+    wait_for_commit([this, answer, reply] {
+      context_.log.confirm_leadership([answer, reply](bool is_confirmed) {
+        if (is_confirmed) answer(*reply);
+      });
+    });
+    return;
+  }
+  Draft& draft = view_.get_draft();
+  if (draft.get_tables().replies.contains(id)) {
+    PICKET_COVER("monitor_command_deduplicated");
+  } else if (request.has_change_monitor()) {
+    change_monitor(sender, command);
+    return;
+  } else {
+    draft.add_reply(make_reply(id, run_change(request)));
+    status_time_.reset();
+  }
+  wait_for_commit([answer, reply = draft.get_tables().replies.at(id)] { answer(reply); });
+}
+
+CommandResult Leader::run_query(const proto::AdminRequest& request) {
+  proto::AdminResult result;
+  switch (request.command_case()) {
+    case Command::kGetStatus:
+      *result.mutable_status() = get_status();
+      return result;
+    case Command::kGetGroup:
+      return status_reporter_.describe_group(request.get_group().group());
+    case Command::kListEvents:
+      return status_reporter_.list_events(request.list_events().limit());
+    case Command::kGetScrub:
+      return status_reporter_.describe_scrub();
+    case Command::kCheckStop:
+      return status_reporter_.check_stop(request.check_stop());
+    case Command::kListAccessKeys:
+      for (const auto& [id, key] : view_.get_draft().get_tables().access_keys) {
+        *result.add_access_keys() = key;
+      }
+      return result;
+    case Command::kGetBackup:
+      return make_backup(context_.state);
+    default:
+      return result;
+  }
+}
+
+CommandResult Leader::run_change(const proto::AdminRequest& request) {
+  if (request.has_rebuild()) return rebuilder_.rebuild(request.rebuild());
+  if (view_.get_draft().get_latest_epoch() == Epoch{}) {
+    return Status(StatusCode::kUnavailable, "the cluster does not exist yet: no node has booted");
+  }
+  switch (request.command_case()) {
+    case Command::kCreateBucket:
+      return buckets_.create_bucket(request.create_bucket().name());
+    case Command::kMarkBucket:
+      return buckets_.mark_bucket(request.mark_bucket().name());
+    case Command::kRemoveBucket:
+      return buckets_.remove_bucket(request.remove_bucket());
+    case Command::kUnmarkBucket:
+      return buckets_.unmark_bucket(request.unmark_bucket());
+    case Command::kChangeNodes:
+      return change_nodes(view_, request.change_nodes());
+    case Command::kAcceptLoss:
+      return accept_loss(view_, request.accept_loss().group());
+    case Command::kStartScrub:
+      return start_scrub(view_);
+    case Command::kSetRecoveryPaused:
+      return set_recovery_paused(view_, request.set_recovery_paused());
+    case Command::kChangeSetting:
+      return change_setting(view_, request.change_setting(), context_.validate_setting);
+    case Command::kPutAccessKey:
+      return put_access_key(view_, request.put_access_key());
+    case Command::kRevokeAccessKey:
+      return revoke_access_key(view_, request.revoke_access_key().id());
+    default:
+      return Status(StatusCode::kInvalidArgument,
+                    "the monitors do not know this command; they may be older than the client");
+  }
+}
+
+// The log replicates this change itself. It may end the tenure, so the reply does not depend on it.
+void Leader::change_monitor(const Endpoint& sender, const proto::CommandRequest& command) {
+  const uint64_t id = command.command_id();
+  if (!running_monitor_changes_.insert(id).second) return;
+  const proto::MonitorChange& change = command.request().change_monitor();
+  const std::string text = change.address().empty() ? fmt::format("removed monitor {}", change.id())
+                                                    : fmt::format("monitor {} has the address {:?}",
+                                                                  change.id(), change.address());
+  context_.log.change_monitor(
+      change.id(), change.address(),
+      [this, &runtime = runtime_, lifetime = std::weak_ptr(lifetime_), sender, id,
+       text](const Status& status) {
+        const proto::CommandReply reply =
+            encode_reply(id, status.ok() ? CommandResult(make_message_result(text)) : status);
+        send_reply(runtime, sender, reply);
+        if (lifetime.expired()) return;
+        running_monitor_changes_.erase(id);
+        view_.get_draft().add_reply(reply);
+        if (status.ok()) view_.get_draft().add_event(text);
+      });
+}
+
+}  // namespace picket

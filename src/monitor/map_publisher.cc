@@ -1,0 +1,106 @@
+#include "monitor/map_publisher.h"
+
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReaderLifetime = 15s;
+// An update that a ping does not reflect after this long is sent again.
+constexpr Duration kUpdateTimeout = 900ms;
+// Further readers get answers to their pings, but nothing in between.
+constexpr size_t kMaxReaderCount = size_t{1} << 16;
+
+}  // namespace
+
+void send_monitor_message(Runtime& runtime, const Endpoint& receiver,
+                          proto::MonitorMessage message) {
+  proto::Envelope envelope;
+  *envelope.mutable_monitor() = std::move(message);
+  runtime.send(receiver, Lane::kControl, envelope, {});
+}
+
+proto::MonitorMessage MapPublisher::make_notice() const {
+  proto::MonitorMessage message;
+  proto::MonitorNotice& notice = *message.mutable_notice();
+  if (const auto leader = log_.get_leader()) notice.set_leader(*leader);
+  notice.set_term(log_.get_term());
+  notice.set_epoch(to_number(maps_.get_map().epoch));
+  return message;
+}
+
+void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& ping) {
+  if (sender.role == Role::kNode && !ping.address().empty() &&
+      ping.address().size() <= kMaxAddressBytes) {
+    runtime_.set_address(sender, ping.address());
+  }
+  if (readers_.size() < kMaxReaderCount || readers_.contains(sender)) {
+    Reader& reader = readers_[sender];
+    const Epoch known_epoch{ping.known_epoch()};
+    reader.ping_time = runtime_.get_time();
+    reader.is_subscribed = ping.subscribe();
+    if (known_epoch > reader.sent_epoch || reader.ping_time - reader.send_time >= kUpdateTimeout) {
+      reader.sent_epoch = known_epoch;
+    }
+    if (reader.is_subscribed) send_update(sender, reader.sent_epoch);
+  }
+  proto::MonitorMessage message = make_notice();
+  if (log_.is_leader()) {
+    for (const MonitorAddress& monitor : log_.get_monitors()) {
+      proto::MonitorStatus& entry = *message.mutable_notice()->add_monitors();
+      entry.set_id(monitor.id);
+      entry.set_address(monitor.address);
+    }
+  }
+  send_monitor_message(runtime_, sender, std::move(message));
+}
+
+void MapPublisher::on_connection_lost(const Endpoint& peer) {
+  if (peer.role == Role::kClient) {
+    readers_.erase(peer);
+  } else if (const auto found = readers_.find(peer); found != readers_.end()) {
+    // Its next process starts without a map.
+    found->second = {.ping_time = found->second.ping_time};
+  }
+}
+
+void MapPublisher::send_update(const Endpoint& receiver, Epoch known_epoch) {
+  if (known_epoch >= maps_.get_map().epoch) return;
+  maps_.send_update(runtime_, receiver, known_epoch);
+  if (const auto found = readers_.find(receiver); found != readers_.end()) {
+    found->second.sent_epoch = maps_.get_map().epoch;
+    found->second.send_time = runtime_.get_time();
+  }
+}
+
+void MapPublisher::publish_map() {
+  for (const auto& [endpoint, reader] : readers_) {
+    if (reader.is_subscribed) send_update(endpoint, reader.sent_epoch);
+  }
+  if (!log_.is_leader()) return;
+  for (const auto& [endpoint, reader] : readers_) {
+    if (!reader.is_subscribed) send_notice(endpoint);
+  }
+}
+
+void MapPublisher::announce_leader() {
+  if (!log_.get_leader()) return;
+  for (const auto& [endpoint, reader] : readers_) {
+    if (reader.is_subscribed || log_.is_leader()) send_notice(endpoint);
+  }
+}
+
+void MapPublisher::send_notice(const Endpoint& receiver) {
+  send_monitor_message(runtime_, receiver, make_notice());
+}
+
+void MapPublisher::expire_readers() {
+  const TimePoint now = runtime_.get_time();
+  std::erase_if(readers_, [now](const auto& entry) {
+    return now - entry.second.ping_time > kReaderLifetime;
+  });
+}
+
+}  // namespace picket

@@ -1,0 +1,50 @@
+// Tells nodes and clients of new maps and new leaders. Every monitor does this, and each reader
+// subscribes to one of them, so the cost of a large delta is spread. The leader sends the others a
+// notice of a few bytes, with which they can fetch the map if their own source has failed.
+#pragma once
+
+#include <map>
+
+#include "base/runtime.h"
+#include "map/map_store.h"
+#include "proto/monitor.pb.h"
+#include "raft/replicated_log.h"
+
+namespace picket {
+
+void send_monitor_message(Runtime& runtime, const Endpoint& receiver,
+                          proto::MonitorMessage message);
+
+class MapPublisher {
+ public:
+  MapPublisher(Runtime& runtime, MapStore& maps, const ReplicatedLog& log)
+      : runtime_(runtime), maps_(maps), log_(log) {}
+
+  void on_ping(const Endpoint& sender, const proto::MonitorPing& ping);
+  void on_connection_lost(const Endpoint& peer);
+
+  void publish_map();
+  void announce_leader();
+  void send_notice(const Endpoint& receiver);
+  void send_update(const Endpoint& receiver, Epoch known_epoch);
+  void expire_readers();
+
+  [[nodiscard]] size_t get_reader_count() const { return readers_.size(); }
+
+ private:
+  struct Reader {
+    TimePoint ping_time;
+    bool is_subscribed = false;
+    Epoch sent_epoch{};  // The newest that it has, or that is on its way.
+    TimePoint send_time;
+  };
+
+  [[nodiscard]] proto::MonitorMessage make_notice() const;
+
+  Runtime& runtime_;
+  MapStore& maps_;
+  const ReplicatedLog& log_;
+  std::map<Endpoint, Reader> readers_;
+};
+
+}  // namespace picket

@@ -1,0 +1,262 @@
+#include "monitor/monitor.h"
+
+#include <map>
+
+#include "base/log.h"
+#include "monitor/leader.h"
+#include "monitor_client/monitor_tracker.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStatusInterval = 2s;
+constexpr Duration kReachabilityTimeout = 2s;
+constexpr Duration kHandoverTimeout = 1s;
+constexpr Duration kHandoverPollInterval = 20ms;
+
+class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
+ public:
+  MonitorImpl(Runtime& runtime, const MonitorSettings& settings, Options options)
+      : runtime_(runtime), settings_(settings), options_(std::move(options)) {}
+
+  Status open_log(Disk& disk) {
+    auto opened =
+        ReplicatedLog::open(runtime_, disk, settings_.raft,
+                            {options_.id, options_.monitor_addresses, options_.bootstrap}, *this);
+    if (!opened.ok()) return opened.status();
+    log_ = std::move(*opened);
+    publisher_.emplace(runtime_, state_.get_map_store(), *log_);
+    runtime_.set_handler(this);
+    schedule_housekeeping();
+    return {};
+  }
+
+  void shut_down() override {
+    log_->transfer_leadership();
+    stop_after_handover(is_leader() && log_->get_monitors().size() > 1
+                            ? runtime_.get_time() + kHandoverTimeout
+                            : runtime_.get_time());
+  }
+
+  [[nodiscard]] bool is_leader() const override { return log_->is_leader(); }
+  [[nodiscard]] const ClusterMap& get_map() const override { return state_.get_map(); }
+
+  [[nodiscard]] proto::ClusterStatus get_status() const override {
+    if (leader_) return leader_->get_status();
+    if (log_->get_leader() && status_time_ &&
+        runtime_.get_time() - *status_time_ < 3 * kStatusInterval) {
+      return leader_status_;
+    }
+    proto::ClusterStatus status = describe_map(get_map(), state_.get_tables());
+    status.add_problems(
+        log_->get_leader() ? "this monitor has no recent status from the leader"
+                           : "this monitor knows no leader, so the state of the groups is unknown");
+    complete_status(status);
+    return status;
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    sink.add_gauge("monitor_is_leader", "1 if this monitor leads.", is_leader() ? 1 : 0, "");
+    sink.add_gauge("monitor_has_leader", "1 if this monitor knows a leader.",
+                   log_->get_leader() ? 1 : 0, "");
+    sink.add_gauge("monitor_is_verified", "1 if this monitor's votes count.",
+                   log_->is_verified() ? 1 : 0, "");
+    sink.add_gauge("monitor_term", "The Raft term.", static_cast<double>(log_->get_term()), "");
+    sink.add_gauge("map_epoch", "The newest epoch that this server knows.",
+                   static_cast<double>(to_number(get_map().epoch)), "");
+    sink.add_gauge("monitor_readers", "Nodes and clients in contact with this monitor.",
+                   static_cast<double>(publisher_->get_reader_count()), "");
+    if (leader_) collect_cluster_metrics(sink);
+  }
+
+  void on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                  std::span<const Buffer> bodies) override {
+    if (envelope.has_raft() && sender.role == Role::kMonitor) {
+      if (sender.id <= kMaxMonitorId) heard_times_[sender.id] = runtime_.get_time();
+      log_->on_message(sender, envelope.raft(), bodies);
+    } else if (envelope.has_monitor()) {
+      on_monitor_message(sender, envelope.monitor(), bodies);
+    }
+  }
+
+  void on_connection_lost(const Endpoint& peer, bool refused) override {
+    publisher_->on_connection_lost(peer);
+    if (peer.role == Role::kMonitor) {
+      if (refused) heard_times_.erase(peer.id);
+      log_->on_connection_lost(peer, refused);
+    } else if (leader_) {
+      leader_->on_connection_lost(peer, refused);
+    }
+  }
+
+  void apply_command(std::string_view command) override {
+    proto::StateChange change;
+    if (!change.ParseFromArray(command.data(), static_cast<int>(command.size())) ||
+        change.format_version() != kMonitorStateFormatVersion) {
+      runtime_.stop("the monitors' log holds a command in a format that this build cannot read");
+      return;
+    }
+    // Every monitor skips the same commands, so they stay equal.
+    const Result<MapChange> map_change = state_.apply_change(change);
+    if (!map_change.ok()) {
+      log(LogLevel::kWarning, "skipped a command: {}", map_change.status().message());
+    } else if (!change.map_delta().empty()) {
+      on_map(*map_change);
+    }
+    if (!leader_) return;
+    if (map_change.ok() && change.proposer_id() == leader_->get_proposer_id()) {
+      leader_->on_change_applied();
+    } else {
+      leader_.reset();
+      on_leader_change();
+    }
+  }
+
+  std::string save_snapshot() override {
+    return encode_state(get_map(), state_.get_tables()).SerializeAsString();
+  }
+
+  Status load_snapshot(std::string_view snapshot) override {
+    const Epoch epoch = get_map().epoch;
+    const Result<MapChange> change = state_.load_snapshot(snapshot);
+    if (change.ok() && get_map().epoch != epoch) on_map(*change);
+    return change.status();
+  }
+
+  void on_leader_change() override {
+    if (leader_ && (!log_->is_leader() || leader_->get_term() != log_->get_term())) leader_.reset();
+    if (!leader_ && log_->is_leader()) {
+      leader_ = std::make_unique<Leader>(Leader::Context{
+          runtime_, settings_, state_, *log_, *publisher_, options_.validate_setting,
+          [this](proto::ClusterStatus& status) { complete_status(status); }});
+    }
+    publisher_->announce_leader();
+  }
+
+ private:
+  void on_map(const MapChange& change) {
+    register_node_addresses(runtime_, get_map(), change);
+    publisher_->publish_map();
+    if (options_.on_map) options_.on_map(get_map());
+  }
+
+  void on_monitor_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                          std::span<const Buffer> bodies) {
+    if (sender.role == Role::kMonitor) {
+      if (message.has_cluster_status() && log_->get_leader() == sender.id) {
+        leader_status_ = message.cluster_status();
+        status_time_ = runtime_.get_time();
+      }
+    } else if (message.has_ping()) {
+      publisher_->on_ping(sender, message.ping());
+    } else if (message.has_map_request()) {
+      publisher_->send_update(sender, Epoch{message.map_request().known_epoch()});
+    } else if (leader_) {
+      leader_->on_message(sender, message, bodies);
+    } else {
+      publisher_->send_notice(sender);
+    }
+  }
+
+  void complete_status(proto::ClusterStatus& status) const {
+    if (const auto leader = log_->get_leader()) status.set_monitor_leader(*leader);
+    for (const MonitorAddress& monitor : log_->get_monitors()) {
+      const auto heard = heard_times_.find(monitor.id);
+      proto::MonitorStatus& entry = *status.add_monitors();
+      entry.set_id(monitor.id);
+      entry.set_address(monitor.address);
+      entry.set_is_voter(monitor.is_voter);
+      entry.set_is_reachable(monitor.id == options_.id ||
+                             (heard != heard_times_.end() &&
+                              runtime_.get_time() - heard->second < kReachabilityTimeout));
+      if (leader_ && !entry.is_reachable()) {
+        status.add_problems(fmt::format("monitor {} does not answer", monitor.id));
+      } else if (leader_ && !monitor.is_voter) {
+        status.add_problems(fmt::format("monitor {} is still catching up", monitor.id));
+      }
+    }
+    const proto::GroupCounts& groups = status.groups();
+    const bool is_serving = groups.total() > 0 && groups.active() == groups.total();
+    status.set_health(!is_serving ? "error" : status.problems().empty() ? "ok" : "warning");
+  }
+
+  void collect_cluster_metrics(MetricSink& sink) const {
+    const proto::ClusterStatus& status = leader_->get_status();
+    const auto add_nodes = [&](std::string_view label, const auto& matches) {
+      sink.add_gauge("cluster_nodes", "Nodes in each state.",
+                     static_cast<double>(std::ranges::count_if(status.nodes(), matches)), label);
+    };
+    add_nodes(R"(state="up")", [](const auto& node) { return node.up(); });
+    add_nodes(R"(state="down")", [](const auto& node) { return !node.up(); });
+    add_nodes(R"(state="out")", [](const auto& node) { return !node.in(); });
+    add_nodes(R"(state="slow")", [](const auto& node) { return node.slow(); });
+    const proto::GroupCounts& groups = status.groups();
+    const auto add_groups = [&](std::string_view label, uint32_t count) {
+      sink.add_gauge("cluster_groups", "Groups in each state.", count, label);
+    };
+    add_groups(R"(state="total")", groups.total());
+    add_groups(R"(state="active")", groups.active());
+    add_groups(R"(state="inactive")", groups.total() - groups.active());
+    add_groups(R"(state="clean")", groups.clean());
+    add_groups(R"(state="degraded")", groups.degraded());
+    add_groups(R"(state="moving")", groups.moving());
+    sink.add_gauge("cluster_unreachable_monitors", "Monitors that the leader does not hear.",
+                   static_cast<double>(std::ranges::count(status.monitors(), false,
+                                                          &proto::MonitorStatus::is_reachable)),
+                   "");
+    sink.add_gauge("cluster_missing_bodies", "Bodies that replicas still have to copy.",
+                   static_cast<double>(status.recovery().missing_body_count()), "");
+    sink.add_gauge("cluster_recovery_bytes_per_second", "The rate of recovery.",
+                   status.recovery().bytes_per_s(), "");
+    sink.add_counter("cluster_primary_changes_total", "Changes of primary in this leader's tenure.",
+                     static_cast<double>(leader_->get_primary_change_count()), "");
+  }
+
+  void schedule_housekeeping() {
+    runtime_.start_timer(kStatusInterval, [this] {
+      schedule_housekeeping();
+      publisher_->expire_readers();
+      if (!leader_) return;
+      proto::Envelope envelope;
+      *envelope.mutable_monitor()->mutable_cluster_status() = leader_->get_status();
+      for (const MonitorAddress& monitor : log_->get_monitors()) {
+        if (monitor.id == options_.id) continue;
+        runtime_.send(make_monitor_endpoint(monitor.id), Lane::kBackground, envelope, {});
+      }
+    });
+  }
+
+  void stop_after_handover(TimePoint deadline) {
+    const std::optional<uint32_t> leader = log_->get_leader();
+    if ((leader && leader != options_.id) || runtime_.get_time() >= deadline) {
+      runtime_.stop("");
+    } else {
+      runtime_.start_timer(kHandoverPollInterval, [=, this] { stop_after_handover(deadline); });
+    }
+  }
+
+  Runtime& runtime_;
+  const MonitorSettings& settings_;
+  Options options_;
+  MonitorState state_;
+  std::unique_ptr<ReplicatedLog> log_;
+  std::optional<MapPublisher> publisher_;
+  std::unique_ptr<Leader> leader_;
+  std::map<uint64_t, TimePoint> heard_times_;  // Of the other monitors.
+  proto::ClusterStatus leader_status_;
+  std::optional<TimePoint> status_time_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Monitor>> Monitor::start(Runtime& runtime, Disk& disk,
+                                                const MonitorSettings& settings, Options options) {
+  auto monitor = std::make_unique<MonitorImpl>(runtime, settings, std::move(options));
+  if (Status status = monitor->open_log(disk); !status.ok()) return status;
+  return std::unique_ptr<Monitor>(std::move(monitor));
+}
+
+}  // namespace picket

@@ -1,0 +1,61 @@
+#include "monitor/monitor_settings.h"
+
+#include "map/cluster_map.h"
+
+namespace picket {
+
+void MonitorSettings::register_settings(SettingRegistry& registry) {
+  constexpr uint64_t kMinuteMs = 60'000;
+  constexpr uint64_t kMonthMs = kMinuteMs * 60 * 24 * 30;
+  raft.register_settings(registry);
+  registry
+      .add("group_count", group_count, 0, kMaxGroupCount,
+           "Placement groups of a new cluster. 0 gives each initial node about 200 replicas.")
+      .is_tunable = false;
+  registry.add("initial_node_count", initial_node_count, kReplicaCount, kMaxNodeCount,
+               "Nodes that must have booted before the groups are created.");
+
+  registry.add("epoch_interval_ms", epoch_interval, 0, 10'000,
+               "Least time between two epochs. Changes within it are batched.");
+  registry.add("report_timeout_ms", report_timeout, 600, kMinuteMs,
+               "Time without a report after which the leader counts a node as silent.");
+  registry.add("start_grace_ms", start_grace, 0, 10 * kMinuteMs,
+               "Time after a boot or a cold start in which accusations alone mark no node down.");
+  registry.add("discount_accusers", discount_accusers,
+               "Requires more evidence against a node that the leader still hears.");
+  registry.add("replace_unreachable_primaries", replace_unreachable_primaries,
+               "Replaces a primary that is cut off from its backups, even if others reach it.");
+  registry.add("flap_backoff_ms", flap_backoff, 0, 60 * kMinuteMs,
+               "Time without the primary role after a failure. Each repeat quadruples it.");
+  registry.add("primary_returns_per_s", primary_returns_per_s, 0, kMaxGroupCount,
+               "Primary roles that move to their preferred node, per node. 0 is unlimited.");
+
+  registry.add("demote_slow_disks", demote_slow_disks,
+               "Takes the primary roles from a node whose disk is much slower than its peers'.");
+  registry.add("slow_disk_tail_floor_ms", slow_disk_tail_floor, 1, kMinuteMs,
+               "A disk operation faster than this is never evidence of a slow disk.");
+  registry.add("slow_disk_median_floor_ms", slow_disk_median_floor, 1, kMinuteMs,
+               "A median disk latency below this is never evidence of a slow disk.");
+  registry.add("slow_disk_ratio", slow_disk_ratio, 1, 1000,
+               "Factor by which a slow disk's latency exceeds that of the median node.");
+  registry.add("slow_disk_max_fraction", slow_disk_max_fraction, 0, 1,
+               "Largest share of the nodes that may be marked slow. One node always may.");
+  registry.add("slow_disk_restore_delay_ms", slow_disk_restore_delay, 0, kMonthMs,
+               "Time of normal latency after which a slow disk is restored. Repeats double it.");
+  registry.add("slow_disk_drain_delay_ms", slow_disk_drain_delay, 0, kMonthMs,
+               "Time after which a disk that stays slow is marked out. 0 is never.");
+
+  registry.add("mark_out_delay_ms", mark_out_delay, 0, kMonthMs,
+               "Time after which the replicas of a down node are copied elsewhere. 0 is never.");
+  registry.add("long_down_delay_ms", long_down_delay, 1000, kMonthMs,
+               "Time after which two restarted replicas may activate without a down third one.");
+  registry.add("max_moves_per_node", max_moves_per_node, 0, kMaxGroupCount,
+               "Groups that a node receives, or sends as primary, at a time. 0 is unlimited.");
+
+  registry.add("store_position_interval_ms", store_position_interval, 100, 10 * kMinuteMs,
+               "Interval at which the nodes' reported store positions are replicated.");
+  registry.add("bucket_mark_timeout_ms", bucket_mark_timeout, 1000, 60 * kMinuteMs,
+               "Time after which an unfinished bucket deletion is abandoned.");
+}
+
+}  // namespace picket

@@ -1,0 +1,113 @@
+#include "monitor/monitor_state.h"
+
+#include <fmt/format.h>
+
+#include "map/map_codec.h"
+#include "map/placement.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxEventCount = 4096;
+// Far more commands than the monitors execute while one client retries.
+constexpr size_t kMaxReplyCount = 8192;
+
+}  // namespace
+
+void MonitorTables::put_access_key(const proto::AccessKey& key) {
+  if (key.secret().empty()) {
+    access_keys.erase(key.id());
+  } else {
+    access_keys[key.id()] = key;
+  }
+}
+
+void MonitorTables::add_event(const proto::Event& event) {
+  events.push_back(event);
+  if (events.size() > kMaxEventCount) events.pop_front();
+}
+
+void MonitorTables::add_reply(const proto::CommandReply& reply) {
+  if (!replies.emplace(reply.command_id(), reply).second) return;
+  reply_order.push_back(reply.command_id());
+  if (reply_order.size() > kMaxReplyCount) {
+    replies.erase(reply_order.front());
+    reply_order.pop_front();
+  }
+}
+
+proto::StateChange encode_state(const ClusterMap& map, const MonitorTables& tables) {
+  proto::StateChange state;
+  state.set_format_version(kMonitorStateFormatVersion);
+  state.set_sequence(tables.sequence);
+  if (map.epoch != Epoch{}) state.set_map_delta(encode_map_snapshot(map));
+  for (const proto::NodeDetails& details : tables.nodes) *state.add_nodes() = details;
+  for (uint32_t group = 0; group < tables.preferred_primaries.size(); ++group) {
+    state.add_preferred_primaries(group);
+    state.add_preferred_primaries(to_number(tables.preferred_primaries[group]));
+  }
+  for (const auto& [id, key] : tables.access_keys) *state.add_access_keys() = key;
+  for (const proto::Event& event : tables.events) *state.add_events() = event;
+  for (const uint64_t id : tables.reply_order) *state.add_replies() = tables.replies.at(id);
+  return state;
+}
+
+Result<MapChange> MonitorState::apply_change(const proto::StateChange& change) {
+  if (change.sequence() != tables_.sequence + 1) {
+    return Status(StatusCode::kConditionFailed, fmt::format("state change {} does not follow {}",
+                                                            change.sequence(), tables_.sequence));
+  }
+  Result<MapChange> map_change = apply_map(change);
+  if (map_change.ok()) apply_tables(change);
+  return map_change;
+}
+
+Result<MapChange> MonitorState::load_snapshot(std::string_view snapshot) {
+  proto::StateChange state;
+  if (!state.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size()))) {
+    return Status(StatusCode::kCorruption, "the monitor snapshot is malformed");
+  }
+  Result<MapChange> map_change = apply_map(state);
+  // The commands between this state and the snapshot may have issued no epoch.
+  if (map_change.status().code() == StatusCode::kConditionFailed) map_change = MapChange();
+  if (map_change.ok()) {
+    tables_ = {};
+    apply_tables(state);
+  }
+  return map_change;
+}
+
+Result<MapChange> MonitorState::apply_map(const proto::StateChange& change) {
+  if (change.format_version() != kMonitorStateFormatVersion) {
+    return Status(StatusCode::kCorruption,
+                  fmt::format("the monitor state has format version {}, and this build reads {}",
+                              change.format_version(), kMonitorStateFormatVersion));
+  }
+  if (change.map_delta().empty()) return MapChange();
+  return maps_.apply_delta(change.map_delta());
+}
+
+void MonitorState::apply_tables(const proto::StateChange& change) {
+  const ClusterMap& map = get_map();
+  tables_.sequence = change.sequence();
+  while (tables_.nodes.size() < map.nodes.size()) {
+    const size_t node = tables_.nodes.size();
+    tables_.nodes.emplace_back().set_node(node);
+  }
+  tables_.preferred_primaries.resize(map.groups.size(), kNoNode);
+  for (const proto::NodeDetails& details : change.nodes()) {
+    if (details.node() < map.nodes.size()) tables_.nodes[details.node()] = details;
+  }
+  for (int index = 0; index + 1 < change.preferred_primaries_size(); index += 2) {
+    const uint32_t group = change.preferred_primaries(index);
+    const uint32_t node = change.preferred_primaries(index + 1);
+    if (group < map.groups.size() && node < map.nodes.size()) {
+      tables_.preferred_primaries[group] = NodeId{node};
+    }
+  }
+  for (const proto::AccessKey& key : change.access_keys()) tables_.put_access_key(key);
+  for (const proto::Event& event : change.events()) tables_.add_event(event);
+  for (const proto::CommandReply& reply : change.replies()) tables_.add_reply(reply);
+}
+
+}  // namespace picket

@@ -1,0 +1,55 @@
+// The state that the monitors replicate: the cluster map, and the tables that stay with them.
+// Applying a command makes no decision; the leader made them all when it built the StateChange.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "map/map_store.h"
+#include "picket/result.h"
+#include "proto/monitor_state.pb.h"
+
+namespace picket {
+
+inline constexpr uint32_t kMonitorStateFormatVersion = 1;
+
+struct MonitorTables {
+  uint64_t sequence = 0;                    // Of the last StateChange.
+  std::vector<proto::NodeDetails> nodes;    // As long as ClusterMap::nodes.
+  std::vector<NodeId> preferred_primaries;  // As long as ClusterMap::groups.
+  std::map<std::string, proto::AccessKey> access_keys;
+  std::deque<proto::Event> events;                  // The newest ones.
+  std::map<uint64_t, proto::CommandReply> replies;  // The newest ones, by command id.
+  std::deque<uint64_t> reply_order;
+
+  void put_access_key(const proto::AccessKey& key);
+  void add_event(const proto::Event& event);
+  void add_reply(const proto::CommandReply& reply);
+};
+
+// Returns the StateChange that leads from the empty state to `map` and `tables`.
+proto::StateChange encode_state(const ClusterMap& map, const MonitorTables& tables);
+
+class MonitorState {
+ public:
+  [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_map(); }
+  [[nodiscard]] const MonitorTables& get_tables() const { return tables_; }
+  MapStore& get_map_store() { return maps_; }
+
+  // Applies all of `change`, or fails and applies nothing.
+  Result<MapChange> apply_change(const proto::StateChange& change);
+  // Replaces the state with a serialized result of encode_state(), which must not be older.
+  Result<MapChange> load_snapshot(std::string_view snapshot);
+
+ private:
+  Result<MapChange> apply_map(const proto::StateChange& change);
+  void apply_tables(const proto::StateChange& change);
+
+  MapStore maps_;
+  MonitorTables tables_;
+};
+
+}  // namespace picket

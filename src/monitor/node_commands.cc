@@ -1,0 +1,229 @@
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "base/test_hooks.h"
+#include "monitor/admin_commands.h"
+#include "monitor/membership_change.h"
+#include "monitor/node_lifecycle.h"
+
+namespace picket {
+namespace {
+
+constexpr uint64_t kMaxMaintenanceMs = uint64_t{7} * 24 * 3600 * 1000;
+
+Status validate_range(std::string_view name, double value, double minimum, double maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return {StatusCode::kInvalidArgument,
+          fmt::format("{} must be from {} to {}, not {}", name, minimum, maximum, value)};
+}
+
+Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) {
+  for (const NodeId id : nodes) {
+    if (const size_t group_count = view.get_node(id).groups.size(); group_count > 0) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} still holds replicas of {} groups; drain it first",
+                          to_number(id), group_count)};
+    }
+    if (view.get_map().get_node(id).up) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} is still up; stop it first", to_number(id))};
+    }
+  }
+  return {};
+}
+
+Status validate_change(const ClusterView& view, const proto::NodeChange& change,
+                       std::span<const NodeId> nodes) {
+  switch (change.action()) {
+    case proto::NODE_MARK_OUT:
+    case proto::NODE_MARK_IN:
+    case proto::NODE_END_MAINTENANCE:
+      return {};
+    case proto::NODE_DRAIN: {
+      const Status status = check_spare_capacity(view, nodes);
+      return status.ok() ? status : Status(status.code(), "cannot drain: " + status.message());
+    }
+    case proto::NODE_REMOVE:
+      return validate_removal(view, nodes);
+    case proto::NODE_SET_WEIGHT:
+      return validate_range("weight", change.value(), 0, kMaxNodeWeight);
+    case proto::NODE_SET_PRIMARY_AFFINITY:
+      return validate_range("primary affinity", change.value(), 0, kMaxPrimaryAffinity);
+    case proto::NODE_START_MAINTENANCE:
+      return validate_range("duration_ms", static_cast<double>(change.duration_ms()), 1,
+                            kMaxMaintenanceMs);
+    default:
+      return {StatusCode::kInvalidArgument,
+              fmt::format("unknown node action {}", static_cast<int>(change.action()))};
+  }
+}
+
+void remove_node(ClusterView& view, NodeId id) {
+  view.reset_node(id);
+  Draft& draft = view.get_draft();
+  proto::NodeDetails details;
+  details.set_node(to_number(id));
+  details.set_last_incarnation(view.get_map().get_node(id).incarnation);
+  draft.edit_details(id) = details;
+  draft.edit_node(id) = {};
+  view.request_placement(true);
+}
+
+// Returns what was done, for the event log, unless that has been logged.
+std::string apply_change(ClusterView& view, const proto::NodeChange& change, NodeId id) {
+  Draft& draft = view.get_draft();
+  switch (change.action()) {
+    case proto::NODE_MARK_OUT:
+    case proto::NODE_DRAIN:
+      mark_node_out(view, id, proto::OUT_OPERATOR, "an operator asked for it");
+      return {};
+    case proto::NODE_MARK_IN:
+      mark_node_in(view, id);
+      // A node that is still down gets another mark_out_delay.
+      view.get_node(id).transition_time = view.get_time();
+      return {};
+    case proto::NODE_REMOVE:
+      remove_node(view, id);
+      return "was removed";
+    case proto::NODE_SET_WEIGHT:
+      draft.edit_node(id).weight = change.value();
+      view.request_placement(true);
+      return fmt::format("has weight {}", change.value());
+    case proto::NODE_SET_PRIMARY_AFFINITY:
+      draft.edit_details(id).set_primary_affinity(change.value());
+      view.request_placement(false);
+      return fmt::format("has primary affinity {}", change.value());
+    case proto::NODE_START_MAINTENANCE:
+      draft.edit_details(id).set_maintenance_remaining_ms(change.duration_ms());
+      view.get_node(id).maintenance_end_time =
+          view.get_time() + std::chrono::milliseconds(change.duration_ms());
+      view.mark_groups_dirty(id);
+      return fmt::format("is in maintenance for {} s", change.duration_ms() / 1000);
+    default:
+      draft.edit_details(id).set_maintenance_remaining_ms(0);
+      return "is no longer in maintenance";
+  }
+}
+
+// Returns the replica that is up and likely to hold the most.
+std::optional<Member> find_best_survivor(const ClusterView& view, GroupId group) {
+  const GroupRecord& record = view.get_map().get_group(group);
+  const auto get_progress = [&](Member member) {
+    const auto& replicas = view.get_group(group).replicas;
+    const auto found = std::ranges::find(replicas, member, &ReplicaObservation::member);
+    return std::tuple(found != replicas.end() ? found->durable_sequence : 0,
+                      member.node == record.primary);
+  };
+  std::optional<Member> best;
+  const auto consider = [&](const auto& list) {
+    for (const Member& member : list) {
+      if (view.is_available(member) && (!best || get_progress(member) > get_progress(*best))) {
+        best = member;
+      }
+    }
+  };
+  consider(record.members);
+  consider(record.next_members);
+  if (!best) consider(record.learners);
+  if (!best) consider(record.former_members);
+  return best;
+}
+
+std::optional<Member> find_fresh_node(const ClusterView& view) {
+  std::optional<Member> best;
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeRecord& record = view.get_map().get_node(id);
+    if (record.up && record.in &&
+        (!best || view.get_node(id).groups.size() < view.get_node(best->node).groups.size())) {
+      best = {id, record.incarnation};
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+Result<std::vector<NodeId>> select_nodes(const ClusterView& view,
+                                         const proto::NodeSelector& selector) {
+  std::set<NodeId> nodes;
+  for (const uint32_t node : selector.nodes()) {
+    if (!view.has_node(node)) {
+      return Status(StatusCode::kNotFound, fmt::format("node {} does not exist", node));
+    }
+    nodes.insert(NodeId{node});
+  }
+  for (const uint32_t rack : std::set(selector.racks().begin(), selector.racks().end())) {
+    bool has_node = false;
+    for (const NodeId id : view.get_node_ids()) {
+      if (view.get_map().get_node(id).rack != rack) continue;
+      nodes.insert(id);
+      has_node = true;
+    }
+    if (!has_node) return Status(StatusCode::kNotFound, fmt::format("rack {} has no node", rack));
+  }
+  if (nodes.empty()) return Status(StatusCode::kInvalidArgument, "no node or rack was named");
+  return std::vector(nodes.begin(), nodes.end());
+}
+
+Status validate_group(const ClusterView& view, uint32_t group) {
+  if (group < view.get_map().groups.size()) return {};
+  return {StatusCode::kNotFound, fmt::format("group {} does not exist; the cluster has {} groups",
+                                             group, view.get_map().groups.size())};
+}
+
+CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change) {
+  const Result<std::vector<NodeId>> nodes = select_nodes(view, change.selector());
+  if (!nodes.ok()) return nodes.status();
+  if (Status status = validate_change(view, change, *nodes); !status.ok()) return status;
+  for (const NodeId id : *nodes) {
+    const std::string event = apply_change(view, change, id);
+    if (!event.empty()) view.get_draft().add_event(fmt::format("node {} {}", to_number(id), event));
+  }
+  return make_message_result(nodes->size() == 1 ? view.get_draft().get_tables().events.back().text()
+                                                : fmt::format("changed {} nodes", nodes->size()));
+}
+
+CommandResult accept_loss(ClusterView& view, uint32_t group_number) {
+  if (Status status = validate_group(view, group_number); !status.ok()) return status;
+  const GroupId group{group_number};
+  const ClusterMap& map = view.get_map();
+  const GroupRecord old = map.get_group(group);
+  const auto is_available = [&](Member member) { return view.is_available(member); };
+  // Two members that are up lose nothing by waiting, unless their primary says that they cannot.
+  const GroupObservation& observation = view.get_group(group);
+  const bool is_blocked = observation.interval_epoch == old.interval_epoch &&
+                          observation.phase == proto::GROUP_QUERYING &&
+                          !std::ranges::all_of(old.members, is_available);
+  if (view.has_available_majority(old.members) && !is_blocked) {
+    return Status(
+        StatusCode::kConditionFailed,
+        fmt::format("group {} is not lost: a majority of its members is up", group_number));
+  }
+  const std::optional<Member> survivor = find_best_survivor(view, group);
+  const std::optional<Member> member = survivor ? survivor : find_fresh_node(view);
+  if (!member) return Status(StatusCode::kUnavailable, "no node is up and in");
+
+  PICKET_COVER("loss_accepted");
+  GroupRecord record{.primary = member->node,
+                     .loss_epoch = view.get_draft().get_next_epoch(),
+                     .members = {*member}};
+  const auto keep_others = [&](const auto& list) {
+    for (const Member& other : list) {
+      if (other != *member) add_former_member(map, other, record);
+    }
+  };
+  keep_others(old.former_members);
+  keep_others(old.learners);
+  keep_others(old.next_members);
+  keep_others(old.members);
+  view.update_group(group, std::move(record), /*restarts_interval=*/true);
+  view.request_placement(true);
+  const std::string text =
+      fmt::format("accepted the loss of group {}: it continues {} node {}", group_number,
+                  survivor ? "from the replica on" : "empty, on", to_number(member->node));
+  view.get_draft().add_event(text);
+  return make_message_result(text);
+}
+
+}  // namespace picket

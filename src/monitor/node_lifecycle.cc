@@ -1,0 +1,245 @@
+#include "monitor/node_lifecycle.h"
+
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kMaxFlapCount = 4;
+// A node that stays up for this many times flap_backoff, after its backoff, is forgiven.
+constexpr int kFlapMemoryFactor = 60;
+constexpr double kMaxFillAfterMarkOut = 0.85;
+
+Duration get_backoff(const ClusterView& view, NodeId node) {
+  const uint32_t count = std::min(view.get_draft().get_details(node).flap_count(), kMaxFlapCount);
+  return count == 0 ? 0s : view.get_settings().flap_backoff * (1 << (2 * (count - 1)));
+}
+
+void set_up(ClusterView& view, NodeId id) {
+  NodeRecord& record = view.get_draft().edit_node(id);
+  record.up = true;
+  record.long_down = false;
+  record.down_since_epoch = {};
+  NodeObservation& node = view.get_node(id);
+  node.up_epoch = view.get_draft().get_next_epoch();
+  node.transition_time = view.get_time();
+  node.backoff_end_time = view.get_time() + get_backoff(view, id);
+  view.mark_groups_dirty(id);
+  view.request_placement(false);
+  if (view.get_draft().get_details(id).out_reason() == proto::OUT_DOWN) mark_node_in(view, id);
+}
+
+void persist_store_position(ClusterView& view, NodeId id) {
+  const uint64_t position = view.get_node(id).store_position;
+  if (position > view.get_draft().get_details(id).store_position()) {
+    view.get_draft().edit_details(id).set_store_position(position);
+  }
+}
+
+// Marks out the nodes that have been down too long, unless copying their replicas cannot help.
+void mark_out_failed_nodes(ClusterView& view) {
+  const Duration delay = view.get_settings().mark_out_delay;
+  if (delay == 0s) return;
+  std::vector<NodeId> failed;
+  bool is_due = false;
+  size_t node_count = 0;
+  size_t up_count = 0;
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeRecord& record = view.get_map().get_node(id);
+    if (!record.in) continue;
+    ++node_count;
+    up_count += record.up ? 1 : 0;
+    if (record.up || view.is_in_maintenance(id)) continue;
+    // The nodes of a rack go down within moments of each other, and should move in one plan.
+    const Duration down_time = view.get_time() - view.get_node(id).transition_time;
+    if (down_time >= delay) failed.push_back(id);
+    is_due |= down_time >= delay + std::min<Duration>(delay / 10, 1s);
+  }
+  if (!is_due) return;
+  if (2 * up_count <= node_count || !check_spare_capacity(view, failed).ok()) {
+    PICKET_COVER("mark_out_withheld");
+    return;
+  }
+  for (const NodeId id : failed) {
+    mark_node_out(view, id, proto::OUT_DOWN, fmt::format("it has been down for {} s", delay / 1s));
+  }
+}
+
+}  // namespace
+
+void boot_node(ClusterView& view, const proto::BootRequest& request) {
+  Draft& draft = view.get_draft();
+  const NodeId id{request.node()};
+  NodeRecord& record = draft.edit_node(id);
+  const NodeRecord old = record;
+  if (old.incarnation != 0) persist_store_position(view, id);
+  view.reset_node(id);
+  proto::NodeDetails& details = draft.edit_details(id);
+
+  const bool has_same_disk =
+      old.incarnation != 0 && request.cluster_id() != 0 && request.incarnation() == old.incarnation;
+  if (!has_same_disk && (old.incarnation == 0 || !PICKET_WEAKENED("reuse_incarnation"))) {
+    record.incarnation =
+        std::max({details.last_incarnation(), old.incarnation, request.incarnation()}) + 1;
+    record.slow = false;
+    details.set_flap_count(0);
+  }
+  record.boot_id = BootId{to_number(draft.get_next_epoch())};
+  record.address = request.address();
+  record.rack = request.rack();
+  if (old.incarnation == 0 || details.configured_weight() != request.weight()) {
+    record.weight = request.weight();
+  }
+  if (!has_same_disk || record.rack != old.rack || record.weight != old.weight ||
+      details.host() != request.host()) {
+    view.request_placement(true);
+  }
+  details.set_host(request.host());
+  details.set_configured_weight(request.weight());
+  details.set_last_incarnation(record.incarnation);
+  details.set_boot_nonce(request.nonce());
+  details.set_previous_boot_id(to_number(old.boot_id));
+  details.set_previous_store_position(details.store_position());
+  details.set_store_position(0);
+
+  const char* disk = has_same_disk || old.incarnation == 0 ? ""
+                     : request.incarnation() == 0          ? " with an empty disk"
+                                                           : " with the disk of a retired member";
+  draft.add_event(
+      fmt::format("node {} booted{} as incarnation {}", request.node(), disk, record.incarnation));
+  record.in |= old.incarnation == 0;
+  if (!has_same_disk && details.out_reason() == proto::OUT_SLOW) mark_node_in(view, id);
+  set_up(view, id);
+  for (const GroupId group : view.get_node(id).groups) {
+    const GroupRecord& current = view.get_map().get_group(group);
+    if (current.primary == id && !PICKET_WEAKENED("keep_interval_across_boot")) {
+      view.update_group(group, current, /*restarts_interval=*/true);
+    }
+  }
+}
+
+proto::BootReply make_boot_reply(const ClusterView& view, NodeId node) {
+  const NodeRecord& record = view.get_map().get_node(node);
+  const proto::NodeDetails& details = view.get_draft().get_details(node);
+  proto::BootReply reply;
+  reply.set_nonce(details.boot_nonce());
+  reply.set_cluster_id(view.get_map().cluster_id);
+  reply.set_incarnation(record.incarnation);
+  reply.set_boot_id(to_number(record.boot_id));
+  reply.set_previous_boot_id(details.previous_boot_id());
+  reply.set_reported_store_position(details.previous_store_position());
+  return reply;
+}
+
+void mark_node_down(ClusterView& view, NodeId id, const std::string& reason) {
+  Draft& draft = view.get_draft();
+  NodeRecord& record = draft.edit_node(id);
+  record.up = false;
+  record.down_since_epoch = draft.get_next_epoch();
+  view.get_node(id).transition_time = view.get_time();
+  if (!view.get_node(id).is_stopping && !view.is_in_maintenance(id)) penalize_node(view, id);
+  persist_store_position(view, id);
+  view.mark_groups_dirty(id);
+  draft.add_event(fmt::format("node {} is down: {}", to_number(id), reason));
+}
+
+void mark_node_up(ClusterView& view, NodeId id) {
+  set_up(view, id);
+  view.get_draft().add_event(fmt::format("node {} is up again", to_number(id)));
+}
+
+void mark_node_out(ClusterView& view, NodeId id, proto::OutReason reason,
+                   const std::string& explanation) {
+  view.get_draft().edit_node(id).in = false;
+  view.get_draft().edit_details(id).set_out_reason(reason);
+  view.get_draft().add_event(fmt::format("node {} is out: {}", to_number(id), explanation));
+  view.request_placement(true);
+}
+
+void mark_node_in(ClusterView& view, NodeId id) {
+  view.get_draft().edit_node(id).in = true;
+  view.get_draft().edit_details(id).set_out_reason(proto::OUT_NONE);
+  view.get_draft().add_event(fmt::format("node {} is in", to_number(id)));
+  view.request_placement(true);
+}
+
+void penalize_node(ClusterView& view, NodeId id) {
+  proto::NodeDetails& details = view.get_draft().edit_details(id);
+  details.set_flap_count(std::min(details.flap_count() + 1, kMaxFlapCount));
+  view.get_node(id).backoff_end_time = view.get_time() + get_backoff(view, id);
+}
+
+Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving) {
+  size_t remaining_count = 0;
+  size_t reporting_count = 0;
+  size_t holder_count = 0;
+  double capacity_bytes = 0;
+  double live_bytes = 0;
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeRecord& record = view.get_map().get_node(id);
+    const proto::DiskReport& disk = view.get_node(id).disk;
+    if (!record.in || record.weight == 0) continue;
+    ++holder_count;
+    if (!record.up || std::ranges::find(leaving, id) != leaving.end()) continue;
+    ++remaining_count;
+    reporting_count += disk.capacity_bytes() > 0 ? 1 : 0;
+    capacity_bytes += static_cast<double>(disk.capacity_bytes());
+    live_bytes += static_cast<double>(disk.live_bytes());
+  }
+  if (remaining_count < kReplicaCount) {
+    return {StatusCode::kConditionFailed,
+            fmt::format("{} other nodes are up and in, and {} are needed", remaining_count,
+                        kReplicaCount)};
+  }
+  // A node that is down reports nothing, so assume that it holds as much as the others.
+  const double growth = 1 + static_cast<double>(std::min(leaving.size(), holder_count)) /
+                                static_cast<double>(remaining_count);
+  if (reporting_count > 0 && live_bytes * growth > kMaxFillAfterMarkOut * capacity_bytes) {
+    return {StatusCode::kNoSpace,
+            fmt::format("the other nodes would be {:.0f}% full, and the limit is {:.0f}%",
+                        100 * live_bytes * growth / capacity_bytes, 100 * kMaxFillAfterMarkOut)};
+  }
+  return {};
+}
+
+void run_node_timers(ClusterView& view) {
+  const MonitorSettings& settings = view.get_settings();
+  Draft& draft = view.get_draft();
+  const TimePoint now = view.get_time();
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeRecord& record = view.get_map().get_node(id);
+    const NodeObservation& node = view.get_node(id);
+    if (!record.up && !record.long_down &&
+        (now - node.transition_time >= settings.long_down_delay ||
+         PICKET_WEAKENED("long_down_at_once"))) {
+      draft.edit_node(id).long_down = true;
+      draft.add_event(fmt::format("node {} has been down for {} s: groups no longer wait for it",
+                                  to_number(id), settings.long_down_delay / 1s));
+    }
+    if (view.is_in_maintenance(id) && now >= node.maintenance_end_time) {
+      draft.edit_details(id).set_maintenance_remaining_ms(0);
+      draft.add_event(fmt::format("the maintenance of node {} has expired", to_number(id)));
+    }
+    if (record.up && draft.get_details(id).flap_count() > 0 &&
+        now - node.backoff_end_time >= kFlapMemoryFactor * settings.flap_backoff) {
+      draft.edit_details(id).set_flap_count(0);
+    }
+  }
+  mark_out_failed_nodes(view);
+}
+
+void persist_observations(ClusterView& view) {
+  for (const NodeId id : view.get_node_ids()) {
+    persist_store_position(view, id);
+    if (!view.is_in_maintenance(id)) continue;
+    const Duration remaining = view.get_node(id).maintenance_end_time - view.get_time();
+    view.get_draft().edit_details(id).set_maintenance_remaining_ms(
+        std::max<int64_t>(remaining / 1ms, 1));
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,31 @@
+// The transitions of a node's record, and the timers that cause some of them.
+#pragma once
+
+#include <string>
+
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+// Announces a new process of `request.node()`, as up (S1, S3). The request must be valid.
+void boot_node(ClusterView& view, const proto::BootRequest& request);
+// Describes the current boot of `node`.
+proto::BootReply make_boot_reply(const ClusterView& view, NodeId node);
+
+void mark_node_down(ClusterView& view, NodeId node, const std::string& reason);
+void mark_node_up(ClusterView& view, NodeId node);
+void mark_node_out(ClusterView& view, NodeId node, proto::OutReason reason,
+                   const std::string& explanation);
+void mark_node_in(ClusterView& view, NodeId node);
+// Keeps primary roles from `node` for a time that grows with each recent failure.
+void penalize_node(ClusterView& view, NodeId node);
+
+// Fails, with the cause, if the nodes that are up and in cannot take the replicas of `leaving`.
+Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving);
+
+// Applies long_down (S15 c), mark-out, the expiry of maintenance and the decay of penalties.
+void run_node_timers(ClusterView& view);
+// Copies the store positions (S14) and the remaining maintenance times to the replicated state.
+void persist_observations(ClusterView& view);
+
+}  // namespace picket

@@ -1,0 +1,53 @@
+// Keeps each group's target nodes and preferred primary current, and creates the groups. Placement
+// runs on a background thread, from the members that the groups have or are about to have, so a new
+// leader continues its predecessor's moves without a stored plan.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "map/placement.h"
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+class Planner {
+ public:
+  explicit Planner(ClusterView& view) : view_(view) {}
+
+  // Adopts a finished placement, and starts the next if one was requested.
+  void update_plan();
+
+  // False while the targets are about to change. No move should start then.
+  [[nodiscard]] bool is_plan_current() const {
+    return !job_ && !view_.get_placement_request().is_pending;
+  }
+  // Whether `group` has its target nodes and nothing else, in a plan that knows the capacity.
+  [[nodiscard]] bool is_placed(GroupId group) const;
+  [[nodiscard]] bool has_targets() const { return !targets_.empty(); }
+  [[nodiscard]] const GroupPlacement& get_target(GroupId group) const {
+    return targets_[to_number(group)];
+  }
+  // Drops the groups that have all of their targets as members, and returns the rest.
+  const std::vector<GroupId>& get_misplaced_groups();
+
+ private:
+  struct Job {
+    std::vector<PlacementNode> nodes;
+    std::vector<GroupPlacement> groups;
+    bool changes_capacity = false;
+    bool is_done = false;
+  };
+
+  [[nodiscard]] bool has_target_members(GroupId group) const;
+  [[nodiscard]] GroupPlacement get_expected_placement(GroupId group) const;
+  void start_job();
+  void adopt_job(Job& job);
+
+  ClusterView& view_;
+  std::shared_ptr<Job> job_;
+  std::vector<GroupPlacement> targets_;
+  std::vector<GroupId> misplaced_groups_;
+};
+
+}  // namespace picket

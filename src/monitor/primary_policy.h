@@ -1,0 +1,44 @@
+// Chooses each group's primary. Any member is a safe choice, because a new primary first takes the
+// best log of a quorum (S7); the policy only keeps failovers few and handovers cheap.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+class PrimaryPolicy {
+ public:
+  static constexpr Duration kReturnInterval = std::chrono::seconds(1);
+
+  explicit PrimaryPolicy(ClusterView& view) : view_(view) {}
+
+  // Replaces a primary that has failed, is cut off, is slow or is stopping.
+  void update_group(GroupId group);
+  // Moves some primary roles to their preferred nodes. Call every kReturnInterval.
+  void return_primaries();
+  // Gives the role to the best other member that has caught up. Returns false if there is none.
+  bool hand_over(GroupId group);
+
+ private:
+  // From the best to the worst node for a primary role.
+  enum class Fitness : uint8_t { kFit, kAvoided, kImpaired, kStopping };
+
+  [[nodiscard]] Fitness get_fitness(NodeId node) const;
+  [[nodiscard]] bool reaches_quorum(const GroupRecord& record, NodeId node) const;
+  [[nodiscard]] bool can_return(GroupId group, NodeId preferred) const;
+  template <class Predicate>
+  [[nodiscard]] std::optional<NodeId> find_successor(GroupId group,
+                                                     const Predicate& is_allowed) const;
+  void set_primary(GroupId group, NodeId node);
+  void replace_failed_primary(GroupId group, bool is_retired);
+  bool replace_unreachable_primary(GroupId group);
+  void replace_impaired_primary(GroupId group);
+
+  ClusterView& view_;
+  std::set<GroupId> displaced_groups_;  // Their primary may not be the preferred one.
+};
+
+}  // namespace picket

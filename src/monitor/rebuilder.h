@@ -1,0 +1,48 @@
+// Backs the monitors' state up, and recreates it on empty monitors after their majority is lost.
+//
+// The new state starts from the newest map that a running node or the backup has. If the nodes have
+// restarted since, their disks may be ahead of that map; a group whose logs are then goes to the
+// nodes with the newest logs, since every committed entry is in the two newest. The first epoch
+// lies above any that the lost monitors can have issued. See journal/monitor-rebuild.md.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "map/map_store.h"
+#include "monitor/admin_commands.h"
+
+namespace picket {
+
+proto::AdminResult make_backup(const MonitorState& state);
+
+// Acts only while the monitors have no map.
+class Rebuilder {
+ public:
+  explicit Rebuilder(ClusterView& view) : view_(view) {}
+
+  // Whether nodes of an existing cluster are calling. No new cluster should be created then.
+  [[nodiscard]] bool hears_existing_cluster() const;
+
+  void on_boot_request(const proto::BootRequest& request);
+  // `node` holds the map of `epoch`.
+  void on_node_epoch(NodeId node, Epoch epoch);
+  void on_map_update(std::span<const Buffer> bodies);
+
+  CommandResult rebuild(const proto::RebuildRequest& request);
+
+ private:
+  [[nodiscard]] Status check_contacts(const ClusterMap& map) const;
+  // Updates `map` with what the restarted nodes say about their disks.
+  void adopt_disks(ClusterMap& map, Epoch next_epoch) const;
+  [[nodiscard]] Epoch choose_next_epoch(const ClusterMap& map) const;
+
+  ClusterView& view_;
+  MapStore newest_map_;
+  std::map<NodeId, Epoch> running_nodes_;
+  std::map<NodeId, proto::BootRequest> booting_nodes_;
+  std::optional<TimePoint> contact_time_;
+  std::optional<TimePoint> request_time_;
+};
+
+}  // namespace picket

@@ -1,0 +1,151 @@
+#include "monitor/slow_disk_detector.h"
+
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+#include "monitor/node_lifecycle.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::microseconds;
+
+constexpr std::array<const char*, 4> kMetricNames{"slowest sync", "median sync", "slowest read",
+                                                  "median read"};
+// A report covers one second, so one late operation shows in the reports of this long a time.
+constexpr Duration kOutlierSpacing = 1400ms;
+constexpr size_t kOutlierCount = 3;
+constexpr Duration kOutlierWindow = 20s;
+constexpr Duration kHangThreshold = 2s;
+constexpr unsigned kMaxRepeatCount = 4;
+constexpr int kRepeatMemoryFactor = 10;
+
+}  // namespace
+
+void SlowDiskDetector::update_nodes() {
+  disks_.resize(view_.get_map().nodes.size());
+  size_t node_count = 0;
+  size_t slow_count = 0;
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeRecord& record = view_.get_map().get_node(id);
+    node_count += record.in ? 1 : 0;
+    slow_count += record.in && record.slow ? 1 : 0;
+    auto& samples = disks_[to_number(id)].samples;
+    std::shift_right(samples.begin(), samples.end(), 1);
+    const proto::DiskReport& report = view_.get_node(id).disk;
+    samples[0] =
+        is_sampled(id)
+            ? Sample{microseconds(report.sync_max_us()), microseconds(report.sync_median_us()),
+                     microseconds(report.read_max_us()), microseconds(report.read_median_us())}
+            : Sample{};
+  }
+  const MonitorSettings& settings = view_.get_settings();
+  const size_t max_slow_count = std::max<size_t>(
+      1, static_cast<size_t>(settings.slow_disk_max_fraction * static_cast<double>(node_count)));
+  const Sample thresholds = compute_thresholds();
+  for (const NodeId id : view_.get_node_ids()) {
+    const std::string reason = record_outliers(id, thresholds);
+    if (view_.get_map().get_node(id).slow) {
+      restore_or_drain_node(id);
+    } else if (!reason.empty() && settings.demote_slow_disks && slow_count < max_slow_count) {
+      demote_node(id, reason);
+      ++slow_count;
+    }
+  }
+}
+
+bool SlowDiskDetector::is_sampled(NodeId id) const {
+  return view_.get_map().get_node(id).up && view_.is_heard(id) && view_.get_node(id).has_reported;
+}
+
+// Each peer counts with its worst recent sample, so a stall that hits most disks at about the same
+// time makes none of them an outlier.
+SlowDiskDetector::Sample SlowDiskDetector::compute_thresholds() const {
+  const MonitorSettings& settings = view_.get_settings();
+  Sample thresholds{};
+  for (size_t metric = 0; metric < kMetricCount; ++metric) {
+    std::vector<Duration> peaks;
+    for (const NodeId id : view_.get_node_ids()) {
+      if (!is_sampled(id)) continue;
+      Duration& peak = peaks.emplace_back();
+      for (const Sample& sample : disks_[to_number(id)].samples) {
+        peak = std::max(peak, sample[metric]);
+      }
+    }
+    if (peaks.size() < kReplicaCount) {
+      thresholds[metric] = Duration::max();
+      continue;
+    }
+    const auto median = peaks.begin() + std::ssize(peaks) / 2;
+    std::ranges::nth_element(peaks, median);
+    const Duration floor =
+        metric % 2 == 0 ? settings.slow_disk_tail_floor : settings.slow_disk_median_floor;
+    thresholds[metric] =
+        std::max(floor, std::chrono::duration_cast<Duration>(*median * settings.slow_disk_ratio));
+  }
+  return thresholds;
+}
+
+std::string SlowDiskDetector::record_outliers(NodeId id, const Sample& thresholds) {
+  Disk& disk = disks_[to_number(id)];
+  const TimePoint now = view_.get_time();
+  // The previous sample: by now, every peer has reported on the same period.
+  const Sample& sample = disk.samples[1];
+  for (size_t metric = 0; metric < kMetricCount; ++metric) {
+    if (sample[metric] < thresholds[metric]) continue;
+    if (disk.outlier_times.empty() || now - disk.outlier_times.back() >= kOutlierSpacing) {
+      disk.outlier_times.push_back(now);
+      if (disk.outlier_times.size() > kOutlierCount) disk.outlier_times.pop_front();
+    }
+    const bool is_repeated = disk.outlier_times.size() == kOutlierCount &&
+                             now - disk.outlier_times.front() <= kOutlierWindow;
+    if (!is_repeated && sample[metric] < kHangThreshold) return {};
+    return fmt::format("its {} took {} ms, and the limit set by its peers is {} ms",
+                       kMetricNames[metric], sample[metric] / 1ms, thresholds[metric] / 1ms);
+  }
+  return {};
+}
+
+void SlowDiskDetector::demote_node(NodeId id, const std::string& reason) {
+  PICKET_COVER("slow_disk_demoted");
+  Disk& disk = disks_[to_number(id)];
+  const Duration memory = kRepeatMemoryFactor * view_.get_settings().slow_disk_restore_delay;
+  const bool is_repeat = disk.slow_since_time && view_.get_time() - disk.restore_time < memory;
+  disk.repeat_count = is_repeat ? std::min(disk.repeat_count + 1, kMaxRepeatCount) : 0;
+  disk.slow_since_time = view_.get_time();
+  view_.get_draft().edit_node(id).slow = true;
+  view_.get_draft().add_event(fmt::format("node {} is slow: {}", to_number(id), reason));
+  view_.mark_groups_dirty(id);
+}
+
+void SlowDiskDetector::restore_or_drain_node(NodeId id) {
+  const MonitorSettings& settings = view_.get_settings();
+  Disk& disk = disks_[to_number(id)];
+  const TimePoint now = view_.get_time();
+  if (!disk.slow_since_time) disk.slow_since_time = now;
+  if (!is_sampled(id)) return;
+  // One outlier within the delay is noise; healthy disks have those too.
+  TimePoint healthy_since_time = *disk.slow_since_time;
+  if (disk.outlier_times.size() >= 2) {
+    healthy_since_time = std::max(healthy_since_time, *(disk.outlier_times.end() - 2));
+  }
+  const Duration restore_delay = settings.slow_disk_restore_delay * (1 << disk.repeat_count);
+  const bool has_recent_outlier =
+      !disk.outlier_times.empty() && now - disk.outlier_times.back() < 2 * kOutlierSpacing;
+  if (!settings.demote_slow_disks ||
+      (now - healthy_since_time >= restore_delay && !has_recent_outlier)) {
+    disk.restore_time = now;
+    view_.get_draft().edit_node(id).slow = false;
+    view_.get_draft().add_event(fmt::format("node {} is no longer slow", to_number(id)));
+  } else if (settings.slow_disk_drain_delay > 0s && has_recent_outlier &&
+             view_.get_map().get_node(id).in && !view_.is_in_maintenance(id) &&
+             now - *disk.slow_since_time >= settings.slow_disk_drain_delay &&
+             check_spare_capacity(view_, {&id, 1}).ok()) {
+    mark_node_out(
+        view_, id, proto::OUT_SLOW,
+        fmt::format("its disk has been slow for {} s", settings.slow_disk_drain_delay / 1s));
+  }
+}
+
+}  // namespace picket

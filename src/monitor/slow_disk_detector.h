@@ -1,0 +1,47 @@
+// Marks a node slow while its disk is an outlier among its peers, in its tail or in its median.
+// See journal/slow-disk-detection.md.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <vector>
+
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+class SlowDiskDetector {
+ public:
+  static constexpr Duration kSampleInterval = std::chrono::milliseconds(500);
+
+  explicit SlowDiskDetector(ClusterView& view) : view_(view) {}
+
+  // Call every kSampleInterval.
+  void update_nodes();
+
+ private:
+  // The largest sync, median sync, largest read and median read latency of one report.
+  static constexpr size_t kMetricCount = 4;
+  using Sample = std::array<Duration, kMetricCount>;
+  static constexpr size_t kSampleCount = 4;
+
+  struct Disk {
+    std::array<Sample, kSampleCount> samples{};  // Newest first.
+    std::deque<TimePoint> outlier_times;         // The newest few.
+    std::optional<TimePoint> slow_since_time;
+    TimePoint restore_time;
+    unsigned repeat_count = 0;
+  };
+
+  [[nodiscard]] bool is_sampled(NodeId node) const;
+  [[nodiscard]] Sample compute_thresholds() const;
+  // Returns why the disk should be demoted, or an empty string.
+  std::string record_outliers(NodeId node, const Sample& thresholds);
+  void demote_node(NodeId node, const std::string& reason);
+  void restore_or_drain_node(NodeId node);
+
+  ClusterView& view_;
+  std::vector<Disk> disks_;
+};
+
+}  // namespace picket
