@@ -68,8 +68,8 @@ class ScanOperation final : public Operation {
     return std::min({limit, spec_.expected_count, kMaxListLimit});
   }
 
-  // Asks the current primaries of a source that has no records, adding sources if there are
-  // several.
+  // Asks the current primaries of a source for the records after its cursor, adding sources if
+  // there are several.
   void fetch_records(size_t index) {
     const ClusterMap& map = dispatcher_.get_map();
     std::map<NodeId, std::vector<GroupId>> groups_by_primary;
@@ -77,7 +77,10 @@ class ScanOperation final : public Operation {
       groups_by_primary[map.get_group(group).primary].push_back(group);
     }
     if (!std::exchange(sources_[index].is_fetching, true)) ++fetching_count_;
-    const Source original = sources_[index];
+    const Source original{.cursor = sources_[index].cursor,
+                          .limit = sources_[index].limit,
+                          .is_fetching = true,
+                          .retry_count = sources_[index].retry_count};
     // A late reply would cover other groups than the source does from now on.
     if (groups_by_primary.size() > 1) forget_attempts(index);
     for (auto& [node, groups] : groups_by_primary) {
@@ -133,8 +136,8 @@ class ScanOperation final : public Operation {
       return on_refusal(source, reply);
     }
     if (source.retry_count > 1) forget_attempts(attempt.context);
-    source.records.assign(reply.objects().rbegin(), reply.objects().rend());
-    if (!source.records.empty()) source.cursor = source.records.front().key();
+    source.records.insert(source.records.begin(), reply.objects().rbegin(), reply.objects().rend());
+    if (!reply.objects().empty()) source.cursor = source.records.front().key();
     source.is_exhausted = !reply.truncated();
     source.is_fetching = false;
     source.retry_count = 0;
@@ -206,9 +209,12 @@ class ScanOperation final : public Operation {
     }
     for (size_t index = 0, count = sources_.size(); index < count; ++index) {
       Source& source = sources_[index];
-      if (!source.records.empty() || source.is_exhausted) continue;
-      // More records would not help a source whose last page ended in a range that was skipped.
-      if (source.cursor > skip_through_) source.limit = std::min(source.limit * 4, kMaxListLimit);
+      // One source may run out by chance. If it happens again, the visitor is taking more than
+      // expected, and the others would run out one by one.
+      const size_t minimum_count =
+          round_count_ == 1 ? 1 : std::min(source.limit + 1, kMaxListLimit / 2);
+      if (source.records.size() >= minimum_count || source.is_exhausted) continue;
+      source.limit = std::min(source.limit * 4, kMaxListLimit);
       source.cursor = std::max(source.cursor, skip_through_);
       fetch_records(index);
     }

@@ -1,1 +1,2 @@
-picket_add_test(client picket_client picket_test_support)
+add_subdirectory(fake)
+picket_add_test(client picket_fake_cluster)

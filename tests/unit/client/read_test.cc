@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "unit/client/fake_cluster.h"
+#include "unit/client/fake/fake_cluster.h"
 #include "unit/client/simulated_calls.h"
 
 namespace picket {

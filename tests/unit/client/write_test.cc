@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "unit/client/fake_cluster.h"
+#include "unit/client/fake/fake_cluster.h"
 #include "unit/client/simulated_calls.h"
 
 namespace picket {

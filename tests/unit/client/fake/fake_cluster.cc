@@ -1,4 +1,4 @@
-#include "unit/client/fake_cluster.h"
+#include "unit/client/fake/fake_cluster.h"
 
 #include <fmt/format.h>
 

@@ -1,0 +1,1 @@
+picket_add_library(fake_cluster picket_client picket_test_support)
