@@ -53,6 +53,7 @@ class Backend {
   virtual void record_placement() {}
   virtual std::optional<KeyPlacement> locate_key(const std::string& /*key*/) { return {}; }
   virtual std::map<std::string, uint64_t> get_counters() { return {}; }
+  virtual std::map<std::string, double> get_maxima() { return {}; }
 };
 
 using BackendFactory = std::function<Result<std::unique_ptr<Backend>>(const BenchOptions&)>;

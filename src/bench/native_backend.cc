@@ -7,6 +7,9 @@
 namespace picket::bench {
 namespace {
 
+// Shorter than the time between two maps.
+constexpr std::chrono::milliseconds kMapPollInterval{50};
+
 Response make_response(ObjectInfo& info, Buffer body) {
   Response response{.body = std::move(body), .object_size = info.size};
   if (const auto tag = info.metadata.find(kTagName); tag != info.metadata.end()) {
@@ -81,17 +84,22 @@ class NativeBackend final : public Backend {
   void record_placement() override {
     const ClusterMap& map = core_.get_map();
     const auto bucket = map.bucket_ids.find(kBucket);
-    primaries_.clear();
+    const bool is_first_call = groups_.empty();
     if (bucket == map.bucket_ids.end()) return;
     bucket_id_ = bucket->second;
-    for (const GroupRecord& group : map.groups) primaries_.push_back(to_number(group.primary));
+    groups_.clear();
+    for (const GroupRecord& group : map.groups) groups_.push_back({group.primary, group.primary});
+    maxima_ = {{"max_primary_change_count", 0}, {"max_failover_count", 0}};
+    if (is_first_call) count_primary_changes();
   }
 
+  std::map<std::string, double> get_maxima() override { return maxima_; }
+
   std::optional<KeyPlacement> locate_key(const std::string& key) override {
-    if (primaries_.empty()) return {};
+    if (groups_.empty()) return {};
     const uint64_t hash = get_placement_hash(make_storage_key(KeySpace::kObject, bucket_id_, key));
     const uint32_t group = to_number(core_.get_map().find_group(hash));
-    return KeyPlacement{group, primaries_.at(group)};
+    return KeyPlacement{group, to_number(groups_.at(group).first_primary)};
   }
 
   std::map<std::string, uint64_t> get_counters() override {
@@ -106,6 +114,32 @@ class NativeBackend final : public Backend {
   }
 
  private:
+  struct GroupHistory {
+    NodeId first_primary{};
+    NodeId last_primary{};
+    uint32_t change_count = 0;
+    uint32_t failover_count = 0;  // Changes away from a node that is down.
+  };
+
+  // Compares the maps that this client receives, so it misses a change that is undone in between.
+  void count_primary_changes() {
+    loop_.start_timer(kMapPollInterval, [this] { count_primary_changes(); });
+    const ClusterMap& map = core_.get_map();
+    if (std::exchange(counted_epoch_, map.epoch) == map.epoch) return;
+    for (size_t index = 0; index < std::min(groups_.size(), map.groups.size()); ++index) {
+      GroupHistory& group = groups_[index];
+      const NodeId previous = std::exchange(group.last_primary, map.groups[index].primary);
+      if (previous == group.last_primary) continue;
+      const bool is_up = to_number(previous) < map.nodes.size() && map.get_node(previous).up;
+      raise_maximum("max_primary_change_count", ++group.change_count);
+      if (!is_up) raise_maximum("max_failover_count", ++group.failover_count);
+    }
+  }
+
+  void raise_maximum(const std::string& name, double value) {
+    maxima_[name] = std::max(maxima_[name], value);
+  }
+
   void create_bucket(const StatusCallback& done) {
     core_.create_bucket(kBucket, [this, done](Status status) {
       if (status.ok() || status.code() == StatusCode::kAlreadyExists) {
@@ -120,7 +154,9 @@ class NativeBackend final : public Backend {
   EventLoop& loop_;
   ClientCore& core_;
   BucketId bucket_id_{};
-  std::vector<uint32_t> primaries_;
+  std::vector<GroupHistory> groups_;
+  Epoch counted_epoch_{};
+  std::map<std::string, double> maxima_;
 };
 
 }  // namespace

@@ -83,6 +83,7 @@ Measurements Worker::run_phase(const Phase& phase, ClientLoad load) {
     measurements_.counts[name] = count - start_counters.at(name);
   }
   measurements_.counts["not_found_count"] = not_found_count_;
+  measurements_.maxima = backend_->get_maxima();
   measurements_.maxima["max_send_delay_ms"] = to_seconds(max_send_delay_ns_) * 1000;
   measurements_.maxima["generator_thread_percent"] =
       100 * to_seconds(get_cpu_time_ns(CLOCK_THREAD_CPUTIME_ID) - start_cpu_ns_) /

@@ -1,0 +1,1 @@
+"""Starts clusters, runs load against them and reports the figures."""

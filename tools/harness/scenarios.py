@@ -1,0 +1,321 @@
+"""The scenarios of targets T1 to T8. Each runs the cinderlane workload in an open loop."""
+
+import math
+import os
+import random
+import signal
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from harness.figures import Figure
+from harness.picket_cluster import PicketCluster, is_clean, signal_processes
+from harness.scenario_run import KINDS, STEADY_S, ScenarioRun
+from harness.system import Json, get_cpu_seconds, wait_until
+
+FAILED_RACK = 1
+SLOW_NODE = 0
+MIB = 1 << 20
+T1_LIMITS_MS = {"get": (10, 20), "put": (20, 40)}  # p99 and p99.9.
+
+
+def list_rack_nodes(cluster: PicketCluster) -> list[int]:
+    return [node["id"] for node in cluster.list_processes(role="node", rack=FAILED_RACK)]
+
+
+def split_windows(start_s: int, end_s: int, length_s: int) -> list[tuple[int, int]]:
+    return [(start, start + length_s) for start in range(start_s, end_s - length_s + 1, length_s)]
+
+
+def add_t1_figures(run: ScenarioRun, label: str, report: Json) -> None:
+    for kind, (p99_ms, p999_ms) in T1_LIMITS_MS.items():
+        run.add_figure(f"{label} {kind.upper()} p99 (ms)", report[kind]["p99_ms"], p99_ms)
+        run.add_figure(f"{label} {kind.upper()} p99.9 (ms)", report[kind]["p999_ms"], p999_ms)
+
+
+def run_steady(run: ScenarioRun) -> None:
+    duration_s = 30
+    with run.start_cluster() as cluster:
+        run.preload_objects()
+        with run.run_load(duration_s, []) as load:
+            start_cpu_s = get_cpu_seconds(cluster.list_pids())
+            load.sleep_until(duration_s)
+            cpu_s = get_cpu_seconds(cluster.list_pids()) - start_cpu_s
+    run.add_figure("GET median (ms)", run.report["get"]["p50_ms"])
+    add_t1_figures(run, "steady", run.report)
+    run.add_figure("server CPU (cores)", cpu_s / (duration_s - STEADY_S))
+    run.add_health_figures()
+
+
+def run_slow_disk(run: ScenarioRun, **fault: float) -> None:
+    end_s = STEADY_S + 20
+    # A body that is in the node's memory or the client's would never meet a slow read.
+    caches_off = {"store_cache_bytes": 0, "client_cache_bytes": 0}
+    with run.start_cluster(caches_off if "read_delay_ms" in fault else {}) as cluster:
+        cluster.run_client("primary-affinity", f"node:{SLOW_NODE}", 100)
+        run.preload_objects()
+
+        def is_primary_everywhere() -> bool:
+            status = cluster.get_status()
+            node = status["nodes"][SLOW_NODE]
+            return node["primary_count"] == node["replica_count"] and is_clean(status)
+
+        wait_until(is_primary_everywhere, 120, f"node {SLOW_NODE} is primary for all its groups")
+        run.add_figure("affected groups", cluster.get_status()["nodes"][SLOW_NODE]["primary_count"])
+        with run.run_load(end_s, [SLOW_NODE]) as load:
+            fault_time_s = run.add_mark("slow disk")
+            cluster.inject_fault("slow_disk", f"node:{SLOW_NODE}", **fault)
+    run.add_steady_figures("affected")
+    run.add_p99_figures("first 10 s", [(STEADY_S, STEADY_S + 10)], 2, "affected")
+    run.add_p99_figures("afterwards", [(STEADY_S + 10, end_s)], 2, "affected")
+    demotion_time_s = run.watcher.first_slow_times.get(SLOW_NODE, math.inf) - load.start_time
+    if demotion_time_s < end_s:
+        run.marks.append((demotion_time_s, "demoted"))
+    run.add_figure("time to demotion (s)", demotion_time_s - fault_time_s, 10)
+    run.add_health_figures([SLOW_NODE])
+
+
+def measure_silent_rack(run: ScenarioRun, method: str, has_latency_targets: bool = True) -> None:
+    """`method` is pause, partition, or leader, which also pauses the monitor leader."""
+    cluster = run.cluster
+    end_s = STEADY_S + 12
+    nodes = list_rack_nodes(cluster)
+    pids = cluster.list_pids(role="node", rack=FAILED_RACK)
+    run.preload_objects()
+    start_status = cluster.get_status()
+    if method == "leader":
+        pids += cluster.list_pids(role="monitor", id=start_status["monitor_leader"])
+    with run.run_load(end_s, nodes) as load:
+        fault_time_s = run.add_mark("rack silent")
+        if method == "partition":
+            cluster.inject_fault("partition", f"rack:{FAILED_RACK}")
+        else:
+            signal_processes(pids, signal.SIGSTOP)
+        load.sleep_until(end_s)
+        epoch_count = cluster.get_status()["epoch"] - start_status["epoch"]
+    outage_ends_s = [
+        outage["start_s"] + outage["duration_ms"] / 1000 for outage in run.report["write_outages"]
+    ]
+    outage_limit_s = 3 if method == "leader" else 1.5
+    run.add_steady_figures()
+    run.add_figure(
+        "worst group takes writes again after (s)",
+        max([fault_time_s, *outage_ends_s]) - fault_time_s,
+        outage_limit_s if has_latency_targets else None,
+    )
+    first_seconds = run.get_window(STEADY_S, STEADY_S + 10)
+    run.add_figure(
+        "GET p99.9, first 10 s (ms)",
+        first_seconds["get"]["p999_ms"],
+        100 if has_latency_targets else None,
+    )
+    run.add_figure("affected GET p99, first 10 s (ms)", first_seconds["affected"]["get"]["p99_ms"])
+    seconds = split_windows(STEADY_S + 3, end_s, 1)
+    run.add_p99_figures("worst second from 3 s on", seconds, 2 if has_latency_targets else None)
+    run.add_figure("epochs", epoch_count, 5)
+    run.add_figure("most changes of primary in a group", run.report["max_primary_change_count"], 1)
+    run.add_health_figures(nodes)
+
+
+def run_silent_rack(run: ScenarioRun, method: str) -> None:
+    with run.start_cluster():
+        measure_silent_rack(run, method)
+
+
+def run_returning_rack(run: ScenarioRun, fault: str, repair: str, **parameters: str) -> None:
+    return_s = STEADY_S + 10
+    end_s = return_s + 40
+    with run.start_cluster() as cluster:
+        nodes = list_rack_nodes(cluster)
+        run.preload_objects()
+        with run.run_load(end_s, nodes) as load:
+            run.add_mark(fault)
+            cluster.inject_fault(fault, f"rack:{FAILED_RACK}", **parameters)
+            load.sleep_until(return_s)
+            run.add_mark(repair)
+            cluster.inject_fault(repair, f"rack:{FAILED_RACK}")
+            load.sleep_until(return_s + 1)
+            wait_until(lambda: is_clean(cluster.get_status()), 120, "every group is clean")
+            run.add_figure("every group is clean after (s)", run.add_mark("clean") - return_s)
+            load.sleep_until(end_s)
+            status = cluster.get_status()
+    run.add_steady_figures()
+    windows = split_windows(return_s, end_s, 5)
+    run.add_p99_figures("worst 5 s after the return", windows, 2)
+    run.add_p99_figures("worst 5 s after the return", windows, None, "affected")
+    primary_count = sum(status["nodes"][node]["primary_count"] for node in nodes)
+    run.add_figure("primaries back in the rack at the end", primary_count)
+    run.add_health_figures(nodes)
+
+
+def run_flapping_rack(run: ScenarioRun) -> None:
+    end_s = STEADY_S + int(run.parameters["flap_duration_s"])
+    flap_count = 0
+    with run.start_cluster() as cluster:
+        nodes = list_rack_nodes(cluster)
+        pids = cluster.list_pids(role="node", rack=FAILED_RACK)
+        run.preload_objects()
+        with run.run_load(end_s, nodes) as load:
+            run.add_mark("flapping starts")
+            while load.get_time_s() < end_s - 4:
+                flap_count += 1
+                signal_processes(pids, signal.SIGSTOP)
+                time.sleep(random.uniform(2, 4))
+                signal_processes(pids, signal.SIGCONT)
+                time.sleep(random.uniform(2, 8))
+    run.add_figure("flaps", flap_count)
+    run.add_steady_figures()
+    run.add_p99_figures("while flapping", [(STEADY_S, end_s)], None, "affected")
+    run.add_figure("most failovers in a group", run.report["max_failover_count"], 3)
+    run.add_health_figures(nodes)
+
+
+def prepare_recovery(run: ScenarioRun) -> float:
+    """Preloads the cluster, and returns the MiB that the rack holds."""
+    run.preload_objects(run.parameters["recovery_replicas_per_node"] / 3)
+    os.sync()
+    time.sleep(5)  # The nodes report their sizes, and finish flushing their indexes.
+    nodes = run.cluster.get_status()["nodes"]
+    return float(sum(n["disk"]["live_bytes"] for n in nodes if n["rack"] == FAILED_RACK)) / MIB
+
+
+def recopy_rack(cluster: PicketCluster) -> float:
+    """Marks the dead rack out, and returns the seconds until every group has three copies."""
+    start_time = time.monotonic()
+    cluster.run_client("node", "out", f"rack:{FAILED_RACK}")
+    wait_until(lambda: is_clean(cluster.get_status()), 1800, "every group is clean")
+    return time.monotonic() - start_time
+
+
+def measure_unthrottled_recovery(run: ScenarioRun) -> float:
+    with run.start_cluster() as cluster:
+        prepare_recovery(run)
+        cluster.run_client("settings", "set", "recovery_mode=unlimited")
+        cluster.inject_fault("kill", f"rack:{FAILED_RACK}")
+        time.sleep(3)
+        return recopy_rack(cluster)
+
+
+def run_recovery(run: ScenarioRun) -> None:
+    mark_out_s = STEADY_S + 5
+    unthrottled_s = run.parameters["unthrottled_recovery_s"] or measure_unthrottled_recovery(run)
+    with run.start_cluster() as cluster:
+        nodes = list_rack_nodes(cluster)
+        lost_mib = prepare_recovery(run)
+        with run.run_load(3600, nodes) as load:
+            run.add_mark("rack killed")
+            cluster.inject_fault("kill", f"rack:{FAILED_RACK}")
+            load.sleep_until(mark_out_s)
+            run.add_mark("marked out")
+            recovery_s = recopy_rack(cluster)
+            end_s = math.ceil(run.add_mark("clean"))
+            load.sleep_until(end_s + 3)
+            load.interrupt()
+    run.add_steady_figures()
+    run.add_p99_figures("during recovery", [(mark_out_s, end_s)], 1.5)
+    run.add_figure("unthrottled recovery of the idle cluster (s)", unthrottled_s)
+    run.add_figure("recovery under load (s)", recovery_s, 3 * unthrottled_s)
+    run.figures.append(Figure("length of the measurement (s)", recovery_s, minimum=60))
+    run.add_figure("copied (MiB)", lost_mib)
+    run.add_figure("rate per node (MiB/s)", lost_mib / recovery_s / (run.node_count - len(nodes)))
+    run.add_health_figures(nodes)
+
+
+def run_overload(run: ScenarioRun) -> None:
+    # Few cores put the servers' capacity below what the load generator can send.
+    cores = int(run.parameters["overload_cores"])
+    run.client_cpus = [*run.server_cpus[cores:], *run.client_cpus]
+    run.server_cpus = run.server_cpus[:cores]
+    run.parameters = {**run.parameters, "clients": max(run.parameters["clients"], 8)}
+    step_s = 5
+    factors = {STEADY_S: 2} | {STEADY_S + 10 + step_s * n: 8 << n for n in range(4)}
+    overload_end_s = max(factors) + step_s
+    end_s = overload_end_s + 15
+    options: list[object] = ["--history-sample", 4]
+    for start_s, factor in (factors | {overload_end_s: 1}).items():
+        options += ["--rate-step", f"{start_s}:{factor * run.get_peak_rate()}"]
+        run.marks.append((start_s, f"{factor}x"))
+    with run.start_cluster():
+        run.preload_objects()
+        with run.run_load(end_s, [], options, allows_errors=True):
+            pass
+    run.add_steady_figures()
+    run.add_figure("errors at twice the peak", run.get_window(0, STEADY_S + 10)["error_count"], 0)
+    run.add_p99_figures("twice the peak", [(STEADY_S, STEADY_S + 10)], None)
+    goodputs = {
+        factor: run.get_window(start_s + 1, start_s + step_s)["ops_per_s"]
+        for start_s, factor in factors.items()
+    }
+    for factor, goodput in goodputs.items():
+        run.add_figure(f"goodput at {factor * run.get_peak_rate():,.0f} ops/s (ops/s)", goodput)
+    overloaded = [rate for n, rate in goodputs.items() if rate < 0.9 * n * run.get_peak_rate()]
+    run.figures.append(Figure("steps beyond capacity", len(overloaded), minimum=1))
+    share = 100 * min(overloaded, default=0) / max(goodputs.values())
+    run.figures.append(Figure("least goodput beyond capacity (% of maximum)", share, minimum=80))
+    run.add_p99_figures("5 s after the overload", split_windows(overload_end_s + 5, end_s, 5), 2)
+    run.add_health_figures()
+
+
+def run_hot_object(run: ScenarioRun) -> None:
+    duration_s = 30
+    with run.start_cluster() as cluster:
+        run.preload_objects()
+        primary = cluster.run_client("locate", "bench/object/0")["primary"]
+        pids = cluster.list_pids(role="node", id=primary)
+        options = ["--hot-fraction", run.parameters["hot_fraction"]]
+        with run.run_load(duration_s, [primary], options) as load:
+            start_cpu_s = get_cpu_seconds(pids)
+            load.sleep_until(duration_s)
+            cpu_s = get_cpu_seconds(pids) - start_cpu_s
+    add_t1_figures(run, "same primary:", run.report["affected"])
+    add_t1_figures(run, "other primaries:", run.report["unaffected"])
+    for kind in KINDS:
+        run.add_figure(f"hot {kind.upper()} p99 (ms)", run.report["hot"][kind]["p99_ms"])
+    run.add_figure("hot reads per second", run.report["hot"]["get"]["count"] / duration_s)
+    run.add_figure("CPU of its primary (% of a core)", 100 * cpu_s / (duration_s - STEADY_S))
+    run.add_health_figures()
+
+
+def get_disk_bytes(directory: Path) -> int:
+    return sum(path.stat().st_blocks * 512 for path in directory.rglob("*"))
+
+
+def run_scale(run: ScenarioRun) -> None:
+    idle_s = 20
+    run.node_count = int(run.parameters["scale_nodes"])
+    run.rack_count = max(5, run.node_count // 40)
+    load_factor = 20 * run.node_count / run.get_peak_rate() * run.parameters["load_factor"]
+    run.parameters = {**run.parameters, "load_factor": load_factor, "objects_per_node": 100}
+    start_time = time.monotonic()
+    with run.start_cluster(group_count=120 * run.node_count) as cluster:
+        run.add_figure("start-up (s)", time.monotonic() - start_time)
+        wait_until(lambda: is_clean(cluster.get_status()), 300, "every group is clean")
+        time.sleep(10)
+        pids = cluster.list_pids(role="node")
+        start_cpu_s = get_cpu_seconds(pids)
+        time.sleep(idle_s)
+        cpu_share = (get_cpu_seconds(pids) - start_cpu_s) / idle_s / len(pids)
+        run.add_figure("CPU of an idle node (% of a core)", 100 * cpu_share, 1.5)
+        directories = [Path(node["data_dir"]) for node in cluster.list_processes(role="node")]
+        run.add_figure("largest empty node (MiB)", max(map(get_disk_bytes, directories)) / MIB, 24)
+        measure_silent_rack(run, "pause", has_latency_targets=False)
+
+
+SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
+    "t1-steady": run_steady,
+    "t2-sync-1": partial(run_slow_disk, fsync_delay_ms=300, probability=0.01),
+    "t2-sync-10": partial(run_slow_disk, fsync_delay_ms=300, probability=0.1),
+    "t2-sync-100": partial(run_slow_disk, fsync_delay_ms=300, probability=1),
+    "t2-read": partial(run_slow_disk, read_delay_ms=300, probability=1),
+    "t3-pause": partial(run_silent_rack, method="pause"),
+    "t3-partition": partial(run_silent_rack, method="partition"),
+    "t3-leader": partial(run_silent_rack, method="leader"),
+    "t4-resume": partial(run_returning_rack, fault="pause", repair="resume"),
+    "t4-restart": partial(run_returning_rack, fault="kill", repair="restart", power_loss="true"),
+    "t4-flap": run_flapping_rack,
+    "t5-recovery": run_recovery,
+    "t6-overload": run_overload,
+    "t7-hot": run_hot_object,
+    "t8-scale": run_scale,
+}
