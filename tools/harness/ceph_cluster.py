@@ -32,7 +32,8 @@ def find_free_ports(count: int) -> list[int]:
         listeners = [
             stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
         ]
-        return [listener.getsockname()[1] for listener in listeners]
+        ports = [listener.getsockname()[1] for listener in listeners]
+    return ports
 
 
 class CephCluster:
@@ -84,6 +85,7 @@ class CephCluster:
             "keyring": f"{self._directory}/keyring",
             "log_file": f"{self._directory}/$name.log",
             "mon_cluster_log_file": f"{self._directory}/cluster.log",
+            "mon_max_pg_per_osd": str(2 * PLACEMENT_GROUP_COUNT),
             "mgr_initial_modules": "iostat",
             "osd_pool_default_pg_autoscale_mode": "off",
             **{f"auth_{party}_required": "none" for party in ("cluster", "service", "client")},
@@ -148,12 +150,10 @@ class CephCluster:
     def _start_osds(self, osd_count: int, size_mib: int) -> None:
         with ThreadPoolExecutor(osd_count) as executor:
             list(executor.map(self._start_osd, [size_mib] * osd_count))
-        wait_until(
-            lambda: json.loads(self._run_ceph("osd", "stat", "-f", "json"))["num_up_osds"]
-            == osd_count,
-            120,
-            "every OSD is up",
-        )
+        wait_until(lambda: self._count_up_osds() == osd_count, 120, "every OSD is up")
+
+    def _count_up_osds(self) -> int:
+        return int(json.loads(self._run_ceph("osd", "stat", "-f", "json"))["num_up_osds"])
 
     def _create_pool(self) -> None:
         count = PLACEMENT_GROUP_COUNT

@@ -86,10 +86,8 @@ class ScenarioRun:
     def preload_objects(self, objects_per_node: float = 0) -> None:
         count = (objects_per_node or self.parameters["objects_per_node"]) * self.node_count
         self._object_count = math.ceil(count)
-        run_json(
-            [*self._get_bench_command(), "--phase", "preload", "--config", self.cluster.config_path],
-            self.client_cpus,
-        )
+        options = ["--phase", "preload", "--config", self.cluster.config_path]
+        run_json([*self._get_bench_command(), *options], self.client_cpus)
 
     @contextlib.contextmanager
     def run_load(
@@ -134,7 +132,8 @@ class ScenarioRun:
             [self.program, "bench-merge", self.get_path(".histograms")]
             + ["--from", start_s, "--to", end_s]
         )
-        return window[key_class] if key_class else window
+        figures: Json = window[key_class] if key_class else window
+        return figures
 
     def add_p99_figures(
         self,

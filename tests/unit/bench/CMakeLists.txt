@@ -1,1 +1,1 @@
-picket_add_test(bench picket_history)
+picket_add_test(bench picket_bench)
