@@ -80,3 +80,5 @@ large: leases with 4 intervals, and down marks with 3 intervals and 2 writes, ea
 states and 4 GiB without finishing. Erasing the records of intervals that every node has left, and
 the acknowledgements of committed entries, halved the `peering` case from 8.4 to 4.1 million states.
 The features are checked in pairs, because all of them together do not fit.
+Disk faults with a complete membership change (3 intervals) were stopped after 81 million
+hash-compacted states, with no violation so far; the checked case ends at the joint interval.
