@@ -81,7 +81,9 @@ void Replica::apply_entries() {
   const uint64_t limit = std::min(log_.get_commit_sequence(), log_.get_durable_sequence());
   while (log_.get_applied_sequence() < limit) {
     const LogSlot& slot = log_.get_slot(log_.get_applied_sequence() + 1);
-    context_.store.apply(group_, slot.entry, slot.body.value_or(Buffer()));
+    // Only a primary serves most reads, so only its bodies are worth caching.
+    const bool is_cached = slot.body && get_record().primary == context_.self.node;
+    context_.store.apply(group_, slot.entry, is_cached ? *slot.body : Buffer());
     if (slot.entry.is_scrub_point()) compute_digest(slot.entry.object().sequence());
     log_.advance_applied();
   }
