@@ -17,11 +17,11 @@ class Budget {
   void deposit(double tokens) { tokens_ = std::min(capacity_, tokens_ + tokens); }
   void drain() { tokens_ = 0; }
 
-  [[nodiscard]] bool take_token(TimePoint now) {
+  [[nodiscard]] bool take_tokens(TimePoint now, double tokens) {
     deposit(std::chrono::duration<double>(now - refill_time_).count() * tokens_per_s_);
     refill_time_ = now;
-    if (tokens_ < 1) return false;
-    tokens_ -= 1;
+    if (tokens_ < tokens) return false;
+    tokens_ -= tokens;
     return true;
   }
 

@@ -159,7 +159,7 @@ Duration Dispatcher::get_backoff(Duration first_delay, uint32_t retry_count) {
 }
 
 bool Dispatcher::take_retry_token() {
-  return !settings_.retry_budget || retry_budget_.take_token(get_time());
+  return !settings_.retry_budget || retry_budget_.take_tokens(get_time(), 1);
 }
 
 proto::Envelope& Dispatcher::get_envelope(proto::ClientRequest::OperationCase operation) {

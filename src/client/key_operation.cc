@@ -14,6 +14,8 @@ constexpr Duration kRefusalBackoff = milliseconds(5);
 constexpr Duration kReconnectBackoff = milliseconds(20);
 constexpr Duration kOverloadBackoff = milliseconds(20);
 constexpr Duration kDelayWithoutToken = milliseconds(1000);
+// A large body may queue behind this many others, and resending it would lengthen that queue.
+constexpr int kQueuedTransferCount = 16;
 
 std::string_view describe_refusal(proto::ReplyStatus status) {
   switch (status) {
@@ -44,6 +46,7 @@ Status confirm_missing_bucket(const ClusterMap& map, BucketId bucket,
 
 KeyOperation::KeyOperation(Dispatcher& dispatcher, std::string_view key, TimePoint deadline)
     : Operation(dispatcher, deadline),
+      is_step_of_stream_(get_key_space(key) == KeySpace::kPart),
       placement_hash_(get_placement_hash(key)),
       bucket_(get_bucket_id(key)) {}
 
@@ -86,7 +89,7 @@ void KeyOperation::send_to_primary(proto::Envelope& envelope, uint32_t context,
   if (last_refusal_ != proto::REPLY_BODY_MISSING) last_refusal_ = proto::REPLY_OK;
   const Duration interval = dispatcher_.get_settings().resend_interval;
   retry_time_ = attempts_.back().send_time + dispatcher_.get_backoff(interval, resend_count_++) +
-                get_transfer_time(transfer_bytes) * 4;
+                get_transfer_time(transfer_bytes) * kQueuedTransferCount;
 }
 
 void KeyOperation::schedule_retry(Duration first_delay) {
@@ -141,7 +144,7 @@ Status KeyOperation::handle_overload() {
   }
   retry_needs_token_ = !dispatcher_.take_retry_token();
   schedule_retry(kOverloadBackoff);
-  if (!retry_needs_token_) return {};
+  if (!retry_needs_token_ || is_step_of_stream_) return {};
   return {StatusCode::kOverloaded,
           fmt::format("node {} is overloaded, and the client's retry budget is spent",
                       to_number(route_.primary))};

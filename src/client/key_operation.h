@@ -48,6 +48,8 @@ class KeyOperation : public Operation {
   TimePoint retry_time_ = TimePoint::max();
   TimePoint hedge_time_ = TimePoint::max();
   proto::ReplyStatus last_refusal_ = proto::REPLY_OK;  // OK if the last attempt has no reply.
+  // It waits out an overload: failing would waste the steps before it, and it adds no new load.
+  bool is_step_of_stream_;
 
  private:
   // Each returns whether the route changed.

@@ -97,7 +97,9 @@ void open_object(ClientContext& context, BucketId bucket, const std::string& key
 }
 
 // Reads ahead by chunk_parallelism chunks, from the first read() on.
-class ChunkReader final : public ObjectReader, public std::enable_shared_from_this<ChunkReader> {
+class ChunkReader final : public ObjectReader,
+                          public CallbackHolder,
+                          public std::enable_shared_from_this<ChunkReader> {
  public:
   ChunkReader(ClientContext& context, OpenedObject object)
       : context_(context),
@@ -106,7 +108,10 @@ class ChunkReader final : public ObjectReader, public std::enable_shared_from_th
         unrequested_bytes_(object_.range.length) {
     if (object_.upload_prefix.empty()) unrequested_bytes_ = 0;
     if (!object_.body.empty()) pieces_.emplace_back(std::move(object_.body));
+    context.callback_holders.push_back(*this);
   }
+
+  void drop_callbacks() override { const Callback<Buffer> callback = std::exchange(done_, {}); }
 
   [[nodiscard]] const ObjectInfo& get_info() const override { return object_.info; }
   [[nodiscard]] ByteRange get_range() const override { return object_.range; }

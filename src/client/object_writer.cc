@@ -32,7 +32,7 @@ void put_small_object(ClientContext& context, std::string bucket, std::string ke
 
 // Holds at most chunk_parallelism chunks in flight, one partial chunk and the caller's buffer.
 // Requests in progress keep it alive after the caller has released it.
-class ChunkWriter final : public std::enable_shared_from_this<ChunkWriter> {
+class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_this<ChunkWriter> {
  public:
   // `part_number` is 0 for a whole object, whose upload has no id yet.
   ChunkWriter(ClientContext& context, std::string bucket, Upload upload, uint32_t part_number,
@@ -44,6 +44,12 @@ class ChunkWriter final : public std::enable_shared_from_this<ChunkWriter> {
         part_number_(part_number),
         failure_(std::move(validation)) {
     extent_.set_chunk_bytes(static_cast<uint32_t>(dispatcher_.get_settings().chunk_bytes));
+    context.callback_holders.push_back(*this);
+  }
+
+  void drop_callbacks() override {
+    const auto callbacks =
+        std::pair(std::exchange(write_done_, {}), std::exchange(commit_done_, {}));
   }
 
   void write(Buffer bytes, StatusCallback done) {

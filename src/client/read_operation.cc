@@ -39,7 +39,7 @@ class ReadOperation final : public KeyOperation {
   struct SlowPath {
     std::vector<Answer> backup_answers;
     Epoch hedged_interval{};
-    uint32_t hedge_token_count = 0;
+    uint32_t charged_hedge_count = 0;
     uint32_t denied_hedge_count = 0;
     Record fetched_record;
     uint32_t fetch_number = 0;
@@ -110,18 +110,24 @@ class ReadOperation final : public KeyOperation {
            });
   }
 
-  // A hedge that wins returns its token, so the budget limits only the hedges that are wasted.
+  // If the client's own link is what makes chunks late, hedging them makes it worse.
+  [[nodiscard]] double get_hedge_cost() const {
+    constexpr double kBytesPerToken = 64 << 10;
+    return 1 + static_cast<double>(spec_.expected_bytes) / kBytesPerToken;
+  }
+
+  // A hedge that wins returns its tokens, so the budget limits only the hedges that are wasted.
   void start_hedge() {
     if (!can_ask_backups()) return;
     const TimePoint now = dispatcher_.get_time();
     SlowPath& slow_path = get_slow_path();
-    if (!dispatcher_.get_hedge_budget().take_token(now)) {
+    if (!dispatcher_.get_hedge_budget().take_tokens(now, get_hedge_cost())) {
       PICKET_COVER("client_hedge_budget_spent");
       hedge_time_ =
           now + dispatcher_.get_backoff(get_hedge_delay(0) * 2, slow_path.denied_hedge_count++);
       return;
     }
-    ++slow_path.hedge_token_count;
+    ++slow_path.charged_hedge_count;
     ++dispatcher_.get_counters().hedge_count;
     ask_backups();
   }
@@ -226,10 +232,10 @@ class ReadOperation final : public KeyOperation {
     }
     if (match != slow_path.backup_answers.end() && match->is_complete) answer = std::move(*match);
     slow_path.backup_answers.clear();
-    if (slow_path.hedge_token_count > 0) {
+    if (slow_path.charged_hedge_count > 0) {
       PICKET_COVER("client_hedge_won");
-      --slow_path.hedge_token_count;
-      dispatcher_.get_hedge_budget().deposit(1);
+      --slow_path.charged_hedge_count;
+      dispatcher_.get_hedge_budget().deposit(get_hedge_cost());
       ++dispatcher_.get_counters().hedge_win_count;
       uint32_t& late_read_count = dispatcher_.get_node_state(route_.primary).late_read_count;
       late_read_count = std::min(late_read_count + 1, kUnresponsiveLateReadCount);

@@ -25,7 +25,9 @@ class WriteOperation final : public KeyOperation {
         spec_(std::move(spec)),
         checksum_(spec_.is_delete ? 0 : compute_checksum(spec_.body.view())),
         request_id_(dispatcher.allocate_request_id()),
-        done_(std::move(done)) {}
+        done_(std::move(done)) {
+    if (!spec_.consumed_key.empty()) is_step_of_stream_ = true;
+  }
 
  private:
   [[nodiscard]] bool may_take_effect() const {
