@@ -1,0 +1,209 @@
+// FileDisk on a real directory, with each I/O engine and each way of reading.
+#include "disk/file_disk.h"
+
+#include <gmock/gmock.h>
+
+#include "net/fault_control.h"
+#include "unit/net/test_process.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr size_t kBlock = kDiskBlockBytes;
+
+// The parameters are use_io_uring and direct_reads.
+class FileDiskTest : public testing::TestWithParam<std::tuple<bool, bool>> {
+ protected:
+  FileDiskTest() {
+    std::tie(settings_.use_io_uring, settings_.direct_reads) = GetParam();
+    settings_.marker_file = directory_.get_path("marker");
+    settings_.max_open_files = 4;
+    EventLoopOptions options;
+    options.settings.fault_injection_file = directory_.get_path("faults");
+    faults_ = *FaultControl::open(options.settings.fault_injection_file);
+    loop_ = *EventLoop::create(options);
+    reopen_disk();
+  }
+
+  void reopen_disk() {
+    disk_.reset();
+    disk_ = *FileDisk::open(*loop_, data_path_, settings_);
+  }
+
+  // Calls `method` with `arguments` and a callback, and runs the loop until it has the result.
+  template <class Value, class... Parameters, class... Arguments>
+  Value call_disk(void (Disk::*method)(Parameters...), Arguments... arguments) {
+    std::optional<Value> result;
+    (*disk_.*method)(std::move(arguments)..., [&](Value value) {
+      result = std::move(value);
+      loop_->stop("");
+    });
+    EXPECT_FALSE(result.has_value()) << "the callback ran before the call returned";
+    EXPECT_TRUE(loop_->run().ok());
+    return result.value();
+  }
+  Status create_file(const std::string& name, uint64_t size) {
+    return call_disk<Status>(&Disk::create_file, name, size);
+  }
+  Status replace_file(const std::string& name, const std::string& content) {
+    return call_disk<Status>(&Disk::replace_file, name, Buffer::from_string(content));
+  }
+  Status write_bytes(const std::string& name, uint64_t offset, const std::string& bytes) {
+    const Buffer buffer = Buffer::from_string(bytes);
+    return call_disk<Status>(&Disk::write_and_sync, name, offset,
+                             std::vector{buffer.slice(0, 7), Buffer(), buffer.slice(7)});
+  }
+  std::string read_bytes(const std::string& name, uint64_t offset, size_t length) {
+    const auto result = call_disk<Result<Buffer>>(&Disk::read, name, offset, length);
+    return result.ok() ? std::string(result->view()) : result.status().message();
+  }
+
+  TemporaryDirectory directory_;
+  std::string data_path_ = directory_.get_path("nested/data");
+  DiskSettings settings_;
+  std::unique_ptr<FaultControl> faults_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<FileDisk> disk_;
+};
+
+INSTANTIATE_TEST_SUITE_P(Engines, FileDiskTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(FileDiskTest, ReadsAnyRangeOfWhatWasWritten) {
+  ASSERT_TRUE(create_file("log", (300 * kBlock) + 5).ok());
+  std::string expected((300 * kBlock) + 5, '\0');
+  EXPECT_TRUE(read_bytes("log", 0, SIZE_MAX) == expected);  // Fills the page cache with zeros.
+  expected.replace(kBlock, 280 * kBlock, make_pattern(280 * kBlock));
+  ASSERT_TRUE(write_bytes("log", kBlock, make_pattern(280 * kBlock)).ok());
+  for (const size_t offset : {0UL, 1UL, kBlock - 1, 300 * kBlock, expected.size()}) {
+    for (const size_t length : {0UL, 1UL, kBlock, kBlock + 3, SIZE_MAX}) {
+      EXPECT_TRUE(read_bytes("log", offset, length) == expected.substr(offset, length)) << offset << "+" << length;
+      EXPECT_TRUE(disk_->read_blocking("log", offset, length)->view() == expected.substr(offset, length));
+    }
+  }
+  EXPECT_EQ(read_bytes("log", UINT64_MAX, 10), "");
+}
+
+TEST_P(FileDiskTest, ANameNeverReadsItsPreviousFile) {
+  ASSERT_TRUE(replace_file("a", "first").ok());
+  EXPECT_EQ(read_bytes("a", 0, 100), "first");
+  ASSERT_TRUE(replace_file("a", "the second").ok());
+  EXPECT_EQ(read_bytes("a", 0, 100), "the second");
+  ASSERT_TRUE(replace_file("b", "third").ok());
+  EXPECT_EQ(read_bytes("b", 0, 100), "third");
+  ASSERT_TRUE(call_disk<Status>(&Disk::rename_file, "b", "a").ok());
+  EXPECT_EQ(read_bytes("a", 0, 100), "third");
+  EXPECT_THAT(read_bytes("b", 0, 100), HasSubstr("data/b: No such file"));
+  ASSERT_TRUE(call_disk<Status>(&Disk::remove_file, "a").ok());
+  EXPECT_THAT(read_bytes("a", 0, 100), HasSubstr("No such file"));
+  EXPECT_EQ(call_disk<Status>(&Disk::remove_file, "a").code(), StatusCode::kNotFound);
+}
+
+TEST_P(FileDiskTest, ServesMoreRequestsAndFilesThanItsQueueAndCacheHold) {
+  constexpr int kFileCount = 20;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_TRUE(replace_file(std::to_string(index), std::to_string(index)).ok());
+  }
+  int remaining_count = 2000;
+  for (int index = 0; index < 2000; ++index) {
+    const std::string name = std::to_string(index < 1000 ? index % kFileCount : 0);
+    disk_->read(name, 0, 10, [&, name](const Result<Buffer>& result) {
+      EXPECT_EQ(result->view(), name);
+      if (--remaining_count == 0) loop_->stop("");
+    });
+  }
+  EXPECT_TRUE(loop_->run().ok());
+  MetricMap metrics;
+  disk_->collect_metrics(metrics);
+  EXPECT_LE(metrics.values.at("disk_open_files"), 4);
+}
+
+TEST_P(FileDiskTest, RejectsInvalidWritesAndNames) {
+  ASSERT_TRUE(create_file("log", 2 * kBlock).ok());
+  EXPECT_THAT(write_bytes("log", 1, make_pattern(kBlock)).message(), HasSubstr("multiples of 4096"));
+  EXPECT_THAT(write_bytes("log", 0, make_pattern(100)).message(), HasSubstr("multiples of 4096"));
+  EXPECT_THAT(write_bytes("log", 2 * kBlock, make_pattern(kBlock)).message(), HasSubstr("its size is 8192"));
+  EXPECT_EQ(write_bytes("absent", 0, make_pattern(kBlock)).code(), StatusCode::kNotFound);
+  for (const char* name : {"", ".lock", "../escape", "a/b"}) {
+    EXPECT_EQ(create_file(name, 0).code(), StatusCode::kInvalidArgument);
+  }
+}
+
+TEST_P(FileDiskTest, ListsOnlyItsFilesAndReportsSpace) {
+  ASSERT_TRUE(replace_file("b", "12").ok());
+  ASSERT_TRUE(create_file("a", 0).ok());
+  std::filesystem::create_directory(data_path_ + "/index");
+  EXPECT_THAT(*disk_->list_files(), ElementsAre(testing::FieldsAre("a", 0), testing::FieldsAre("b", 2)));
+  const auto space = call_disk<Result<DiskSpace>>(&Disk::query_space);
+  EXPECT_GT(space->free_bytes, 0);
+  EXPECT_GE(space->capacity_bytes, space->free_bytes);
+}
+
+TEST_P(FileDiskTest, RefusesASecondOwner) {
+  EXPECT_THAT(FileDisk::open(*loop_, data_path_, settings_).status().message(), HasSubstr("in use by another process"));
+}
+
+TEST_P(FileDiskTest, TheMarkerSurvivesARestartButNotAPowerLoss) {
+  ASSERT_EQ(disk_->get_marker().size(), Disk::kMarkerBytes);
+  disk_->get_marker().back() = 'x';
+  reopen_disk();
+  EXPECT_EQ(disk_->get_marker().back(), 'x');
+  disk_.reset();
+  const std::string unsynced = directory_.write_file("nested/data/.temporary-1", "partial");
+  ASSERT_TRUE(discard_volatile_state(data_path_, settings_).ok());
+  EXPECT_FALSE(std::filesystem::exists(unsynced));
+  reopen_disk();
+  EXPECT_EQ(disk_->get_marker().back(), '\0');
+}
+
+TEST_P(FileDiskTest, AStalledSyncHoldsUpLaterSyncsButNotReadsAndIsLostInACrash) {
+  ASSERT_TRUE(create_file("log", 2 * kBlock).ok());
+  const Buffer block = Buffer::from_string(make_pattern(kBlock));
+  const auto expect_no_call = [](const Status&) { ADD_FAILURE() << "the sync completed"; };
+  faults_->set_disk_faults({.fsync_delay_ms = 600'000});
+  disk_->write_and_sync("log", 0, {block}, expect_no_call);
+  faults_->set_disk_faults({});
+  disk_->write_and_sync("log", kBlock, {block}, expect_no_call);
+  faults_->set_disk_faults({.read_delay_ms = 50});
+  const TimePoint start_time = loop_->get_time();
+  EXPECT_EQ(read_bytes("log", 0, 1), std::string(1, '\0'));
+  EXPECT_GE(loop_->get_time() - start_time, 50ms);
+  reopen_disk();
+  EXPECT_TRUE(read_bytes("log", 0, SIZE_MAX) == std::string(2 * kBlock, '\0'));
+}
+
+TEST_P(FileDiskTest, InjectsDelayedAndFailedSyncs) {
+  ASSERT_TRUE(create_file("log", kBlock).ok());
+  faults_->set_disk_faults({.fail_syncs = true});
+  EXPECT_EQ(write_bytes("log", 0, make_pattern(kBlock)).code(), StatusCode::kIoError);
+  EXPECT_EQ(replace_file("a", "").code(), StatusCode::kIoError);
+  faults_->set_disk_faults({.probability = 0, .fail_syncs = true});
+  EXPECT_TRUE(write_bytes("log", 0, make_pattern(kBlock)).ok());
+  faults_->set_disk_faults({.fsync_delay_ms = 30});
+  const TimePoint start_time = loop_->get_time();
+  EXPECT_TRUE(write_bytes("log", 0, make_pattern(kBlock)).ok());
+  EXPECT_GE(loop_->get_time() - start_time, 30ms);
+}
+
+TEST_P(FileDiskTest, DestructionWithRequestsInFlightRunsNoCallback) {
+  ASSERT_TRUE(create_file("log", 64 * kBlock).ok());
+  for (size_t index = 0; index < 64; ++index) {
+    disk_->write_and_sync("log", index * kBlock, {Buffer::from_string(make_pattern(kBlock))},
+                          [this](const Status&) { loop_->stop(disk_ ? "" : "called after destruction"); });
+  }
+  EXPECT_TRUE(loop_->run().ok());
+  disk_.reset();
+  loop_->start_timer(10ms, [this] { loop_->stop(""); });
+  EXPECT_TRUE(loop_->run().ok());
+}
+
+TEST(MarkerPath, DependsOnTheDirectoryAndNotOnItsSpelling) {
+  EXPECT_EQ(get_default_marker_path("data"), get_default_marker_path("./other/../data/"));
+  EXPECT_NE(get_default_marker_path("data"), get_default_marker_path("data2"));
+}
+
+}  // namespace
+}  // namespace picket
