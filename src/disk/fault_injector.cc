@@ -37,9 +37,7 @@ void DiskFaultInjector::admit_read(std::function<void()> start) {
     return;
   }
   loop_.start_timer(std::chrono::milliseconds(faults.read_delay_ms),
-                    [token = std::weak_ptr(lifetime_token_), start = std::move(start)] {
-                      if (!token.expired()) start();
-                    });
+                    lifetime_.guard_callback(std::move(start)));
 }
 
 bool DiskFaultInjector::draw_fault(double probability) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 
+#include "base/lifetime.h"
 #include "net/event_loop.h"
 #include "net/reactor.h"
 
@@ -29,7 +30,7 @@ class DiskFaultInjector {
   // A delayed sync and the syncs behind it, in order, each with the time at which it may start.
   std::deque<std::pair<TimePoint, std::function<void()>>> stalled_syncs_;
   ScopedTimer sync_timer_;
-  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace picket

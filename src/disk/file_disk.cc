@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "base/checksum.h"
+#include "base/lifetime.h"
 #include "base/log.h"
 #include "disk/aligned_buffer.h"
 #include "disk/fault_injector.h"
@@ -108,7 +109,7 @@ class DirectFileDisk final : public FileDisk {
   WorkerPool namespace_workers_;
   std::unique_ptr<IoEngine> engine_;
   std::optional<DiskFaultInjector> faults_;
-  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
@@ -283,10 +284,10 @@ void DirectFileDisk::Transfer::on_complete(std::unique_ptr<IoRequest> self, int6
 
 void DirectFileDisk::fail_later(TransferPointer transfer, Status status) {
   transfer->file = nullptr;  // The callback may outlive the cache.
-  reactor_.defer([this, token = std::weak_ptr(lifetime_token_), status = std::move(status),
-                  held = std::shared_ptr(std::move(transfer))] {
-    if (!token.expired()) finish_transfer(*held, status);
-  });
+  reactor_.defer(lifetime_.guard_callback(
+      [this, status = std::move(status), held = std::shared_ptr(std::move(transfer))] {
+        finish_transfer(*held, status);
+      }));
 }
 
 void DirectFileDisk::finish_transfer(Transfer& transfer, Status status) {

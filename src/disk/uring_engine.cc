@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/lifetime.h"
 #include "disk/io_engine.h"
 #include "net/reactor.h"
 
@@ -44,7 +45,7 @@ class UringEngine final : public IoEngine {
   RequestQueue writes_;
   unsigned in_flight_count_ = 0;
   bool is_flush_scheduled_ = false;
-  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 UringEngine::~UringEngine() {
@@ -83,9 +84,7 @@ void UringEngine::submit_request(std::unique_ptr<IoRequest> request) {
 
 void UringEngine::schedule_flush() {
   if (std::exchange(is_flush_scheduled_, true)) return;
-  reactor_.defer([this, token = std::weak_ptr(lifetime_token_)] {
-    if (!token.expired()) flush_requests();
-  });
+  reactor_.defer(lifetime_.guard_callback([this] { flush_requests(); }));
 }
 
 void UringEngine::flush_requests() {
@@ -120,7 +119,7 @@ void UringEngine::prepare_requests(RequestQueue& requests, unsigned in_flight_li
 }
 
 void UringEngine::reap_completions() {
-  const std::weak_ptr token = lifetime_token_;
+  const std::weak_ptr token = lifetime_.get_token();
   io_uring_cqe* completion = nullptr;
   while (!reactor_.is_stopping() && io_uring_peek_cqe(&ring_, &completion) == 0) {
     const int result = completion->res;

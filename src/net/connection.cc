@@ -121,7 +121,8 @@ Status Connection::receive_bytes() {
 Status Connection::choose_protocol(char first_byte) {
   if (first_byte != kFirstTlsByte) {
     if (!requires_tls()) return {};
-    return {StatusCode::kPermissionDenied, "the peer does not use TLS, which tls requires"};
+    return {StatusCode::kPermissionDenied,
+            "the peer does not use TLS, which the setting tls requires"};
   }
   if (!context_.tls.can_accept()) {
     return {StatusCode::kPermissionDenied,

@@ -21,8 +21,7 @@ Connector::Connector(Reactor& reactor, WorkerPool& resolver, const std::string& 
     on_resolved(std::move(addresses));
     return;
   }
-  lifetime_token_ = std::make_shared<bool>();
-  const std::weak_ptr token = lifetime_token_;
+  const std::weak_ptr token = lifetime_.get_token();
   const auto result = std::make_shared<decltype(addresses)>(std::move(addresses));
   resolver.submit_work(
       [token, result, address] {
@@ -92,7 +91,6 @@ void Connector::finish(ConnectResult result) {
   retry_timer_.cancel();
   first_attempt_.reset();
   second_attempt_.reset();
-  lifetime_token_.reset();
   std::exchange(done_, nullptr)(std::move(result));
 }
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/lifetime.h"
 #include "net/reactor.h"
 #include "net/socket.h"
 #include "net/worker_pool.h"
@@ -24,7 +25,7 @@ struct ConnectResult {
 
 class Connector {
  public:
-  // `done` runs once, not before the constructor returns, and may destroy the connector.
+  // `done` runs once, not before the constructor returns, and must destroy the connector.
   Connector(Reactor& reactor, WorkerPool& resolver, const std::string& address,
             std::optional<SocketAddress> source, Duration timeout,
             std::function<void(ConnectResult)> done);
@@ -56,7 +57,7 @@ class Connector {
   AttemptSlot second_attempt_;
   ScopedTimer failure_timer_;
   ScopedTimer retry_timer_;
-  std::shared_ptr<bool> lifetime_token_;  // Tells a DNS lookup whether its result is still needed.
+  Lifetime lifetime_;  // Tells a DNS lookup whether its result is still needed.
 };
 
 }  // namespace picket

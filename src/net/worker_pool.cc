@@ -64,9 +64,7 @@ void WorkerPool::run_worker() {
 }
 
 void WorkerPool::post_completions() {
-  reactor_.post([this, token = std::weak_ptr(lifetime_token_)] {
-    if (!token.expired()) run_completions();
-  });
+  reactor_.post(lifetime_.guard_callback([this] { run_completions(); }));
 }
 
 void WorkerPool::run_completions() {
@@ -75,7 +73,7 @@ void WorkerPool::run_completions() {
     std::ranges::move(completed_, std::back_inserter(delivering_));
     completed_.clear();
   }
-  const std::weak_ptr token = lifetime_token_;
+  const std::weak_ptr token = lifetime_.get_token();
   while (!delivering_.empty() && !reactor_.is_stopping()) {
     const Task task = std::move(delivering_.front());
     delivering_.pop_front();

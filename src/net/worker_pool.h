@@ -11,6 +11,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/lifetime.h"
+
 namespace picket {
 
 class Reactor;
@@ -43,7 +45,7 @@ class WorkerPool {
   size_t max_thread_count_;
   std::vector<std::thread> threads_;
   std::deque<Task> delivering_;
-  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable work_available_;

@@ -80,8 +80,10 @@ TEST_P(FileDiskTest, ReadsAnyRangeOfWhatWasWritten) {
   ASSERT_TRUE(write_bytes("log", kBlock, make_pattern(280 * kBlock)).ok());
   for (const size_t offset : {0UL, 1UL, kBlock - 1, 300 * kBlock, expected.size()}) {
     for (const size_t length : {0UL, 1UL, kBlock, kBlock + 3, SIZE_MAX}) {
-      EXPECT_TRUE(read_bytes("log", offset, length) == expected.substr(offset, length)) << offset << "+" << length;
-      EXPECT_TRUE(disk_->read_blocking("log", offset, length)->view() == expected.substr(offset, length));
+      EXPECT_TRUE(read_bytes("log", offset, length) == expected.substr(offset, length))
+          << offset << "+" << length;
+      EXPECT_TRUE(disk_->read_blocking("log", offset, length)->view() ==
+                  expected.substr(offset, length));
     }
   }
   EXPECT_EQ(read_bytes("log", UINT64_MAX, 10), "");
@@ -123,9 +125,11 @@ TEST_P(FileDiskTest, ServesMoreRequestsAndFilesThanItsQueueAndCacheHold) {
 
 TEST_P(FileDiskTest, RejectsInvalidWritesAndNames) {
   ASSERT_TRUE(create_file("log", 2 * kBlock).ok());
-  EXPECT_THAT(write_bytes("log", 1, make_pattern(kBlock)).message(), HasSubstr("multiples of 4096"));
+  EXPECT_THAT(write_bytes("log", 1, make_pattern(kBlock)).message(),
+              HasSubstr("multiples of 4096"));
   EXPECT_THAT(write_bytes("log", 0, make_pattern(100)).message(), HasSubstr("multiples of 4096"));
-  EXPECT_THAT(write_bytes("log", 2 * kBlock, make_pattern(kBlock)).message(), HasSubstr("its size is 8192"));
+  EXPECT_THAT(write_bytes("log", 2 * kBlock, make_pattern(kBlock)).message(),
+              HasSubstr("its size is 8192"));
   EXPECT_EQ(write_bytes("absent", 0, make_pattern(kBlock)).code(), StatusCode::kNotFound);
   for (const char* name : {"", ".lock", "../escape", "a/b"}) {
     EXPECT_EQ(create_file(name, 0).code(), StatusCode::kInvalidArgument);
@@ -136,14 +140,16 @@ TEST_P(FileDiskTest, ListsOnlyItsFilesAndReportsSpace) {
   ASSERT_TRUE(replace_file("b", "12").ok());
   ASSERT_TRUE(create_file("a", 0).ok());
   std::filesystem::create_directory(data_path_ + "/index");
-  EXPECT_THAT(*disk_->list_files(), ElementsAre(testing::FieldsAre("a", 0), testing::FieldsAre("b", 2)));
+  EXPECT_THAT(*disk_->list_files(),
+              ElementsAre(testing::FieldsAre("a", 0), testing::FieldsAre("b", 2)));
   const auto space = call_disk<Result<DiskSpace>>(&Disk::query_space);
   EXPECT_GT(space->free_bytes, 0);
   EXPECT_GE(space->capacity_bytes, space->free_bytes);
 }
 
 TEST_P(FileDiskTest, RefusesASecondOwner) {
-  EXPECT_THAT(FileDisk::open(*loop_, data_path_, settings_).status().message(), HasSubstr("in use by another process"));
+  EXPECT_THAT(FileDisk::open(*loop_, data_path_, settings_).status().message(),
+              HasSubstr("in use by another process"));
 }
 
 TEST_P(FileDiskTest, TheMarkerSurvivesARestartButNotAPowerLoss) {
@@ -191,8 +197,9 @@ TEST_P(FileDiskTest, InjectsDelayedAndFailedSyncs) {
 TEST_P(FileDiskTest, DestructionWithRequestsInFlightRunsNoCallback) {
   ASSERT_TRUE(create_file("log", 64 * kBlock).ok());
   for (size_t index = 0; index < 64; ++index) {
-    disk_->write_and_sync("log", index * kBlock, {Buffer::from_string(make_pattern(kBlock))},
-                          [this](const Status&) { loop_->stop(disk_ ? "" : "called after destruction"); });
+    disk_->write_and_sync(
+        "log", index * kBlock, {Buffer::from_string(make_pattern(kBlock))},
+        [this](const Status&) { loop_->stop(disk_ ? "" : "called after destruction"); });
   }
   EXPECT_TRUE(loop_->run().ok());
   disk_.reset();

@@ -1,0 +1,41 @@
+# Each *_fuzzer.cc is one program. With PICKET_LIBFUZZER (see run_fuzzers.sh) it is a libFuzzer
+# target. Otherwise replay_main.cc runs it as a short, deterministic test.
+option(PICKET_LIBFUZZER "Link the fuzz targets with libFuzzer (needs clang)" OFF)
+
+file(GLOB library_lists ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
+set(libraries $<TARGET_NAME_IF_EXISTS:picket_test_support>)
+foreach(library_list ${library_lists})
+  string(REGEX REPLACE ".*/([^/]+)/CMakeLists.txt" "picket_\\1" library ${library_list})
+  if(NOT library MATCHES "^picket_(cli|local|server)$")
+    list(APPEND libraries $<TARGET_NAME_IF_EXISTS:${library}>)
+  endif()
+endforeach()
+
+# This header of clang's is self-contained. Its neighbors must stay out of g++'s include path.
+file(GLOB clang_include_directories /usr/lib/llvm-*/lib/clang/*/include)
+find_file(FUZZED_DATA_PROVIDER fuzzer/FuzzedDataProvider.h PATHS ${clang_include_directories})
+if(NOT FUZZED_DATA_PROVIDER)
+  message(FATAL_ERROR "fuzzer/FuzzedDataProvider.h is missing: install libclang-rt-19-dev")
+endif()
+configure_file(${FUZZED_DATA_PROVIDER} include/fuzzer/FuzzedDataProvider.h COPYONLY)
+include_directories(SYSTEM ${CMAKE_CURRENT_BINARY_DIR}/include)
+
+add_custom_target(fuzzers)
+add_library(fuzzer_replay_main OBJECT replay_main.cc)
+target_compile_options(fuzzer_replay_main PRIVATE ${PICKET_WARNINGS})
+
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source ${sources})
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} ${source})
+  add_dependencies(fuzzers ${name})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${name} PRIVATE ${PICKET_WARNINGS})
+  target_link_libraries(${name} PRIVATE ${libraries})
+  if(PICKET_LIBFUZZER)
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    target_link_libraries(${name} PRIVATE fuzzer_replay_main)
+    add_test(NAME ${name} COMMAND ${name} ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
+  endif()
+endforeach()
