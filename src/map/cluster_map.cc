@@ -1,5 +1,7 @@
 #include "map/cluster_map.h"
 
+#include <fmt/format.h>
+
 #include <span>
 
 #include "proto/map.pb.h"
@@ -17,6 +19,20 @@ void encode_members(std::span<const Member> members,
 }
 
 }  // namespace
+
+Status check_bucket_name(std::string_view name) {
+  constexpr std::string_view kCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-";
+  constexpr size_t kMaxNameBytes = 63;
+  if (name.size() >= 3 && name.size() <= kMaxNameBytes &&
+      name.find_first_not_of(kCharacters) == std::string_view::npos &&
+      name.find_first_not_of(".-") == 0 && name.find_last_not_of(".-") == name.size() - 1) {
+    return {};
+  }
+  return {StatusCode::kInvalidArgument,
+          fmt::format("invalid bucket name {:?}: use 3 to 63 of a-z, 0-9, '.' and '-', with a "
+                      "letter or digit at each end",
+                      name.substr(0, 2 * kMaxNameBytes))};
+}
 
 void encode_group_record(GroupId group, const GroupRecord& record, proto::GroupRecord& output) {
   output.Clear();

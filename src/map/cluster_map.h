@@ -7,9 +7,11 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/types.h"
+#include "picket/result.h"
 
 namespace picket {
 
@@ -103,6 +105,8 @@ struct MapChange {
   std::vector<GroupId> groups;
   bool has_globals = false;  // Anything that is neither a node nor a group.
 };
+
+Status check_bucket_name(std::string_view name);
 
 void encode_group_record(GroupId group, const GroupRecord& record, proto::GroupRecord& output);
 

@@ -44,9 +44,7 @@ Result<MapChange> MapStore::apply_delta(std::string_view delta) {
 }
 
 Result<MapChange> MapStore::apply_update(std::span<const Buffer> bodies) {
-  std::string delta;
-  for (const Buffer& body : bodies) delta += body.view();
-  return apply_delta(delta);
+  return apply_delta(join_bodies(bodies));
 }
 
 Buffer MapStore::encode_delta(Epoch known_epoch) {
@@ -74,14 +72,23 @@ Buffer MapStore::encode_delta(Epoch known_epoch) {
 
 void MapStore::send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch) {
   if (known_epoch >= map_.epoch) return;
-  const Buffer delta = encode_delta(known_epoch);
-  std::vector<Buffer> bodies;
-  for (size_t offset = 0; offset < delta.size(); offset += kMaxBodyBytes) {
-    bodies.push_back(delta.slice(offset, kMaxBodyBytes));
-  }
   proto::Envelope envelope;
   envelope.mutable_monitor()->mutable_map_update()->set_epoch(to_number(map_.epoch));
-  runtime.send(reader, Lane::kControl, envelope, bodies);
+  runtime.send(reader, Lane::kControl, envelope, split_into_bodies(encode_delta(known_epoch)));
+}
+
+std::vector<Buffer> split_into_bodies(const Buffer& bytes) {
+  std::vector<Buffer> bodies;
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxBodyBytes) {
+    bodies.push_back(bytes.slice(offset, kMaxBodyBytes));
+  }
+  return bodies;
+}
+
+std::string join_bodies(std::span<const Buffer> bodies) {
+  std::string bytes;
+  for (const Buffer& body : bodies) bytes += body.view();
+  return bytes;
 }
 
 void register_node_addresses(Runtime& runtime, const ClusterMap& map, const MapChange& change) {

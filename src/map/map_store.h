@@ -6,7 +6,9 @@
 #include <deque>
 #include <map>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/runtime.h"
 #include "map/cluster_map.h"
@@ -40,6 +42,10 @@ class MapStore {
   size_t history_id_count_ = 0;
   std::map<Epoch, Buffer> encoded_deltas_;  // To map_.epoch, by base epoch.
 };
+
+// Carry bytes of any length as the bodies of one message.
+std::vector<Buffer> split_into_bodies(const Buffer& bytes);
+std::string join_bodies(std::span<const Buffer> bodies);
 
 // Gives `runtime` the address of each node that `change` names.
 void register_node_addresses(Runtime& runtime, const ClusterMap& map, const MapChange& change);

@@ -23,6 +23,12 @@ constexpr size_t kTypicalPeerCount = 32;
 constexpr size_t kPeerLimit = 56;
 constexpr int kMaxRoundCount = 8;
 
+// Few peers concentrate a failed node's load; many cost heartbeats and add fatal triples.
+double get_peer_cost(size_t peer_count) {
+  const double excess = static_cast<double>(peer_count) - kTypicalPeerCount;
+  return excess * excess * (excess > 0 ? 0.06 : 0.03);
+}
+
 // Numbers the failure domains of the coarsest kind of which at least three can hold replicas.
 std::vector<uint32_t> assign_domains(std::span<const PlacementNode> nodes) {
   std::vector<uint32_t> domains(nodes.size());
@@ -72,6 +78,8 @@ class ReplicaPlacer {
 
   void place() {
     if (receivers_.empty()) return;
+    const size_t copyset_count = receivers_.size() * kTypicalPeerCount / 2;
+    max_batch_size_ = (groups_.size() * kReplicaCount + copyset_count - 1) / copyset_count;
     // The loop also visits the copysets that it appends.
     for (uint32_t copyset = 0; copyset < graph_.get_copysets().size(); ++copyset) {
       if (get_nodes(copyset)[0] == kVacant) create_copysets(copyset);
@@ -113,6 +121,9 @@ class ReplicaPlacer {
   [[nodiscard]] int64_t get_size(uint32_t copyset) const {
     return std::ssize(graph_.get_copysets()[copyset].groups);
   }
+  [[nodiscard]] int64_t get_batch_size(uint32_t copyset) const {
+    return std::min(get_size(copyset), max_batch_size_);
+  }
   [[nodiscard]] int64_t get_load(uint32_t node) const { return graph_.get_replica_count(node); }
 
   static void keep_better(std::optional<Move>& best, const std::optional<Move>& move) {
@@ -141,43 +152,43 @@ class ReplicaPlacer {
   }
 
   struct PeerChange {
-    double cost = 0;  // Grows steeply with the peer counts of the nodes that gain a peer.
+    double cost = 0;  // Negative if the move takes peer counts closer to kTypicalPeerCount.
     bool exceeds_limit = false;
   };
 
   [[nodiscard]] PeerChange get_peer_change(const Nodes& nodes, const Move& move) const {
     PeerChange change;
-    const auto add_peer = [&](size_t peer_count) {
-      const double ratio = static_cast<double>(peer_count) / (kTypicalPeerCount + 8);
-      change.cost += 0.1 + ratio * ratio * ratio * ratio;
-      change.exceeds_limit |= peer_count > kPeerLimit;
+    const auto add_peers = [&](uint32_t node, int count) {
+      if (count == 0 || node == kVacant || quotas_[node].share <= 0) return;
+      const size_t old_count = graph_.get_peer_count(node);
+      change.cost += get_peer_cost(old_count + count) - get_peer_cost(old_count);
+      change.exceeds_limit |= count > 0 && old_count + count > kPeerLimit;
     };
     const uint32_t donor = nodes[move.slot];
-    size_t receiver_peer_count = graph_.get_peer_count(move.receiver);
+    int gained_count = 0;
+    int lost_count = 0;
     for (const uint32_t node : nodes) {
-      if (node == donor || node == kVacant || graph_.get_shared_count(move.receiver, node) > 0) {
-        continue;
-      }
-      add_peer(++receiver_peer_count);
-      const bool loses_donor =
-          donor != kVacant && graph_.get_shared_count(node, donor) == move.count;
-      if (!loses_donor) add_peer(graph_.get_peer_count(node) + 1);
+      if (node == donor || node == kVacant) continue;
+      const int gained = graph_.get_shared_count(node, move.receiver) == 0 ? 1 : 0;
+      const int lost =
+          donor != kVacant && graph_.get_shared_count(node, donor) == move.count ? 1 : 0;
+      add_peers(node, gained - lost);
+      gained_count += gained;
+      lost_count += lost;
     }
+    add_peers(move.receiver, gained_count);
+    add_peers(donor, -lost_count);
     return change;
   }
 
-  // Gives the groups of the all-vacant `copyset` their first nodes, so many at a time that a node
-  // of average weight ends up in kTypicalPeerCount / 2 copysets.
+  // Gives the groups of the all-vacant `copyset` their first nodes.
   void create_copysets(uint32_t copyset) {
-    const double mean_load = static_cast<double>(groups_.size() * kReplicaCount) /
-                             static_cast<double>(receivers_.size());
-    const auto batch_size = static_cast<int64_t>(std::ceil(mean_load * 2 / kTypicalPeerCount));
     std::vector<double> tie_breakers(nodes_.size());
     const auto draw_tie_breaker = [&] { return static_cast<double>(random_() % 1024) / 32768; };
     for (double& tie_breaker : tie_breakers) tie_breaker = draw_tie_breaker();
     while (get_size(copyset) > 0) {
       Nodes nodes{kVacant, kVacant, kVacant};
-      int64_t count = std::min(batch_size, get_size(copyset));
+      int64_t count = get_batch_size(copyset);
       for (size_t slot = 0; slot < kReplicaCount; ++slot) {
         nodes[slot] = choose_initial_node(nodes, slot, tie_breakers);
         if (nodes[slot] == kVacant) break;
@@ -245,7 +256,7 @@ class ReplicaPlacer {
       if (!can_replace(nodes, slot, receiver)) continue;
       const Quota& quota = quotas_[receiver];
       const int64_t load = get_load(receiver);
-      const int64_t count = std::clamp<int64_t>(quota.maximum - load, 1, get_size(copyset));
+      const int64_t count = std::clamp<int64_t>(quota.maximum - load, 1, get_batch_size(copyset));
       Move move{copyset, slot, receiver, count};
       const PeerChange change = get_peer_change(nodes, move);
       const int64_t gain = quota.get_violation(load) - quota.get_violation(load + count);
@@ -270,7 +281,7 @@ class ReplicaPlacer {
     const double excess = static_cast<double>(from_load) - from.share;
     const double deficit = to.share - static_cast<double>(to_load);
     const int64_t count =
-        std::min({get_size(copyset), from_load - from.minimum, to.maximum - to_load,
+        std::min({get_batch_size(copyset), from_load - from.minimum, to.maximum - to_load,
                   static_cast<int64_t>(std::ceil(std::max(excess, deficit)))});
     if (count <= 0 || !can_replace(nodes, slot, receiver)) return std::nullopt;
     const int64_t gain = from.get_violation(from_load) - from.get_violation(from_load - count) +
@@ -357,6 +368,8 @@ class ReplicaPlacer {
   CopysetGraph graph_;
   std::vector<uint32_t> receivers_;
   std::mt19937 random_;  // With the default seed: placement is a pure function.
+  // Moving this many groups at a time gives an average node kTypicalPeerCount / 2 copysets.
+  int64_t max_batch_size_ = 1;
   size_t move_count_ = 0;
 };
 

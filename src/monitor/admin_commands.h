@@ -55,6 +55,4 @@ CommandResult change_setting(ClusterView& view, const proto::SettingChange& chan
 CommandResult put_access_key(ClusterView& view, const proto::AccessKey& key);
 CommandResult revoke_access_key(ClusterView& view, const std::string& id);
 
-Status validate_bucket_name(std::string_view name);
-
 }  // namespace picket

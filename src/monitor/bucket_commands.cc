@@ -6,9 +6,6 @@
 namespace picket {
 namespace {
 
-constexpr size_t kMinBucketNameBytes = 3;
-constexpr size_t kMaxBucketNameBytes = 63;
-
 proto::AdminResult make_bucket_result(BucketId id, Epoch mark_epoch) {
   proto::AdminResult result;
   result.mutable_bucket()->set_bucket_id(to_number(id));
@@ -18,27 +15,8 @@ proto::AdminResult make_bucket_result(BucketId id, Epoch mark_epoch) {
 
 }  // namespace
 
-Status validate_bucket_name(std::string_view name) {
-  const auto is_alphanumeric = [](char character) {
-    return (character >= 'a' && character <= 'z') || (character >= '0' && character <= '9');
-  };
-  const auto is_allowed = [&](char character) {
-    return is_alphanumeric(character) || character == '.' || character == '-';
-  };
-  if (name.size() >= kMinBucketNameBytes && name.size() <= kMaxBucketNameBytes &&
-      std::ranges::all_of(name, is_allowed) && is_alphanumeric(name.front()) &&
-      is_alphanumeric(name.back())) {
-    return {};
-  }
-  return {StatusCode::kInvalidArgument,
-          fmt::format("bucket name {:?} must have {} to {} of the characters a-z, 0-9, '.' and "
-                      "'-', and a letter or digit at each end",
-                      name.substr(0, 2 * kMaxBucketNameBytes), kMinBucketNameBytes,
-                      kMaxBucketNameBytes)};
-}
-
 CommandResult BucketCommands::create_bucket(const std::string& name) {
-  if (Status status = validate_bucket_name(name); !status.ok()) return status;
+  if (Status status = check_bucket_name(name); !status.ok()) return status;
   if (view_.get_map().groups.empty()) {
     return Status(StatusCode::kUnavailable,
                   fmt::format("cannot create a bucket before the groups exist, which takes {} "
@@ -64,7 +42,7 @@ CommandResult BucketCommands::create_bucket(const std::string& name) {
 }
 
 CommandResult BucketCommands::mark_bucket(const std::string& name) {
-  if (Status status = validate_bucket_name(name); !status.ok()) return status;
+  if (Status status = check_bucket_name(name); !status.ok()) return status;
   const auto found = view_.get_map().bucket_ids.find(name);
   if (found == view_.get_map().bucket_ids.end()) {
     return Status(StatusCode::kNoBucket, fmt::format("bucket {:?} does not exist", name));

@@ -38,7 +38,7 @@ Status validate_access_key(const proto::AccessKey& key) {
   }
   for (const proto::BucketPermission& permission : key.permissions()) {
     if (permission.bucket() == "*") continue;
-    if (Status status = validate_bucket_name(permission.bucket()); !status.ok()) return status;
+    if (Status status = check_bucket_name(permission.bucket()); !status.ok()) return status;
   }
   return {};
 }

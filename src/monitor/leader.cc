@@ -153,7 +153,11 @@ void Leader::probe_silent_nodes() {
 void Leader::on_message(const Endpoint& sender, const proto::MonitorMessage& message,
                         std::span<const Buffer> bodies) {
   view_.advance_time();
-  if (message.has_command_request()) {
+  if (message.command_request().request().has_rebuild()) {
+    proto::CommandRequest command = message.command_request();
+    command.mutable_request()->mutable_rebuild()->set_backup(join_bodies(bodies));
+    on_command(sender, command);
+  } else if (message.has_command_request()) {
     on_command(sender, message.command_request());
   } else if (sender.role != Role::kNode) {
     return;

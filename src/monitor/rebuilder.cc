@@ -55,7 +55,9 @@ void adopt_holders(const ClusterMap& map, std::span<const Member> holders, Group
 
 proto::AdminResult make_backup(const MonitorState& state) {
   proto::MonitorBackup backup;
-  backup.set_state(encode_state(state.get_map(), state.get_tables()).SerializeAsString());
+  proto::StateChange encoded = encode_state(state.get_map(), state.get_tables());
+  encoded.clear_replies();
+  backup.set_state(encoded.SerializeAsString());
   backup.set_checksum(compute_checksum(backup.state()));
   proto::AdminResult result = make_message_result(
       fmt::format("saved the monitors' state at epoch {}", to_number(state.get_map().epoch)));

@@ -50,12 +50,7 @@ class MonitorClientImpl final : public MonitorClient {
       boot_request_ = message.boot_request();
       tracker_.set_own_address(boot_request_->address());
     }
-    const std::optional<uint32_t> leader = tracker_.get_leader();
-    if (!leader) return;
-    proto::Envelope envelope;
-    *envelope.mutable_monitor() = message;
-    if (message.has_boot_request()) envelope.mutable_monitor()->set_boot_token(boot_token_);
-    runtime_.send(make_monitor_endpoint(*leader), Lane::kControl, envelope, {});
+    send_with_bodies(message, {});
   }
 
   void run_command(const proto::AdminRequest& request, Duration timeout,
@@ -72,6 +67,12 @@ class MonitorClientImpl final : public MonitorClient {
     Command& command = commands_[id];
     command.message.mutable_command_request()->set_command_id(id);
     *command.message.mutable_command_request()->mutable_request() = request;
+    if (request.has_rebuild()) {
+      auto& rebuild =
+          *command.message.mutable_command_request()->mutable_request()->mutable_rebuild();
+      command.bodies =
+          split_into_bodies(Buffer::from_string(std::exchange(*rebuild.mutable_backup(), {})));
+    }
     command.deadline = runtime_.get_time() + timeout;
     command.done = std::move(done);
     send_command(id, command);
@@ -102,12 +103,22 @@ class MonitorClientImpl final : public MonitorClient {
  private:
   struct Command {
     proto::MonitorMessage message;
+    std::vector<Buffer> bodies;
     TimePoint deadline;
     std::function<void(Result<proto::AdminResult>)> done;
     TimerId timer{};
     bool was_sent = false;
     std::optional<proto::CommandReply> reply;  // Held until the map reaches its epoch.
   };
+
+  void send_with_bodies(const proto::MonitorMessage& message, std::span<const Buffer> bodies) {
+    const std::optional<uint32_t> leader = tracker_.get_leader();
+    if (!leader) return;
+    proto::Envelope envelope;
+    *envelope.mutable_monitor() = message;
+    if (message.has_boot_request()) envelope.mutable_monitor()->set_boot_token(boot_token_);
+    runtime_.send(make_monitor_endpoint(*leader), Lane::kControl, envelope, bodies);
+  }
 
   void on_leader_change() {
     for (auto& [id, command] : commands_) send_command(id, command);
@@ -169,7 +180,7 @@ class MonitorClientImpl final : public MonitorClient {
   void send_command(uint64_t id, Command& command) {
     if (!command.reply && tracker_.get_leader()) {
       command.message.mutable_command_request()->set_known_epoch(to_number(get_map().epoch));
-      send_to_leader(command.message);
+      send_with_bodies(command.message, command.bodies);
       command.was_sent = true;
     }
     const Duration remaining = std::max(command.deadline - runtime_.get_time(), Duration{});

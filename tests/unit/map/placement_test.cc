@@ -1,0 +1,284 @@
+#include "map/placement.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+#include <random>
+#include <set>
+
+namespace picket {
+namespace {
+
+class Layout {
+ public:
+  Layout(uint32_t node_count, uint32_t rack_count, size_t group_count) : groups(group_count) {
+    for (uint32_t node = 0; node < node_count; ++node) add_node(node % rack_count);
+  }
+
+  void add_node(uint32_t rack, double weight = 1) {
+    nodes.push_back({.weight = weight, .rack = rack, .host = fmt::to_string(nodes.size())});
+  }
+
+  // Returns the number of replicas that have to be copied.
+  size_t place() {
+    const std::vector<GroupPlacement> before = groups;
+    place_replicas(nodes, groups);
+    place_primaries(nodes, groups);
+    size_t move_count = 0;
+    for (size_t group = 0; group < groups.size(); ++group) {
+      for (const NodeId node : groups[group].nodes) {
+        move_count += std::ranges::count(before[group].nodes, node) == 0 ? 1 : 0;
+      }
+    }
+    return move_count;
+  }
+
+  [[nodiscard]] std::vector<double> count_replicas() const {
+    std::vector<double> counts(nodes.size());
+    for (const GroupPlacement& group : groups) {
+      for (const NodeId node : group.nodes) ++counts.at(to_number(node));
+    }
+    return counts;
+  }
+
+  [[nodiscard]] std::vector<double> count_primaries() const {
+    std::vector<double> counts(nodes.size());
+    for (const GroupPlacement& group : groups) ++counts.at(to_number(group.primary));
+    return counts;
+  }
+
+  [[nodiscard]] std::vector<size_t> count_peers() const {
+    std::vector<std::set<NodeId>> peers(nodes.size());
+    for (const GroupPlacement& group : groups) {
+      for (const NodeId node : group.nodes) {
+        peers.at(to_number(node)).insert(group.nodes.begin(), group.nodes.end());
+      }
+    }
+    std::vector<size_t> counts;
+    for (const auto& set : peers) {
+      if (!set.empty()) counts.push_back(set.size() - 1);
+    }
+    return counts;
+  }
+
+  [[nodiscard]] double get_mean_peer_count() const {
+    const std::vector<size_t> counts = count_peers();
+    return std::accumulate(counts.begin(), counts.end(), 0.0) / static_cast<double>(counts.size());
+  }
+
+  void check_shares(const std::vector<double>& counts) const {
+    double total_weight = 0;
+    for (const PlacementNode& node : nodes) total_weight += node.weight;
+    const double total = std::accumulate(counts.begin(), counts.end(), 0.0);
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      const double share = total * nodes[node].weight / total_weight;
+      ASSERT_NEAR(counts[node], share, std::max(0.05 * share, 0.999)) << "node " << node;
+    }
+  }
+
+  void check_racks() const {
+    for (const GroupPlacement& group : groups) {
+      std::set<uint32_t> racks;
+      for (const NodeId node : group.nodes) racks.insert(nodes.at(to_number(node)).rack);
+      ASSERT_EQ(racks.size(), kReplicaCount);
+      ASSERT_EQ(std::ranges::count(group.nodes, group.primary), 1);
+    }
+  }
+
+  // Also requires that placing again changes nothing.
+  void check_goals() {
+    check_racks();
+    check_shares(count_replicas());
+    check_shares(count_primaries());
+    EXPECT_LE(std::ranges::max(count_peers()), kMaxPeerCount);
+    const std::vector<GroupPlacement> before = groups;
+    place();
+    EXPECT_TRUE(groups == before);
+  }
+
+  void print_figures(std::string_view step, size_t move_count, double least_move_count) const {
+    fmt::print("{}: moved {} replicas (least {:.0f}); peers: fewest {}, mean {:.1f}, most {}\n",
+               step, move_count, least_move_count, std::ranges::min(count_peers()),
+               get_mean_peer_count(), std::ranges::max(count_peers()));
+  }
+
+  std::vector<PlacementNode> nodes;
+  std::vector<GroupPlacement> groups;
+};
+
+TEST(PlacementTest, MeetsTheGoalsFromThreeToAThousandNodes) {
+  for (const auto [node_count, rack_count, group_count] :
+       std::vector<std::array<uint32_t, 3>>{{3, 3, 1},
+                                            {6, 3, 128},
+                                            {12, 4, 800},
+                                            {30, 5, 2000},
+                                            {600, 15, 40000},
+                                            {1000, 25, 120000}}) {
+    SCOPED_TRACE(node_count);
+    Layout layout(node_count, rack_count, group_count);
+    layout.print_figures(fmt::format("{} nodes", node_count), layout.place(), 3 * group_count);
+    layout.check_goals();
+    EXPECT_LE(layout.get_mean_peer_count(), 36);
+  }
+}
+
+TEST(PlacementTest, SpreadsEachNodesPrimariesOverManyPeers) {
+  Layout layout(600, 15, 40000);
+  layout.place();
+  std::vector<std::set<NodeId>> successors(layout.nodes.size());
+  for (const GroupPlacement& group : layout.groups) {
+    successors[to_number(group.primary)].insert(group.nodes.begin(), group.nodes.end());
+  }
+  for (const std::set<NodeId>& nodes : successors) EXPECT_GE(nodes.size(), 24);
+}
+
+TEST(PlacementTest, MovesLittleMoreThanTheReplicasOfWhatChanged) {
+  Layout layout(600, 15, 40000);
+  layout.place();
+  const auto check_step = [&](std::string_view step, double least_move_count) {
+    SCOPED_TRACE(step);
+    const size_t move_count = layout.place();
+    layout.print_figures(step, move_count, least_move_count);
+    EXPECT_LE(move_count, 1.15 * least_move_count);
+    layout.check_goals();
+  };
+  layout.nodes[7].weight = 0;
+  check_step("node out", layout.count_replicas()[7]);
+  layout.add_node(3);
+  check_step("node added", 200);
+  double rack_replica_count = 0;
+  for (uint32_t node = 0; node < 600; node += 15) {
+    rack_replica_count += layout.count_replicas()[node];
+    layout.nodes[node].weight = 0;
+  }
+  check_step("rack out", rack_replica_count);
+  for (uint32_t node = 0; node < 600; node += 15) layout.nodes[node].weight = 1;
+  check_step("rack in", 8000);
+}
+
+TEST(PlacementTest, KeepsTheGoalsThroughHundredsOfRandomChanges) {
+  for (uint32_t seed = 1; seed <= 3; ++seed) {
+    std::mt19937 random(seed);
+    Layout layout(150, 10, 10000);
+    layout.place();
+    size_t move_count = 0;
+    double least_move_count = 0;
+    for (int step = 0; step < 200 && !HasFailure(); ++step) {
+      SCOPED_TRACE(fmt::format("seed {} step {}", seed, step));
+      const size_t index = random() % layout.nodes.size();
+      const uint32_t choice = random() % 10;
+      double changed_weight = 1;
+      if (choice < 2) {
+        layout.add_node(random() % 10);
+      } else {
+        const double weight = choice < 5 ? 0 : std::array{0.5, 1.0, 1.0, 1.5, 2.0}[choice - 5];
+        changed_weight = std::abs(std::exchange(layout.nodes[index].weight, weight) - weight);
+      }
+      double total_weight = 0;
+      for (const PlacementNode& node : layout.nodes) total_weight += node.weight;
+      least_move_count += 30000 * changed_weight / total_weight;
+      move_count += layout.place();
+      layout.check_goals();
+    }
+    layout.print_figures("200 changes", move_count, least_move_count);
+    EXPECT_NEAR(layout.get_mean_peer_count(), 32, 4);
+    EXPECT_LE(move_count, 1.3 * least_move_count);
+  }
+}
+
+TEST(PlacementTest, RemovesThePeersOfARandomAssignment) {
+  Layout layout(150, 3, 10000);
+  std::mt19937 random(1);
+  for (GroupPlacement& group : layout.groups) {
+    for (uint32_t rack = 0; rack < 3; ++rack) group.nodes[rack] = NodeId(random() % 50 * 3 + rack);
+  }
+  ASSERT_GT(layout.get_mean_peer_count(), 90);
+  layout.print_figures("random assignment", layout.place(), 0);
+  layout.check_goals();
+}
+
+TEST(PlacementTest, FollowsUnevenWeights) {
+  Layout layout(0, 1, 8000);
+  for (uint32_t node = 0; node < 120; ++node) layout.add_node(node % 7, 1 + node % 4);
+  layout.print_figures("weights 1 to 4", layout.place(), 24000);
+  layout.check_goals();
+}
+
+TEST(PlacementTest, GrowsFromSixToTwelveNodesAndBack) {
+  Layout layout(6, 3, 400);
+  layout.place();
+  for (uint32_t node = 6; node < 12; ++node) layout.add_node(node % 3);
+  EXPECT_LE(layout.place(), 600 * 1.05);
+  layout.check_goals();
+  for (uint32_t node = 6; node < 12; ++node) layout.nodes[node].weight = 0;
+  EXPECT_LE(layout.place(), 600 * 1.05);
+  layout.check_goals();
+}
+
+TEST(PlacementTest, GivesAnOversizedRackOneReplicaOfEachGroup) {
+  Layout layout(0, 1, 900);
+  for (const uint32_t rack : {0, 0, 0, 0, 0, 0, 1, 2, 3}) layout.add_node(rack);
+  layout.place();
+  layout.check_racks();
+  const std::vector<double> counts = layout.count_replicas();
+  for (size_t node = 0; node < 9; ++node) {
+    const double share = node < 6 ? 150 : 600;
+    EXPECT_NEAR(counts[node], share, 0.05 * share);
+  }
+}
+
+TEST(PlacementTest, SeparatesHostsWhileThereAreFewerThanThreeRacks) {
+  Layout layout(8, 1, 200);
+  for (size_t node = 0; node < 8; ++node) layout.nodes[node].host = fmt::to_string(node / 2);
+  layout.place();
+  for (const GroupPlacement& group : layout.groups) {
+    std::set<uint32_t> hosts;
+    for (const NodeId node : group.nodes) hosts.insert(to_number(node) / 2);
+    EXPECT_EQ(hosts.size(), kReplicaCount);
+  }
+  for (uint32_t node = 0; node < 8; ++node) layout.nodes[node].rack = node % 4;
+  layout.place();
+  layout.check_goals();
+}
+
+TEST(PlacementTest, KeepsReplicasThatNoOtherNodeCanTake) {
+  Layout layout(3, 3, 10);
+  layout.place();
+  layout.nodes[0].weight = 0;
+  EXPECT_EQ(layout.place(), 0);
+  EXPECT_EQ(layout.count_primaries()[0], 0);
+}
+
+TEST(PlacementTest, NeitherFillsNorEmptiesANodeThatIsDown) {
+  Layout layout(30, 5, 2000);
+  layout.place();
+  const std::vector<GroupPlacement> before = layout.groups;
+  layout.nodes[1].can_receive = false;
+  layout.place();
+  EXPECT_TRUE(layout.groups == before);
+  const double replica_count = layout.count_replicas()[1];
+  layout.nodes[2].weight = 0;
+  layout.place();
+  EXPECT_EQ(layout.count_replicas()[1], replica_count);
+  EXPECT_EQ(layout.count_replicas()[2], 0);
+}
+
+TEST(PlacementTest, FollowsPrimaryAffinity) {
+  Layout layout(30, 5, 2000);
+  layout.place();
+  layout.nodes[4].primary_affinity = kMaxPrimaryAffinity;
+  layout.nodes[5].primary_affinity = 0;
+  EXPECT_EQ(layout.place(), 0);
+  EXPECT_EQ(layout.count_primaries()[4], layout.count_replicas()[4]);
+  EXPECT_EQ(layout.count_primaries()[5], 0);
+  layout.nodes[4].primary_affinity = layout.nodes[5].primary_affinity = 1;
+  layout.place();
+  layout.check_goals();
+}
+
+}  // namespace
+}  // namespace picket
