@@ -1,0 +1,55 @@
+# Hedged reads, retries and warm connections
+
+## Problem
+
+A read goes to one primary. If that node is silent, its reads wait for the failover, about 1 s; if
+its disk has a slow tail, they wait for the tail. T2 allows the affected groups 5 ms above their
+steady p99. Asking the backups fixes that, but triples the messages of each read that does it, which
+is the wrong reaction when the cause is overload.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| When to hedge | A fixed delay; a percentile for each node; one percentile for all nodes | One running p95, at least 2 ms. A fixed delay hedges everything under overload. A slow node would teach its own percentile that slow is normal, and with 600 nodes each has few samples. |
+| How to estimate it | A histogram; a stepping estimate | Steps of +9.5% and -0.5%. A read that waited 1 s for a failover moves it by one step. |
+| Budget | 10% of reads; the same, with winners refunded | Refunded. A silent rack of three affects a third of all reads, and a plain 10% budget would leave most of them waiting. |
+| Known bad primary | Keep the delay; hedge at once | At once, after two lost races or a broken connection. The primary is still asked, so its first prompt answer ends this state. |
+| Body | From both backups; from one | From one, chosen at random unless one is marked slow or unresponsive. |
+
+Only the chosen designs were built; the others were rejected by the arguments above.
+
+## Measurements
+
+Simulation: the real client against the scripted nodes of `tests/unit/client/fake`, 30 nodes, 30,000
+Poisson reads at 3,000 a second, round trips of 0.2 to 1 ms, no failover. The latency is that of the
+groups of node 0. The scripted nodes do not queue, so the last row shows the added load, not its effect.
+
+| Node 0 | Hedging | p99 (ms) | Errors | Messages for each read |
+| --- | --- | --- | --- | --- |
+| Healthy | off | 0.99 | 0 | 1.000 |
+| Healthy | on | 0.99 | 0 | 1.000 |
+| Silent | off | 10,000 | 1,001 | 1.236 |
+| Silent | on | 1.02 | 0 | 1.067 |
+| 10% of reads 300 ms late | off | 300.8 | 0 | 1.002 |
+| 10% of reads 300 ms late | on | 2.90 | 0 | 1.007 |
+| Every node 40 to 60 ms | off | 59.8 | 0 | 1.000 |
+| Every node 40 to 60 ms | on | 59.8 | 0 | 1.116 |
+
+## Wrong first versions
+
+Both were found by reading the code, not by a test.
+
+- Every hedge cost one token. For 4 MiB chunks, the burst of 200 tokens was 800 MiB of duplicates, on
+  a link that was probably late because it was full. A hedge now costs one more token for each 64 KiB.
+- A request that met `OVERLOADED` without a retry token failed at once. That is right for new work,
+  but one refused chunk would have discarded a whole video. Chunks and manifests now wait instead;
+  their number in flight is bounded, so they add no load.
+
+## Warm connections
+
+A hedge is only as fast as its connection. Above 256 hosts, the first packet to a peer that was idle
+for 30 s can take seconds, and a new connection needs a TLS handshake. `client_warm_connections`
+connects to 200 nodes a second, then probes each node that was silent for 10 s. At 600 nodes that is
+at most 60 small messages a second. It is off by default, because `picket get` would open 600
+connections to use one. Its gain on real hosts has not been measured separately.

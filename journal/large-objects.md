@@ -1,0 +1,38 @@
+# Large objects
+
+## Problem
+
+A log entry carries at most 4 MiB, and a video has gigabytes. Chunks and a manifest are the obvious
+layout. The hard part is to free every chunk after a crash at any step, and never one that is in use.
+docs/formats/object-attributes.md has the resulting records.
+
+## Options
+
+**Finding garbage.** A global mark-and-sweep reads 2.5 billion records to find a few. Reference
+counts need a transaction across groups. We use intent records in the object's own group: an upload
+record before the first chunk, and a reclaim record that the node creates in the same log entry that
+removes a manifest or an upload record. An idle node pays two empty scans every 30 s.
+
+**Late chunks.** A writer may not know that its upload was aborted. A fence in each chunk's group
+would have to live forever, in every group. Checking the upload record after each chunk leaks the
+chunk if the writer crashes in between. We reuse write deadlines: a writer may only send a chunk
+whose deadline is within 40 s of its last successful read of the upload record, and the reclaimer
+waits 41 s. That costs one read every 30 s, and gives readers of a replaced object a grace period.
+
+**Replaced and unused parts.** A part's commit could delete the part that it replaces, but a
+concurrent completion may already have chosen the old one. So nothing is deleted while the upload
+exists. A completion consumes the upload record without a reclaim record, which would leave those
+parts unowned; it first writes a sweep record, which outlives the upload.
+
+**Abandoned uploads.** The first idea was that the writer rewrites its upload record as a heartbeat.
+That is wrong: replacing a record that needs reclaim creates a reclaim record, which would delete the
+chunks of the live upload. Expiry by wall clock alone lets a clock jump abort every upload. The
+reclaimer compares two listings of the upload's chunks, 15 minutes apart on its monotonic clock.
+
+**Where the manifest goes.** A streamed object is one extent of about 20 bytes, in the attributes, so
+its reclaim record names its chunks without a listing on 600 nodes. 10,000 parts take about 210 KiB,
+which goes in the body; those chunks are found by listing their common prefix.
+
+**Order of upload records.** The storage key is the object's key followed by the upload id, so with
+random ids the uploads of `a` and `ab` would interleave. Ids start with a zero byte, and keys may not
+contain one.
