@@ -6,7 +6,6 @@
 
 #include "base/storage_key.h"
 #include "client/record.h"
-#include "client/validation.h"
 
 namespace picket {
 
@@ -22,7 +21,7 @@ std::optional<BucketId> BucketDirectory::find_bucket(const std::string& name) co
 
 void BucketDirectory::resolve_bucket(const std::string& name, TimePoint deadline,
                                      Callback<BucketId> done) {
-  if (Status status = validate_bucket_name(name); !status.ok()) {
+  if (Status status = check_bucket_name(name); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   sync_map(deadline, [this, name, done = std::move(done)](const Status& status) {
@@ -71,7 +70,7 @@ void BucketDirectory::send_sync() {
 }
 
 void BucketDirectory::create_bucket(const std::string& name, StatusCallback done) {
-  if (Status status = validate_bucket_name(name); !status.ok()) {
+  if (Status status = check_bucket_name(name); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   proto::AdminRequest request;

@@ -38,20 +38,6 @@ Status find_failure(std::initializer_list<Status> statuses) {
   return failure == statuses.end() ? Status() : *failure;
 }
 
-Status validate_bucket_name(std::string_view name) {
-  constexpr std::string_view kCharacters = "abcdefghijklmnopqrstuvwxyz0123456789.-";
-  constexpr size_t kMaxNameBytes = 63;
-  if (name.size() >= 3 && name.size() <= kMaxNameBytes &&
-      name.find_first_not_of(kCharacters) == std::string_view::npos &&
-      name.find_first_not_of(".-") == 0 && name.find_last_not_of(".-") == name.size() - 1) {
-    return {};
-  }
-  return reject(
-      "invalid bucket name {:?}: use 3 to 63 of a-z, 0-9, '.' and '-', with a letter or digit at "
-      "each end",
-      name.substr(0, 2 * kMaxNameBytes));
-}
-
 Status validate_key(std::string_view key) {
   return key.empty() ? reject("the key is empty") : validate_text("key", key);
 }

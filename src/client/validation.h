@@ -10,7 +10,6 @@
 
 namespace picket {
 
-Status validate_bucket_name(std::string_view name);
 Status validate_key(std::string_view key);
 Status validate_metadata(const std::map<std::string, std::string>& metadata, std::string_view etag);
 Status validate_write_options(const WriteOptions& options);
