@@ -43,7 +43,7 @@ Result<std::unique_ptr<ClientLoop>> ClientLoop::create(const ClientOptions& opti
   Result<std::string> credential = connection.read_credential(source);
   if (!credential.ok()) return credential.status();
   loop_options.credential = *std::move(credential);
-  Result<std::unique_ptr<EventLoop>> loop = EventLoop::create(std::move(loop_options));
+  Result<std::unique_ptr<EventLoop>> loop = EventLoop::create(loop_options);
   if (!loop.ok()) return loop.status();
   return std::unique_ptr<ClientLoop>(
       std::make_unique<OwnedLoop>(*std::move(loop), settings, *std::move(addresses)));

@@ -44,7 +44,7 @@ class ClientThread {
   void post(std::function<void(ClientCore&)> work);
 
  private:
-  static const Status& get_status(const Status& status) { return status; }
+  static Status get_status(const Status& status) { return status; }
   template <class T>
   static Status get_status(const Result<T>& result) {
     return result.status();

@@ -1,2 +1,3 @@
 add_subdirectory(fake)
 picket_add_test(client picket_fake_cluster)
+target_link_libraries(client_reply_fuzzer PRIVATE picket_fake_cluster)

@@ -36,7 +36,8 @@ class FakeCluster::Node final : public MessageHandler {
     response->reply.set_map_epoch(to_number(cluster_.map.epoch));
     response->reply.set_boot_id(to_number(cluster_.map.nodes[id_].boot_id));
     response->reply.set_clock_ns(process_.get_time().time_since_epoch().count());
-    process_.schedule(response->delay, [this, sender, response = *std::move(response)] {
+    const Duration delay = response->delay;
+    process_.schedule(delay, [this, sender, response = *std::move(response)] {
       proto::Envelope reply;
       *reply.mutable_client_reply() = response.reply;
       process_.send(sender, Lane::kData, reply,
