@@ -16,9 +16,8 @@
 
 namespace picket {
 
-// One change to the index. `value` is the exclusive end key of kRemoveRange.
 struct IndexChange {
-  enum class Type : uint8_t { kPut, kRemove, kRemoveRange };
+  enum class Type : uint8_t { kPut, kRemove };
   Type type = Type::kPut;
   std::string key;
   std::string value;

@@ -22,9 +22,6 @@ void apply_changes(std::span<const IndexChange> changes, Entries& entries) {
       case IndexChange::Type::kRemove:
         entries.erase(change.key);
         break;
-      case IndexChange::Type::kRemoveRange:
-        entries.erase(entries.lower_bound(change.key), entries.lower_bound(change.value));
-        break;
     }
   }
 }

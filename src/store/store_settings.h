@@ -13,8 +13,9 @@ struct StoreSettings {
   uint64_t capacity_bytes = 0;  // 0: the file system's.
   uint64_t reserve_bytes = uint64_t{64} << 20;
   // Segment sizes are rounded up to 4 KiB. A larger record gets a segment of its own size.
-  uint64_t min_segment_bytes = uint64_t{8} << 20;
-  uint64_t max_segment_bytes = uint64_t{64} << 20;
+  // The defaults leave room for the metadata of 2 and of 16 bodies of 4 MiB.
+  uint64_t min_segment_bytes = uint64_t{8256} << 10;
+  uint64_t max_segment_bytes = uint64_t{66048} << 10;
   uint64_t max_write_bytes = uint64_t{1} << 20;
   uint64_t max_concurrent_writes = 4;
   uint64_t checkpoint_bytes = uint64_t{256} << 20;
@@ -24,7 +25,8 @@ struct StoreSettings {
   uint64_t cache_bytes = uint64_t{384} << 20;
   uint64_t index_cache_bytes = uint64_t{128} << 20;
   uint64_t page_bytes = uint64_t{1} << 20;
-  double max_space_amplification = 1.35;
+  double max_space_amplification = 1.3;
+  uint64_t burst_garbage_bytes = uint64_t{1} << 30;
   Duration probe_interval = std::chrono::milliseconds(500);
 
   void register_settings(SettingRegistry& registry);

@@ -1,0 +1,398 @@
+#include "store/group_table.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+constexpr int kMaxRequestsPerRow = 4096;
+
+uint64_t get_live_bytes(const disk_format::EntryRow& row) {
+  return picket::get_live_bytes(row.entry().object().key().size(), row.entry().object().size());
+}
+
+template <class Request>
+void add_request(disk_format::RequestRow& row, const Request& request, Version version,
+                 bool condition_failed) {
+  if (PICKET_WEAKENED("store_forget_requests")) return;
+  row.add_client_ids(request.client_id());
+  row.add_request_sequences(request.request_sequence());
+  row.add_epochs(to_number(version.epoch));
+  row.add_sequences(version.sequence);
+  row.add_conditions_failed(condition_failed);
+}
+
+}  // namespace
+
+void GroupTable::load(const disk_format::Checkpoint& checkpoint,
+                      std::map<GroupId, GroupImage>& groups) {
+  checkpoint_ = checkpoint;
+  for (auto& [id, image] : groups) {
+    Group& group = groups_[id];
+    group.id = id;
+    group.row = image.row;
+    group.request_rows = std::move(image.request_rows);
+    table_groups_[group.row.table()] = id;
+    for (disk_format::EntryRow& row : image.entries) add_entry(group, std::move(row), true);
+  }
+}
+
+void GroupTable::record_damage(const LogDamage& damage) {
+  are_all_groups_damaged_ = are_all_groups_damaged_ || damage.affects_all_groups;
+  for (const uint32_t id : damage.groups) get_group(GroupId{id}).is_damaged = true;
+}
+
+void GroupTable::truncate_damaged_log(GroupId id, uint64_t sequence) {
+  Group& group = get_group(id);
+  truncate_log(group, sequence);
+  group.is_damaged = true;
+}
+
+bool GroupTable::finish_replay() {
+  const bool is_reported = !PICKET_WEAKENED("store_ignore_damage");
+  const bool are_all_damaged = std::exchange(are_all_groups_damaged_, false);
+  uint64_t damaged_count = 0;
+  for (auto& [id, group] : groups_) {
+    if (!std::exchange(group.is_damaged, false) && !are_all_damaged) continue;
+    ++damaged_count;
+    if (is_reported) group.row.set_rolled_back(true);
+    mark_dirty(group);
+  }
+  if (are_all_damaged && is_reported) checkpoint_.set_damaged(true);
+  if (damaged_count != 0) {
+    log(LogLevel::kError, "synced data is damaged: {} of {} groups are marked as rolled back",
+        damaged_count, groups_.size());
+  }
+  return are_all_damaged || damaged_count != 0;
+}
+
+std::vector<RecoveredGroup> GroupTable::describe_groups() const {
+  std::vector<RecoveredGroup> descriptions;
+  for (const auto& [id, group] : groups_) {
+    RecoveredGroup& description = descriptions.emplace_back();
+    description.group = id;
+    description.base = group.row.base();
+    description.commit_sequence = group.row.commit_sequence();
+    description.rolled_back = group.row.rolled_back();
+    for (const UnappliedEntry& entry : group.entries)
+      description.log.push_back({entry.row.entry()});
+  }
+  return descriptions;
+}
+
+GroupTable::Group& GroupTable::get_group(GroupId id) {
+  const auto [item, is_new] = groups_.try_emplace(id);
+  Group& group = item->second;
+  if (is_new) {
+    group.id = id;
+    group.row.set_table(allocate_table());
+    group.row.set_rolled_back(checkpoint_.damaged());
+    table_groups_[group.row.table()] = id;
+    mark_dirty(group);
+  }
+  return group;
+}
+
+void GroupTable::mark_dirty(Group& group) {
+  if (!std::exchange(group.is_dirty, true)) dirty_groups_.push_back(group.id);
+  writer_.schedule_batch();
+}
+
+TableId GroupTable::allocate_table() {
+  checkpoint_.set_last_table(checkpoint_.last_table() + 1);
+  return checkpoint_.last_table();
+}
+
+TableId GroupTable::find_table(GroupId id) const {
+  const auto found = groups_.find(id);
+  return found == groups_.end() || removal_counts_.contains(id) ? 0 : found->second.row.table();
+}
+
+bool GroupTable::replay_frame(LocatedFrame& located) {
+  bool is_valid = true;
+  auto location = located.locations.begin();
+  for (disk_format::Record& record : *located.frame.mutable_records()) {
+    if (!replay_record(record, *location++)) {
+      get_group(GroupId{record.group()}).is_damaged = true;
+      is_valid = false;
+    }
+  }
+  return is_valid;
+}
+
+bool GroupTable::replay_record(disk_format::Record& record, BodyLocation location) {
+  const GroupId id{record.group()};
+  switch (record.type()) {
+    case disk_format::RECORD_ENTRY:
+      return replay_entry(get_group(id), record, location);
+    case disk_format::RECORD_BODY:
+      if (groups_.contains(id) && location.segment != 0) {
+        update_body(get_group(id), ObjectOperation::Type::kSetBody, record.entry().object(),
+                    location, {});
+      }
+      return true;
+    case disk_format::RECORD_BOOT:
+      set_boot(record.boot());
+      checkpoint_.set_damaged(false);
+      return true;
+    case disk_format::RECORD_SET_ROLLED_BACK:
+    case disk_format::RECORD_CLEAR_ROLLED_BACK:
+      get_group(id).row.set_rolled_back(record.type() == disk_format::RECORD_SET_ROLLED_BACK);
+      mark_dirty(get_group(id));
+      return true;
+    case disk_format::RECORD_REMOVE_GROUP:
+      replay_removal(id);
+      return true;
+    case disk_format::RECORD_SNAPSHOT_INSTALLED:
+      // Only a replay into a new index finds that the snapshot is not there.
+      return get_group(id).entries.empty() &&
+             get_version(get_group(id).row.base()) == get_version(record.entry().object());
+    default:
+      return false;
+  }
+}
+
+bool GroupTable::replay_entry(Group& group, disk_format::Record& record, BodyLocation location) {
+  const proto::ObjectRecord& object = record.entry().object();
+  const uint64_t sequence = object.sequence();
+  const uint64_t base_sequence = group.row.base().sequence();
+  if (sequence <= group.row.commit_sequence() ||
+      sequence - base_sequence - 1 > group.entries.size()) {
+    return false;
+  }
+  if (group.is_damaged || are_all_groups_damaged_) {
+    // A lost record may have replaced the predecessor. One of the same epoch is still the right
+    // one, because a primary gives each sequence to one entry only.
+    const size_t index = sequence - base_sequence - 1;
+    const uint64_t previous_epoch = index == 0
+                                        ? group.row.base().epoch()
+                                        : group.entries[index - 1].row.entry().object().epoch();
+    if (sequence != 1 && previous_epoch != object.epoch()) return false;
+  }
+  truncate_log(group, sequence);
+  group.row.set_commit_sequence(
+      std::clamp(record.commit_sequence(), group.row.commit_sequence(), sequence));
+  disk_format::EntryRow row;
+  row.set_allocated_entry(record.release_entry());
+  set_location(row, location);
+  add_entry(group, std::move(row), false);
+  return true;
+}
+
+void GroupTable::replay_removal(GroupId id) {
+  if (const auto count = removal_counts_.find(id);
+      count != removal_counts_.end() && --count->second == 0) {
+    removal_counts_.erase(count);
+  }
+  const auto found = groups_.find(id);
+  if (found == groups_.end()) return;
+  clear_group(found->second);
+  writer_.add_change(make_removal(make_row_key(RowKind::kGroup, to_number(id))));
+  groups_.erase(found);
+}
+
+void GroupTable::add_entry(Group& group, disk_format::EntryRow row, bool has_row) {
+  pool_.pin_body(get_location(row), get_live_bytes(row));
+  group.entries.push_back({std::move(row), has_row, has_row});
+}
+
+void GroupTable::release_entry(const Group& group, const UnappliedEntry& entry) {
+  pool_.unpin_body(get_location(entry.row), get_live_bytes(entry.row));
+  if (!entry.has_row) return;
+  writer_.add_change(make_removal(
+      make_row_key(RowKind::kEntry, to_number(group.id), entry.row.entry().object().sequence())));
+}
+
+void GroupTable::truncate_log(Group& group, uint64_t sequence) {
+  while (!group.entries.empty() &&
+         group.entries.back().row.entry().object().sequence() >= sequence) {
+    release_entry(group, group.entries.back());
+    group.entries.pop_back();
+  }
+  mark_dirty(group);
+}
+
+void GroupTable::clear_group(Group& group) {
+  truncate_log(group, 0);
+  group.new_requests.Clear();
+  for (const RequestRowInfo& row : std::exchange(group.request_rows, {})) {
+    writer_.add_change(
+        make_removal(make_row_key(RowKind::kRequests, to_number(group.id), row.number)));
+  }
+  table_groups_.erase(group.row.table());
+  writer_.drop_table(group.row.table());
+  ++table_change_count_;
+}
+
+bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buffer& body) {
+  const proto::ObjectRecord& object = entry.object();
+  const auto found = groups_.find(id);
+  if (found == groups_.end() || found->second.entries.empty()) return false;
+  Group& group = found->second;
+  const UnappliedEntry& stored = group.entries.front();
+  if (!is_same_body(stored.row.entry().object(), object) ||
+      stored.row.entry().object().key() != object.key()) {
+    return false;
+  }
+  const TableId table = group.row.table();
+  if (entry.type() == proto::ENTRY_PUT) {
+    const disk_format::ObjectRow row = make_object_row(object, get_location(stored.row));
+    update_object(table, object.key(), &row, body, true);
+    if (!entry.consumed_key().empty() && entry.consumed_key() != object.key()) {
+      update_object(table, entry.consumed_key(), nullptr, {}, false);
+    }
+  } else if (entry.type() == proto::ENTRY_DELETE) {
+    update_object(table, object.key(), nullptr, {}, true);
+  }
+  if (entry.client_id() != 0) {
+    add_request(group.new_requests, entry, get_version(object),
+                entry.type() == proto::ENTRY_CONDITION_FAILED);
+  }
+  set_version(*group.row.mutable_base(), get_version(object));
+  group.row.mutable_base()->set_map_epoch(entry.map_epoch());
+  group.row.set_commit_sequence(std::max(group.row.commit_sequence(), object.sequence()));
+  release_entry(group, stored);
+  group.entries.pop_front();
+  mark_dirty(group);
+  return true;
+}
+
+void GroupTable::update_object(TableId table, std::string_view key,
+                               const disk_format::ObjectRow* row, const Buffer& body,
+                               bool may_create_reclaim_record) {
+  ObjectOperation operation{
+      .type = row == nullptr ? ObjectOperation::Type::kRemove : ObjectOperation::Type::kPut,
+      .row_key = make_row_key(RowKind::kObject, table, key),
+      .may_create_reclaim_record = may_create_reclaim_record};
+  CacheEntry& cached = cache_.pin_entry(operation.row_key);
+  operation.pinned_entry = &cached;
+  cache_.set_row(cached, row);
+  if (row != nullptr) {
+    operation.row = *row;
+    if (row->segment() != 0 && body.size() == row->size()) cache_.set_body(cached, body);
+  }
+  writer_.add_operation(std::move(operation));
+}
+
+void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> done) {
+  const auto found = groups_.find(body.group);
+  if (found == groups_.end()) return writer_.wait_until_written([done] { done(false); });
+  update_body(found->second, ObjectOperation::Type::kDropBody, body.object, body.location,
+              [this, group = body.group, done = std::move(done)](bool has_changed_row) {
+                if (has_changed_row) {
+                  PICKET_COVER("store_dropped_damaged_body");
+                  log(LogLevel::kWarning, "a body of group {} is damaged, and is now missing",
+                      to_number(group));
+                  // The log has no record of this.
+                  writer_.request_checkpoint({});
+                }
+                done(has_changed_row);
+              });
+}
+
+void GroupTable::update_body(Group& group, ObjectOperation::Type type,
+                             const proto::ObjectRecord& object, BodyLocation location,
+                             std::function<void(bool)> done) {
+  const uint64_t index = object.sequence() - group.row.base().sequence() - 1;
+  if (index < group.entries.size()) {
+    UnappliedEntry& entry = group.entries[index];
+    const BodyLocation old_location = get_location(entry.row);
+    if (is_same_body(entry.row.entry().object(), object) &&
+        (type == ObjectOperation::Type::kSetBody || old_location == location)) {
+      PICKET_COVER("store_moved_unapplied_body");
+      set_location(entry.row, type == ObjectOperation::Type::kSetBody ? location : BodyLocation{});
+      pool_.pin_body(get_location(entry.row), get_live_bytes(entry.row));
+      pool_.unpin_body(old_location, get_live_bytes(entry.row));
+      entry.is_row_current = false;
+      mark_dirty(group);
+    }
+  }
+  const auto update_table = [&](TableId table, std::function<void(bool)> table_done) {
+    writer_.add_operation({.type = type,
+                           .row_key = make_row_key(RowKind::kObject, table, object.key()),
+                           .row = make_object_row(object, location),
+                           .done = std::move(table_done)});
+  };
+  if (group.installing_table != 0) {
+    PICKET_COVER("store_moved_body_during_install");
+    update_table(group.installing_table, {});
+  }
+  update_table(group.row.table(), std::move(done));
+}
+
+void GroupTable::trim_requests(GroupId id, uint64_t sequence) {
+  if (find_table(id) == 0) return;
+  std::deque<RequestRowInfo>& rows = get_group(id).request_rows;
+  for (; !rows.empty() && rows.front().last_sequence <= sequence; rows.pop_front()) {
+    writer_.add_change(
+        make_removal(make_row_key(RowKind::kRequests, to_number(id), rows.front().number)));
+  }
+}
+
+void GroupTable::write_requests(Group& group) {
+  if (group.new_requests.sequences().empty()) return;
+  const uint64_t number = group.request_rows.empty() ? 1 : group.request_rows.back().number + 1;
+  group.request_rows.push_back({number, std::ranges::max(group.new_requests.sequences())});
+  writer_.add_change(
+      make_put(make_row_key(RowKind::kRequests, to_number(group.id), number), group.new_requests));
+  group.new_requests.Clear();
+}
+
+TableId GroupTable::begin_install(GroupId id, TableId table) {
+  Group& group = get_group(id);
+  group.installing_table = table;
+  ++install_count_;
+  ++table_change_count_;
+  return group.row.table();
+}
+
+void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase& base,
+                                const std::vector<proto::RequestRecord>& requests) {
+  Group& group = get_group(id);
+  clear_group(group);
+  --install_count_;
+  group.installing_table = 0;
+  group.row.set_table(table);
+  *group.row.mutable_base() = base;
+  group.row.set_commit_sequence(base.sequence());
+  table_groups_[table] = id;
+  for (const proto::RequestRecord& request : requests) {
+    add_request(group.new_requests, request, get_version(request), request.condition_failed());
+    if (group.new_requests.sequences_size() == kMaxRequestsPerRow) write_requests(group);
+  }
+}
+
+void GroupTable::collect_changes(const disk_format::LogTail& tail,
+                                 std::vector<IndexChange>& changes) {
+  for (const GroupId id : std::exchange(dirty_groups_, {})) {
+    const auto found = groups_.find(id);
+    if (found == groups_.end() || !std::exchange(found->second.is_dirty, false)) continue;
+    Group& group = found->second;
+    write_requests(group);
+    changes.push_back(make_put(make_row_key(RowKind::kGroup, to_number(id)), group.row));
+    for (UnappliedEntry& entry : group.entries) {
+      if (std::exchange(entry.is_row_current, true)) continue;
+      entry.has_row = true;
+      changes.push_back(make_put(
+          make_row_key(RowKind::kEntry, to_number(id), entry.row.entry().object().sequence()),
+          entry.row));
+    }
+  }
+  *checkpoint_.mutable_tail() = tail;
+  changes.push_back(make_put(make_row_key(RowKind::kCheckpoint, 0), checkpoint_));
+}
+
+void GroupTable::visit_unapplied_puts(
+    const std::function<void(GroupId, const proto::ObjectRecord&, BodyLocation)>& visit) const {
+  for (const auto& [id, group] : groups_) {
+    for (const UnappliedEntry& entry : group.entries) {
+      if (entry.row.entry().type() != proto::ENTRY_PUT) continue;
+      visit(id, entry.row.entry().object(), get_location(entry.row));
+    }
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,121 @@
+// The state that the durable log implies for each group: its table, its applied position, and the
+// entries that are durable but not yet applied.
+//
+// A frame changes this state when it becomes durable, and recovery replays frames through the same
+// function. Each index batch mirrors the state, unapplied entries included, so an entry that stays
+// unapplied pins only its body, and never the log around it.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "store/index_image.h"
+#include "store/index_writer.h"
+#include "store/log_scanner.h"
+
+namespace picket {
+
+// A body, with the record that it belongs to.
+struct BodyReference {
+  GroupId group{};
+  proto::ObjectRecord object;
+  BodyLocation location;
+};
+
+class GroupTable {
+ public:
+  GroupTable(SegmentPool& pool, ObjectCache& cache, IndexWriter& writer)
+      : pool_(pool), cache_(cache), writer_(writer) {}
+
+  // Recovery. load() moves everything but the requests out of `groups`.
+  void load(const disk_format::Checkpoint& checkpoint, std::map<GroupId, GroupImage>& groups);
+  void record_damage(const LogDamage& damage);
+  // Ends the group's log before `sequence`, which is not committed, and marks it as rolled back.
+  void truncate_damaged_log(GroupId id, uint64_t sequence);
+  // Returns whether any damage was found.
+  bool finish_replay();
+  void set_boot(const disk_format::Boot& boot) { checkpoint_.mutable_boot()->CopyFrom(boot); }
+  // Returns all but the requests and the bodies.
+  [[nodiscard]] std::vector<RecoveredGroup> describe_groups() const;
+
+  // Returns false if a record does not fit the group's log. That counts as damage.
+  bool replay_frame(LocatedFrame& located);
+  // Returns false unless `entry` is the group's next durable entry.
+  bool apply_entry(GroupId id, const proto::LogEntry& entry, const Buffer& body);
+  void trim_requests(GroupId id, uint64_t sequence);
+  // The group reads as empty from now until its removal is durable.
+  void hide_group(GroupId id) { ++removal_counts_[id]; }
+  // Records that a body is damaged. `done` learns whether an object row lost its body.
+  void drop_body(const BodyReference& body, std::function<void(bool)> done);
+
+  TableId allocate_table();
+  // Returns the group's table. Until finish_install(), changes to its bodies reach `table` too.
+  TableId begin_install(GroupId id, TableId table);
+  void finish_install(GroupId id, TableId table, const proto::LogBase& base,
+                      const std::vector<proto::RequestRecord>& requests);
+
+  void collect_changes(const disk_format::LogTail& tail, std::vector<IndexChange>& changes);
+
+  [[nodiscard]] uint64_t get_commit_sequence(GroupId id) const {
+    return groups_.at(id).row.commit_sequence();
+  }
+  // Returns 0 if the group is empty because it is unknown or being removed.
+  [[nodiscard]] TableId find_table(GroupId id) const;
+  [[nodiscard]] const std::map<TableId, GroupId>& get_table_groups() const { return table_groups_; }
+  [[nodiscard]] const disk_format::Checkpoint& get_checkpoint() const { return checkpoint_; }
+  // Changes whenever bodies start or stop being shared between two tables.
+  [[nodiscard]] uint64_t get_table_change_count() const { return table_change_count_; }
+  [[nodiscard]] bool is_installing() const { return install_count_ != 0; }
+  // Visits the puts that are not yet applied.
+  void visit_unapplied_puts(
+      const std::function<void(GroupId, const proto::ObjectRecord&, BodyLocation)>& visit) const;
+
+ private:
+  struct UnappliedEntry {
+    disk_format::EntryRow row;
+    bool has_row = false;
+    bool is_row_current = false;
+  };
+  struct Group {
+    GroupId id{};
+    disk_format::GroupRow row;
+    TableId installing_table = 0;
+    std::deque<UnappliedEntry> entries;
+    disk_format::RequestRow new_requests;
+    std::deque<RequestRowInfo> request_rows;
+    bool is_dirty = false;
+    bool is_damaged = false;  // Found by the replay in progress.
+  };
+
+  Group& get_group(GroupId id);
+  void mark_dirty(Group& group);
+  bool replay_record(disk_format::Record& record, BodyLocation location);
+  bool replay_entry(Group& group, disk_format::Record& record, BodyLocation location);
+  void replay_removal(GroupId id);
+  void add_entry(Group& group, disk_format::EntryRow row, bool has_row);
+  void release_entry(const Group& group, const UnappliedEntry& entry);
+  void truncate_log(Group& group, uint64_t sequence);
+  void clear_group(Group& group);
+  void update_body(Group& group, ObjectOperation::Type type, const proto::ObjectRecord& object,
+                   BodyLocation location, std::function<void(bool)> done);
+  void update_object(TableId table, std::string_view key, const disk_format::ObjectRow* row,
+                     const Buffer& body, bool may_create_reclaim_record);
+  void write_requests(Group& group);
+
+  SegmentPool& pool_;
+  ObjectCache& cache_;
+  IndexWriter& writer_;
+  disk_format::Checkpoint checkpoint_;
+  std::map<GroupId, Group> groups_;
+  std::map<TableId, GroupId> table_groups_;
+  std::map<GroupId, uint32_t> removal_counts_;
+  std::vector<GroupId> dirty_groups_;
+  uint64_t table_change_count_ = 0;
+  uint64_t install_count_ = 0;
+  bool are_all_groups_damaged_ = false;  // Found by the replay in progress.
+};
+
+}  // namespace picket

@@ -1,0 +1,198 @@
+#include "store/index_updater.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/storage_key.h"
+
+namespace picket {
+namespace {
+
+void adjust_total(uint64_t& total, uint64_t amount, bool is_added) {
+  total = is_added ? total + amount : total - std::min(total, amount);
+}
+
+std::string make_missing_key(std::string row_key) {
+  row_key.front() = to_number(RowKind::kMissing);
+  return row_key;
+}
+
+}  // namespace
+
+Result<IndexUpdate> IndexUpdater::write_batch(std::span<ObjectOperation> operations,
+                                              std::vector<IndexChange> changes) {
+  RowChanges rows;
+  std::vector<RowChange*> targets;
+  targets.reserve(operations.size());
+  for (const ObjectOperation& operation : operations) targets.push_back(&rows[operation.row_key]);
+  Status status = fetch_rows(rows);
+  for (size_t index = 0; index < operations.size() && status.ok(); ++index) {
+    status = execute_operation(operations[index], *targets[index], rows);
+  }
+  if (!status.ok()) return status;
+  return write_rows(rows, std::move(changes), std::nullopt);
+}
+
+Status IndexUpdater::fetch_rows(RowChanges& rows) {
+  if (rows.empty()) return {};
+  std::vector<std::string_view> keys;
+  keys.reserve(rows.size());
+  for (const auto& [row_key, change] : rows) keys.push_back(row_key);
+  const Result<IndexReader::Values> values = index_.get_values(keys);
+  if (!values.ok()) return values.status();
+  auto value = values->begin();
+  for (auto& [row_key, change] : rows) {
+    if (const std::optional<std::string>& bytes = *value++) {
+      Status status = parse_row(*bytes, change.before.emplace());
+      if (!status.ok()) return status;
+      change.after = change.before;
+    }
+  }
+  return {};
+}
+
+Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& change,
+                                       RowChanges& rows) {
+  using Type = ObjectOperation::Type;
+  Row& row = change.after;
+  if (operation.type == Type::kPut || operation.type == Type::kRemove) {
+    if (row && row->needs_reclaim() && operation.may_create_reclaim_record) {
+      Status status = create_reclaim_record(operation.row_key, *row, rows);
+      if (!status.ok()) return status;
+    }
+    row = operation.type == Type::kPut ? Row(operation.row) : std::nullopt;
+    change.is_changed = true;
+  } else if (row && is_same_body(*row, operation.row)) {
+    const BodyLocation location = get_location(operation.row);
+    if (operation.type == Type::kSetBody || get_location(*row) == location) {
+      set_location(*row, operation.type == Type::kSetBody ? location : BodyLocation{});
+      change.is_changed = operation.has_changed_row = true;
+    }
+    operation.final_location = get_location(*row);
+  }
+  return {};
+}
+
+Status IndexUpdater::create_reclaim_record(std::string_view row_key,
+                                           const disk_format::ObjectRow& removed,
+                                           RowChanges& rows) {
+  if (!is_valid_storage_key(get_row_suffix(row_key))) return {};
+  const std::string reclaim_key =
+      make_row_key(RowKind::kObject, get_row_owner(row_key),
+                   make_reclaim_key(get_row_suffix(row_key), get_version(removed)));
+  if (!rows.contains(reclaim_key)) {
+    RowChanges fetched{{reclaim_key, {}}};
+    Status status = fetch_rows(fetched);
+    if (!status.ok()) return status;
+    rows.merge(fetched);
+  }
+  RowChange& change = rows[reclaim_key];
+  disk_format::ObjectRow& row = change.after.emplace();
+  set_version(row, get_version(removed));
+  row.set_checksum(compute_checksum({}));
+  row.set_attributes(removed.attributes());
+  change.is_changed = true;
+  return {};
+}
+
+Result<std::optional<std::string>> IndexUpdater::read_rows(TableId table,
+                                                           std::string_view start_after,
+                                                           size_t row_limit, RowChanges& rows) {
+  std::optional<std::string> next_start_after;
+  const Status status = scan_rows<disk_format::ObjectRow>(
+      index_, make_row_range(RowKind::kObject, table, start_after),
+      [&](std::string_view row_key, const disk_format::ObjectRow& row) {
+        rows.emplace_hint(rows.end(), row_key, RowChange{.before = row});
+        if (rows.size() >= row_limit) next_start_after = get_row_suffix(row_key);
+        return !next_start_after;
+      });
+  if (!status.ok()) return status;
+  return next_start_after;
+}
+
+Result<IndexUpdate> IndexUpdater::link_bodies(TableId source, TableId target,
+                                              std::string_view start_after, size_t row_limit,
+                                              bool copies_absent_rows) {
+  RowChanges source_rows;
+  Result<std::optional<std::string>> next = read_rows(source, start_after, row_limit, source_rows);
+  if (!next.ok()) return next.status();
+  RowChanges rows;
+  for (const auto& [row_key, change] : source_rows) {
+    rows.try_emplace(rows.end(), make_row_key(RowKind::kObject, target, get_row_suffix(row_key)));
+  }
+  const Status status = fetch_rows(rows);
+  if (!status.ok()) return status;
+  auto source_row = source_rows.begin();
+  for (auto& [row_key, change] : rows) {
+    const disk_format::ObjectRow& held = (source_row++)->second.before.value();
+    if (!change.after && copies_absent_rows) {
+      change = {.after = held, .is_changed = true};
+    } else if (change.after && is_body_missing(*change.after) && held.segment() != 0 &&
+               is_same_body(*change.after, held)) {
+      set_location(*change.after, get_location(held));
+      change.is_changed = true;
+    }
+  }
+  return write_rows(rows, {}, std::move(*next));
+}
+
+Result<IndexUpdate> IndexUpdater::remove_rows(TableId table, std::string_view start_after,
+                                              size_t row_limit) {
+  RowChanges rows;
+  Result<std::optional<std::string>> next = read_rows(table, start_after, row_limit, rows);
+  if (!next.ok()) return next.status();
+  for (auto& [row_key, change] : rows) change.is_changed = true;
+  return write_rows(rows, {}, std::move(*next));
+}
+
+void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_added,
+                             IndexTotals& changed) {
+  if (!row) return;
+  const TableId table = get_row_owner(row_key);
+  TableTotals& totals = totals_.tables[table];
+  adjust_total(totals.object_count, 1, is_added);
+  adjust_total(totals.missing_count, is_body_missing(*row) ? 1 : 0, is_added);
+  changed.tables[table] = totals;
+  if (row->segment() == 0) return;
+  uint64_t& bytes = totals_.segment_bytes[row->segment()];
+  adjust_total(bytes, get_live_bytes(row_key, *row), is_added);
+  changed.segment_bytes[row->segment()] = bytes;
+}
+
+Result<IndexUpdate> IndexUpdater::write_rows(const RowChanges& rows,
+                                             std::vector<IndexChange> changes,
+                                             std::optional<std::string> next_start_after) {
+  IndexUpdate update{.next_start_after = std::move(next_start_after)};
+  changes.reserve(changes.size() + rows.size());
+  for (const auto& [row_key, change] : rows) {
+    if (!change.is_changed || (!change.before && !change.after)) continue;
+    count_row(row_key, change.before, false, update.changed_totals);
+    count_row(row_key, change.after, true, update.changed_totals);
+    changes.push_back(change.after ? make_put(row_key, *change.after) : make_removal(row_key));
+    if (change.after && is_body_missing(*change.after)) {
+      changes.push_back(make_put(make_missing_key(row_key), *change.after));
+    } else if (change.before && is_body_missing(*change.before)) {
+      changes.push_back(make_removal(make_missing_key(row_key)));
+    }
+  }
+  for (const auto& [table, totals] : update.changed_totals.tables) {
+    disk_format::TableRow row;
+    row.set_object_count(totals.object_count);
+    row.set_missing_count(totals.missing_count);
+    const std::string row_key = make_row_key(RowKind::kTable, table);
+    changes.push_back(totals.object_count == 0 ? make_removal(row_key) : make_put(row_key, row));
+    if (totals.object_count == 0) totals_.tables.erase(table);
+  }
+  for (const auto& [segment, bytes] : update.changed_totals.segment_bytes) {
+    disk_format::SegmentRow row;
+    row.set_live_bytes(bytes);
+    const std::string row_key = make_row_key(RowKind::kSegment, segment);
+    changes.push_back(bytes == 0 ? make_removal(row_key) : make_put(row_key, row));
+    if (bytes == 0) totals_.segment_bytes.erase(segment);
+  }
+  const Status status = index_.write(changes);
+  if (!status.ok()) return status;
+  return update;
+}
+
+}  // namespace picket

@@ -1,0 +1,92 @@
+// Changes object rows, on the index write queue.
+//
+// Each call is one atomic write that includes the totals derived from the rows: objects and missing
+// bodies for each table, and live bytes for each segment. So the totals are exact after any crash.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "store/index_rows.h"
+
+namespace picket {
+
+struct CacheEntry;
+
+struct ObjectOperation {
+  enum class Type : uint8_t {
+    kPut,
+    kRemove,
+    kSetBody,   // If the row is for the same body as `row`, it takes the location of `row`.
+    kDropBody,  // If it also has that location, its body becomes missing.
+  };
+  Type type = Type::kPut;
+  std::string row_key;
+  disk_format::ObjectRow row;
+  bool may_create_reclaim_record = false;
+
+  // Results of kSetBody and kDropBody.
+  std::optional<BodyLocation> final_location;  // Empty if the row is for another body.
+  bool has_changed_row = false;
+
+  // Used only on the loop.
+  CacheEntry* pinned_entry = nullptr;
+  std::function<void(bool has_changed_row)> done;
+};
+
+struct TableTotals {
+  uint64_t object_count = 0;
+  uint64_t missing_count = 0;
+};
+
+struct IndexTotals {
+  std::map<TableId, TableTotals> tables;
+  std::map<uint64_t, uint64_t> segment_bytes;
+};
+
+struct IndexUpdate {
+  IndexTotals changed_totals;
+  std::optional<std::string> next_start_after;  // Where a step through a table continues.
+};
+
+class IndexUpdater {
+ public:
+  explicit IndexUpdater(KeyValueIndex& index) : index_(index) {}
+
+  void load(IndexTotals totals) { totals_ = std::move(totals); }
+  Result<IndexUpdate> write_batch(std::span<ObjectOperation> operations,
+                                  std::vector<IndexChange> changes);
+  // Gives the rows of `target` the bodies that `source` has for them.
+  Result<IndexUpdate> link_bodies(TableId source, TableId target, std::string_view start_after,
+                                  size_t row_limit, bool copies_absent_rows);
+  Result<IndexUpdate> remove_rows(TableId table, std::string_view start_after, size_t row_limit);
+
+ private:
+  using Row = std::optional<disk_format::ObjectRow>;
+  struct RowChange {
+    Row before;
+    Row after;
+    bool is_changed = false;
+  };
+  using RowChanges = std::map<std::string, RowChange, std::less<>>;
+
+  Status fetch_rows(RowChanges& rows);
+  Status execute_operation(ObjectOperation& operation, RowChange& change, RowChanges& rows);
+  Status create_reclaim_record(std::string_view row_key, const disk_format::ObjectRow& removed,
+                               RowChanges& rows);
+  Result<std::optional<std::string>> read_rows(TableId table, std::string_view start_after,
+                                               size_t row_limit, RowChanges& rows);
+  void count_row(std::string_view row_key, const Row& row, bool is_added, IndexTotals& changed);
+  Result<IndexUpdate> write_rows(const RowChanges& rows, std::vector<IndexChange> changes,
+                                 std::optional<std::string> next_start_after);
+
+  KeyValueIndex& index_;
+  IndexTotals totals_;
+};
+
+}  // namespace picket

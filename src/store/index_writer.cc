@@ -1,0 +1,250 @@
+#include "store/index_writer.h"
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+// The log pauses while the index is this many batches behind.
+constexpr uint64_t kMaxBacklogBatches = 64;
+
+bool is_uncounted_put(const ObjectOperation& operation) {
+  return operation.type == ObjectOperation::Type::kPut && is_body_missing(operation.row);
+}
+
+BodyLocation get_pinned_location(const ObjectOperation& operation) {
+  return operation.type == ObjectOperation::Type::kDropBody ? BodyLocation{}
+                                                            : get_location(operation.row);
+}
+
+}  // namespace
+
+IndexWriter::IndexWriter(StoreContext& context, SegmentPool& pool, ObjectCache& cache,
+                         Listener listener)
+    : context_(context),
+      pool_(pool),
+      cache_(cache),
+      listener_(std::move(listener)),
+      updater_(*context.index) {}
+
+void IndexWriter::load(IndexTotals totals) {
+  std::vector<TableId> changed_tables;
+  apply_totals(totals, changed_tables);
+  updater_.load(std::move(totals));
+}
+
+Status IndexWriter::write_batch_blocking() {
+  const std::shared_ptr<Batch> batch = close_batch();
+  const Result<IndexUpdate> update =
+      updater_.write_batch(batch->operations, std::move(batch->changes));
+  if (update.ok()) finish_batch(*batch, *update);
+  return update.status();
+}
+
+void IndexWriter::add_operation(ObjectOperation operation) {
+  pool_.pin_body(get_pinned_location(operation), get_live_bytes(operation.row_key, operation.row));
+  if (is_uncounted_put(operation)) ++uncounted_puts_[get_row_owner(operation.row_key)];
+  ++unwritten_operation_count_;
+  const bool is_awaited = static_cast<bool>(operation.done);
+  open_batch_.operations.push_back(std::move(operation));
+  if (is_awaited || open_batch_.operations.size() >= context_.settings.index_batch_entries) {
+    return request_batch();
+  }
+  schedule_batch();
+}
+
+void IndexWriter::add_change(IndexChange change) {
+  open_batch_.changes.push_back(std::move(change));
+  schedule_batch();
+}
+
+void IndexWriter::schedule_batch() {
+  if (timer_ != TimerId{} || is_batch_requested_ || !context_.is_started) return;
+  timer_ = context_.runtime.start_timer(context_.settings.index_batch_delay, [this] {
+    timer_ = {};
+    request_batch();
+  });
+}
+
+// The batch starts between two events, where the state is consistent, or after the running ones.
+void IndexWriter::request_batch() {
+  if (!context_.is_started || std::exchange(is_batch_requested_, true)) return;
+  context_.runtime.defer([this] {
+    if (is_batch_requested_ && running_batch_count_ == 0) submit_batch();
+  });
+}
+
+std::shared_ptr<IndexWriter::Batch> IndexWriter::close_batch() {
+  open_batch_.frame_number = listener_.collect_changes(open_batch_.changes);
+  context_.runtime.cancel_timer(std::exchange(timer_, {}));
+  is_batch_requested_ = false;
+  return std::make_shared<Batch>(std::exchange(open_batch_, {}));
+}
+
+void IndexWriter::submit_batch() {
+  if (context_.has_failed) return;
+  const std::shared_ptr<Batch> batch = close_batch();
+  ++running_batch_count_;
+  context_.run_index_job(
+      kIndexWriteQueue,
+      [this, batch] { return updater_.write_batch(batch->operations, std::move(batch->changes)); },
+      [this, batch](const Result<IndexUpdate>& update) {
+        if (!check_update(update)) return;
+        --running_batch_count_;
+        finish_batch(*batch, *update);
+        listener_.on_batch_written();
+        if (is_batch_requested_ && running_batch_count_ == 0) submit_batch();
+      });
+}
+
+bool IndexWriter::check_update(const Result<IndexUpdate>& update) {
+  if (!update.ok()) context_.stop_on_failure("write its index", update.status());
+  return !context_.has_failed;
+}
+
+void IndexWriter::finish_batch(Batch& batch, const IndexUpdate& update) {
+  written_frame_number_ = batch.frame_number;
+  unwritten_operation_count_ -= batch.operations.size();
+  std::vector<TableId> changed_tables;
+  // The totals come first, so that no body is uncounted between its pin and its row.
+  apply_totals(update.changed_totals, changed_tables);
+  for (const ObjectOperation& operation : batch.operations) {
+    finish_operation(operation, changed_tables);
+  }
+  for (const TableId table : changed_tables) listener_.on_missing_count_change(table);
+  for (const ObjectOperation& operation : std::exchange(batch.operations, {})) {
+    if (operation.done) operation.done(operation.has_changed_row);
+  }
+  for (const auto& callback : std::exchange(batch.callbacks, {})) callback();
+}
+
+void IndexWriter::finish_operation(const ObjectOperation& operation,
+                                   std::vector<TableId>& changed_tables) {
+  pool_.unpin_body(get_pinned_location(operation),
+                   get_live_bytes(operation.row_key, operation.row));
+  if (operation.pinned_entry != nullptr) cache_.unpin_entry(*operation.pinned_entry);
+  if (operation.final_location) {
+    cache_.update_location(operation.row_key, operation.row, *operation.final_location);
+  }
+  if (is_uncounted_put(operation)) {
+    const TableId table = get_row_owner(operation.row_key);
+    if (--uncounted_puts_[table] == 0) {
+      uncounted_puts_.erase(table);
+      changed_tables.push_back(table);
+    }
+  }
+}
+
+void IndexWriter::apply_totals(const IndexTotals& totals, std::vector<TableId>& changed_tables) {
+  for (const auto& [segment, bytes] : totals.segment_bytes) pool_.set_indexed_bytes(segment, bytes);
+  for (const auto& [table, table_totals] : totals.tables) {
+    const TableTotals old_totals = std::exchange(table_totals_[table], table_totals);
+    if (old_totals.missing_count != table_totals.missing_count) changed_tables.push_back(table);
+    if (table_totals.object_count == 0) table_totals_.erase(table);
+  }
+}
+
+void IndexWriter::wait_until_written(std::function<void()> done) {
+  if (unwritten_operation_count_ == 0) return context_.runtime.defer(std::move(done));
+  open_batch_.callbacks.push_back(std::move(done));
+  request_batch();
+}
+
+void IndexWriter::run_task(Task task, std::function<void(std::optional<std::string>)> done) {
+  submit_batch();
+  if (context_.has_failed) return;
+  context_.run_index_job(
+      kIndexWriteQueue, [this, task = std::move(task)] { return task(updater_); },
+      [this, done = std::move(done)](Result<IndexUpdate> update) {
+        if (!check_update(update)) return;
+        std::vector<TableId> changed_tables;  // No group reads the tables that tasks change.
+        apply_totals(update->changed_totals, changed_tables);
+        done(std::move(update->next_start_after));
+      });
+}
+
+void IndexWriter::drop_table(TableId table) {
+  dropped_tables_.push_back(table);
+  continue_drops();
+}
+
+void IndexWriter::continue_drops() {
+  if (dropped_tables_.empty() || !context_.is_started || std::exchange(is_dropping_, true)) return;
+  context_.runtime.defer([this] { remove_table_rows({}); });
+}
+
+void IndexWriter::remove_table_rows(std::string start_after) {
+  run_task(
+      [table = dropped_tables_.front(), start_after = std::move(start_after),
+       row_limit = context_.settings.index_batch_entries](IndexUpdater& updater) {
+        return updater.remove_rows(table, start_after, row_limit);
+      },
+      [this](std::optional<std::string> next_start_after) {
+        if (next_start_after) return remove_table_rows(std::move(*next_start_after));
+        dropped_tables_.pop_front();
+        is_dropping_ = false;
+        continue_drops();
+      });
+}
+
+void IndexWriter::count_replay(uint64_t bytes, uint64_t record_count) {
+  replay_bytes_ += bytes;
+  replay_record_count_ += record_count;
+  if (context_.is_started && (replay_bytes_ >= context_.settings.checkpoint_bytes ||
+                              replay_record_count_ >= context_.settings.checkpoint_entries)) {
+    request_checkpoint({});
+  }
+}
+
+void IndexWriter::request_checkpoint(std::function<void()> done) {
+  if (done) checkpoint_callbacks_.push_back(std::move(done));
+  is_checkpoint_requested_ = true;
+  if (!is_checkpoint_running_) start_checkpoint();
+}
+
+void IndexWriter::start_checkpoint() {
+  is_checkpoint_running_ = true;
+  is_checkpoint_requested_ = false;
+  replay_bytes_ = replay_record_count_ = 0;
+  std::vector<FileInfo> dead_files = pool_.take_dead_files();
+  if (PICKET_WEAKENED("store_release_before_checkpoint")) {
+    pool_.release_files(std::exchange(dead_files, {}));
+  }
+  open_batch_.callbacks.emplace_back([this, dead_files = std::move(dead_files),
+                                      callbacks = std::exchange(checkpoint_callbacks_, {})] {
+    flush_index(dead_files, callbacks);
+  });
+  request_batch();
+}
+
+void IndexWriter::flush_index(std::vector<FileInfo> dead_files,
+                              std::vector<std::function<void()>> callbacks) {
+  context_.run_index_job(
+      kIndexFlushQueue,
+      [this]() -> Result<IndexUpdate> {
+        const Status status = context_.index->flush();
+        if (!status.ok()) return status;
+        return IndexUpdate{};
+      },
+      [this, frame_number = written_frame_number_, dead_files = std::move(dead_files),
+       callbacks = std::move(callbacks)](const Result<IndexUpdate>& update) {
+        if (!check_update(update)) return;
+        ++checkpoint_count_;
+        is_checkpoint_running_ = false;
+        listener_.on_flushed(frame_number);
+        pool_.release_files(dead_files);
+        for (const auto& callback : callbacks) callback();
+        if (is_checkpoint_requested_ && !is_checkpoint_running_) start_checkpoint();
+      });
+}
+
+TableTotals IndexWriter::get_totals(TableId table) const {
+  const auto found = table_totals_.find(table);
+  return found == table_totals_.end() ? TableTotals{} : found->second;
+}
+
+bool IndexWriter::is_overloaded() const {
+  return unwritten_operation_count_ > kMaxBacklogBatches * context_.settings.index_batch_entries;
+}
+
+}  // namespace picket

@@ -1,0 +1,56 @@
+#include "store/latency_window.h"
+
+#include <algorithm>
+
+namespace picket {
+namespace {
+
+constexpr Duration kWindow = std::chrono::seconds(1);
+constexpr Duration kInterval = std::chrono::milliseconds(100);
+constexpr size_t kSamplesPerInterval = 32;
+
+uint32_t convert_to_microseconds(Duration duration) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(duration.count() / 1000, 0, UINT32_MAX));
+}
+
+}  // namespace
+
+void LatencyWindow::end_operation(Operation operation, TimePoint now) {
+  const Duration latency = now - *operation;
+  unfinished_.erase(operation);
+  if (intervals_.empty() || now - intervals_.back().start >= kInterval) {
+    remove_old_intervals(now);
+    intervals_.push_back({.start = now});
+  }
+  Interval& interval = intervals_.back();
+  ++total_count_;
+  ++interval.count;
+  interval.maximum = std::max(interval.maximum, latency);
+  if (interval.samples.size() < kSamplesPerInterval) interval.samples.push_back(latency);
+}
+
+LatencyWindow::Summary LatencyWindow::summarize(TimePoint now) {
+  remove_old_intervals(now);
+  std::vector<Duration> samples;
+  Duration maximum{};
+  auto count = static_cast<uint32_t>(unfinished_.size());
+  for (const TimePoint start : unfinished_) {
+    samples.push_back(now - start);
+    maximum = std::max(maximum, now - start);
+  }
+  for (const Interval& interval : intervals_) {
+    samples.insert(samples.end(), interval.samples.begin(), interval.samples.end());
+    maximum = std::max(maximum, interval.maximum);
+    count += interval.count;
+  }
+  if (samples.empty()) return {};
+  const auto median = samples.begin() + (std::ssize(samples) / 2);
+  std::ranges::nth_element(samples, median);
+  return {count, convert_to_microseconds(*median), convert_to_microseconds(maximum)};
+}
+
+void LatencyWindow::remove_old_intervals(TimePoint now) {
+  while (!intervals_.empty() && now - intervals_.front().start > kWindow) intervals_.pop_front();
+}
+
+}  // namespace picket

@@ -1,0 +1,97 @@
+#include "store/live_body_finder.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxScannedRows = 16384;
+constexpr uint64_t kMaxScannedBodyBytes = uint64_t{4} << 20;
+
+// Lists every body of the window's whole frames, live or not.
+WindowBodies list_bodies(const SegmentWindow& window) {
+  WindowBodies found{.next_offset = window.offset};
+  const uint64_t end_offset = window.offset + window.bytes.size();
+  while (found.next_offset < end_offset) {
+    const uint64_t offset = found.next_offset;
+    const std::string_view bytes = window.bytes.view().substr(offset - window.offset);
+    Result<LocatedFrame> located = decode_frame(bytes, window.name, offset);
+    const uint64_t frame_end =
+        located.ok() ? located->end_offset : offset + round_up_to_block(get_sealed_length(bytes));
+    if (frame_end > end_offset && frame_end <= window.segment_size) {
+      found.next_length = frame_end - offset;
+      break;
+    }
+    if (!located.ok() || frame_end > end_offset) {
+      found.next_offset += kDiskBlockBytes;
+      continue;
+    }
+    auto location = located->locations.begin();
+    for (disk_format::Record& record : *located->frame.mutable_records()) {
+      if (location->segment != 0) {
+        found.bodies.push_back({{GroupId{record.group()},
+                                 std::move(*record.mutable_entry()->mutable_object()), *location}});
+      }
+      ++location;
+    }
+    found.next_offset = frame_end;
+  }
+  return found;
+}
+
+}  // namespace
+
+Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
+                                           const std::map<TableId, GroupId>& table_groups) {
+  std::map<GroupId, TableId> group_tables;
+  for (const auto& [table, group] : table_groups) group_tables[group] = table;
+  WindowBodies found = list_bodies(window);
+  std::vector<std::string> row_keys;
+  row_keys.reserve(found.bodies.size());
+  for (const LiveBody& body : found.bodies) {
+    row_keys.push_back(make_row_key(RowKind::kObject, group_tables[body.reference.group],
+                                    body.reference.object.key()));
+  }
+  const Result<IndexReader::Values> values =
+      index.get_values(std::vector<std::string_view>(row_keys.begin(), row_keys.end()));
+  if (!values.ok()) return values.status();
+  auto value = values->begin();
+  disk_format::ObjectRow row;
+  for (LiveBody& body : std::exchange(found.bodies, {})) {
+    const std::optional<std::string>& row_bytes = *value++;
+    if (!row_bytes) continue;
+    const Status status = parse_row(*row_bytes, row);
+    if (!status.ok()) return status;
+    if (get_location(row) != body.reference.location) continue;
+    const Buffer bytes = window.bytes.slice(row.offset() - window.offset, row.size());
+    if (is_body_intact(bytes.view(), row.size(), row.checksum())) body.bytes = bytes;
+    found.bodies.push_back(std::move(body));
+  }
+  return found;
+}
+
+Result<ScannedBodies> find_bodies_in_index(IndexReader& index, const std::string& first_row_key,
+                                           const std::set<uint64_t>& segments,
+                                           const std::map<TableId, GroupId>& table_groups) {
+  RowRange range = make_row_range(RowKind::kObject);
+  range.begin = std::max(range.begin, first_row_key);
+  ScannedBodies found;
+  size_t row_count = 0;
+  uint64_t body_bytes = 0;
+  const Status status = scan_rows<disk_format::ObjectRow>(
+      index, range, [&](std::string_view row_key, const disk_format::ObjectRow& row) {
+        if (row_count++ == kMaxScannedRows || body_bytes >= kMaxScannedBodyBytes) {
+          found.next_row_key = row_key;
+          return false;
+        }
+        const auto group = table_groups.find(get_row_owner(row_key));
+        if (segments.contains(row.segment()) && group != table_groups.end()) {
+          found.bodies.push_back(
+              {{group->second, make_object_record(row_key, row), get_location(row)}});
+          body_bytes += row.size();
+        }
+        return true;
+      });
+  if (!status.ok()) return status;
+  return found;
+}
+
+}  // namespace picket

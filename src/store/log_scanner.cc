@@ -1,0 +1,154 @@
+#include "store/log_scanner.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+struct FoundFrame {
+  LocatedFrame located;
+  bool is_whole = true;
+};
+
+using Summaries = std::map<uint64_t, disk_format::FrameSummary>;
+
+// `bytes` start at `first_offset` of the segment.
+bool verify_bodies(LocatedFrame& located, std::string_view bytes, uint64_t first_offset) {
+  bool is_whole = located.end_offset <= first_offset + bytes.size();
+  auto location = located.locations.begin();
+  for (const disk_format::Record& record : located.frame.records()) {
+    if (location->segment != 0) {
+      const proto::ObjectRecord& object = record.entry().object();
+      const size_t start = std::min(location->offset - first_offset, bytes.size());
+      if (!is_body_intact(bytes.substr(start, record.body_bytes()), object.size(),
+                          object.checksum())) {
+        *location = {};
+        is_whole = false;
+      }
+    }
+    ++location;
+  }
+  return is_whole;
+}
+
+Status find_frames(Disk& disk, const Segment& segment, uint64_t first_offset,
+                   std::vector<FoundFrame>& frames) {
+  if (first_offset >= segment.size) return {};
+  const Result<Buffer> content =
+      disk.read_blocking(segment.file_name, first_offset, segment.size - first_offset);
+  if (!content.ok()) return content.status();
+  for (uint64_t offset = first_offset; offset < first_offset + content->size();) {
+    const std::string_view bytes = content->view().substr(offset - first_offset);
+    uint64_t next_offset = offset + kDiskBlockBytes;
+    if (get_sealed_length(bytes) != 0) {
+      Result<LocatedFrame> located = decode_frame(bytes, segment.name, offset);
+      if (located.status().code() == StatusCode::kInvalidArgument) {
+        return {StatusCode::kInvalidArgument, segment.file_name + " " + located.status().message()};
+      }
+      if (located.ok()) {
+        // A later process may have written frames over the bodies of a torn one.
+        const bool is_whole = verify_bodies(*located, bytes, offset);
+        if (is_whole) next_offset = located->end_offset;
+        frames.push_back({std::move(*located), is_whole});
+      }
+    }
+    offset = next_offset;
+  }
+  return {};
+}
+
+// Returns the highest generation.
+uint64_t remove_stale_frames(std::vector<FoundFrame>& frames, uint64_t first_generation) {
+  std::map<uint64_t, uint64_t> starts;
+  for (const FoundFrame& found : frames) {
+    starts[found.located.frame.generation()] = found.located.frame.generation_start();
+  }
+  std::erase_if(frames, [&](const FoundFrame& found) {
+    const disk_format::Frame& frame = found.located.frame;
+    const bool is_stale = frame.generation() < first_generation ||
+                          std::any_of(
+                              starts.upper_bound(frame.generation()), starts.end(),
+                              [&](const auto& start) { return start.second <= frame.number(); });
+    if (is_stale) PICKET_COVER("store_ignored_stale_frame");
+    return is_stale;
+  });
+  return std::max(first_generation, starts.empty() ? 0 : starts.rbegin()->first);
+}
+
+LogDamage describe_loss(uint64_t first_number, uint64_t last_number, const Summaries& summaries) {
+  LogDamage damage;
+  for (uint64_t number = first_number; number <= last_number; ++number) {
+    const auto summary = summaries.find(number);
+    if (summary == summaries.end()) {
+      PICKET_COVER("store_damage_to_unknown_groups");
+      return {.affects_all_groups = true};
+    }
+    damage.groups.insert(summary->second.groups().begin(), summary->second.groups().end());
+  }
+  PICKET_COVER("store_damage_to_known_groups");
+  return damage;
+}
+
+void select_frames(std::vector<FoundFrame>& frames, const disk_format::State& state,
+                   ScannedLog& log) {
+  uint64_t synced_number = state.durable_number();
+  Summaries summaries;
+  if (state.has_durable_summary()) summaries[synced_number] = state.durable_summary();
+  for (const FoundFrame& found : frames) {
+    const disk_format::Frame& frame = found.located.frame;
+    synced_number = std::max(synced_number, frame.durable_number());
+    if (frame.has_previous_summary()) summaries[frame.number() - 1] = frame.previous_summary();
+  }
+  disk_format::LogTail& tail = log.tail;
+  const auto skip_lost_frames = [&](uint64_t last_number) {
+    if (last_number <= tail.frame_number()) return;
+    log.items.push_back({.damage = describe_loss(tail.frame_number() + 1, last_number, summaries)});
+    tail.set_frame_number(last_number);
+  };
+  for (FoundFrame& found : frames) {
+    const uint64_t number = found.located.frame.number();
+    if (number <= tail.frame_number()) continue;
+    skip_lost_frames(std::min(number - 1, synced_number));
+    if (number != tail.frame_number() + 1 || (!found.is_whole && number > synced_number)) {
+      PICKET_COVER("store_torn_tail");
+      break;
+    }
+    tail.set_frame_number(number);
+    tail.set_position(found.located.frame.position());
+    tail.set_segment(found.located.segment);
+    tail.set_offset(found.located.end_offset);
+    log.items.push_back({std::move(found.located)});
+  }
+  skip_lost_frames(synced_number);
+  tail.set_position(std::max(tail.position(), state.durable_position()));
+}
+
+}  // namespace
+
+Result<ScannedLog> scan_log(Disk& disk, const SegmentMap& segments,
+                            const disk_format::LogTail& start, const disk_format::State& state) {
+  std::vector<FoundFrame> frames;
+  for (auto item = segments.lower_bound(start.segment()); item != segments.end(); ++item) {
+    const uint64_t offset = item->first == start.segment() ? start.offset() : 0;
+    const Status status = find_frames(disk, item->second, offset, frames);
+    if (!status.ok()) return status;
+  }
+  ScannedLog log{.tail = start};
+  log.tail.set_generation(remove_stale_frames(frames, start.generation()) + 1);
+  select_frames(frames, state, log);
+
+  const auto last = segments.find(log.tail.segment());
+  if (log.tail.offset() > (last == segments.end() ? 0 : last->second.size)) {
+    // The file was cut off or removed, with any frames that followed.
+    PICKET_COVER("store_truncated_head");
+    log.items.push_back({.damage = LogDamage{.affects_all_groups = true}});
+    log.tail.set_segment(log.tail.segment() + 1);
+    log.tail.set_offset(0);
+  }
+  return log;
+}
+
+}  // namespace picket

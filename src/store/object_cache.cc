@@ -1,0 +1,107 @@
+#include "store/object_cache.h"
+
+#include <xxhash.h>
+
+#include "base/storage_key.h"
+
+namespace picket {
+namespace {
+
+// The hash table's slot and the allocator's headers.
+constexpr uint64_t kEntryOverheadBytes = sizeof(CacheEntry) + 96;
+constexpr uint64_t kAllocationOverheadBytes = 56;
+// A smaller body is usually a slice of a much larger buffer, which it must not keep alive.
+constexpr size_t kMinSharedBodyBytes = size_t{256} << 10;
+
+}  // namespace
+
+size_t ObjectCache::KeyHash::operator()(std::string_view key) const {
+  return XXH3_64bits_withSeed(key.data(), key.size(), seed);
+}
+
+CacheEntry* ObjectCache::find_entry(std::string_view row_key) {
+  const auto found = entries_.find(row_key);
+  return found == entries_.end() ? nullptr : found->second.get();
+}
+
+CacheEntry& ObjectCache::pin_entry(std::string_view row_key) {
+  if (CacheEntry* entry = find_entry(row_key)) {
+    if (entry->pin_count++ == 0) eviction_queue_.erase(eviction_queue_.iterator_to(*entry));
+    return *entry;
+  }
+  auto owner = std::make_unique<CacheEntry>();
+  CacheEntry& entry = *owner;
+  entry.row_key = row_key;
+  entry.pin_count = 1;
+  entries_.emplace(entry.row_key, std::move(owner));
+  return entry;
+}
+
+void ObjectCache::unpin_entry(CacheEntry& entry) {
+  if (--entry.pin_count != 0) return;
+  // Reclaim records are created in the index, without passing through the cache.
+  if (entry.state == CacheEntry::State::kLoading ||
+      get_row_suffix(entry.row_key).starts_with(to_number(KeySpace::kReclaim))) {
+    return erase_entry(entry);
+  }
+  eviction_queue_.push_back(entry);
+  evict_entries(0);
+}
+
+void ObjectCache::set_row(CacheEntry& entry, const disk_format::ObjectRow* row) {
+  entry.state = row == nullptr ? CacheEntry::State::kAbsent : CacheEntry::State::kPresent;
+  entry.row = row == nullptr ? disk_format::ObjectRow() : *row;
+  entry.body = {};
+  update_charge(entry);
+}
+
+void ObjectCache::set_body(CacheEntry& entry, const Buffer& body) {
+  if (body.size() > settings_.cache_bytes / 32) return;
+  evict_entries(body.size());
+  if (bytes_ + body.size() > settings_.cache_bytes) return;
+  entry.body = body.size() < kMinSharedBodyBytes ? Buffer::copy_from(body.view()) : body;
+  update_charge(entry);
+}
+
+void ObjectCache::update_location(std::string_view row_key, const disk_format::ObjectRow& row,
+                                  BodyLocation location) {
+  CacheEntry* entry = find_entry(row_key);
+  if (entry == nullptr) return;
+  entry->needs_reload = entry->state == CacheEntry::State::kLoading;
+  if (entry->state != CacheEntry::State::kPresent || !is_same_body(entry->row, row)) return;
+  set_location(entry->row, location);
+  if (location.segment == 0) {
+    entry->body = {};
+    update_charge(*entry);
+  }
+}
+
+void ObjectCache::update_charge(CacheEntry& entry) {
+  uint64_t bytes = kEntryOverheadBytes + entry.row_key.size();
+  for (const size_t size : {entry.row.attributes().size(), entry.body.size()}) {
+    bytes += size == 0 ? 0 : size + kAllocationOverheadBytes;
+  }
+  bytes_ += bytes - std::exchange(entry.charged_bytes, bytes);
+}
+
+void ObjectCache::erase_entry(CacheEntry& entry) {
+  bytes_ -= entry.charged_bytes;
+  entries_.erase(entries_.find(entry.row_key));
+}
+
+void ObjectCache::evict_entries(uint64_t extra_bytes) {
+  // Bounds the time of one call when most entries have been used.
+  size_t second_chance_count = 64;
+  while (bytes_ + extra_bytes > settings_.cache_bytes && !eviction_queue_.empty()) {
+    CacheEntry& entry = eviction_queue_.front();
+    eviction_queue_.pop_front();
+    if (std::exchange(entry.was_used, false) && second_chance_count != 0) {
+      --second_chance_count;
+      eviction_queue_.push_back(entry);
+    } else {
+      erase_entry(entry);
+    }
+  }
+}
+
+}  // namespace picket

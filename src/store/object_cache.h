@@ -1,0 +1,80 @@
+// Recently used object rows and bodies, within settings.cache_bytes.
+//
+// It also holds each applied entry, pinned, until the index has it. So a key that is not here has
+// no write in flight, and a lookup in the index returns its current row.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/index_rows.h"
+#include "store/store_settings.h"
+
+namespace picket {
+
+struct ReadRequest {
+  GroupId group{};
+  bool include_body = false;
+  Version known_version;
+  Store::Done<ReadResult> done;
+};
+
+struct CacheEntry
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+  enum class State : uint8_t { kLoading, kAbsent, kPresent };
+
+  std::string row_key;
+  State state = State::kLoading;
+  bool was_used = false;
+  bool needs_reload = false;  // The row changed while a lookup was in flight.
+  uint32_t pin_count = 0;
+  disk_format::ObjectRow row;
+  Buffer body;  // Empty unless it is cached.
+  uint64_t charged_bytes = 0;
+  std::vector<ReadRequest> waiting_reads;
+};
+
+class ObjectCache {
+ public:
+  // `hash_seed` is random, so that users cannot choose keys that collide.
+  ObjectCache(const StoreSettings& settings, uint64_t hash_seed)
+      : settings_(settings), entries_(0, KeyHash{hash_seed}) {}
+
+  // The result is valid until the next call that changes the cache.
+  CacheEntry* find_entry(std::string_view row_key);
+  // Creates the entry if there is none. It stays until each pin is released.
+  CacheEntry& pin_entry(std::string_view row_key);
+  void unpin_entry(CacheEntry& entry);
+  // These require a pinned entry. A null `row` means that the key is absent.
+  void set_row(CacheEntry& entry, const disk_format::ObjectRow* row);
+  void set_body(CacheEntry& entry, const Buffer& body);
+  // Records that the index now has this location for the body that `row` describes.
+  void update_location(std::string_view row_key, const disk_format::ObjectRow& row,
+                       BodyLocation location);
+  [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
+
+ private:
+  struct KeyHash {
+    using is_avalanching = void;
+    uint64_t seed = 0;
+    size_t operator()(std::string_view key) const;
+  };
+
+  void update_charge(CacheEntry& entry);
+  void erase_entry(CacheEntry& entry);
+  void evict_entries(uint64_t extra_bytes);
+
+  const StoreSettings& settings_;
+  // Never iterated, because the order depends on the seed.
+  boost::unordered_flat_map<std::string_view, std::unique_ptr<CacheEntry>, KeyHash> entries_;
+  // The unpinned entries. Eviction starts at the front, and moves a used entry to the back.
+  boost::intrusive::list<CacheEntry> eviction_queue_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace picket

@@ -1,0 +1,148 @@
+#include "store/object_reader.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+// A job reads uncached index blocks one after the other, so a longer one would delay its keys.
+constexpr size_t kMaxKeysPerJob = 16;
+constexpr size_t kMaxRunningJobs = 8;
+
+}  // namespace
+
+void ObjectReader::read_object(std::string_view key, ReadRequest request) {
+  const TableId table = groups_.find_table(request.group);
+  if (table == 0) return request.done(ReadResult{});
+  assign_row_key(row_key_, RowKind::kObject, table, key);
+  CacheEntry* entry = cache_.find_entry(row_key_);
+  if (entry == nullptr) {
+    entry = &cache_.pin_entry(row_key_);
+    queued_entries_.push_back(entry);
+    schedule_lookups();
+  }
+  if (entry->state == CacheEntry::State::kLoading) {
+    return entry->waiting_reads.push_back(std::move(request));
+  }
+  entry->was_used = true;
+  answer_read(*entry, std::move(request));
+}
+
+void ObjectReader::schedule_lookups() {
+  if (queued_entries_.empty() || std::exchange(is_scheduled_, true)) return;
+  context_.runtime.defer([this] {
+    is_scheduled_ = false;
+    while (!queued_entries_.empty() && running_job_count_ < kMaxRunningJobs) start_lookups();
+  });
+}
+
+void ObjectReader::start_lookups() {
+  const auto end = queued_entries_.begin() +
+                   static_cast<ptrdiff_t>(std::min(queued_entries_.size(), kMaxKeysPerJob));
+  std::vector<CacheEntry*> entries(queued_entries_.begin(), end);
+  queued_entries_.erase(queued_entries_.begin(), end);
+  std::vector<std::string_view> keys;
+  keys.reserve(entries.size());
+  for (CacheEntry* entry : entries) {
+    entry->needs_reload = false;
+    keys.emplace_back(entry->row_key);
+  }
+  ++running_job_count_;
+  lookup_count_ += keys.size();
+  context_.run_index_job(
+      Runtime::kUnorderedQueue,
+      [this, keys = std::move(keys)] { return context_.index->get_values(keys); },
+      [this, entries = std::move(entries)](Result<IndexReader::Values> values) {
+        --running_job_count_;
+        const Status status = values.status();
+        const IndexReader::Values found =
+            status.ok() ? std::move(*values) : IndexReader::Values(entries.size());
+        for (size_t index = 0; index < entries.size(); ++index) {
+          finish_lookup(*entries[index], status, found[index]);
+        }
+        schedule_lookups();
+      });
+}
+
+void ObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
+                                 const std::optional<std::string>& value) {
+  Status failure;
+  // An entry that is no longer loading was applied meanwhile, and is newer than `value`.
+  if (entry.state == CacheEntry::State::kLoading) {
+    if (entry.needs_reload) {
+      PICKET_COVER("store_repeated_lookup");
+      return queued_entries_.push_back(&entry);
+    }
+    disk_format::ObjectRow row;
+    failure = value ? parse_row(*value, row) : status;
+    if (failure.ok()) cache_.set_row(entry, value ? &row : nullptr);
+    if (failure.code() == StatusCode::kCorruption) context_.on_index_corruption(failure);
+  }
+  std::vector<ReadRequest> requests = std::exchange(entry.waiting_reads, {});
+  if (!failure.ok()) {
+    cache_.unpin_entry(entry);
+    for (const ReadRequest& request : requests) request.done(failure);
+    return;
+  }
+  for (ReadRequest& request : requests) {
+    // The rows of a table that was replaced are being removed, so `value` means nothing.
+    if (groups_.find_table(request.group) != get_row_owner(entry.row_key)) {
+      PICKET_COVER("store_read_raced_with_install");
+      read_object(get_row_suffix(entry.row_key), std::move(request));
+    } else {
+      answer_read(entry, std::move(request));
+    }
+  }
+  cache_.unpin_entry(entry);
+}
+
+void ObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
+  ReadResult result;
+  if (entry.state == CacheEntry::State::kPresent) {
+    result.record = make_object_record(entry.row_key, entry.row);
+    if (request.include_body && get_version(entry.row) != request.known_version &&
+        !is_body_missing(entry.row)) {
+      if (entry.body.size() != entry.row.size()) {
+        return read_body(entry, std::move(*result.record), std::move(request));
+      }
+      result.body = entry.body;
+    }
+  }
+  request.done(std::move(result));
+}
+
+void ObjectReader::read_body(const CacheEntry& entry, proto::ObjectRecord record,
+                             ReadRequest request) {
+  struct BodyRead {
+    BodyReference reference;
+    TableId table = 0;
+    ReadRequest request;
+  };
+  const auto read = std::make_shared<BodyRead>(
+      BodyRead{{request.group, std::move(record), get_location(entry.row)},
+               get_row_owner(entry.row_key),
+               std::move(request)});
+  pool_.read_body(
+      read->reference.location, entry.row.size(), entry.row.checksum(),
+      [this, read](std::optional<Buffer> body) {
+        proto::ObjectRecord& object = read->reference.object;
+        if (!body) {
+          // The body is damaged, or has moved and its segment was recycled. The index knows which.
+          return groups_.drop_body(read->reference, [this, read](bool) {
+            read_object(read->reference.object.key(), std::move(read->request));
+          });
+        }
+        assign_row_key(row_key_, RowKind::kObject, read->table, object.key());
+        const CacheEntry* found = cache_.find_entry(row_key_);
+        if (found != nullptr && found->row.segment() != 0 && is_same_body(found->row, object)) {
+          CacheEntry& cached = cache_.pin_entry(row_key_);
+          cache_.set_body(cached, *body);
+          cache_.unpin_entry(cached);
+        }
+        read->request.done(ReadResult{std::move(object), std::move(body)});
+      });
+}
+
+}  // namespace picket

@@ -1,0 +1,42 @@
+// Reads one object: from the cache at once, or else with one index lookup and one read of the body.
+// Lookups that arrive together share one handoff to a background thread.
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/group_table.h"
+
+namespace picket {
+
+class ObjectReader {
+ public:
+  ObjectReader(StoreContext& context, SegmentPool& pool, ObjectCache& cache, GroupTable& groups)
+      : context_(context), pool_(pool), cache_(cache), groups_(groups) {}
+
+  void read_object(std::string_view key, ReadRequest request);
+  [[nodiscard]] uint64_t get_lookup_count() const { return lookup_count_; }
+
+ private:
+  void schedule_lookups();
+  void start_lookups();
+  void finish_lookup(CacheEntry& entry, const Status& status,
+                     const std::optional<std::string>& value);
+  void answer_read(CacheEntry& entry, ReadRequest request);
+  void read_body(const CacheEntry& entry, proto::ObjectRecord record, ReadRequest request);
+
+  StoreContext& context_;
+  SegmentPool& pool_;
+  ObjectCache& cache_;
+  GroupTable& groups_;
+  std::string row_key_;                     // Reused, to save an allocation for each read.
+  std::deque<CacheEntry*> queued_entries_;  // Pinned.
+  size_t running_job_count_ = 0;
+  uint64_t lookup_count_ = 0;
+  bool is_scheduled_ = false;
+};
+
+}  // namespace picket

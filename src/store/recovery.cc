@@ -1,0 +1,174 @@
+#include "store/recovery.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+// A log that is longer than this many checkpoint intervals has had an index.
+constexpr uint64_t kMaxReplayedCheckpoints = 16;
+
+using Bodies = std::map<std::pair<GroupId, uint64_t>, Buffer>;
+
+Result<IndexImage> open_index(KeyValueIndex& index, const disk_format::State& state,
+                              bool resets_index) {
+  const Status status = resets_index ? index.reset() : index.open();
+  if (!status.ok()) return status;
+  Result<IndexImage> image = load_index_image(index);
+  if (image.ok() && image->checkpoint &&
+      image->checkpoint->tail().frame_number() < state.min_index_number()) {
+    return Status(StatusCode::kCorruption, "it is older than its last checkpoint, or was corrupt");
+  }
+  return image;
+}
+
+// Returns whether the log alone can rebuild the index, as it can until the first checkpoint.
+bool is_log_complete(const SegmentMap& segments, const disk_format::State& state,
+                     const StoreSettings& settings) {
+  uint64_t bytes = 0;
+  for (const auto& [id, segment] : segments) bytes += segment.size;
+  const uint64_t limit = std::max(settings.checkpoint_bytes, settings.max_segment_bytes);
+  return state.min_index_number() == 0 && (segments.empty() || segments.begin()->first == 1) &&
+         bytes / kMaxReplayedCheckpoints <= std::max(limit, uint64_t{kMaxBodyBytes});
+}
+
+// After the loss of an index the store starts empty, beyond all that it ever wrote.
+disk_format::Checkpoint make_first_checkpoint(const SegmentMap& segments,
+                                              const disk_format::State& state, bool is_index_lost) {
+  disk_format::Checkpoint checkpoint;
+  checkpoint.set_format_version(kStoreFormatVersion);
+  disk_format::LogTail& tail = *checkpoint.mutable_tail();
+  tail.set_segment(1);
+  if (is_index_lost) {
+    PICKET_COVER("store_lost_index");
+    log(LogLevel::kError,
+        "the index is lost: the store starts empty, and keeps its {} segments until it needs space",
+        segments.size());
+    tail.set_frame_number(std::max(state.durable_number(), state.min_index_number()) +
+                          kLostIndexGap);
+    tail.set_position(state.durable_position() + kLostIndexGap);
+    if (!segments.empty()) tail.set_segment(segments.rbegin()->first + 1);
+    checkpoint.set_first_segment(tail.segment());
+  }
+  return checkpoint;
+}
+
+// Returns whether any synced frame was lost.
+bool replay_log(StoreParts& parts, std::vector<ScannedItem> items,
+                std::map<GroupId, GroupImage>& images) {
+  bool has_lost_frames = false;
+  for (ScannedItem& item : items) {
+    if (item.damage) {
+      has_lost_frames = true;
+      parts.groups.record_damage(*item.damage);
+      continue;
+    }
+    for (const disk_format::Record& record : item.located.frame.records()) {
+      if (record.type() == disk_format::RECORD_REMOVE_GROUP) images.erase(GroupId{record.group()});
+    }
+    parts.replay_frame(item.located);
+  }
+  return has_lost_frames;
+}
+
+// Loads the bodies above each group's commit position, and ends its log before a damaged one.
+Result<Bodies> load_uncommitted_bodies(StoreParts& parts) {
+  std::vector<BodyReference> references;
+  parts.groups.visit_unapplied_puts(
+      [&](GroupId group, const proto::ObjectRecord& object, BodyLocation location) {
+        if (object.size() != 0 && object.sequence() > parts.groups.get_commit_sequence(group)) {
+          references.push_back({group, object, location});
+        }
+      });
+  Bodies bodies;
+  for (const auto& [group, object, location] : references) {
+    const Segment* segment = parts.pool.find_readable(location, object.size());
+    Result<Buffer> body =
+        segment == nullptr
+            ? Buffer()
+            : parts.context.disk.read_blocking(segment->file_name, location.offset, object.size());
+    if (!body.ok()) return body.status();
+    if (is_body_intact(body->view(), object.size(), object.checksum())) {
+      bodies[{group, object.sequence()}] = std::move(*body);
+    } else {
+      PICKET_COVER("store_damaged_uncommitted_body");
+      parts.groups.truncate_damaged_log(group, object.sequence());
+    }
+  }
+  return bodies;
+}
+
+RecoveredState describe_state(const StoreParts& parts, std::map<GroupId, GroupImage>& images,
+                              const Bodies& bodies) {
+  const disk_format::Checkpoint& checkpoint = parts.groups.get_checkpoint();
+  const disk_format::Boot& boot = checkpoint.boot();
+  RecoveredState state{
+      {boot.cluster_id(), NodeId{boot.node()}, boot.incarnation(), BootId{boot.boot_id()}},
+      parts.log.get_tail().position(),
+      checkpoint.damaged(),
+      parts.groups.describe_groups()};
+  for (RecoveredGroup& group : state.groups) {
+    group.requests = std::move(images[group.group].requests);
+    for (RecoveredEntry& entry : group.log) {
+      const auto body = bodies.find({group.group, entry.entry.object().sequence()});
+      if (body != bodies.end()) entry.body = body->second;
+    }
+  }
+  return state;
+}
+
+void load_parts(StoreParts& parts, SegmentMap segments, const disk_format::LogTail& tail,
+                const disk_format::Checkpoint& checkpoint, IndexImage& image) {
+  parts.pool.load(std::move(segments), tail, checkpoint.first_segment());
+  parts.log.load(tail);
+  parts.groups.load(checkpoint, image.groups);
+  for (const auto& [table, totals] : image.totals.tables) {
+    // It was being staged or removed.
+    if (!parts.groups.get_table_groups().contains(table)) parts.writer.drop_table(table);
+  }
+  parts.writer.load(std::move(image.totals));
+}
+
+}  // namespace
+
+Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
+  const StoreContext& context = parts.context;
+  const Result<std::vector<FileInfo>> files = context.disk.list_files();
+  if (!files.ok()) return files.status();
+  Status status = parts.state_file.load(*files);
+  if (!status.ok()) return status;
+  const disk_format::State& state = parts.state_file.get_state();
+  Result<IndexImage> image = open_index(*context.index, state, resets_index);
+  if (!image.ok()) return image.status();
+
+  SegmentMap segments = find_segments(*files);
+  const bool is_index_lost =
+      !image->checkpoint && !is_log_complete(segments, state, context.settings);
+  const disk_format::Checkpoint checkpoint =
+      image->checkpoint ? *image->checkpoint
+                        : make_first_checkpoint(segments, state, is_index_lost);
+  Result<ScannedLog> scanned = scan_log(context.disk, segments, checkpoint.tail(), state);
+  if (!scanned.ok()) return scanned.status();
+  if (is_index_lost) scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
+
+  load_parts(parts, std::move(segments), scanned->tail, checkpoint, *image);
+  const bool has_lost_frames = replay_log(parts, std::move(scanned->items), image->groups);
+  if (has_lost_frames && state.boot().boot_id() > parts.groups.get_checkpoint().boot().boot_id()) {
+    parts.groups.set_boot(state.boot());
+  }
+  const Result<Bodies> bodies = load_uncommitted_bodies(parts);
+  if (!bodies.ok()) return bodies.status();
+  const bool has_damaged_groups = parts.groups.finish_replay();
+
+  status = parts.writer.write_batch_blocking();
+  // New frames may overwrite the evidence of damage, so the index must record it first.
+  if (status.ok() && (has_lost_frames || has_damaged_groups)) status = context.index->flush();
+  if (!status.ok()) return status;
+  parts.pool.close_segments_before(scanned->tail.segment());
+  return describe_state(parts, image->groups, *bodies);
+}
+
+}  // namespace picket

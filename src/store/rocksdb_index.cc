@@ -1,0 +1,238 @@
+#include "store/rocksdb_index.h"
+
+#include <fcntl.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <cstdarg>
+#include <filesystem>
+#include <thread>
+
+namespace picket {
+namespace {
+
+constexpr uint64_t kMemtableBytes = uint64_t{32} << 20;
+constexpr uint64_t kMinBallastBytes = uint64_t{1} << 20;
+constexpr std::chrono::milliseconds kRetryDelay{200};
+constexpr int kMaxRetryCount = 300;
+
+Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  StatusCode code = StatusCode::kIoError;
+  if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound()) {
+    code = StatusCode::kCorruption;
+  } else if (status.IsNoSpace()) {
+    code = StatusCode::kNoSpace;
+  }
+  return {code, "RocksDB: " + status.ToString()};
+}
+
+// RocksDB's own log file would grow without bound, and would be written under its mutex. Every
+// failure reaches the store as a Status.
+class SilentLogger final : public rocksdb::Logger {
+ public:
+  SilentLogger() : Logger(rocksdb::InfoLogLevel::HEADER_LEVEL) {}
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::Options make_options(uint64_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  // Filters and block indexes stay in memory, outside the cache, so a lookup reads one block.
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes, 2);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.optimize_filters_for_memory = true;
+  table.checksum = rocksdb::kXXH3;
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.create_if_missing = true;
+  options.info_log = std::make_shared<SilentLogger>();
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = kMemtableBytes;
+  options.arena_block_size = size_t{256} << 10;
+  options.max_write_buffer_number = 3;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.memtable_whole_key_filtering = true;
+  options.allow_concurrent_memtable_write = false;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 4 * kMemtableBytes;
+  options.target_file_size_base = kMemtableBytes;
+  // Small, steady writes keep a flush or a compaction from delaying the log's syncs.
+  options.bytes_per_sync = uint64_t{512} << 10;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = uint64_t{4} << 20;
+  options.max_background_jobs = 2;
+  options.max_file_opening_threads = 1;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  // The segment log has whatever is not flushed.
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;
+  return options;
+}
+
+class RocksDbReader final : public IndexReader {
+ public:
+  RocksDbReader(rocksdb::DB& database, const rocksdb::Snapshot* snapshot)
+      : database_(database), snapshot_(snapshot) {}
+
+  Result<Values> get_values(std::span<const std::string_view> keys) override {
+    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
+    std::vector<rocksdb::PinnableSlice> found(keys.size());
+    std::vector<rocksdb::Status> statuses(keys.size());
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    database_.MultiGet(options, database_.DefaultColumnFamily(), keys.size(), slices.data(),
+                       found.data(), statuses.data());
+    Values values(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (statuses[index].IsNotFound()) continue;
+      if (!statuses[index].ok()) return convert_status(statuses[index]);
+      values[index].emplace(found[index].data(), found[index].size());
+    }
+    return values;
+  }
+
+  Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    options.iterate_upper_bound = &upper_bound;
+    const std::unique_ptr<rocksdb::Iterator> rows(database_.NewIterator(options));
+    for (rows->Seek(begin); rows->Valid(); rows->Next()) {
+      if (!visit(rows->key().ToStringView(), rows->value().ToStringView())) break;
+    }
+    return convert_status(rows->status());
+  }
+
+ private:
+  rocksdb::DB& database_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+class RocksDbIndex final : public KeyValueIndex {
+ public:
+  RocksDbIndex(const std::filesystem::path& directory, uint64_t cache_bytes)
+      : path_(directory / "index"),
+        damaged_path_(directory / "index.damaged"),
+        ballast_path_(path_ / "ballast"),
+        cache_bytes_(cache_bytes) {}
+
+  Status open() override {
+    rocksdb::DB* database = nullptr;
+    rocksdb::Status status = rocksdb::DB::Open(make_options(cache_bytes_), path_, &database);
+    if (status.IsNoSpace() && remove_ballast()) {
+      status = rocksdb::DB::Open(make_options(cache_bytes_), path_, &database);
+    }
+    database_.reset(database);
+    if (status.ok()) update_disk_usage();
+    return convert_status(status);
+  }
+
+  Status reset() override {
+    database_.reset();
+    remove_ballast();
+    std::error_code error;
+    std::filesystem::remove_all(damaged_path_, error);
+    if (!error) std::filesystem::rename(path_, damaged_path_, error);
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return {StatusCode::kIoError, "cannot move " + path_.string() + ": " + error.message()};
+    }
+    return open();
+  }
+
+  Result<Values> get_values(std::span<const std::string_view> keys) override {
+    if (keys.empty()) return Values();
+    return RocksDbReader(*database_, nullptr).get_values(keys);
+  }
+
+  Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
+    return RocksDbReader(*database_, nullptr).scan_range(begin, end, visit);
+  }
+
+  Status write(std::span<const IndexChange> changes) override {
+    rocksdb::WriteBatch batch;
+    for (const IndexChange& change : changes) {
+      const rocksdb::Status status = change.type == IndexChange::Type::kPut
+                                         ? batch.Put(change.key, change.value)
+                                         : batch.Delete(change.key);
+      if (!status.ok()) return convert_status(status);
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return retry_without_space([&] { return database_->Write(options, &batch); });
+  }
+
+  Status flush() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    Status status = retry_without_space([&] { return database_->Flush(options); });
+    if (status.ok()) update_disk_usage();
+    return status;
+  }
+
+  std::shared_ptr<IndexReader> create_snapshot() override {
+    const rocksdb::Snapshot* snapshot = database_->GetSnapshot();
+    return std::shared_ptr<RocksDbReader>(
+        new RocksDbReader(*database_, snapshot),
+        [database = database_, snapshot](const RocksDbReader* reader) {
+          delete reader;
+          database->ReleaseSnapshot(snapshot);
+        });
+  }
+
+  [[nodiscard]] uint64_t get_disk_bytes() const override { return disk_bytes_; }
+
+ private:
+  // After a flush or a compaction found the disk full, RocksDB refuses writes until it is resumed.
+  template <class Operation>
+  Status retry_without_space(Operation operation) {
+    rocksdb::Status status = operation();
+    for (int count = 0; status.IsNoSpace() && count < kMaxRetryCount; ++count) {
+      if (!remove_ballast()) std::this_thread::sleep_for(kRetryDelay);
+      database_->Resume().PermitUncheckedError();
+      status = operation();
+    }
+    return convert_status(status);
+  }
+
+  bool remove_ballast() { return ::unlink(ballast_path_.c_str()) == 0; }
+
+  // The ballast file holds space that the index takes when another program has filled the file
+  // system, so that it still opens and flushes, and the store can release segments.
+  void update_disk_usage() {
+    uint64_t table_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &table_bytes);
+    const uint64_t ballast_bytes = std::clamp(table_bytes, kMinBallastBytes, 2 * kMemtableBytes);
+    disk_bytes_ = table_bytes + ballast_bytes;
+    std::error_code error;
+    if (std::filesystem::space(path_, error).available < 4 * ballast_bytes || error) return;
+    const int descriptor = ::open(ballast_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+    if (descriptor < 0) return;
+    // Without the ballast, the index works as long as the file system has space.
+    static_cast<void>(::fallocate(descriptor, 0, 0, static_cast<off_t>(ballast_bytes)));
+    ::close(descriptor);
+  }
+
+  std::filesystem::path path_;
+  std::filesystem::path damaged_path_;
+  std::filesystem::path ballast_path_;
+  uint64_t cache_bytes_;
+  std::shared_ptr<rocksdb::DB> database_;
+  std::atomic<uint64_t> disk_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValueIndex> create_rocksdb_index(const std::string& data_directory,
+                                                    const StoreSettings& settings) {
+  return std::make_unique<RocksDbIndex>(data_directory, settings.index_cache_bytes);
+}
+
+}  // namespace picket

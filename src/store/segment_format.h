@@ -1,0 +1,70 @@
+// The byte layout of segments and of the state file (docs/formats/store.md). These functions
+// accept any bytes, and may run on any thread.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/disk.h"
+#include "picket/result.h"
+#include "proto/store.pb.h"
+
+namespace picket {
+
+inline constexpr uint32_t kStoreFormatVersion = 1;
+inline constexpr size_t kSealBytes = 20;
+
+struct BodyLocation {
+  uint64_t segment = 0;  // 0: there is no body.
+  uint32_t offset = 0;
+
+  bool operator==(const BodyLocation&) const = default;
+};
+
+// The salt is random and changes when a file is recycled. It seeds every checksum in the file, so
+// neither a frame of the file's earlier use nor a frame image in a user's body is ever valid.
+struct SegmentName {
+  uint64_t id = 0;
+  uint64_t salt = 0;
+};
+
+std::string format_segment_name(SegmentName name);
+std::optional<SegmentName> parse_segment_name(std::string_view file_name);
+
+constexpr uint64_t round_up_to_block(uint64_t bytes) {
+  return (bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
+
+// The space that a live body takes, with an estimate of its metadata.
+constexpr uint64_t get_live_bytes(size_t key_bytes, uint64_t body_bytes) {
+  return key_bytes + body_bytes + 48;
+}
+
+// Returns `message` after a header with a checksum and the format version.
+std::string seal_message(const google::protobuf::MessageLite& message, uint64_t seed);
+// Returns the length that the sealed message at the start of `bytes` claims, or 0 if there is none.
+size_t get_sealed_length(std::string_view bytes);
+// Fails with kCorruption, or with kInvalidArgument for an intact message of an unknown version.
+Status unseal_message(std::string_view bytes, uint64_t seed,
+                      google::protobuf::MessageLite& message);
+
+struct LocatedFrame {
+  disk_format::Frame frame;
+  uint64_t segment = 0;
+  uint64_t end_offset = 0;              // Includes the padding.
+  std::vector<BodyLocation> locations;  // One for each record.
+};
+
+// Sets the other fields of a frame whose sealed metadata ends at `body_offset`.
+void locate_bodies(LocatedFrame& located, uint64_t segment, uint64_t body_offset);
+// Decodes the frame at `offset` of a segment; `bytes` start there. It does not read the bodies,
+// which may end beyond `bytes`. Fails as unseal_message() does.
+Result<LocatedFrame> decode_frame(std::string_view bytes, SegmentName name, uint64_t offset);
+
+bool is_body_intact(std::string_view body, uint64_t size, uint64_t checksum);
+std::optional<disk_format::FrameSummary> summarize_frame(const disk_format::Frame& frame);
+
+}  // namespace picket

@@ -1,0 +1,186 @@
+#include "store/segment_log.h"
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+// Upper bounds of what the encoding adds.
+constexpr uint64_t kFrameOverheadBytes = kSealBytes + 64;
+constexpr uint64_t kRecordOverheadBytes = 4;
+// Beyond this many writes in flight, a small one would only add a sync: durability is in order.
+constexpr size_t kEagerWriteCount = 2;
+constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
+
+Buffer get_padding(size_t bytes) {
+  static constexpr std::array<char, kDiskBlockBytes> kZeros{};
+  return {nullptr, {kZeros.data(), bytes}};
+}
+
+}  // namespace
+
+void SegmentLog::load(const disk_format::LogTail& tail) {
+  tail_ = tail;
+  generation_start_ = tail.frame_number() + 1;
+  last_position_ = tail.position();
+}
+
+uint64_t SegmentLog::append_record(disk_format::Record record, Buffer body) {
+  enqueue_record(kOrdered, {std::move(record), std::move(body)});
+  return ++last_position_;
+}
+
+void SegmentLog::append_body(Queue queue, uint32_t group, const proto::ObjectRecord& object,
+                             Buffer body, std::function<void()> done) {
+  QueuedRecord queued{.body = std::move(body), .done = std::move(done)};
+  queued.record.set_type(disk_format::RECORD_BODY);
+  queued.record.set_group(group);
+  proto::ObjectRecord& identity = *queued.record.mutable_entry()->mutable_object();
+  identity.set_key(object.key());
+  set_version(identity, get_version(object));
+  identity.set_size(object.size());
+  identity.set_checksum(object.checksum());
+  enqueue_record(queue, std::move(queued));
+}
+
+void SegmentLog::enqueue_record(Queue queue, QueuedRecord queued) {
+  queued.record.set_body_bytes(static_cast<uint32_t>(queued.body.size()));
+  queued.bytes = queued.record.ByteSizeLong() + kRecordOverheadBytes + queued.body.size();
+  queued_bytes_ += queued.bytes;
+  queues_.at(queue).push_back(std::move(queued));
+  schedule_writes();
+}
+
+void SegmentLog::wait_until_durable(std::function<void()> done) {
+  if (last_position_ == tail_.position()) return context_.runtime.defer(std::move(done));
+  waiters_.emplace_back(last_position_, std::move(done));
+}
+
+void SegmentLog::reserve_for_compaction(uint64_t bytes) {
+  compaction_bytes_ = bytes;
+  schedule_writes();
+}
+
+void SegmentLog::schedule_writes() {
+  if (is_scheduled_ || !should_start_write()) return;
+  is_scheduled_ = true;
+  context_.runtime.defer([this] {
+    is_scheduled_ = false;
+    while (should_start_write() && start_write()) {
+    }
+  });
+}
+
+bool SegmentLog::should_start_write() const {
+  return queued_bytes_ != 0 && writes_.size() < context_.settings.max_concurrent_writes &&
+         (writes_.size() < kEagerWriteCount || queued_bytes_ >= kLargeWriteBytes) &&
+         !context_.has_failed && !listener_.is_paused();
+}
+
+// Returns how many writable bytes must remain after the record. Records without a body may use up
+// everything: the segments that they fill are dead at once, and so are recycled without a write.
+uint64_t SegmentLog::get_reserved_bytes(Queue queue, const QueuedRecord& queued) const {
+  if (queue == kCompaction) return 0;
+  if (queue == kRestore) return 2 * pool_.get_compaction_reserve();
+  if (!queued.body.empty()) return pool_.get_compaction_reserve();
+  return is_compaction_blocked_ ? 0 : compaction_bytes_;
+}
+
+bool SegmentLog::start_write() {
+  Write write;
+  disk_format::Frame& frame = write.located.frame;
+  const auto& previous_summary = writes_.empty() ? durable_summary_ : writes_.back().summary;
+  if (previous_summary) *frame.mutable_previous_summary() = *previous_summary;
+  uint64_t position = writes_.empty() ? tail_.position() : writes_.back().located.frame.position();
+  uint64_t frame_bytes = kFrameOverheadBytes + frame.ByteSizeLong();
+  const uint64_t writable_bytes = pool_.get_writable_bytes();
+  std::vector<Buffer> parts(1);
+  for (const Queue queue : {kOrdered, kCompaction, kRestore}) {
+    std::deque<QueuedRecord>& records = queues_.at(queue);
+    while (!records.empty()) {
+      QueuedRecord& queued = records.front();
+      const bool is_first = frame.records().empty();
+      const uint64_t bytes = round_up_to_block(frame_bytes + queued.bytes);
+      if (!is_first &&
+          (frame_bytes >= context_.settings.max_write_bytes || bytes > pool_.get_head_space())) {
+        break;
+      }
+      const bool has_space = bytes + get_reserved_bytes(queue, queued) <= writable_bytes &&
+                             (!is_first || pool_.ensure_head_space(bytes));
+      if (queue == kCompaction) is_compaction_blocked_ = !has_space;
+      if (!has_space) {
+        PICKET_COVER("store_record_waited_for_space");
+        break;
+      }
+      frame_bytes += queued.bytes;
+      queued_bytes_ -= queued.bytes;
+      position += queue == kOrdered ? 1 : 0;
+      *frame.add_records() = std::move(queued.record);
+      if (!queued.body.empty()) parts.push_back(std::move(queued.body));
+      if (queued.done) write.callbacks.push_back(std::move(queued.done));
+      records.pop_front();
+    }
+  }
+  if (frame.records().empty()) return false;
+  frame.set_number(tail_.frame_number() + writes_.size() + 1);
+  frame.set_generation(tail_.generation());
+  frame.set_generation_start(generation_start_);
+  frame.set_durable_number(tail_.frame_number());
+  frame.set_position(position);
+  write.summary = summarize_frame(frame);
+  submit_write(writes_.emplace_back(std::move(write)), std::move(parts));
+  return true;
+}
+
+void SegmentLog::submit_write(Write& write, std::vector<Buffer> parts) {
+  const Segment& head = pool_.get_head();
+  const uint64_t offset = pool_.get_head_offset();
+  parts.front() = Buffer::from_string(seal_message(write.located.frame, head.name.salt + offset));
+  locate_bodies(write.located, head.name.id, offset + parts.front().size());
+  const uint64_t length = write.located.end_offset - offset;
+  uint64_t padding_bytes = length;
+  for (const Buffer& part : parts) padding_bytes -= part.size();
+  if (padding_bytes != 0) parts.push_back(get_padding(padding_bytes));
+
+  const bool confirms_early = PICKET_WEAKENED("store_confirm_before_sync");
+  const auto confirm = [this, &write] {
+    write.is_durable = true;
+    report_durable_writes();
+  };
+  const auto operation = context_.sync_latency.begin_operation(context_.runtime.get_time());
+  context_.disk.write_and_sync(
+      head.file_name, offset, std::move(parts), [=, this](const Status& status) {
+        context_.sync_latency.end_operation(operation, context_.runtime.get_time());
+        if (!status.ok()) return context_.stop_on_failure("write its log", status);
+        if (!confirms_early) confirm();
+      });
+  if (confirms_early) context_.runtime.defer(confirm);
+  written_bytes_ += length;
+  pool_.advance_head(length);
+}
+
+void SegmentLog::report_durable_writes() {
+  if (context_.has_failed) return;
+  const uint64_t old_position = tail_.position();
+  std::vector<std::function<void()>> callbacks;
+  for (; !writes_.empty() && writes_.front().is_durable; writes_.pop_front()) {
+    Write& write = writes_.front();
+    tail_.set_frame_number(write.located.frame.number());
+    tail_.set_position(write.located.frame.position());
+    tail_.set_segment(write.located.segment);
+    tail_.set_offset(write.located.end_offset);
+    durable_summary_ = std::move(write.summary);
+    listener_.on_frame_durable(write.located);
+    std::ranges::move(write.callbacks, std::back_inserter(callbacks));
+  }
+  if (context_.has_failed) return;
+  pool_.close_segments_before(tail_.segment());
+  for (; !waiters_.empty() && waiters_.front().first <= tail_.position(); waiters_.pop_front()) {
+    callbacks.push_back(std::move(waiters_.front().second));
+  }
+  schedule_writes();
+  if (tail_.position() != old_position) listener_.on_position_durable();
+  for (const auto& callback : callbacks) callback();
+}
+
+}  // namespace picket

@@ -1,0 +1,93 @@
+// Writes records to the segments in frames: one write and one sync for each (group commit).
+//
+// Frames are block-aligned and never rewritten, so a torn write cannot harm a synced one. Several
+// are in flight at once, and each is reported only after all earlier ones, so the durable position
+// always covers a gapless prefix.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "store/segment_format.h"
+#include "store/segment_pool.h"
+#include "store/store_context.h"
+
+namespace picket {
+
+class SegmentLog {
+ public:
+  struct Listener {
+    // get_tail() already includes the frame.
+    std::function<void(LocatedFrame&)> on_frame_durable;
+    std::function<void()> on_position_durable;
+    std::function<bool()> is_paused;
+  };
+  // In order of priority. Only the records of kOrdered have positions.
+  enum Queue : uint8_t { kOrdered, kCompaction, kRestore, kQueueCount };
+
+  SegmentLog(StoreContext& context, SegmentPool& pool, Listener listener)
+      : context_(context), pool_(pool), listener_(std::move(listener)) {}
+
+  // Continues after `tail`, in its generation.
+  void load(const disk_format::LogTail& tail);
+  // Returns the record's position.
+  uint64_t append_record(disk_format::Record record, Buffer body);
+  // Writes another copy of a body. `done`, which may be empty, runs when that is durable.
+  void append_body(Queue queue, uint32_t group, const proto::ObjectRecord& object, Buffer body,
+                   std::function<void()> done);
+  // Runs `done` once all records that have a position by now are durable.
+  void wait_until_durable(std::function<void()> done);
+  // Keeps deletes from taking the space that a compaction in progress needs.
+  void reserve_for_compaction(uint64_t bytes);
+  void schedule_writes();
+
+  // The end of the durable frames.
+  [[nodiscard]] const disk_format::LogTail& get_tail() const { return tail_; }
+  [[nodiscard]] const std::optional<disk_format::FrameSummary>& get_durable_summary() const {
+    return durable_summary_;
+  }
+  [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
+
+ private:
+  struct QueuedRecord {
+    disk_format::Record record;
+    Buffer body;
+    uint64_t bytes = 0;
+    std::function<void()> done;
+  };
+  struct Write {
+    LocatedFrame located;
+    std::optional<disk_format::FrameSummary> summary;
+    std::vector<std::function<void()>> callbacks;
+    bool is_durable = false;
+  };
+
+  void enqueue_record(Queue queue, QueuedRecord queued);
+  [[nodiscard]] bool should_start_write() const;
+  [[nodiscard]] uint64_t get_reserved_bytes(Queue queue, const QueuedRecord& queued) const;
+  bool start_write();
+  void submit_write(Write& write, std::vector<Buffer> parts);
+  void report_durable_writes();
+
+  StoreContext& context_;
+  SegmentPool& pool_;
+  Listener listener_;
+  std::array<std::deque<QueuedRecord>, kQueueCount> queues_;
+  std::deque<Write> writes_;
+  std::deque<std::pair<uint64_t, std::function<void()>>> waiters_;
+  disk_format::LogTail tail_;
+  std::optional<disk_format::FrameSummary> durable_summary_;
+  uint64_t generation_start_ = 0;
+  uint64_t last_position_ = 0;
+  uint64_t queued_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  uint64_t compaction_bytes_ = 0;
+  bool is_compaction_blocked_ = false;
+  bool is_scheduled_ = false;
+};
+
+}  // namespace picket

@@ -1,0 +1,53 @@
+// What all parts of one store share. Except for `index`, it is used only on the loop.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/disk.h"
+#include "base/runtime.h"
+#include "store/key_value_index.h"
+#include "store/latency_window.h"
+#include "store/store_settings.h"
+
+namespace picket {
+
+// Background queues. Lookups and scans, which clients wait for, use the unordered one.
+inline constexpr uint32_t kIndexWriteQueue = 1;
+inline constexpr uint32_t kIndexFlushQueue = 2;
+inline constexpr uint32_t kMaintenanceQueue = 3;
+
+struct StoreContext {
+  Runtime& runtime;
+  Disk& disk;
+  std::shared_ptr<KeyValueIndex> index;
+  const StoreSettings& settings;
+  std::function<void(const Status&)> on_index_corruption;
+  LatencyWindow sync_latency;
+  LatencyWindow read_latency;
+  bool is_started = false;  // Until then, nothing asynchronous begins.
+  bool has_failed = false;  // From then on, nothing is confirmed.
+
+  void stop_on_failure(const std::string& operation, const Status& status) {
+    if (std::exchange(has_failed, true)) return;
+    runtime.stop("the store cannot " + operation + ": " + status.message());
+  }
+
+  // Runs `work`, which uses the index, in the background and passes its Result to `done`.
+  template <class Work, class Done>
+  void run_index_job(uint32_t queue, Work work, Done done) {
+    auto result = std::make_shared<std::optional<decltype(work())>>();
+    runtime.run_in_background(
+        queue, [result, work = std::move(work)] { result->emplace(work()); },
+        [this, result, done = std::move(done)] {
+          auto value = std::move(result->value());
+          if (value.status().code() == StatusCode::kCorruption) on_index_corruption(value.status());
+          done(std::move(value));
+        });
+  }
+};
+
+}  // namespace picket

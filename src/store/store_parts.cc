@@ -1,0 +1,115 @@
+#include "store/store_parts.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace picket {
+
+StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueIndex> index,
+                       const StoreSettings& settings)
+    : context{runtime, disk, std::move(index), settings,
+              [this](const Status& status) { on_index_corruption(status); }},
+      state_file(context),
+      pool(context, [this] { log.schedule_writes(); }),
+      cache(settings, runtime.get_random()),
+      log(context, pool,
+          {.on_frame_durable = [this](LocatedFrame& located) { on_frame_durable(located); },
+           .on_position_durable =
+               [this] {
+                 if (listener.on_durable) listener.on_durable();
+               },
+           .is_paused = [this] { return writer.is_overloaded(); }}),
+      writer(context, pool, cache,
+             {.collect_changes =
+                  [this](std::vector<IndexChange>& changes) {
+                    groups.collect_changes(log.get_tail(), changes);
+                    return log.get_tail().frame_number();
+                  },
+              .on_missing_count_change =
+                  [this](TableId table) {
+                    const auto found = groups.get_table_groups().find(table);
+                    if (found != groups.get_table_groups().end()) {
+                      report_missing_bodies(found->second);
+                    }
+                  },
+              .on_batch_written = [this] { on_batch_written(); },
+              .on_flushed =
+                  [this](uint64_t frame_number) {
+                    state_file.get_state().set_min_index_number(frame_number);
+                    update_state_file().write_state({});
+                  }}),
+      groups(pool, cache, writer),
+      reader(context, pool, cache, groups),
+      scanner(context, pool, writer, groups),
+      snapshots(context, log, writer, groups,
+                [this](GroupId group) { report_missing_bodies(group); }),
+      compactor(context, pool, log, writer, groups) {}
+
+void StoreParts::start(Store::Listener store_listener) {
+  listener = std::move(store_listener);
+  context.is_started = true;
+  had_lost_segments_ = !pool.get_lost_ids().empty();
+  writer.continue_drops();
+  on_tick();
+}
+
+StateFile& StoreParts::update_state_file() {
+  disk_format::State& state = state_file.get_state();
+  state.set_durable_number(log.get_tail().frame_number());
+  state.set_durable_position(log.get_tail().position());
+  state.clear_durable_summary();
+  if (const auto& summary = log.get_durable_summary()) *state.mutable_durable_summary() = *summary;
+  *state.mutable_boot() = groups.get_checkpoint().boot();
+  return state_file;
+}
+
+void StoreParts::on_tick() {
+  if (context.has_failed) return;
+  update_state_file().probe_disk();
+  pool.on_tick();
+  compactor.on_tick();
+  context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });
+}
+
+bool StoreParts::replay_frame(LocatedFrame& located) {
+  uint64_t body_bytes = 0;
+  for (const disk_format::Record& record : located.frame.records())
+    body_bytes += record.body_bytes();
+  const bool is_valid = groups.replay_frame(located);
+  writer.count_replay(round_up_to_block(body_bytes + 1), located.locations.size());
+  return is_valid;
+}
+
+void StoreParts::on_frame_durable(LocatedFrame& located) {
+  if (replay_frame(located)) return;
+  context.stop_on_failure("append an entry", {StatusCode::kInvalidArgument,
+                                              "it leaves a gap or replaces a committed entry"});
+}
+
+void StoreParts::on_batch_written() {
+  log.schedule_writes();
+  compactor.update();
+  if (had_lost_segments_ && pool.get_lost_ids().empty()) {
+    had_lost_segments_ = false;
+    const std::map<TableId, GroupId> table_groups = groups.get_table_groups();
+    for (const auto& [table, group] : table_groups) report_missing_bodies(group);
+  }
+}
+
+// The next start must not trust the index again, even if it happens not to read the damaged part.
+void StoreParts::on_index_corruption(const Status& status) {
+  if (std::exchange(context.has_failed, true)) return;
+  PICKET_COVER("store_found_corrupt_index");
+  state_file.get_state().set_min_index_number(log.get_tail().frame_number() + kLostIndexGap);
+  update_state_file().write_state([this, status] {
+    context.runtime.stop("the index is corrupt (" + status.message() +
+                         "): restart the node, which then copies its groups from its peers");
+  });
+}
+
+void StoreParts::report_missing_bodies(GroupId group) const {
+  if (listener.on_missing_bodies_change) listener.on_missing_bodies_change(group);
+}
+
+}  // namespace picket

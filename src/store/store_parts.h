@@ -1,0 +1,54 @@
+// The parts of one store, connected to each other.
+#pragma once
+
+#include <memory>
+
+#include "store/compactor.h"
+#include "store/group_table.h"
+#include "store/object_reader.h"
+#include "store/segment_log.h"
+#include "store/snapshot_manager.h"
+#include "store/state_file.h"
+#include "store/store.h"
+#include "store/table_scanner.h"
+
+namespace picket {
+
+struct StoreParts {
+  StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueIndex> index,
+             const StoreSettings& settings);
+
+  // Begins the background work, after recovery.
+  void start(Store::Listener store_listener);
+  // Passes a durable frame to the groups. Returns false if it does not fit their logs.
+  bool replay_frame(LocatedFrame& located);
+  // Updates the state file's content, and returns the file.
+  StateFile& update_state_file();
+
+  Store::Listener listener;
+  StoreContext context;
+  StateFile state_file;
+  SegmentPool pool;
+  ObjectCache cache;
+  SegmentLog log;
+  IndexWriter writer;
+  GroupTable groups;
+  ObjectReader reader;
+  TableScanner scanner;
+  SnapshotManager snapshots;
+  Compactor compactor;
+
+ private:
+  void on_tick();
+  void on_frame_durable(LocatedFrame& located);
+  void on_batch_written();
+  void on_index_corruption(const Status& status);
+  void report_missing_bodies(GroupId group) const;
+
+  bool had_lost_segments_ = false;
+};
+
+// Frame numbers and positions jump by this much when the index is lost, beyond all earlier ones.
+inline constexpr uint64_t kLostIndexGap = uint64_t{1} << 32;
+
+}  // namespace picket

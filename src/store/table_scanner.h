@@ -1,0 +1,39 @@
+// Reads ranges of the index: listings, missing bodies, and the verification of bodies. Each waits
+// until the index has every applied entry, and then reads it in the background.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "store/group_table.h"
+
+namespace picket {
+
+// Returns the first records of the union of `ranges`. It blocks.
+Result<RecordPage> read_page(IndexReader& reader, const std::vector<RowRange>& ranges,
+                             size_t record_limit, uint64_t byte_limit);
+
+class TableScanner {
+ public:
+  TableScanner(StoreContext& context, SegmentPool& pool, IndexWriter& writer, GroupTable& groups)
+      : context_(context), pool_(pool), writer_(writer), groups_(groups) {}
+
+  // `kind` is kObject or kMissing.
+  void scan_groups(RowKind kind, ScanRequest request, Store::Done<RecordPage> done);
+  void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
+                     Store::Done<VerifyProgress> done);
+
+ private:
+  struct Verification;
+
+  [[nodiscard]] std::vector<TableId> find_tables(const std::vector<GroupId>& groups) const;
+  void continue_verification(const std::shared_ptr<Verification>& verification);
+
+  StoreContext& context_;
+  SegmentPool& pool_;
+  IndexWriter& writer_;
+  GroupTable& groups_;
+};
+
+}  // namespace picket
