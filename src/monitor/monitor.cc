@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "monitor/leader.h"
 #include "monitor_client/monitor_tracker.h"
 #include "proto/envelope.pb.h"
@@ -102,6 +103,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     // Every monitor skips the same commands, so they stay equal.
     const Result<MapChange> map_change = state_.apply_change(change);
     if (!map_change.ok()) {
+      PICKET_COVER("monitor_skipped_command");
       log(LogLevel::kWarning, "skipped a command: {}", map_change.status().message());
     } else if (!change.map_delta().empty()) {
       on_map(*map_change);

@@ -13,10 +13,14 @@ using std::chrono::microseconds;
 
 constexpr std::array<const char*, 4> kMetricNames{"slowest sync", "median sync", "slowest read",
                                                   "median read"};
-// A report covers one second, so one late operation shows in the reports of this long a time.
-constexpr Duration kOutlierSpacing = 1400ms;
+// A report covers one second, and may be 400 ms old. So one late operation shows in the samples of
+// this long a time, plus its own duration.
+constexpr Duration kSampleOverlap = 1400ms;
+// A disk is slow after this many outliers within the window, or after two severe ones within half.
 constexpr size_t kOutlierCount = 3;
 constexpr Duration kOutlierWindow = 20s;
+constexpr int kSevereFactor = 2;
+constexpr Duration kRecentOutlierAge = 4s;
 constexpr Duration kHangThreshold = 2s;
 constexpr unsigned kMaxRepeatCount = 4;
 constexpr int kRepeatMemoryFactor = 10;
@@ -92,19 +96,25 @@ std::string SlowDiskDetector::record_outliers(NodeId id, const Sample& threshold
   const TimePoint now = view_.get_time();
   // The previous sample: by now, every peer has reported on the same period.
   const Sample& sample = disk.samples[1];
-  for (size_t metric = 0; metric < kMetricCount; ++metric) {
-    if (sample[metric] < thresholds[metric]) continue;
-    if (disk.outlier_times.empty() || now - disk.outlier_times.back() >= kOutlierSpacing) {
-      disk.outlier_times.push_back(now);
-      if (disk.outlier_times.size() > kOutlierCount) disk.outlier_times.pop_front();
-    }
-    const bool is_repeated = disk.outlier_times.size() == kOutlierCount &&
-                             now - disk.outlier_times.front() <= kOutlierWindow;
-    if (!is_repeated && sample[metric] < kHangThreshold) return {};
-    return fmt::format("its {} took {} ms, and the limit set by its peers is {} ms",
-                       kMetricNames[metric], sample[metric] / 1ms, thresholds[metric] / 1ms);
+  const auto get_excess = [&](size_t metric) {
+    return sample[metric] / (thresholds[metric] * 1.0);
+  };
+  const size_t metric = std::ranges::max(std::views::iota(size_t{0}, kMetricCount), {}, get_excess);
+  const bool was_outlier = std::exchange(disk.is_outlier, get_excess(metric) >= 1);
+  if (!disk.is_outlier) return {};
+  if (!was_outlier || now - disk.outliers.back().time >= kSampleOverlap + sample[metric]) {
+    disk.outliers.push_back({now});
+    if (disk.outliers.size() > kOutlierCount) disk.outliers.pop_front();
   }
-  return {};
+  disk.outliers.back().is_severe |= get_excess(metric) >= kSevereFactor;
+  const size_t count = std::ranges::count_if(
+      disk.outliers, [&](const Outlier& outlier) { return now - outlier.time <= kOutlierWindow; });
+  const size_t severe_count = std::ranges::count_if(disk.outliers, [&](const Outlier& outlier) {
+    return outlier.is_severe && now - outlier.time <= kOutlierWindow / 2;
+  });
+  if (count < kOutlierCount && severe_count < 2 && sample[metric] < kHangThreshold) return {};
+  return fmt::format("its {} took {} ms, and the limit set by its peers is {} ms",
+                     kMetricNames[metric], sample[metric] / 1ms, thresholds[metric] / 1ms);
 }
 
 void SlowDiskDetector::demote_node(NodeId id, const std::string& reason) {
@@ -127,12 +137,13 @@ void SlowDiskDetector::restore_or_drain_node(NodeId id) {
   if (!is_sampled(id)) return;
   // One outlier within the delay is noise; healthy disks have those too.
   TimePoint healthy_since_time = *disk.slow_since_time;
-  if (disk.outlier_times.size() >= 2) {
-    healthy_since_time = std::max(healthy_since_time, *(disk.outlier_times.end() - 2));
+  if (disk.outliers.size() >= 2) {
+    healthy_since_time = std::max(healthy_since_time, (disk.outliers.end() - 2)->time);
   }
   const Duration restore_delay = settings.slow_disk_restore_delay * (1 << disk.repeat_count);
   const bool has_recent_outlier =
-      !disk.outlier_times.empty() && now - disk.outlier_times.back() < 2 * kOutlierSpacing;
+      disk.is_outlier ||
+      (!disk.outliers.empty() && now - disk.outliers.back().time < kRecentOutlierAge);
   if (!settings.demote_slow_disks ||
       (now - healthy_since_time >= restore_delay && !has_recent_outlier)) {
     disk.restore_time = now;

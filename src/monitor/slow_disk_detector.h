@@ -25,9 +25,15 @@ class SlowDiskDetector {
   using Sample = std::array<Duration, kMetricCount>;
   static constexpr size_t kSampleCount = 4;
 
+  struct Outlier {
+    TimePoint time;
+    bool is_severe = false;
+  };
+
   struct Disk {
     std::array<Sample, kSampleCount> samples{};  // Newest first.
-    std::deque<TimePoint> outlier_times;         // The newest few.
+    std::deque<Outlier> outliers;                // The newest few.
+    bool is_outlier = false;                     // In the last sample that was judged.
     std::optional<TimePoint> slow_since_time;
     TimePoint restore_time;
     unsigned repeat_count = 0;

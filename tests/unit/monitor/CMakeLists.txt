@@ -1,0 +1,1 @@
+picket_add_test(monitor picket_monitor picket_test_support)

@@ -1,0 +1,306 @@
+#include "monitor_harness.h"
+
+namespace picket::test {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class CommandTest : public Harness {
+ protected:
+  void SetUp() override { start_cluster(make_racks(3, 2), 20); }
+
+  Status create_bucket(const std::string& name) {
+    proto::AdminRequest request;
+    request.mutable_create_bucket()->set_name(name);
+    return run_command(request).status();
+  }
+
+  proto::BucketMark mark_bucket(const std::string& name) {
+    proto::AdminRequest request;
+    request.mutable_mark_bucket()->set_name(name);
+    return run_command(request)->bucket();
+  }
+
+  Status remove_bucket(const proto::BucketMark& mark) {
+    proto::AdminRequest request;
+    *request.mutable_remove_bucket() = mark;
+    return run_command(request).status();
+  }
+
+  Status put_access_key(const std::string& id) {
+    proto::AdminRequest request;
+    request.mutable_put_access_key()->set_id(id);
+    request.mutable_put_access_key()->set_secret("secret");
+    request.mutable_put_access_key()->add_permissions()->set_bucket("*");
+    return run_command(request).status();
+  }
+
+  Result<proto::AdminResult> list_access_keys(ClientProcess* client = nullptr) {
+    proto::AdminRequest request;
+    request.mutable_list_access_keys();
+    return run_command(request, client);
+  }
+
+  bool is_ok_to_stop(const std::vector<uint32_t>& ids) {
+    proto::AdminRequest request;
+    request.mutable_check_stop()->mutable_nodes()->Add(ids.begin(), ids.end());
+    return run_command(request)->stop_check().ok();
+  }
+
+  std::string get_backup() {
+    proto::AdminRequest request;
+    request.mutable_get_backup();
+    return run_command(request)->backup();
+  }
+
+  void replace_monitors() {
+    for (const auto& [id, host] : monitor_hosts) {
+      host->cut_power();
+      host->get_disk().wipe();
+    }
+    start_monitors();
+    world.run_for(10s);
+  }
+
+  Status rebuild(const std::string& backup, bool force = false) {
+    proto::AdminRequest request;
+    request.mutable_rebuild()->set_backup(backup);
+    request.mutable_rebuild()->set_force(force);
+    return run_command(request).status();
+  }
+};
+
+TEST_F(CommandTest, CreatesAndDeletesBucketsWithoutReusingAnId) {
+  EXPECT_EQ(create_bucket("No").code(), StatusCode::kInvalidArgument);
+  ASSERT_TRUE(create_bucket("photos").ok());
+  const BucketId id = admin->monitors->get_map().bucket_ids.at("photos");
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kAlreadyExists);
+  const proto::BucketMark mark = mark_bucket("photos");
+  EXPECT_TRUE(admin->monitors->get_map().buckets.at(id).deleting);
+  EXPECT_TRUE(remove_bucket(mark).ok());
+  ASSERT_TRUE(create_bucket("photos").ok());
+  EXPECT_GT(map.bucket_ids.at("photos"), id);
+}
+
+TEST_F(CommandTest, AnAbandonedMarkExpiresAndThenRemovesNothing) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  const proto::BucketMark mark = mark_bucket("photos");
+  world.run_for(settings.bucket_mark_timeout + 2s);
+  EXPECT_FALSE(map.buckets.begin()->second.deleting);
+  EXPECT_EQ(remove_bucket(mark).code(), StatusCode::kConditionFailed);
+  mark_bucket("photos");
+  EXPECT_EQ(remove_bucket(mark).code(), StatusCode::kConditionFailed);
+}
+
+TEST_F(CommandTest, ARetryAtANewLeaderGetsTheFirstResult) {
+  const uint32_t leader = *find_leader();
+  world.get_network().set_filter([&](const sim::MessageView& message) {
+    if (message.sender.id != leader || !message.envelope.monitor().has_command_reply()) {
+      return sim::Verdict::kDeliver;
+    }
+    world.schedule(0s, [&] { monitor_hosts[leader]->cut_power(); });
+    return sim::Verdict::kDrop;
+  });
+  EXPECT_TRUE(create_bucket("photos").ok());
+  EXPECT_NE(find_leader(), leader);
+}
+
+TEST_F(CommandTest, ATimeoutIsDefiniteOnlyForAQuery) {
+  const uint32_t leader = *find_leader();
+  for (const auto& [id, host] : monitor_hosts) {
+    if (id != leader) host->cut_power();
+  }
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kOutcomeUnknown);
+  EXPECT_EQ(list_access_keys().status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(monitors[leader]->get_status().health(), "error");
+}
+
+TEST_F(CommandTest, OnlyAnAdministratorChangesTheClusterOrReadsKeys) {
+  ASSERT_TRUE(put_access_key("first").ok());
+  ClientProcess& client = add_client(false);
+  proto::AdminRequest request;
+  request.mutable_create_bucket()->set_name("photos");
+  EXPECT_TRUE(run_command(request, &client).ok());
+  for (ClientProcess* sender : {&client, nodes[0].process}) {
+    EXPECT_EQ(list_access_keys(sender).status().code(), StatusCode::kPermissionDenied);
+    request.mutable_get_backup();
+    EXPECT_EQ(run_command(request, sender).status().code(), StatusCode::kPermissionDenied);
+    request.set_set_recovery_paused(true);
+    EXPECT_EQ(run_command(request, sender).status().code(), StatusCode::kPermissionDenied);
+  }
+  EXPECT_EQ(list_access_keys()->access_keys(0).secret(), "secret");
+  const uint64_t version = map.access_key_version;
+  request.mutable_revoke_access_key()->set_id("first");
+  EXPECT_TRUE(run_command(request).ok());
+  EXPECT_GT(map.access_key_version, version);
+  EXPECT_EQ(list_access_keys()->access_keys_size(), 0);
+}
+
+TEST_F(CommandTest, ValidatesSettingsAndNodeChanges) {
+  proto::AdminRequest request;
+  request.mutable_change_setting()->set_name("mark_out_delay_ms");
+  request.mutable_change_setting()->set_value("soon");
+  EXPECT_THAT(run_command(request).status().message(), HasSubstr("must be an integer"));
+  request.mutable_change_setting()->set_value("30000");
+  EXPECT_TRUE(run_command(request).ok());
+  EXPECT_EQ(map.settings.at("mark_out_delay_ms"), "30000");
+  request.mutable_change_setting()->set_reset(true);
+  EXPECT_TRUE(run_command(request).ok());
+  EXPECT_TRUE(map.settings.empty());
+  EXPECT_EQ(change_node(9, proto::NODE_MARK_OUT).code(), StatusCode::kNotFound);
+  EXPECT_EQ(change_node(0, proto::NODE_SET_WEIGHT, std::nan("")).code(),
+            StatusCode::kInvalidArgument);
+}
+
+TEST_F(CommandTest, ExplainsAFailureInTheStatusTheEventLogAndOkToStop) {
+  EXPECT_TRUE(is_ok_to_stop({0, 3}));
+  EXPECT_FALSE(is_ok_to_stop({0, 1}));
+  nodes[0].host.cut_power();
+  world.run_for(5s);
+  EXPECT_TRUE(is_ok_to_stop({3}));
+  EXPECT_FALSE(is_ok_to_stop({1}));
+  const proto::ClusterStatus status = get_status();
+  EXPECT_EQ(status.health(), "warning");
+  EXPECT_EQ(status.groups().degraded(), count_memberships(0));
+  EXPECT_THAT(status.problems(), Contains("node 0 is down"));
+  EXPECT_EQ(monitors[(*find_leader() + 1) % 3]->get_status().health(), "warning");
+  proto::AdminRequest request;
+  request.mutable_list_events()->set_limit(1);
+  EXPECT_THAT(run_command(request)->events(0).text(), HasSubstr("node 0 is down: "));
+}
+
+TEST_F(CommandTest, ANewLeaderCallsNoGroupActiveBeforeItsPrimaryReports) {
+  for (ScriptedNode& node : nodes) {
+    node.edit_report = [](proto::NodeReport& report) { report.clear_groups(); };
+  }
+  monitor_hosts[*find_leader()]->kill_process();
+  EXPECT_EQ(get_status().groups().active(), 0);
+  proto::AdminRequest request;
+  request.mutable_get_group();
+  EXPECT_THAT(run_command(request)->group().explanation(), HasSubstr("has not reported"));
+}
+
+TEST_F(CommandTest, EstimatesTheRemainingRecoveryTime) {
+  for (uint64_t second = 0; second < 20; ++second) {
+    nodes[0].report_template.set_recovered_body_count(100 * second);
+    nodes[0].report_template.set_missing_body_count(10000 - 100 * second);
+    world.run_for(1s);
+  }
+  EXPECT_NEAR(get_status().recovery().remaining_s(), 81, 15);
+}
+
+TEST_F(CommandTest, AScrubFinishesWhenEveryRunningNodeHas) {
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  const uint64_t scrub_id = run_command(request)->scrub().scrub_id();
+  request.mutable_get_scrub();
+  for (uint32_t node = 1; node < nodes.size(); ++node) {
+    nodes[node].report_template.mutable_scrub()->set_scrub_id(scrub_id);
+    nodes[node].report_template.mutable_scrub()->set_object_count(10);
+  }
+  world.run_for(1s);
+  EXPECT_FALSE(run_command(request)->scrub().finished());
+  nodes[0].host.kill_process();
+  nodes[0].start();
+  world.run_for(1s);
+  const proto::ScrubStatus scrub = run_command(request)->scrub();
+  EXPECT_TRUE(scrub.finished());
+  EXPECT_EQ(scrub.object_count(), 50);
+  EXPECT_EQ(scrub.skipped_node_count(), 1);
+}
+
+TEST_F(CommandTest, ClientsFollowTheReplacementOfEveryMonitor) {
+  for (uint32_t id = 3; id < 6; ++id) {
+    monitor_addresses.push_back("monitor" + std::to_string(id) + ":1");
+    start_monitor(id);
+    proto::AdminRequest request;
+    request.mutable_change_monitor()->set_id(id);
+    request.mutable_change_monitor()->set_address(monitor_addresses.back());
+    ASSERT_TRUE(run_command(request).ok());
+    world.run_for(12s);
+    request.mutable_change_monitor()->set_id(id - 3);
+    request.mutable_change_monitor()->clear_address();
+    EXPECT_EQ(run_command(request).status().message(), "");
+    world.run_for(2s);
+    monitor_hosts[id - 3]->cut_power();
+  }
+  EXPECT_TRUE(create_bucket("photos").ok());
+  EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 5s));
+}
+
+TEST_F(CommandTest, RebuildsLostMonitorsFromRunningNodesWithoutRepeatingAnEpoch) {
+  ASSERT_TRUE(put_access_key("first").ok());
+  const std::string backup = get_backup();
+  EXPECT_THAT(rebuild(backup).message(), HasSubstr("already have a map"));
+  ASSERT_TRUE(create_bucket("photos").ok());
+  ASSERT_TRUE(change_node(0, proto::NODE_DRAIN).ok());
+  ASSERT_TRUE(wait_until_clean());
+  world.run_for(5s);
+  const ClusterMap before = map;
+
+  nodes[5].host.cut_power();
+  replace_monitors();
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("rebuild the monitors")));
+  EXPECT_EQ(rebuild(backup.substr(1)).code(), StatusCode::kCorruption);
+  EXPECT_THAT(rebuild(backup).message(), HasSubstr("have not supplied their state yet (5)"));
+  nodes[5].start();
+  world.run_for(1s);
+  ASSERT_TRUE(rebuild(backup).ok());
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_GT(nodes[5].boot->boot_id(), to_number(before.epoch) + (uint64_t{1} << 31));
+  EXPECT_EQ(nodes[5].boot->incarnation(), 1);
+  EXPECT_EQ(map.cluster_id, before.cluster_id);
+  EXPECT_EQ(map.bucket_ids, before.bucket_ids);
+  EXPECT_EQ(count_memberships(0), 0);
+  EXPECT_EQ(list_access_keys()->access_keys_size(), 1);
+}
+
+TEST_F(CommandTest, ARebuildFromAnOldBackupFollowsTheNewestLogsOfRestartedNodes) {
+  const std::string backup = get_backup();
+  ASSERT_TRUE(change_node(0, proto::NODE_DRAIN).ok());
+  ASSERT_TRUE(wait_until_clean());
+  const ClusterMap before = map;
+  for (uint32_t group = 0; group < map.groups.size(); ++group) {
+    for (const Member& member : map.groups[group].members) {
+      proto::ReplicaPosition& replica = *nodes[to_number(member.node)].boot_request.add_replicas();
+      replica.set_group(group);
+      replica.set_epoch(to_number(map.groups[group].interval_epoch));
+    }
+  }
+  for (ScriptedNode& node : nodes) node.host.cut_power();
+  replace_monitors();
+  for (ScriptedNode& node : nodes) node.start();
+  world.run_for(2s);
+  EXPECT_EQ(rebuild("").code(), StatusCode::kConditionFailed);
+  ASSERT_TRUE(rebuild(backup).ok());
+  for (size_t group = 0; group < map.groups.size(); ++group) {
+    EXPECT_THAT(map.groups[group].members,
+                testing::UnorderedElementsAreArray(before.groups[group].members));
+  }
+  EXPECT_TRUE(wait_until_clean());
+}
+
+TEST_F(CommandTest, TheStateSurvivesSnapshotsAndARestartOfEveryMonitor) {
+  settings.raft.log_file_bytes = 64 << 10;
+  ASSERT_TRUE(put_access_key("first").ok());
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(create_bucket("bucket-" + std::to_string(index)).ok());
+  }
+  for (const auto& [id, host] : monitor_hosts) host->cut_power();
+  for (uint32_t id = 0; id < 3; ++id) start_monitor(id);
+  EXPECT_EQ(get_status().bucket_count(), 100);
+  EXPECT_EQ(list_access_keys()->access_keys_size(), 1);
+  EXPECT_TRUE(wait_until_clean());
+}
+
+TEST_F(CommandTest, ALeaderThatShutsDownHandsOverFirst) {
+  const uint32_t leader = *find_leader();
+  monitors[leader]->shut_down();
+  world.run_for(100ms);
+  EXPECT_EQ(monitor_hosts[leader]->get_process(), nullptr);
+  EXPECT_TRUE(find_leader().has_value());
+}
+
+}  // namespace
+}  // namespace picket::test

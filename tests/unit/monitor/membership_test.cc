@@ -1,0 +1,214 @@
+#include "monitor_harness.h"
+
+namespace picket::test {
+namespace {
+
+class MembershipTest : public Harness {
+ protected:
+  [[nodiscard]] size_t count_groups_with(std::vector<Member> GroupRecord::* list) const {
+    return std::ranges::count_if(map.groups,
+                                 [&](const GroupRecord& group) { return !(group.*list).empty(); });
+  }
+
+  // Three members and one spare node, to which the drained node 0 has to move its groups.
+  void start_draining(uint64_t group_count) {
+    start_cluster(make_racks(3, 1), group_count);
+    ScriptedNode& spare = add_node(0);
+    spare.is_caught_up = spare.has_bodies = false;
+    spare.start();
+    ASSERT_TRUE(wait_until([&] { return spare.is_running(); }, 5s));
+    ASSERT_TRUE(change_node(0, proto::NODE_DRAIN).ok());
+    world.run_for(2s);
+  }
+
+  Result<proto::AdminResult> accept_loss(uint32_t group) {
+    proto::AdminRequest request;
+    request.mutable_accept_loss()->set_group(group);
+    return run_command(request);
+  }
+};
+
+TEST_F(MembershipTest, APlannedMoveWaitsForTheBodiesAndRespectsTheSlots) {
+  start_draining(30);
+  nodes[3].is_caught_up = true;
+  world.run_for(5s);
+  EXPECT_EQ(count_groups_with(&GroupRecord::learners), settings.max_moves_per_node);
+  EXPECT_EQ(count_memberships(3), 0);
+  EXPECT_EQ(change_node(0, proto::NODE_REMOVE).code(), StatusCode::kConditionFailed);
+
+  nodes[3].has_bodies = true;
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_EQ(count_memberships(3), 30);
+  world.run_for(1s);
+  EXPECT_EQ(count_groups_with(&GroupRecord::former_members), 0);
+  nodes[0].host.kill_process();
+  ASSERT_TRUE(wait_until([&] { return !map.nodes[0].up; }, 1s));
+  EXPECT_TRUE(change_node(0, proto::NODE_REMOVE).ok());
+  EXPECT_EQ(get_status().nodes_size(), 3);
+  EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 5s));
+}
+
+TEST_F(MembershipTest, ALostMemberIsReplacedAtOnceAndKeptAsAFormerMember) {
+  start_draining(4);
+  nodes[0].host.cut_power();
+  nodes[3].is_caught_up = true;
+  ASSERT_TRUE(wait_until([&] { return count_memberships(3) == 4; }, 5s));
+  world.run_for(10s);
+  EXPECT_EQ(count_groups_with(&GroupRecord::former_members), 4);
+  EXPECT_EQ(get_status().groups().degraded(), 4);
+  nodes[3].has_bodies = true;
+  EXPECT_TRUE(wait_until([&] { return count_groups_with(&GroupRecord::former_members) == 0; }, 2s));
+}
+
+TEST_F(MembershipTest, AJointIntervalEndsOnlyOnItsOwnReportOrIsAborted) {
+  start_draining(1);
+  for (ScriptedNode& node : nodes) node.activates_joint_intervals = false;
+  const uint64_t old_interval = to_number(map.groups[0].interval_epoch);
+  nodes[3].is_caught_up = nodes[3].has_bodies = true;
+  ASSERT_TRUE(wait_until([&] { return !map.groups[0].next_members.empty(); }, 5s));
+  nodes[to_number(map.groups[0].primary)].edit_report = [&](proto::NodeReport& report) {
+    for (proto::GroupReport& group : *report.mutable_groups()) {
+      group.set_interval_epoch(old_interval);
+      group.set_phase(proto::GROUP_ACTIVE);
+    }
+  };
+  world.run_for(3s);
+  EXPECT_FALSE(map.groups[0].next_members.empty());
+
+  nodes[3].host.kill_process();
+  EXPECT_TRUE(wait_until([&] { return map.groups[0].next_members.empty(); }, 1s));
+  EXPECT_EQ(count_memberships(0), 1);
+}
+
+TEST_F(MembershipTest, RefusesAReportAboutALearnerThatWasWipedSince) {
+  start_draining(1);
+  nodes[3].is_caught_up = nodes[3].has_bodies = true;
+  world.get_network().set_filter([](const sim::MessageView& message) {
+    const bool has_groups = message.envelope.monitor().node_report().groups_size() > 0;
+    return has_groups ? sim::Verdict::kHold : sim::Verdict::kDeliver;
+  });
+  world.run_for(500ms);
+  ASSERT_GT(world.get_network().get_held_count(), 0);
+  nodes[3].host.cut_power();
+  nodes[3].is_caught_up = false;
+  nodes[3].boot_request.set_incarnation(0);
+  nodes[3].start();
+  ASSERT_TRUE(wait_until([&] { return nodes[3].is_running(); }, 5s));
+  on_map = [&] { EXPECT_TRUE(map.groups[0].next_members.empty()); };
+  world.get_network().release_held_messages();
+  world.get_network().set_filter({});
+  world.run_for(5s);
+  EXPECT_THAT(map.groups[0].learners, testing::ElementsAre(Member{NodeId{3}, 2}));
+}
+
+TEST_F(MembershipTest, MarksARackOutAndBackInAcrossAChangeOfLeader) {
+  settings.mark_out_delay = settings.long_down_delay = 30s;
+  start_cluster(make_racks(5, 4), 600);
+  for (uint32_t node = 0; node < 20; node += 5) nodes[node].host.cut_power();
+  world.run_for(29s);
+  EXPECT_TRUE(map.nodes[0].in);
+  EXPECT_FALSE(map.nodes[0].long_down);
+  ASSERT_TRUE(wait_until([&] { return count_groups_with(&GroupRecord::learners) > 0; }, 5s));
+  EXPECT_TRUE(map.nodes[0].long_down);
+  monitor_hosts[*find_leader()]->cut_power();
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_EQ(count_memberships(0), 0);
+
+  for (uint32_t node = 0; node < 20; node += 5) nodes[node].start();
+  world.run_for(1s);
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_FALSE(map.nodes[0].long_down);
+  for (uint32_t node = 0; node < 20; ++node) EXPECT_NEAR(count_memberships(node), 90, 4.5);
+}
+
+TEST_F(MembershipTest, MarksNothingOutWhenCopyingCannotHelp) {
+  settings.mark_out_delay = 5s;
+  start_cluster(make_racks(4, 2), 40);
+  for (ScriptedNode& node : nodes) {
+    node.report_template.mutable_disk()->set_capacity_bytes(1000);
+    node.report_template.mutable_disk()->set_live_bytes(800);
+  }
+  nodes[0].host.cut_power();
+  world.run_for(20s);
+  EXPECT_TRUE(map.nodes[0].in);
+  EXPECT_EQ(change_node(1, proto::NODE_DRAIN).code(), StatusCode::kNoSpace);
+
+  for (uint32_t node = 1; node < 4; ++node) nodes[node].host.cut_power();
+  world.run_for(3s);
+  for (ScriptedNode& node : nodes) node.report_template.mutable_disk()->set_live_bytes(0);
+  world.run_for(20s);
+  EXPECT_TRUE(std::ranges::all_of(map.nodes, &NodeRecord::in));
+}
+
+TEST_F(MembershipTest, MaintenanceMovesPrimariesAndSuppressesMarkOutUntilItExpires) {
+  settings.mark_out_delay = 5s;
+  start_cluster(make_racks(3, 2), 20);
+  ASSERT_TRUE(change_node(0, proto::NODE_START_MAINTENANCE, 60'000).ok());
+  EXPECT_TRUE(wait_until([&] { return count_primaries(0) == 0; }, 1s));
+  nodes[0].host.cut_power();
+  world.run_for(30s);
+  monitor_hosts[*find_leader()]->cut_power();
+  world.run_for(28s);
+  EXPECT_TRUE(map.nodes[0].in);
+  EXPECT_TRUE(wait_until([&] { return !map.nodes[0].in; }, 12s));
+}
+
+TEST_F(MembershipTest, MovesGroupsWithTheFewestCopiesFirst) {
+  settings.max_moves_per_node = 1;
+  start_cluster(make_racks(3, 2), 40);
+  nodes[1].has_bodies = nodes[3].is_caught_up = false;
+  nodes[0].host.cut_power();
+  world.run_for(2s);
+  ASSERT_TRUE(change_node(0, proto::NODE_MARK_OUT).ok());
+  world.run_for(2s);
+  ASSERT_EQ(count_groups_with(&GroupRecord::learners), 1);
+  for (const GroupRecord& group : map.groups) {
+    if (!group.learners.empty()) {
+      EXPECT_THAT(group.members, testing::Contains(Member{NodeId{1}, 1}));
+    }
+  }
+}
+
+TEST_F(MembershipTest, StartsNoMoveWhileRecoveryIsPaused) {
+  start_cluster(make_racks(3, 2), 20);
+  proto::AdminRequest request;
+  request.set_set_recovery_paused(true);
+  ASSERT_TRUE(run_command(request).ok());
+  ASSERT_TRUE(change_node(0, proto::NODE_MARK_OUT).ok());
+  world.run_for(5s);
+  EXPECT_EQ(get_status().recovery().waiting_move_count(), count_memberships(0));
+  EXPECT_GT(count_memberships(0), 0);
+  request.set_set_recovery_paused(false);
+  ASSERT_TRUE(run_command(request).ok());
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_EQ(count_memberships(0), 0);
+}
+
+TEST_F(MembershipTest, AcceptingALossContinuesFromTheSurvivorOrFromNothing) {
+  start_cluster(make_racks(7, 1), 1);
+  EXPECT_EQ(accept_loss(0).status().code(), StatusCode::kConditionFailed);
+  EXPECT_EQ(accept_loss(1).status().code(), StatusCode::kNotFound);
+  const auto members = map.groups[0].members;
+  for (const Member& member : {members[0], members[1]})
+    nodes[to_number(member.node)].host.cut_power();
+  world.run_for(3s);
+  EXPECT_THAT(get_status().problems(), testing::Contains(testing::HasSubstr("accept the loss")));
+  ASSERT_TRUE(accept_loss(0).ok());
+  EXPECT_THAT(map.groups[0].members, testing::ElementsAre(members[2]));
+  EXPECT_EQ(map.groups[0].loss_epoch, map.groups[0].interval_epoch);
+  EXPECT_EQ(map.groups[0].former_members.size(), 2);
+  ASSERT_TRUE(wait_until_clean());
+
+  for (const Member& member : map.groups[0].members) {
+    ScriptedNode& node = nodes[to_number(member.node)];
+    node.host.cut_power();
+    node.boot_request.set_incarnation(0);
+    node.start();
+  }
+  world.run_for(3s);
+  EXPECT_THAT(accept_loss(0)->message(), testing::HasSubstr("continues empty"));
+  EXPECT_TRUE(wait_until_clean());
+}
+
+}  // namespace
+}  // namespace picket::test

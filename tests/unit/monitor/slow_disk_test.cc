@@ -1,0 +1,129 @@
+#include <fmt/format.h>
+
+#include <random>
+
+#include "monitor_harness.h"
+
+namespace picket::test {
+namespace {
+
+class SlowDiskTest : public Harness {
+ protected:
+  // From now on, `late_syncs_per_s` syncs of `node` take 300 ms, at random times.
+  void add_tail(uint32_t node, double late_syncs_per_s) {
+    const auto draw_gap = [=, this] {
+      const double gap_s = std::exponential_distribution<>(late_syncs_per_s)(random_);
+      return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(gap_s));
+    };
+    nodes[node].edit_report = [this, draw_gap, last_time = Duration(-1h),
+                               next_time = world.get_time() + 300ms +
+                                           draw_gap()](proto::NodeReport& report) mutable {
+      for (; next_time <= world.get_time(); next_time += draw_gap()) last_time = next_time;
+      if (world.get_time() - last_time < 1s) report.mutable_disk()->set_sync_max_us(300'000);
+    };
+  }
+
+  proto::DiskReport& get_disk(uint32_t node) { return *nodes[node].report_template.mutable_disk(); }
+
+  [[nodiscard]] size_t count_slow_nodes() const {
+    return std::ranges::count_if(map.nodes, &NodeRecord::slow);
+  }
+
+  // Returns the sorted times to demotion of `run_count` runs.
+  std::vector<Duration> measure_tail_detection(double late_syncs_per_s, int run_count) {
+    std::vector<Duration> times;
+    for (int run = 0; run < run_count; ++run) {
+      const Duration start_time = world.get_time();
+      add_tail(0, late_syncs_per_s);
+      EXPECT_TRUE(wait_until([&] { return map.nodes[0].slow; }, 2min));
+      times.push_back(world.get_time() - start_time);
+      nodes[0].edit_report = {};
+      world.run_for(25s);
+      EXPECT_FALSE(map.nodes[0].slow);
+    }
+    std::ranges::sort(times);
+    fmt::print("{} late syncs/s: median {} ms, 90th percentile {} ms, worst {} ms\n",
+               late_syncs_per_s, times[run_count / 2] / 1ms, times[run_count * 9 / 10] / 1ms,
+               times.back() / 1ms);
+    return times;
+  }
+
+  std::mt19937 random_;
+};
+
+TEST_F(SlowDiskTest, DetectsOnePercentOfLateSyncs) {
+  settings.slow_disk_restore_delay = 1s;
+  start_cluster(make_racks(3, 2), 6);
+  EXPECT_LE(measure_tail_detection(1.26, 100).back(), 10s);
+  EXPECT_LE(measure_tail_detection(0.4, 100)[75], 10s);
+}
+
+TEST_F(SlowDiskTest, DemotesByHandoverAndRestoresSlowly) {
+  start_cluster(make_racks(5, 2), 200);
+  ASSERT_TRUE(change_node(0, proto::NODE_SET_PRIMARY_AFFINITY, 100).ok());
+  ASSERT_TRUE(wait_until([&] { return count_primaries(0) == count_memberships(0); }, 10s));
+  get_disk(0).set_read_median_us(50'000);
+  ASSERT_TRUE(wait_until([&] { return map.nodes[0].slow; }, 5s));
+  EXPECT_EQ(count_primaries(0), 0);
+  EXPECT_TRUE(map.nodes[0].up);
+  EXPECT_THAT(get_status().problems(), testing::Contains("node 0 is demoted for a slow disk"));
+
+  get_disk(0).set_read_median_us(0);
+  world.run_for(settings.slow_disk_restore_delay - 5s);
+  EXPECT_TRUE(map.nodes[0].slow);
+  EXPECT_TRUE(wait_until([&] { return count_primaries(0) > 0; }, 10s));
+}
+
+TEST_F(SlowDiskTest, DemotesAHungDiskWithinTwoSecondsOfItsReport) {
+  start_cluster(make_racks(3, 1), 6);
+  get_disk(0).set_sync_max_us(2'000'000);
+  EXPECT_TRUE(wait_until([&] { return count_primaries(0) == 0; }, 2s));
+}
+
+TEST_F(SlowDiskTest, DemotesNobodyForOverloadSharedStallsOrOneLateSync) {
+  start_cluster(make_racks(5, 2), 20);
+  on_map = [&] { EXPECT_EQ(count_slow_nodes(), 0); };
+  for (int second = 0; second < 120; ++second) {
+    for (uint32_t node = 0; node < nodes.size(); ++node) {
+      get_disk(node).set_sync_median_us(30'000 + random_() % 90'000);
+      get_disk(node).set_sync_max_us(150'000 + random_() % 600'000);
+    }
+    world.run_for(1s);
+  }
+  for (int second = 0; second < 120; ++second) {
+    for (uint32_t node = 0; node < nodes.size(); ++node) {
+      const bool is_late = second % 5 == 0 || (node == 0 && second % 30 == 2);
+      get_disk(node).set_sync_median_us(500);
+      get_disk(node).set_sync_max_us(is_late ? 400'000 : 3000);
+    }
+    world.run_for(1s);
+  }
+}
+
+TEST_F(SlowDiskTest, CountsOneLongStallOnce) {
+  start_cluster(make_racks(3, 2), 6);
+  nodes[0].edit_report = [&, start_time = world.get_time()](proto::NodeReport& report) {
+    const Duration age = world.get_time() - start_time;
+    if (age < 2500ms) report.mutable_disk()->set_sync_max_us(std::min<Duration>(age, 1500ms) / 1us);
+  };
+  EXPECT_FALSE(wait_until([&] { return map.nodes[0].slow; }, 10s));
+}
+
+TEST_F(SlowDiskTest, CapsTheShareOfDemotedNodes) {
+  start_cluster(make_racks(5, 4), 40);
+  for (uint32_t node = 0; node < 5; ++node) get_disk(node).set_sync_median_us(300'000);
+  world.run_for(20s);
+  EXPECT_EQ(count_slow_nodes(), 2);
+}
+
+TEST_F(SlowDiskTest, DrainsADiskThatStaysSlow) {
+  settings.slow_disk_drain_delay = 2min;
+  start_cluster(make_racks(3, 2), 20);
+  add_tail(0, 1.26);
+  world.run_for(110s);
+  EXPECT_TRUE(map.nodes[0].in);
+  EXPECT_TRUE(wait_until([&] { return count_memberships(0) == 0; }, 40s));
+}
+
+}  // namespace
+}  // namespace picket::test

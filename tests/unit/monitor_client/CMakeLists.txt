@@ -1,0 +1,1 @@
+picket_add_test(monitor_client picket_monitor_client picket_test_support)
