@@ -5,7 +5,7 @@
 
 #include "bench/backend.h"
 
-namespace CLI {
+namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
 

@@ -1,7 +1,7 @@
 // The subcommands of `picket` that generate load and check its results.
 #pragma once
 
-namespace CLI {
+namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
 }
 

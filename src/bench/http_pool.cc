@@ -136,7 +136,7 @@ class BeastPool final : public HttpPool {
  private:
   static void close_socket(Connection& connection) {
     error_code ignored;
-    static_cast<void>(connection.socket.close(ignored));
+    std::ignore = connection.socket.close(ignored);
   }
 
   void close_expired_connections() {
@@ -175,16 +175,18 @@ class BeastPool final : public HttpPool {
     connection.server = &servers_[server_index % servers_.size()];
     connection.input.clear();
     connection.tls.reset();
-    asio::async_connect(
-        connection.socket, connection.server->addresses,
-        [=, this, &connection](error_code error, const tcp::endpoint& /*address*/) {
-          if (error && attempt_count > 1 && Clock::now() < connection.deadline) {
-            return open_connection(connection, server_index + 1, attempt_count - 1);
-          }
-          if (!error) static_cast<void>(connection.socket.set_option(tcp::no_delay(true), error));
-          if (error) return fail_request(connection, StatusCode::kUnavailable, error);
-          connection.server->uses_tls ? start_tls(connection) : write_request(connection);
-        });
+    asio::async_connect(connection.socket, connection.server->addresses,
+                        [=, this, &connection](error_code error, const tcp::endpoint& /*address*/) {
+                          if (error && attempt_count > 1 && Clock::now() < connection.deadline) {
+                            return open_connection(connection, server_index + 1, attempt_count - 1);
+                          }
+                          if (!error)
+                            std::ignore = connection.socket.set_option(tcp::no_delay(true), error);
+                          if (error)
+                            return fail_request(connection, StatusCode::kUnavailable, error);
+                          connection.server->uses_tls ? start_tls(connection)
+                                                      : write_request(connection);
+                        });
   }
 
   void start_tls(Connection& connection) {

@@ -1,6 +1,7 @@
 // A pool of HTTP/1.1 keep-alive connections to equivalent servers, on one event loop.
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
 #include <string>
@@ -8,10 +9,6 @@
 
 #include "picket/buffer.h"
 #include "picket/result.h"
-
-namespace boost::asio {
-class io_context;
-}
 
 namespace picket::bench {
 

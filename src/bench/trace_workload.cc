@@ -30,7 +30,8 @@ Status make_field_error(std::string_view column, std::string_view text, std::str
 std::optional<double> parse_number(std::string_view text, double minimum, double maximum) {
   double number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  const bool is_ambiguous = text.size() > 4 && text.size() < 8 && text[text.size() - 4] == '.';
+  const bool is_ambiguous =
+      text.size() > 4 && text.size() < 8 && text[0] != '0' && text[text.size() - 4] == '.';
   if (error != std::errc() || end != text.end() || is_ambiguous ||
       !(number >= minimum && number <= maximum)) {
     return {};
@@ -106,6 +107,10 @@ class TraceWorkload final : public Workload {
     status = read_file(directory / "trace.csv", kTraceColumns, [&](auto& fields) {
       return parse_trace_row(fields, trace_.emplace_back());
     });
+    if (status.ok() && trace_.empty()) {
+      return {StatusCode::kInvalidArgument,
+              (directory / "trace.csv").string() + " has no requests"};
+    }
     std::ranges::stable_sort(trace_, {}, &Request::time_ns);
     mark_permanent_keys();
     return status;
