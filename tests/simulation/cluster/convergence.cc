@@ -124,21 +124,6 @@ Status compare_replicas(Cluster& cluster, GroupId group) {
   return {};
 }
 
-Status run_scrub(Cluster& cluster, Duration timeout) {
-  proto::AdminRequest request;
-  request.mutable_start_scrub();
-  if (Status status = cluster.get_admin().run_command(request).status(); !status.ok()) {
-    return make_violation("start_scrub failed: " + status.message());
-  }
-  request.mutable_get_scrub();
-  const auto is_finished = [&] {
-    const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
-    return result.ok() && result->scrub().finished();
-  };
-  return cluster.wait_until(is_finished, timeout, 250ms) ? Status()
-                                                         : make_violation("the scrub did not end");
-}
-
 Status read_all_keys(Cluster& cluster) {
   SimulatedClient& client = cluster.get_admin();
   std::vector<const Call*> calls{&client.start_list()};
@@ -168,12 +153,35 @@ Status wait_for_repair(Cluster& cluster, const ConvergenceOptions& options) {
              : make_violation("the cluster did not become clean" + describe_state(cluster));
 }
 
+// A node that finds its index corrupt restarts and leaves the scrub, which is then repeated.
+Status run_scrub(Cluster& cluster, const ConvergenceOptions& options) {
+  constexpr int kMaxAttempts = 3;
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    proto::AdminRequest request;
+    request.mutable_start_scrub();
+    Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
+    request.mutable_get_scrub();
+    const auto is_finished = [&] {
+      start_servers(cluster, options);
+      result = cluster.get_admin().run_command(request);
+      return result.ok() && result->scrub().finished();
+    };
+    if (!result.ok() || !cluster.wait_until(is_finished, options.timeout, 250ms)) {
+      break;
+    }
+    const Status status = wait_for_repair(cluster, options);
+    if (!status.ok() || result->scrub().skipped_node_count() == 0) {
+      return status;
+    }
+  }
+  return make_violation("no scrub covered every node " + describe_state(cluster));
+}
+
 Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
   end_faults(cluster, options);
   Status status = wait_for_repair(cluster, options);
   if (status.ok() && options.scrub) {
-    status = run_scrub(cluster, options.timeout);
-    status = status.ok() ? wait_for_repair(cluster, options) : status;
+    status = run_scrub(cluster, options);
   }
   for (uint32_t group = 0; status.ok() && group < cluster.get_map().groups.size(); ++group) {
     status = compare_replicas(cluster, GroupId{group});

@@ -1,0 +1,5 @@
+add_subdirectory(cluster)
+add_subdirectory(random)
+add_subdirectory(scale)
+add_subdirectory(scenarios)
+add_subdirectory(simulator)
