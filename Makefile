@@ -23,7 +23,7 @@ list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standar
 SHELL_SCRIPTS = $(shell grep -lE '^\#!/(bin/|usr/bin/env ba)sh' $(call list_files,':!*.*' '*.sh'))
 
 .NOTPARALLEL:
-.PHONY: build run stop package clean format lint tidy test test-unit test-model test-cluster \
+.PHONY: build run stop package clean docs format lint tidy test test-unit test-model test-cluster \
   test-asan test-tsan build-packages test-packages
 
 build: build-packages build/release/build.ninja
@@ -51,6 +51,9 @@ lint:
 
 format:
 	@clang-format-19 -i $(call list_files,'*.cc' '*.h')
+
+docs: build
+	PYTHONPATH=tests $(PYTHON) tests/cluster/update_settings_table.py
 
 # TIDY_FILES is a regular expression for paths, such as src/store/.
 TIDY_FILES ?= (src|tests|examples)/

@@ -3,12 +3,10 @@
 
 #include <array>
 #include <climits>
-#include <thread>
 
-#include "base/log.h"
-#include "client/reclaimer.h"
 #include "config/status_error.h"
 #include "node/node.h"
+#include "server/reclaimer_supervisor.h"
 #include "server/server_process.h"
 #include "server/servers.h"
 #include "store/open_store.h"
@@ -16,33 +14,6 @@
 
 namespace picket {
 namespace {
-
-// The reclaimer is a client of the cluster, so it has a loop and a thread of its own.
-class ReclaimerThread {
- public:
-  ReclaimerThread(const ServerProcess& process, const ClientSettings& settings, NodeId node)
-      : settings_(settings),
-        loop_(process.create_loop("")),
-        reclaimer_(Reclaimer::start(*loop_, settings_, process.get_monitor_addresses(), node)),
-        thread_([this] { run_loop(); }) {}
-  ReclaimerThread(const ReclaimerThread&) = delete;
-  ReclaimerThread& operator=(const ReclaimerThread&) = delete;
-  ~ReclaimerThread() {
-    loop_->post([this] { loop_->stop(""); });
-    thread_.join();
-  }
-
- private:
-  void run_loop() {
-    const Status status = loop_->run();
-    if (!status.ok()) log(LogLevel::kError, "the reclaimer stopped: {}", status.message());
-  }
-
-  ClientSettings settings_;  // A copy: the node's thread changes the original.
-  std::unique_ptr<EventLoop> loop_;
-  std::unique_ptr<Reclaimer> reclaimer_;
-  std::thread thread_;
-};
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -80,7 +51,7 @@ void run_node(ServerConfig& config) {
   const auto node =
       Node::start(*loop, *store, disk->get_marker(), config.node, identity,
                   [&](const ClusterMap& map) { config.apply_overrides(map.settings); });
-  const ReclaimerThread reclaimer(process, config.client, identity.id);
+  ReclaimerSupervisor reclaimer(process, *loop, *node, *store, identity.id, config.client);
   process.run_loop(*loop, [&] { node->shut_down(); });
 }
 

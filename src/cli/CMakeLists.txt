@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(picket ${sources})
+target_compile_options(picket PRIVATE ${PICKET_WARNINGS})
+target_link_libraries(picket PRIVATE picket_bench picket_local CLI11::CLI11)

@@ -1,0 +1,81 @@
+"""Help, usage errors and configuration errors. These tests need no cluster."""
+
+import json
+import os
+import re
+
+import pytest
+
+from harness import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, REPOSITORY, run_picket
+from update_settings_table import MANUAL_PATH, render_manual
+
+
+def list_commands(parent=()):
+    """Yields every command that the help pages lead to."""
+    text = run_picket(*parent, "--help").stdout.decode()
+    for heading, body in re.findall(r"^([A-Z][\w ]*):\n((?:  .*\n)+)", text, re.M):
+        if heading in ("Objects", "Operation", "Servers", "Commands", "Subcommands"):
+            for name in re.findall(r"^  ([a-z][a-z-]*)", body, re.M):
+                yield (*parent, name)
+                yield from list_commands((*parent, name))
+
+
+def test_every_command_has_help_and_is_in_the_manual():
+    manual = (REPOSITORY / "docs/commands.md").read_text()
+    commands = list(list_commands())
+    assert ("local", "fault") in commands
+    assert [command for command in commands if "`" + " ".join(command) not in manual] == []
+
+
+def test_manual_lists_every_setting_as_the_program_describes_it():
+    assert MANUAL_PATH.read_text() == render_manual(), "run `make docs`"
+
+
+@pytest.mark.parametrize("arguments, cause", [
+    ((), "subcommand"),
+    (("putt",), '"putt"'),
+    (("bucket",), "subcommand"),
+    (("put", "photos/key"), "FILE"),
+    (("stat", "photos"), "BUCKET/KEY"),
+    (("stat", "photos/key"), "PICKET_CONFIG"),
+    (("node",), "--config"),
+    (("ok-to-stop", "host:1"), "node:N or rack:N"),
+    (("local", "up"), "--dir"),
+    (("local", "up", "--dir", "cluster", "--nodes", 2), "--nodes must be from 3"),
+    (("local", "up", "--dir", "cluster", "--nodes", -1), "--nodes"),
+    (("local", "up", "--dir", "cluster", "--set", "read_mod=quorum"), "did you mean read_mode?"),
+    (("local", "up", "--dir", "cluster", "--set", "read_mode=x"), "one of lease, quorum"),
+    (("local", "up", "--dir", "cluster", "--set", "data_dir=x"), "generated for each server"),
+])
+def test_usage_errors(tmp_path, arguments, cause):
+    environment = {name: value for name, value in os.environ.items() if name != "PICKET_CONFIG"}
+    assert cause in run_picket(*arguments, expected_code=EXIT_USAGE, cwd=tmp_path,
+                               env=environment).stderr
+    assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("rack = -1", "node.toml:1: rack must be an integer from 0 to 65535"),
+    ("\n\nlisten_adress = 'a:1'", 'node.toml:3: unknown key "listen_adress"; did you mean'),
+    ("id = 0", "node.toml: the key listen_address is required"),
+    ("listen_address = 'localhost'", 'node.toml: listen_address must be "host:port"'),
+    ("id = 0\nlisten_address = 'a:1'\ndata_dir = 'data'", "node.toml: monitors must be a list"),
+    ("id = ", "node.toml:1:"),
+])
+def test_configuration_errors(tmp_path, text, cause):
+    (tmp_path / "node.toml").write_text(text)
+    assert cause in run_picket("node", "--config", tmp_path / "node.toml",
+                               expected_code=EXIT_USAGE).stderr
+
+
+def test_missing_files_are_named(tmp_path):
+    assert "absent.toml" in run_picket("status", "--config", tmp_path / "absent.toml",
+                                       expected_code=EXIT_FAILED).stderr
+    assert "cluster.json" in run_picket("local", "down", "--dir", tmp_path,
+                                        expected_code=EXIT_NOT_FOUND).stderr
+
+
+def test_settings_are_described():
+    [setting] = json.loads(run_picket("settings", "describe", "read_mode", "--json").stdout)[
+        "settings"]
+    assert (setting["default"], setting["allowed_values"]) == ("lease", "one of lease, quorum")

@@ -1,0 +1,83 @@
+"""The files of `make package`, used outside the checkout and by a user who is not root."""
+
+import json
+import os
+import pwd
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import IMAGE, REPOSITORY, TIMEOUT_S, find_free_ports, run_picket, wait_until
+
+PACKAGES = REPOSITORY / "build/package"
+GLIBC_LIBRARY = re.compile(r"lib(c|m|dl|rt|pthread|resolv)\.so")
+
+
+def run_command(*arguments, **options):
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True,
+                            timeout=TIMEOUT_S, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def get_unprivileged_options():
+    if os.geteuid() != 0:
+        return {}
+    account = pwd.getpwnam("nobody")
+    return {"user": account.pw_uid, "group": account.pw_gid, "extra_groups": []}
+
+
+@pytest.fixture(params=["tar.gz", "deb"])
+def prefix(request):
+    """The root of an unpacked package, in a directory that every user can use."""
+    directory = Path(tempfile.mkdtemp(prefix="picket package "))
+    directory.chmod(0o1777)
+    [package] = PACKAGES.glob(f"*.{request.param}")
+    if request.param == "deb":
+        run_command("dpkg-deb", "--extract", package, directory / "root")
+        yield directory / "root/usr"
+    else:
+        (directory / "root").mkdir()
+        run_command("tar", "-xf", package, "-C", directory / "root")
+        yield next((directory / "root").iterdir())
+    shutil.rmtree(directory)
+
+
+@pytest.mark.parametrize("prefix", ["tar.gz"], indirect=True)
+def test_tarball_needs_only_glibc(prefix):
+    for program in ("bin/picket", "lib/libpicket.so"):
+        libraries = re.findall(r"(\S+) => (.*)", run_command("ldd", prefix / program))
+        assert libraries
+        for name, path in libraries:
+            assert GLIBC_LIBRARY.match(name) or path.startswith(str(prefix)), path
+
+
+def test_main_job_runs_from_the_package_without_privileges(prefix):
+    directory = prefix.parent.parent
+    options = {"binary": prefix / "bin/picket", "cwd": directory, **get_unprivileged_options(),
+               "env": {"PICKET_CONFIG": "cluster/client.toml"}}
+    image = prefix / "share/doc/picket/examples/fence.jpg"
+    run_command("cmake", "-S", prefix / "share/doc/picket/examples", "-B", directory / "example",
+                f"-DCMAKE_PREFIX_PATH={prefix}", "-G", "Ninja")
+    run_command("cmake", "--build", directory / "example")
+
+    run_picket("local", "up", "--dir", "cluster", "--base-port", find_free_ports(4), **options)
+    try:
+        run_picket("bucket", "create", "photos", **options)
+        run_picket("put", "photos/fence.jpg", image, **options)
+        primary = json.loads(run_picket("locate", "photos/fence.jpg", "--json",
+                                        **options).stdout)["primary"]
+        result = run_picket("local", "fault", "--dir", "cluster", "partition", f"node:{primary}",
+                            **options)
+        assert "instead of packets" in result.stderr
+        wait_until(lambda: not json.loads(run_picket("status", "--json", **options).stdout)[
+            "nodes"][primary]["up"], "the partitioned node is down")
+        assert run_picket("get", "photos/fence.jpg", "-", **options).stdout == IMAGE.read_bytes()
+        assert "read back" in run_command(directory / "example/upload_photo",
+                                          directory / "cluster/client.toml", image)
+    finally:
+        run_picket("local", "down", "--dir", "cluster", **options)
