@@ -17,7 +17,11 @@ include(cmake/targets.cmake)
 
 add_subdirectory(proto)
 picket_add_subdirectories(src)
+include(cmake/install.cmake)
 if(PICKET_BUILD_TESTS)
   enable_testing()
   picket_add_subdirectories(tests)
+  # Only for clang-tidy: the cluster tests build the example against an installed package.
+  add_library(examples OBJECT EXCLUDE_FROM_ALL examples/put_and_get.cc)
+  target_link_libraries(examples PRIVATE picket::client)
 endif()

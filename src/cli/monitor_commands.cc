@@ -1,4 +1,6 @@
 // The commands that change the set of monitors, and that save and rebuild their state.
+#include <thread>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/connection_config.h"
@@ -8,6 +10,8 @@ namespace picket {
 namespace {
 
 constexpr size_t kMaxBackupBytes = size_t{256} << 20;
+constexpr std::chrono::seconds kNodeContactTimeout{30};
+constexpr std::chrono::milliseconds kRetryInterval{500};
 
 struct MonitorArguments {
   uint32_t id = 0;
@@ -46,7 +50,19 @@ void rebuild_monitors(Session& session, const MonitorArguments& arguments) {
     request.mutable_rebuild()->set_backup(
         get_or_throw(read_small_file(arguments.backup_path, kMaxBackupBytes)));
   }
-  session.run_and_report(request);
+  // The new monitors refuse the command until the nodes have found them.
+  const auto deadline = std::chrono::steady_clock::now() + kNodeContactTimeout;
+  while (true) {
+    try {
+      return session.run_and_report(request);
+    } catch (const StatusError& error) {
+      if (error.get_code() != StatusCode::kConditionFailed ||
+          std::chrono::steady_clock::now() >= deadline) {
+        throw;
+      }
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
 }
 
 }  // namespace

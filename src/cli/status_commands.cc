@@ -181,6 +181,9 @@ void run_scrub(Session& session, const StatusArguments& arguments) {
   fmt::print("Scrub {} checked {} objects on {} nodes: {} mismatches, {} repaired.\n",
              scrub.scrub_id(), scrub.object_count(), scrub.node_count(), scrub.mismatch_count(),
              scrub.repaired_count());
+  if (scrub.skipped_node_count() > 0) {
+    fmt::print("It skipped {} nodes that were down or restarted.\n", scrub.skipped_node_count());
+  }
 }
 
 void check_stop(Session& session, const StatusArguments& arguments) {

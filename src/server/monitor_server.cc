@@ -49,7 +49,16 @@ void run_monitor(ServerConfig& config) {
                                    .bootstrap = may_bootstrap,
                                    .on_map = on_map,
                                    .validate_setting = ServerConfig::validate_override}));
-  process.run_loop(*loop, [&] { monitor->shut_down(); });
+  const auto collect_metrics = [&](MetricSink& sink) {
+    monitor->collect_metrics(sink);
+    disk->collect_metrics(sink);
+  };
+  const auto get_status = [&] { return monitor->get_status(); };
+  const auto get_unready_reason = [&] {
+    return get_status().has_monitor_leader() ? "" : "the monitors have no leader";
+  };
+  process.run_loop(*loop, {collect_metrics, get_unready_reason, get_status},
+                   [&] { monitor->shut_down(); });
 }
 
 }  // namespace picket

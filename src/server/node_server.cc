@@ -52,7 +52,18 @@ void run_node(ServerConfig& config) {
       Node::start(*loop, *store, disk->get_marker(), config.node, identity,
                   [&](const ClusterMap& map) { config.apply_overrides(map.settings); });
   ReclaimerSupervisor reclaimer(process, *loop, *node, *store, identity.id, config.client);
-  process.run_loop(*loop, [&] { node->shut_down(); });
+  const auto collect_metrics = [&](MetricSink& sink) {
+    node->collect_metrics(sink);
+    store->collect_metrics(sink);
+    disk->collect_metrics(sink);
+  };
+  const auto get_unready_reason = [&] {
+    if (!node->is_booted()) return "the node waits for the monitors";
+    const ClusterMap& map = node->get_map();
+    return config.id < map.nodes.size() && map.get_node(identity.id).up ? ""
+                                                                        : "the node is marked down";
+  };
+  process.run_loop(*loop, {collect_metrics, get_unready_reason}, [&] { node->shut_down(); });
 }
 
 }  // namespace picket

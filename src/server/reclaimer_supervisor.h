@@ -1,6 +1,6 @@
 // Runs a node's Reclaimer while the node is primary for a group that has an upload or a reclaim
-// record. The reclaimer is a client of the cluster, with a thread, a map and connections of its own,
-// so a node without large objects does not pay for one.
+// record. The reclaimer is a client of the cluster, with a thread, a map and connections of its
+// own, so a node without large objects does not pay for one.
 #pragma once
 
 #include <memory>

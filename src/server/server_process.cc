@@ -47,7 +47,13 @@ std::unique_ptr<EventLoop> ServerProcess::create_loop(const std::string& listen_
   return get_or_throw(EventLoop::create({credential_, config_.id, listen_address, config_.net}));
 }
 
-void ServerProcess::run_loop(EventLoop& loop, std::function<void()> shut_down) const {
+void ServerProcess::run_loop(EventLoop& loop, StatusSources sources,
+                             std::function<void()> shut_down) const {
+  std::unique_ptr<StatusServer> status_server;
+  if (!config_.status_address.empty()) {
+    status_server =
+        get_or_throw(StatusServer::start(loop, config_.status_address, std::move(sources)));
+  }
   loop.handle_stop_signals(
       [&loop, shut_down = std::move(shut_down), is_stopping = false]() mutable {
         if (std::exchange(is_stopping, true)) return loop.stop("");

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "http/status_server.h"
 #include "net/event_loop.h"
 #include "server/logging.h"
 #include "server/server_config.h"
@@ -28,9 +29,9 @@ class ServerProcess {
   // A monitor or node passes its `listen_address`. With an empty one, the loop is a client's.
   [[nodiscard]] std::unique_ptr<EventLoop> create_loop(const std::string& listen_address) const;
 
-  // Reports that the server has started, and runs `loop` until it stops. The first SIGTERM or
-  // SIGINT calls `shut_down`; a second one stops the loop at once.
-  void run_loop(EventLoop& loop, std::function<void()> shut_down) const;
+  // Serves `sources` at status_address, reports that the server has started, and runs `loop` until
+  // it stops. The first SIGTERM or SIGINT calls `shut_down`; a second one stops the loop at once.
+  void run_loop(EventLoop& loop, StatusSources sources, std::function<void()> shut_down) const;
 
  private:
   const ServerConfig& config_;

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT, run_picket, wait_until
+from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT, run_picket
 
 pytestmark = pytest.mark.fault
 
@@ -104,8 +104,7 @@ def test_monitors_are_rebuilt_after_every_one_is_wiped(cluster, tmp_path, has_ba
     for monitor in MONITORS:
         cluster.inject_fault("restart", monitor)
     options = ["--backup", backup] if has_backup else []
-    wait_until(lambda: cluster.run("monitor", "rebuild", *options,
-                                   expected_code=None).returncode == 0, "the rebuild succeeds")
+    cluster.run("monitor", "rebuild", *options)
 
     assert cluster.wait_until_clean()["epoch"] > epoch
     for path, body in bodies.items():

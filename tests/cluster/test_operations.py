@@ -116,4 +116,4 @@ def test_every_server_has_metrics_and_a_health_check(shared_cluster):
     for process in shared_cluster.read_record()["processes"]:
         url = f"http://{process['status_address']}"
         assert b"# TYPE picket_" in opener.open(f"{url}/metrics", timeout=TIMEOUT_S).read()
-        assert opener.open(f"{url}/health", timeout=TIMEOUT_S).status == 200
+        assert opener.open(f"{url}/readyz", timeout=TIMEOUT_S).status == 200

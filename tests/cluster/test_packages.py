@@ -77,7 +77,7 @@ def test_main_job_runs_from_the_package_without_privileges(prefix):
         wait_until(lambda: not json.loads(run_picket("status", "--json", **options).stdout)[
             "nodes"][primary]["up"], "the partitioned node is down")
         assert run_picket("get", "photos/fence.jpg", "-", **options).stdout == IMAGE.read_bytes()
-        assert "read back" in run_command(directory / "example/upload_photo",
-                                          directory / "cluster/client.toml", image)
+        assert "bytes" in run_command(directory / "example/put_and_get",
+                                      directory / "cluster/client.toml")
     finally:
         run_picket("local", "down", "--dir", "cluster", **options)
