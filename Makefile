@@ -4,7 +4,7 @@
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf ccache mold protobuf-compiler libprotobuf-dev \
   libboost1.81-dev libcli11-dev libcsv-dev libfmt-dev libisal-dev libpugixml-dev librocksdb-dev \
   libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
-LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 git mypy python3 python3-matplotlib shellcheck
+LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3 python3-matplotlib shellcheck
 TEST_PACKAGES := libgtest-dev libgmock-dev librapidcheck-dev nftables prometheus python3-pytest \
   python3-pytest-xdist spin
 PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
@@ -19,8 +19,11 @@ PYTHON ?= /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -n $(CLUSTER_JOBS)
 DEMO_DIR ?= build/demo
 
-list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
-SHELL_SCRIPTS = $(shell grep -lE '^\#!/(bin/|usr/bin/env ba)sh' $(call list_files,':!*.*' '*.sh'))
+find_files = $(shell find .ci examples include model packaging src tests tools \
+  -name node_modules -prune -o -type f \( $(1) \) -print)
+CXX_FILES = $(call find_files,-name '*.cc' -o -name '*.h')
+PYTHON_FILES = $(call find_files,-name '*.py')
+SHELL_SCRIPTS = $(shell grep -lE '^.!/(bin/|usr/bin/env ba)sh' $(call find_files,-executable))
 
 .NOTPARALLEL:
 .PHONY: build run stop package clean docs format lint tidy test test-unit test-model test-cluster \
@@ -44,13 +47,13 @@ test: lint test-unit test-model test-cluster test-asan test-tsan tidy
 
 lint:
 	@packaging/install-packages $(LINT_PACKAGES)
-	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
 	@shellcheck $(SHELL_SCRIPTS)
-	@$(PYTHON) -m flake8 $(call list_files,'*.py')
-	@$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests')
+	@$(PYTHON) -m flake8 $(PYTHON_FILES)
+	@$(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
 
 format:
-	@clang-format-19 -i $(call list_files,'*.cc' '*.h')
+	@clang-format-19 -i $(CXX_FILES)
 
 docs: build
 	PYTHONPATH=tests $(PYTHON) tests/cluster/update_settings_table.py

@@ -54,7 +54,6 @@ void run_node(ServerConfig& config) {
   ReclaimerSupervisor reclaimer(process, *loop, *node, *store, identity.id, config.client);
   const auto collect_metrics = [&](MetricSink& sink) {
     node->collect_metrics(sink);
-    store->collect_metrics(sink);
     disk->collect_metrics(sink);
   };
   const auto get_unready_reason = [&] {
