@@ -66,8 +66,8 @@ def format_options(options):
 
 
 def format_assignments(option, values):
-    return [text for name, value in values.items()
-            for text in (option, f"{name}={value if isinstance(value, str) else json.dumps(value)}")]
+    return [f"{option}={name}={value if isinstance(value, str) else json.dumps(value)}"
+            for name, value in values.items()]
 
 
 class Cluster:

@@ -44,7 +44,8 @@ def test_maintenance_suppresses_mark_out_until_it_ends(start_cluster):
 
 def test_maintenance_expires(cluster):
     cluster.run("maintenance", "start", "rack:2", "--duration", 5)
-    assert [node["id"] for node in cluster.get_status()["nodes"] if node["in_maintenance"]] == [2, 5]
+    nodes = cluster.get_status()["nodes"]
+    assert [node["id"] for node in nodes if node["in_maintenance"]] == [2, 5]
     cluster.wait_for_status(lambda status: not status["nodes"][2]["in_maintenance"],
                             "the maintenance has expired")
 
@@ -67,9 +68,8 @@ def test_primary_affinity_and_weight(cluster):
         "node 0 is primary for all of its groups")
     cluster.run("primary-affinity", "node:0", 101, expected_code=EXIT_USAGE)
     cluster.run("node", "weight", "node:1", 3)
-    cluster.wait_for_status(
-        lambda status: status["nodes"][1]["replica_count"] > 2 * status["nodes"][4]["replica_count"],
-        "node 1 holds most of its rack's replicas")
+    cluster.wait_for_status(lambda status: status["nodes"][4]["replica_count"] <= 32 // 3,
+                            "node 4 has passed replicas to node 1")
 
 
 def test_unsafe_node_commands_are_refused(start_cluster):
