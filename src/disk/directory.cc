@@ -49,7 +49,7 @@ int write_fully(int descriptor, std::string_view bytes) {
   return 0;
 }
 
-// Blocks that are only allocated would need a journal commit at their first write, which triples
+// Blocks that are only allocated would need a journal commit at their first write, which doubles
 // the latency of a sync (journal/disk-io.md).
 int write_zeros(int descriptor, uint64_t size) {
   if (size == 0) return 0;

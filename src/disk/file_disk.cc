@@ -123,7 +123,8 @@ DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
       namespace_workers_(reactor_, "picket-files", kNamespaceThreadCount) {
   if (loop.get_fault_control() != nullptr) faults_.emplace(loop);
   if (settings.use_io_uring) {
-    auto engine = create_uring_engine(reactor_, directory_->get_write_lock());
+    auto engine =
+        create_uring_engine(reactor_, directory_->get_write_lock(), settings.inline_writes);
     if (engine.ok()) {
       engine_ = *std::move(engine);
     } else {
@@ -368,6 +369,10 @@ void DiskSettings::register_settings(SettingRegistry& registry) {
   registry.add("disk_direct_reads", direct_reads, "Whether reads bypass the page cache.")
       .is_tunable = false;
   registry.add("disk_use_io_uring", use_io_uring, "Whether to use io_uring instead of threads.")
+      .is_tunable = false;
+  registry
+      .add("disk_inline_writes", inline_writes,
+           "Whether the event loop submits writes itself: less CPU, but a hung disk can stall it.")
       .is_tunable = false;
   registry.add("disk_max_open_files", max_open_files, 1, 1'000'000, "Descriptors to keep open.")
       .is_tunable = false;

@@ -21,6 +21,10 @@ struct DiskSettings {
   // keep a node's memory use fixed, or to measure cold reads (journal/disk-io.md).
   bool direct_reads = false;
   bool use_io_uring = true;  // A thread pool serves if this is off, or if the kernel refuses.
+  // Submitting writes from the loop saves about 45 us of CPU and 70 us of latency for each. It is
+  // off because a stalled file system journal can then block the loop, and so delay heartbeats.
+  // Turn it on for a file system mounted with lazytime (journal/disk-io.md).
+  bool inline_writes = false;
   uint64_t max_open_files = 4096;
 
   void register_settings(SettingRegistry& registry);

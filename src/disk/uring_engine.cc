@@ -20,7 +20,8 @@ constexpr Duration kSubmitRetryDelay = std::chrono::milliseconds(1);
 
 class UringEngine final : public IoEngine {
  public:
-  explicit UringEngine(Reactor& reactor) : reactor_(reactor), retry_timer_(reactor) {}
+  UringEngine(Reactor& reactor, bool inline_writes)
+      : reactor_(reactor), inline_writes_(inline_writes), retry_timer_(reactor) {}
   UringEngine(const UringEngine&) = delete;
   UringEngine& operator=(const UringEngine&) = delete;
   ~UringEngine() override;
@@ -38,6 +39,7 @@ class UringEngine final : public IoEngine {
   std::unique_ptr<IoRequest> take_request(io_uring_cqe* completion);
 
   Reactor& reactor_;
+  bool inline_writes_;
   io_uring ring_{};
   std::optional<Watch> watch_;
   ScopedTimer retry_timer_;
@@ -110,7 +112,7 @@ void UringEngine::prepare_requests(RequestQueue& requests, unsigned in_flight_li
       entry->rw_flags = RWF_DSYNC;
       // A write updates the file's modification time, which can wait for the file system's journal.
       // That must happen on a kernel worker, and not on the loop.
-      io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+      if (!inline_writes_) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     } else {
       io_uring_prep_read(entry, request->descriptor, request->bytes.data(), size, request->offset);
     }
@@ -140,8 +142,9 @@ std::unique_ptr<IoRequest> UringEngine::take_request(io_uring_cqe* completion) {
 
 }  // namespace
 
-Result<std::unique_ptr<IoEngine>> create_uring_engine(Reactor& reactor, int held_descriptor) {
-  auto engine = std::make_unique<UringEngine>(reactor);
+Result<std::unique_ptr<IoEngine>> create_uring_engine(Reactor& reactor, int held_descriptor,
+                                                      bool inline_writes) {
+  auto engine = std::make_unique<UringEngine>(reactor, inline_writes);
   if (Status status = engine->open_ring(held_descriptor); !status.ok()) return status;
   return std::unique_ptr<IoEngine>(std::move(engine));
 }

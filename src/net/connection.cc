@@ -57,10 +57,12 @@ void Connection::schedule_flush() {
 
 void Connection::flush_queue() {
   unlink();
-  if (const Status status = send_bytes(); !status.ok()) {
+  if (const Status status = tls_ ? send_encrypted() : send_bytes(queue_); !status.ok()) {
     close_socket(status);
     return;
   }
+  // The rest waits for EPOLLOUT, so that other connections get their turn first.
+  is_write_blocked_ = !queue_.empty() || (tls_ && !tls_->get_output().empty());
   watch_->set_events(is_write_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
@@ -183,13 +185,18 @@ Status Connection::advance_handshake(std::string_view& plaintext) {
   return {};
 }
 
-// Makes one system call.
-Status Connection::send_bytes() {
-  std::array<iovec, IOV_MAX> ranges;  // NOLINT(*-member-init): filled before use.
-  SendQueue& output = tls_ ? tls_->get_output() : queue_;
-  if (tls_ && !queue_.empty()) {
-    if (Status status = tls_->encrypt_bytes(queue_); !status.ok()) return status;
-  }
+Status Connection::send_encrypted() {
+  SendQueue& unsent = tls_->get_output();
+  if (Status status = send_bytes(unsent); !status.ok() || !unsent.empty()) return status;
+  Status status = tls_->encrypt_bytes(queue_, context_.ciphertext);
+  if (status.ok()) status = send_bytes(context_.ciphertext);
+  unsent.append_queue(context_.ciphertext);
+  return status;
+}
+
+// Makes at most one system call.
+Status Connection::send_bytes(SendQueue& output) {
+  std::array<iovec, IOV_MAX> ranges;  // Filled before use.
   if (output.empty()) return {};
   const msghdr message{.msg_iov = ranges.data(), .msg_iovlen = output.get_ranges(ranges)};
   const ssize_t result = message.msg_iovlen == 1 ? send(socket_.get(), ranges[0].iov_base,
@@ -200,8 +207,6 @@ Status Connection::send_bytes() {
   ++context_.write_count;
   context_.sent_bytes += size;
   output.consume_bytes(size);
-  // The rest waits for EPOLLOUT, so that other connections get their turn first.
-  is_write_blocked_ = !output.empty() || !queue_.empty();
   return {};
 }
 

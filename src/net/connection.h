@@ -43,6 +43,7 @@ struct ConnectionContext {
 
   std::array<IntrusiveList<Connection>, kLaneCount> unflushed;
   size_t queued_bytes = 0;
+  SendQueue ciphertext{queued_bytes, SIZE_MAX};  // Empty between flushes.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   uint64_t write_count = 0;
@@ -85,7 +86,8 @@ class Connection : public ListHook {
   Status process_ciphertext(std::string_view ciphertext);
   Status process_plaintext(std::string_view plaintext);
   Status advance_handshake(std::string_view& plaintext);
-  Status send_bytes();
+  Status send_encrypted();
+  Status send_bytes(SendQueue& output);
   void update_frame_timer();
 
   ConnectionContext& context_;

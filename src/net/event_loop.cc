@@ -17,7 +17,7 @@ constexpr size_t kUnorderedThreadCount = 8;
 
 // A signal handler can reach only global state. The descriptor is never closed, so a signal that
 // arrives during shutdown cannot write to a reused number.
-std::atomic<int> stop_signal_event = -1;  // NOLINT(*-avoid-non-const-global-variables)
+std::atomic<int> stop_signal_event = -1;
 
 void on_stop_signal(int /*signal*/) {
   const int saved_errno = errno;

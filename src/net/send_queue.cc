@@ -7,8 +7,6 @@ namespace {
 
 // Up to this size, a copy is cheaper than two more iovec entries and a reference count.
 constexpr size_t kMaxCopiedBodyBytes = 512;
-// What an empty queue may keep allocated.
-constexpr size_t kRetainedBytes = size_t{32} << 10;
 constexpr size_t kRetainedBodyCount = 256;
 
 }  // namespace
@@ -38,8 +36,8 @@ void SendQueue::append_body(const Buffer& body) {
 
 void SendQueue::append_queue(SendQueue& source) {
   const std::string_view copied = source.copied_;
-  size_t offset = 0;
-  for (const Body& body : source.bodies_) {
+  size_t offset = source.copied_offset_;
+  for (const Body& body : std::span(source.bodies_).subspan(source.body_index_)) {
     append_bytes(copied.substr(offset, body.position - offset));
     append_body(body.bytes);
     offset = body.position;
@@ -57,8 +55,7 @@ size_t SendQueue::get_ranges(std::span<iovec> ranges) {
     offset = end;
     if (index < bodies_.size() && count < ranges.size()) {
       const Buffer& body = bodies_[index].bytes;
-      ranges[count++] = {const_cast<char*>(body.data()),
-                         body.size()};  // NOLINT: iovec has no const.
+      ranges[count++] = {const_cast<char*>(body.data()), body.size()};  // iovec has no const.
     }
   }
   return count;
@@ -92,7 +89,7 @@ void SendQueue::compact_storage() {
     copied_offset_ = 0;
   }
   if (!empty()) return;
-  if (copied_.capacity() > kRetainedBytes) copied_.shrink_to_fit();
+  if (copied_.capacity() > retained_bytes_) copied_.shrink_to_fit();
   if (bodies_.capacity() > kRetainedBodyCount) bodies_.shrink_to_fit();
 }
 

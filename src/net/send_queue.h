@@ -14,8 +14,10 @@ namespace picket {
 
 class SendQueue {
  public:
-  // `total_bytes` is the sum of the sizes of all queues that share it.
-  explicit SendQueue(size_t& total_bytes) : total_bytes_(total_bytes) {}
+  // `total_bytes` is the sum of the sizes of all queues that share it. An empty queue keeps at most
+  // `retained_bytes` allocated.
+  explicit SendQueue(size_t& total_bytes, size_t retained_bytes = size_t{32} << 10)
+      : total_bytes_(total_bytes), retained_bytes_(retained_bytes) {}
   SendQueue(const SendQueue&) = delete;
   SendQueue& operator=(const SendQueue&) = delete;
   ~SendQueue() { total_bytes_ -= size_; }
@@ -27,7 +29,7 @@ class SendQueue {
   std::span<char> append_space(size_t byte_count);
   void append_bytes(std::string_view bytes);
   void append_body(const Buffer& body);
-  // Moves the content of `source`, of which nothing has been consumed, to the end.
+  // Moves the content of `source` to the end.
   void append_queue(SendQueue& source);
 
   // Describes a prefix of the content, and returns the number of `ranges` that it filled.
@@ -43,6 +45,7 @@ class SendQueue {
   void compact_storage();
 
   size_t& total_bytes_;
+  size_t retained_bytes_;
   size_t size_ = 0;
   std::string copied_;
   std::vector<Body> bodies_;

@@ -13,8 +13,6 @@ namespace picket {
 namespace {
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-// Ciphertext is produced only this far ahead of the socket.
-constexpr size_t kMaxOutputBytes = size_t{256} << 10;
 constexpr size_t kChannelBindingBytes = 32;
 
 Status make_load_error(std::string_view setting, const std::string& path) {
@@ -91,10 +89,10 @@ Result<size_t> TlsSession::decrypt_bytes(std::string_view& ciphertext, std::span
   return size;
 }
 
-Status TlsSession::encrypt_bytes(SendQueue& plaintext) {
-  std::array<iovec, 64> ranges;           // NOLINT(*-member-init): filled before use.
-  std::array<char, kRecordBytes> record;  // NOLINT(*-member-init): filled before use.
-  while (!plaintext.empty() && output_.size() < kMaxOutputBytes) {
+Status TlsSession::encrypt_bytes(SendQueue& plaintext, SendQueue& ciphertext) {
+  std::array<iovec, 64> ranges;           // Filled before use.
+  std::array<char, kRecordBytes> record;  // Filled before use.
+  while (!plaintext.empty() && ciphertext.size() < kBatchBytes) {
     const size_t range_count = plaintext.get_ranges(ranges);
     const void* data = ranges[0].iov_base;
     size_t size = std::min(ranges[0].iov_len, kRecordBytes);
@@ -109,7 +107,10 @@ Status TlsSession::encrypt_bytes(SendQueue& plaintext) {
       }
     }
     size_t written_count = 0;
-    if (SSL_write_ex(session_, data, size, &written_count) != 1) return get_error();
+    write_target_ = &ciphertext;
+    const int result = SSL_write_ex(session_, data, size, &written_count);
+    write_target_ = &output_;
+    if (result != 1) return get_error();
     plaintext.consume_bytes(written_count);
   }
   return {};
@@ -141,9 +142,9 @@ int TlsSession::read_input(BIO* bio, char* data, int size) {
 }
 
 int TlsSession::write_output(BIO* bio, const char* data, int size) {
-  SendQueue& output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
+  SendQueue& output = *static_cast<TlsSession*>(BIO_get_data(bio))->write_target_;
   // Only a peer that requests key updates and reads no reply gets this far.
-  if (output.size() > 2 * kMaxOutputBytes) return -1;
+  if (output.size() > 2 * kBatchBytes) return -1;
   output.append_bytes({data, static_cast<size_t>(size)});
   return size;
 }

@@ -46,11 +46,14 @@ class TlsSession {
   // Advances the TLS handshake, and decrypts from `ciphertext` into `plaintext`. Returns the number
   // of bytes produced, which is 0 only when all of `ciphertext` is consumed.
   Result<size_t> decrypt_bytes(std::string_view& ciphertext, std::span<char> plaintext);
-  // Moves a bounded prefix of `plaintext` to the output. The session must be established.
-  Status encrypt_bytes(SendQueue& plaintext);
+  // Moves a prefix of `plaintext` to `ciphertext`, until that has kBatchBytes. The session must be
+  // established, and get_output() must be empty.
+  static constexpr size_t kBatchBytes = size_t{256} << 10;
+  Status encrypt_bytes(SendQueue& plaintext, SendQueue& ciphertext);
 
   [[nodiscard]] bool is_established() const;
   [[nodiscard]] std::string get_channel_binding() const;
+  // The ciphertext that must be sent before any other.
   SendQueue& get_output() { return output_; }
 
  private:
@@ -62,6 +65,7 @@ class TlsSession {
   ssl_st* session_;
   std::string_view input_;
   SendQueue output_;
+  SendQueue* write_target_ = &output_;
 };
 
 }  // namespace picket
