@@ -1,0 +1,87 @@
+# Alert rules for one Picket cluster, scraped as the job "picket". Only the monitor leader exports
+# picket_cluster_*, so those rules aggregate away the instance: a change of leader must not restart
+# their `for` period.
+groups:
+  - name: picket-cluster
+    rules:
+      - alert: PicketNoMonitorLeader
+        expr: absent(picket_monitor_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No monitor leads, so no failover is possible. Restore a majority of the monitors.
+      - alert: PicketGroupsInactive
+        expr: max(picket_cluster_groups{state="inactive"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups refuse requests. `picket status` says why."
+      - alert: PicketGroupsDegraded
+        expr: max(picket_cluster_groups{state="degraded"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have fewer than three complete copies."
+      - alert: PicketNodesDown
+        expr: max(picket_cluster_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are down. `picket events` says why."
+      - alert: PicketNodesSlow
+        expr: max(picket_cluster_nodes{state="slow"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are demoted for a slow disk."
+      - alert: PicketMonitorsUnreachable
+        expr: max(picket_cluster_unreachable_monitors) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The monitor leader does not hear {{ $value }} monitors."
+      - alert: PicketRecoveryStalled
+        expr: >-
+          max(picket_cluster_missing_bodies) > 0
+          and max(picket_cluster_recovery_bytes_per_second) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} bodies are missing, and none is being copied."
+
+  - name: picket-servers
+    rules:
+      - alert: PicketServerNotReady
+        expr: up{job="picket"} == 0 or picket_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or cannot serve requests."
+      - alert: PicketDiskAlmostFull
+        expr: picket_store_free_bytes / picket_store_capacity_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+      - alert: PicketDiskErrors
+        expr: increase(picket_disk_errors_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk {{ $labels.operation }} failed on {{ $labels.instance }}."
+      - alert: PicketScrubFoundDamage
+        expr: increase(picket_node_scrub_mismatches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A scrub found damage on {{ $labels.instance }}."
+      - alert: PicketNodeOverloaded
+        expr: rate(picket_node_replies_total{status="overloaded"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because it is overloaded."
+      - alert: PicketConnectionsRejected
+        expr: rate(picket_net_rejected_connections_total[5m]) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps rejecting connections. Its log names the peers."

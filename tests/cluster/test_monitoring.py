@@ -1,0 +1,88 @@
+"""The metrics, health endpoints and alert rules, checked with a real Prometheus."""
+
+import json
+import re
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+from harness import REPOSITORY, TIMEOUT_S, find_free_ports, wait_until
+
+PROMETHEUS_FILES = REPOSITORY / "packaging/prometheus"
+DIRECT_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def fetch_page(address, path):
+    """Returns the status code and the body, or (None, "") if nothing listens."""
+    try:
+        with DIRECT_OPENER.open(f"http://{address}{path}", timeout=TIMEOUT_S) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+    except urllib.error.URLError:
+        return None, ""
+
+
+def get_status_addresses(cluster):
+    return [process["status_address"] for process in cluster.read_record()["processes"]]
+
+
+@pytest.fixture
+def query_prometheus(cluster, tmp_path):
+    """Scrapes `cluster` with the packaged alert rules, and calls Prometheus's API."""
+    config = tmp_path / "prometheus.yml"
+    config.write_text(json.dumps({
+        "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+        "rule_files": [str(PROMETHEUS_FILES / "alerts.yml")],
+        "scrape_configs": [{"job_name": "picket",
+                            "static_configs": [{"targets": get_status_addresses(cluster)}]}]}))
+    address = f"127.0.0.1:{find_free_ports(1)}"
+    with subprocess.Popen(["prometheus", f"--config.file={config}", "--log.level=warn",
+                           f"--storage.tsdb.path={tmp_path / 'prometheus'}",
+                           f"--web.listen-address={address}"]) as process:
+        try:
+            wait_until(lambda: fetch_page(address, "/-/ready")[0] == 200, "Prometheus is ready")
+            yield lambda path: json.loads(fetch_page(address, f"/api/v1/{path}")[1])["data"]
+        finally:
+            process.kill()
+
+
+def test_example_configuration_is_valid():
+    subprocess.run(["promtool", "check", "config", PROMETHEUS_FILES / "prometheus.yml"], check=True)
+
+
+def test_every_server_is_ready_and_passes_the_metrics_linter(shared_cluster):
+    for address in get_status_addresses(shared_cluster):
+        assert fetch_page(address, "/healthz") == (200, "ok\n")
+        wait_until(lambda: fetch_page(address, "/readyz")[0] == 200, f"{address} is ready")
+        subprocess.run(["promtool", "check", "metrics"], input=fetch_page(address, "/metrics")[1],
+                       text=True, check=True)
+
+
+def test_alert_rules_use_only_exported_metrics(shared_cluster):
+    exported = "".join(fetch_page(address, "/metrics")[1]
+                       for address in get_status_addresses(shared_cluster))
+    selectors = re.findall(r"picket_\w*[a-z]\b(?:\{.*?\})?",
+                           (PROMETHEUS_FILES / "alerts.yml").read_text())
+    assert len(selectors) > 10
+    assert [selector for selector in selectors if f"\n{selector}" not in exported] == []
+
+
+def test_alerts_follow_failures(cluster, query_prometheus):
+    def get_alert_names():
+        return {alert["labels"]["alertname"] for alert in query_prometheus("alerts")["alerts"]}
+
+    wait_until(lambda: query_prometheus("query?query=picket_cluster_groups")["result"]
+               and not get_alert_names(), "the healthy cluster is scraped, with no alert")
+    cluster.inject_fault("kill", "rack:0")
+    expected = {"PicketNodesDown", "PicketGroupsDegraded", "PicketServerNotReady"}
+    wait_until(lambda: expected <= get_alert_names(), f"{expected} are pending")
+    survivor = cluster.get_process("monitor", 2)["status_address"]
+    wait_until(lambda: ">0 down<" in fetch_page(survivor, "/")[1], "the page shows node 0 down")
+
+    cluster.inject_fault("kill", "monitor:0")
+    cluster.inject_fault("kill", "monitor:1")
+    wait_until(lambda: "PicketNoMonitorLeader" in get_alert_names(), "the quorum's loss is pending")
+    wait_until(lambda: fetch_page(survivor, "/readyz")[0] == 503, "the last monitor is not ready")
