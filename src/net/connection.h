@@ -55,7 +55,8 @@ struct ConnectionContext {
 
 class Connection : public ListHook {
  public:
-  // The initiator passes `expected_peer` and `lane`.
+  // The initiator passes `expected_peer`. An acceptor has the priority `lane` until it is
+  // established.
   Connection(ConnectionContext& context, uint64_t number, Descriptor socket,
              const SocketAddress& peer_address, std::optional<Identity> expected_peer, Lane lane);
 

@@ -220,8 +220,10 @@ void Transport::on_accepted(Descriptor socket, const SocketAddress& peer_address
     connections_.at(*unauthenticated_connections_.begin())
         ->close_socket({StatusCode::kOverloaded, "net_max_unauthenticated_connections is reached"});
   }
+  // A handshake costs as much as a hundred requests, so many of them must not delay those.
   unauthenticated_connections_.insert(
-      add_connection(std::move(socket), peer_address, std::nullopt, Lane::kData).get_number());
+      add_connection(std::move(socket), peer_address, std::nullopt, Lane::kBackground)
+          .get_number());
 }
 
 void Transport::schedule_connect(Link& link) {

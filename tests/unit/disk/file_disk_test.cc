@@ -89,6 +89,19 @@ TEST_P(FileDiskTest, ReadsAnyRangeOfWhatWasWritten) {
   EXPECT_EQ(read_bytes("log", UINT64_MAX, 10), "");
 }
 
+TEST_P(FileDiskTest, AReadDuringAWriteLeavesNoStaleBlockInThePageCache) {
+  ASSERT_TRUE(create_file("log", kBlock).ok());
+  std::function<void(Result<Buffer>)> read_again = [&](const Result<Buffer>&) {
+    disk_->read("log", 0, kBlock, read_again);
+  };
+  read_again(Buffer());
+  for (int round = 1; round < 200; ++round) {
+    const std::string block(kBlock, static_cast<char>(round));
+    ASSERT_TRUE(write_bytes("log", 0, block).ok());
+    ASSERT_TRUE(read_bytes("log", 0, kBlock) == block) << "round " << round;
+  }
+}
+
 TEST_P(FileDiskTest, ANameNeverReadsItsPreviousFile) {
   ASSERT_TRUE(replace_file("a", "first").ok());
   EXPECT_EQ(read_bytes("a", 0, 100), "first");
