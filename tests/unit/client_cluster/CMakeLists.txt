@@ -1,0 +1,1 @@
+picket_add_test(client_cluster picket_simulated_cluster)

@@ -1,0 +1,88 @@
+#include "proto/envelope.pb.h"
+#include "unit/client_cluster/cluster_fixture.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BucketTest : public ClusterTest {
+ protected:
+  // The client gets no map until `duration` has passed.
+  void delay_maps(sim::SimulatedClient& client, Duration duration) {
+    cluster.get_network().set_filter(
+        [this, receiver = client.get_process().get_identity(),
+         end_time = world.get_time() + duration](const sim::MessageView& message) {
+          const bool is_dropped = message.receiver == receiver && world.get_time() < end_time &&
+                                  message.envelope.monitor().has_map_update();
+          return is_dropped ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+        });
+  }
+};
+
+TEST_F(BucketTest, OnlyAnEmptyBucketIsDeleted) {
+  calls->bucket = "videos";
+  EXPECT_EQ(calls->delete_bucket().code(), StatusCode::kNoBucket);
+  ASSERT_TRUE(calls->create_bucket().ok());
+  EXPECT_EQ(calls->create_bucket().code(), StatusCode::kAlreadyExists);
+  const auto buckets = run_call<Result<std::vector<BucketInfo>>>(
+      world, [&](auto done) { calls->core.list_buckets(done); });
+  EXPECT_EQ(buckets->size(), 2);
+  EXPECT_EQ(buckets->back().name, "videos");
+  ASSERT_TRUE(calls->put("a", "1").ok());
+  EXPECT_EQ(calls->delete_bucket().code(), StatusCode::kNotEmpty);
+  ASSERT_TRUE(calls->remove("a").ok());
+  ASSERT_TRUE(calls->delete_bucket().ok());
+  EXPECT_EQ(calls->put("a", "1").status().code(), StatusCode::kNoBucket);
+  EXPECT_EQ(calls->put("a", make_body(500, 1)).status().code(), StatusCode::kNoBucket);
+  EXPECT_EQ(calls->list().status().code(), StatusCode::kNoBucket);
+}
+
+TEST_F(BucketTest, StaleClientFindsANewBucket) {
+  sim::SimulatedClient& client = cluster.add_client();
+  UploadCalls stale = make_calls(client);
+  ASSERT_TRUE(stale.list().ok());
+  delay_maps(client, 2s);
+  calls->bucket = stale.bucket = "videos";
+  ASSERT_TRUE(calls->create_bucket().ok());
+  EXPECT_TRUE(stale.put("a", "1").ok());
+}
+
+TEST_F(BucketTest, StaleClientFollowsARecreatedBucket) {
+  const std::vector<std::function<bool(UploadCalls&)>> checks = {
+      [](UploadCalls& stale) { return stale.get_body("a") == "new"; },
+      [](UploadCalls& stale) { return stale.list()->objects.size() == 1; },
+      [&](UploadCalls& stale) { return stale.remove("a").ok() && !calls->get("a").ok(); },
+      [&](UploadCalls& stale) { return stale.put("a", "2").ok() && calls->get_body("a") == "2"; }};
+  for (const auto& check : checks) {
+    sim::SimulatedClient& client = cluster.add_client();
+    UploadCalls stale = make_calls(client);
+    ASSERT_TRUE(stale.remove("a").ok());
+    delay_maps(client, 2s);
+    ASSERT_TRUE(calls->delete_bucket().ok());
+    ASSERT_TRUE(calls->create_bucket().ok());
+    ASSERT_TRUE(calls->put("a", "new").ok());
+    EXPECT_TRUE(check(stale));
+  }
+}
+
+TEST_F(BucketTest, PutAndDeleteOfItsBucketNeverBothSucceed) {
+  UploadCalls writer = make_calls(cluster.add_client());
+  std::set<bool> outcomes;
+  for (int step = 0; step < 20; ++step) {
+    calls->bucket = writer.bucket = "bucket" + std::to_string(step);
+    ASSERT_TRUE(calls->create_bucket().ok());
+    ASSERT_TRUE(writer.list().ok());
+    const auto deletion = start_call<Status>(
+        world, [&](auto done) { calls->core.delete_bucket(calls->bucket, done); });
+    world.run_for(step * step * 1ms);
+    const bool is_stored = writer.put("a", "1").ok();
+    EXPECT_NE(finish_call(world, deletion).ok(), is_stored);
+    EXPECT_EQ(writer.get("a").ok(), is_stored);
+    outcomes.insert(is_stored);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+}  // namespace
+}  // namespace picket

@@ -1,0 +1,119 @@
+#include "unit/client_cluster/cluster_fixture.h"
+
+#include <random>
+
+namespace picket {
+
+using namespace std::chrono_literals;
+
+std::string make_body(size_t size, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::string body(size, '\0');
+  for (char& byte : body) byte = static_cast<char>('a' + random() % 26);
+  return body;
+}
+
+Status UploadCalls::write(ObjectWriter& writer, const std::string& bytes) {
+  return run_call<Status>(world, [&](auto done) { writer.write(Buffer::copy_from(bytes), done); });
+}
+
+Result<Version> UploadCalls::commit(ObjectWriter& writer, const WriteOptions& options) {
+  return run_call<Result<Version>>(world, [&](auto done) { writer.commit(options, done); });
+}
+
+Result<std::shared_ptr<ObjectReader>> UploadCalls::open_reader(const std::string& key,
+                                                               const ReadOptions& options) {
+  return run_call<Result<std::shared_ptr<ObjectReader>>>(
+      world, [&](auto done) { core.open_reader(bucket, key, options, done); });
+}
+
+Result<Buffer> UploadCalls::read(ObjectReader& reader) {
+  return run_call<Result<Buffer>>(world, [&](auto done) { reader.read(done); });
+}
+
+Result<UploadRef> UploadCalls::create_upload(const std::string& key) {
+  const auto info = run_call<Result<UploadInfo>>(
+      world, [&](auto done) { core.create_upload(bucket, key, {{"key", key}}, done); });
+  if (!info.ok()) return info.status();
+  return UploadRef{bucket, key, info->upload_id};
+}
+
+Result<PartRef> UploadCalls::put_part(const UploadRef& upload, uint32_t number,
+                                      const std::string& body, const WriteOptions& options) {
+  const auto writer = core.open_part_writer(upload, number);
+  if (Status status = write(*writer, body); !status.ok()) return status;
+  const Result<Version> version = commit(*writer, options);
+  if (!version.ok()) return version.status();
+  return PartRef{number, *version};
+}
+
+Result<PartPage> UploadCalls::list_parts(const UploadRef& upload, uint32_t start_after,
+                                         uint32_t limit) {
+  return run_call<Result<PartPage>>(
+      world, [&](auto done) { core.list_parts(upload, start_after, limit, done); });
+}
+
+Result<UploadPage> UploadCalls::list_uploads(const UploadListOptions& options) {
+  return run_call<Result<UploadPage>>(world,
+                                      [&](auto done) { core.list_uploads(bucket, options, done); });
+}
+
+Result<Version> UploadCalls::complete(const UploadRef& upload, const std::vector<PartRef>& parts,
+                                      const WriteOptions& options) {
+  return run_call<Result<Version>>(
+      world, [&](auto done) { core.complete_upload(upload, parts, options, done); });
+}
+
+Status UploadCalls::abort(const UploadRef& upload) {
+  return run_call<Status>(world, [&](auto done) { core.abort_upload(upload, done); });
+}
+
+Status UploadCalls::create_bucket() {
+  return run_call<Status>(world, [&](auto done) { core.create_bucket(bucket, done); });
+}
+
+Status UploadCalls::delete_bucket() {
+  return run_call<Status>(world, [&](auto done) { core.delete_bucket(bucket, done); });
+}
+
+void ClusterTest::SetUp() {
+  const Status status = cluster.start();
+  ASSERT_TRUE(status.ok()) << status.message();
+  for (size_t node = 0; node < cluster.get_nodes().size(); ++node) {
+    reclaimer_hosts.push_back(&world.add_host("reclaimer" + std::to_string(node)));
+    restart_reclaimer(node);
+  }
+  calls.emplace(make_calls(cluster.add_client()));
+}
+
+UploadCalls ClusterTest::make_calls(sim::SimulatedClient& client) {
+  return {{world, client.get_core(), sim::kBucket}};
+}
+
+void ClusterTest::restart_reclaimer(size_t node) {
+  sim::Host& host = *reclaimer_hosts[node];
+  if (host.get_process() != nullptr) host.kill_process();
+  sim::Process& process = host.start_process({});
+  process.adopt(Reclaimer::start(process, cluster.get_settings().client,
+                                 cluster.get_monitor_addresses(),
+                                 NodeId{static_cast<uint32_t>(node)}));
+}
+
+size_t ClusterTest::count_internal_records() {
+  world.run_for(1s);
+  size_t count = 0;
+  for (uint32_t group = 0; group < cluster.get_map().groups.size(); ++group) {
+    Store& store = cluster.get_primary(GroupId{group}).get_store();
+    // Objects sort before the other key spaces.
+    const auto page = run_call<Result<RecordPage>>(world, [&](auto done) {
+      store.scan({.groups = {GroupId{group}}, .start_after = "p", .limit = kMaxListLimit}, done);
+    });
+    EXPECT_FALSE(page->truncated);
+    count += page->records.size();
+  }
+  return count;
+}
+
+void ClusterTest::wait_for_reclaim() { world.run_for(200s); }
+
+}  // namespace picket

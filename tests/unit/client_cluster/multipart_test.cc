@@ -1,0 +1,110 @@
+#include "unit/client_cluster/cluster_fixture.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using MultipartTest = ClusterTest;
+
+TEST_F(MultipartTest, PartsFromSeveralClientsAreListedAndCompleted) {
+  UploadCalls other = make_calls(cluster.add_client());
+  const UploadRef upload = *calls->create_upload("video");
+  const PartRef second = *other.put_part(upload, 300, "two", {.metadata = {{"crc", "2"}}});
+  const PartRef first = *calls->put_part(upload, 1, make_body(150, 1), {.etag = "one"});
+
+  const PartPage page = *other.list_parts(upload, 0, 1);
+  EXPECT_EQ(page.upload.metadata.at("key"), "video");
+  EXPECT_TRUE(page.truncated);
+  EXPECT_EQ(page.parts.at(0).size, 150);
+  EXPECT_EQ(page.parts.at(0).etag, "one");
+  const PartPage last_page = *other.list_parts(upload, 1, 1);
+  EXPECT_FALSE(last_page.truncated);
+  EXPECT_EQ(last_page.parts.at(0).number, 300);
+  EXPECT_EQ(last_page.parts.at(0).version, second.version);
+  EXPECT_EQ(last_page.parts.at(0).metadata.at("crc"), "2");
+
+  ASSERT_TRUE(other.complete(upload, {first, second}, {.etag = "all-2"}).ok());
+  EXPECT_EQ(calls->get_body("video"), make_body(150, 1) + "two");
+  EXPECT_EQ(calls->list()->objects.at(0).size, 153);
+  EXPECT_TRUE(calls->list_uploads()->uploads.empty());
+  EXPECT_EQ(calls->complete(upload, {first}).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(calls->abort(upload).code(), StatusCode::kNotFound);
+  EXPECT_EQ(calls->put_part(upload, 2, "x").status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(MultipartTest, RefusedCompletionKeepsTheUpload) {
+  ASSERT_TRUE(calls->put("video", "old").ok());
+  const UploadRef upload = *calls->create_upload("video");
+  const PartRef replaced = *calls->put_part(upload, 1, "a");
+  const PartRef first = *calls->put_part(upload, 1, "b");
+  const PartRef second = *calls->put_part(upload, 2, "c");
+  for (const std::vector<PartRef>& parts :
+       {std::vector<PartRef>{}, {replaced}, {second, first}, {first, first}, {{3, {}}}}) {
+    EXPECT_EQ(calls->complete(upload, parts).status().code(), StatusCode::kInvalidArgument);
+  }
+  EXPECT_EQ(calls->put_part(upload, 10'001, "").status().code(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(calls->complete(upload, {first}, {.if_absent = true}).status().code(),
+            StatusCode::kConditionFailed);
+  // The sweep record of the failed attempt must not touch the live upload.
+  world.run_for(55s);
+  ASSERT_TRUE(calls->complete(upload, {first, second}).ok());
+  wait_for_reclaim();
+  EXPECT_EQ(calls->get_body("video"), "bc");
+  EXPECT_EQ(count_internal_records(), 2);
+}
+
+TEST_F(MultipartTest, MalformedAndForeignUploadIdsAreNotFound) {
+  const UploadRef upload = *calls->create_upload("video");
+  for (const UploadRef& wrong : {UploadRef{upload.bucket, "other", upload.upload_id},
+                                 {upload.bucket, upload.key, ""},
+                                 {upload.bucket, upload.key, std::string(32, 'z')}}) {
+    EXPECT_EQ(calls->abort(wrong).code(), StatusCode::kNotFound);
+    EXPECT_EQ(calls->put_part(wrong, 1, "x").status().code(), StatusCode::kNotFound);
+  }
+}
+
+TEST_F(MultipartTest, CompleteAndAbortExcludeEachOther) {
+  UploadCalls other = make_calls(cluster.add_client());
+  std::set<bool> outcomes;
+  size_t chunk_count = 0;
+  for (int delay_ms = 0; delay_ms < 30; ++delay_ms) {
+    const std::string key = std::to_string(delay_ms);
+    const UploadRef upload = *calls->create_upload(key);
+    const PartRef part = *calls->put_part(upload, 1, "x");
+    const auto complete = start_call<Result<Version>>(
+        world, [&](auto done) { calls->core.complete_upload(upload, {part}, {}, done); });
+    world.run_for(delay_ms * 500us);
+    const bool is_aborted = other.abort(upload).ok();
+    EXPECT_NE(finish_call(world, complete).ok(), is_aborted);
+    EXPECT_NE(calls->get(key).ok(), is_aborted);
+    outcomes.insert(is_aborted);
+    chunk_count += is_aborted ? 0 : 1;
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+  wait_for_reclaim();
+  EXPECT_EQ(count_internal_records(), chunk_count);
+}
+
+TEST_F(MultipartTest, UploadsAreListedByKeyThenByCreationTime) {
+  std::map<std::string, std::string> labels;
+  for (const std::string label : {"ab1", "a1", "d/x1", "a2", "d/y1", "e1"}) {
+    labels[calls->create_upload(label.substr(0, label.size() - 1))->upload_id] = label;
+    world.run_for(2ms);
+  }
+  std::vector<std::string> listed;
+  UploadListOptions options{.delimiter = "/", .limit = 1};
+  for (bool truncated = true; truncated;) {
+    const UploadPage page = *calls->list_uploads(options);
+    listed.push_back(page.uploads.empty() ? page.common_prefixes.at(0)
+                                          : labels.at(page.uploads[0].upload_id));
+    options.start_after_key = page.next_key;
+    options.start_after_upload_id = page.next_upload_id;
+    truncated = page.truncated;
+  }
+  EXPECT_THAT(listed, ElementsAre("a1", "a2", "ab1", "d/", "e1"));
+  EXPECT_EQ(calls->list_uploads({.start_after_key = "a"})->uploads.at(0).key, "ab");
+}
+
+}  // namespace
+}  // namespace picket
