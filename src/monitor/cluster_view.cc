@@ -57,7 +57,8 @@ void ClusterView::grow_nodes() {
   while (nodes_.size() < get_map().nodes.size()) {
     const NodeId id{static_cast<uint32_t>(nodes_.size())};
     NodeObservation& node = nodes_.emplace_back();
-    node.heard_time = node.grace_end_time = node.transition_time = node.backoff_end_time = time_;
+    node.heard_time = node.grace_end_time = node.transition_time = time_;
+    node.backoff_end_time = time_ + get_backoff(id);
     node.maintenance_end_time =
         time_ + std::chrono::milliseconds(draft_.get_details(id).maintenance_remaining_ms());
     // A report made before the tenure may predate changes that this leader never saw.
@@ -188,6 +189,11 @@ void ClusterView::reset_node(NodeId id) {
 Duration ClusterView::get_silence(NodeId id) const {
   const NodeObservation& node = get_node(id);
   return node.is_refusing ? Duration::max() : time_ - node.heard_time;
+}
+
+Duration ClusterView::get_backoff(NodeId id) const {
+  const uint32_t count = std::min(draft_.get_details(id).flap_count(), kMaxFlapCount);
+  return count == 0 ? 0s : settings_.flap_backoff * (1 << (2 * (count - 1)));
 }
 
 bool ClusterView::is_active(GroupId id) const {

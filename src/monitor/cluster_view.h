@@ -18,6 +18,8 @@
 
 namespace picket {
 
+inline constexpr uint32_t kMaxFlapCount = 4;
+
 struct NodeObservation {
   // From the newest report of the current boot.
   uint64_t report_sequence = 0;
@@ -128,6 +130,8 @@ class ClusterView {
   [[nodiscard]] bool is_heard(NodeId node) const {
     return get_silence(node) < settings_.report_timeout;
   }
+  // How long `node` is denied the primary role after it comes up. Grows with each recent failure.
+  [[nodiscard]] Duration get_backoff(NodeId node) const;
   [[nodiscard]] bool is_in_maintenance(NodeId node) const {
     return draft_.get_details(node).maintenance_remaining_ms() > 0;
   }

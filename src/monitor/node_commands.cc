@@ -10,6 +10,7 @@
 namespace picket {
 namespace {
 
+constexpr Duration kPeeringTimeout = std::chrono::seconds(10);
 constexpr uint64_t kMaxMaintenanceMs = uint64_t{7} * 24 * 3600 * 1000;
 
 Status validate_range(std::string_view name, double value, double minimum, double maximum) {
@@ -194,6 +195,7 @@ CommandResult accept_loss(ClusterView& view, uint32_t group_number) {
   const GroupObservation& observation = view.get_group(group);
   const bool is_blocked = observation.interval_epoch == old.interval_epoch &&
                           observation.phase == proto::GROUP_QUERYING &&
+                          view.get_time() - observation.interval_start_time >= kPeeringTimeout &&
                           !std::ranges::all_of(old.members, is_available);
   if (view.has_available_majority(old.members) && !is_blocked) {
     return Status(

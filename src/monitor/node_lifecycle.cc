@@ -9,15 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kMaxFlapCount = 4;
 // A node that stays up for this many times flap_backoff, after its backoff, is forgiven.
 constexpr int kFlapMemoryFactor = 60;
 constexpr double kMaxFillAfterMarkOut = 0.85;
-
-Duration get_backoff(const ClusterView& view, NodeId node) {
-  const uint32_t count = std::min(view.get_draft().get_details(node).flap_count(), kMaxFlapCount);
-  return count == 0 ? 0s : view.get_settings().flap_backoff * (1 << (2 * (count - 1)));
-}
 
 void set_up(ClusterView& view, NodeId id) {
   NodeRecord& record = view.get_draft().edit_node(id);
@@ -27,9 +21,8 @@ void set_up(ClusterView& view, NodeId id) {
   NodeObservation& node = view.get_node(id);
   node.up_epoch = view.get_draft().get_next_epoch();
   node.transition_time = view.get_time();
-  node.backoff_end_time = view.get_time() + get_backoff(view, id);
+  node.backoff_end_time = view.get_time() + view.get_backoff(id);
   view.mark_groups_dirty(id);
-  view.request_placement(false);
   if (view.get_draft().get_details(id).out_reason() == proto::OUT_DOWN) mark_node_in(view, id);
 }
 
@@ -141,7 +134,10 @@ void mark_node_down(ClusterView& view, NodeId id, const std::string& reason) {
   record.up = false;
   record.down_since_epoch = draft.get_next_epoch();
   view.get_node(id).transition_time = view.get_time();
-  if (!view.get_node(id).is_stopping && !view.is_in_maintenance(id)) penalize_node(view, id);
+  if (!view.get_node(id).is_stopping && !view.is_in_maintenance(id)) {
+    const uint32_t flap_count = draft.get_details(id).flap_count();
+    draft.edit_details(id).set_flap_count(std::min(flap_count + 1, kMaxFlapCount));
+  }
   persist_store_position(view, id);
   view.mark_groups_dirty(id);
   draft.add_event(fmt::format("node {} is down: {}", to_number(id), reason));
@@ -165,12 +161,6 @@ void mark_node_in(ClusterView& view, NodeId id) {
   view.get_draft().edit_details(id).set_out_reason(proto::OUT_NONE);
   view.get_draft().add_event(fmt::format("node {} is in", to_number(id)));
   view.request_placement(true);
-}
-
-void penalize_node(ClusterView& view, NodeId id) {
-  proto::NodeDetails& details = view.get_draft().edit_details(id);
-  details.set_flap_count(std::min(details.flap_count() + 1, kMaxFlapCount));
-  view.get_node(id).backoff_end_time = view.get_time() + get_backoff(view, id);
 }
 
 Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving) {

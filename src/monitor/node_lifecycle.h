@@ -17,8 +17,6 @@ void mark_node_up(ClusterView& view, NodeId node);
 void mark_node_out(ClusterView& view, NodeId node, proto::OutReason reason,
                    const std::string& explanation);
 void mark_node_in(ClusterView& view, NodeId node);
-// Keeps primary roles from `node` for a time that grows with each recent failure.
-void penalize_node(ClusterView& view, NodeId node);
 
 // Fails, with the cause, if the nodes that are up and in cannot take the replicas of `leaving`.
 Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving);

@@ -11,6 +11,9 @@ constexpr size_t kDefaultReplicasPerNode = 200;
 
 void Planner::update_plan() {
   if (job_ && job_->is_done) adopt_job(*std::exchange(job_, nullptr));
+  // A node that fails and returns between two plans needs no new one.
+  const auto is_up = [this](NodeId id) { return view_.get_map().get_node(id).up; };
+  if (!job_ && std::ranges::any_of(excluded_nodes_, is_up)) view_.request_placement(false);
   // initial_node_count may change without a request.
   if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty())) {
     start_job();
@@ -87,9 +90,11 @@ void Planner::start_job() {
   job->changes_capacity = view_.get_placement_request().changes_capacity;
   view_.get_placement_request() = {false, false};
   job->nodes.resize(map.nodes.size());
+  excluded_nodes_.clear();
   for (const NodeId id : view_.get_node_ids()) {
     const NodeRecord& record = map.get_node(id);
     const proto::NodeDetails& details = view_.get_draft().get_details(id);
+    if (!record.up) excluded_nodes_.push_back(id);
     job->nodes[to_number(id)] = {
         .weight = record.in ? record.weight : 0,
         .rack = record.rack,
@@ -101,7 +106,7 @@ void Planner::start_job() {
     job->groups.push_back(get_expected_placement(GroupId{group}));
   }
   if (map.groups.empty()) {
-    for (PlacementNode& node : job->nodes) node.weight = node.can_receive ? node.weight : 0;
+    for (const NodeId id : excluded_nodes_) job->nodes[to_number(id)].weight = 0;
     const size_t default_count = receiver_count * kDefaultReplicasPerNode / kReplicaCount;
     job->groups.resize(settings.group_count > 0 ? settings.group_count
                                                 : std::min(default_count, kMaxGroupCount));

@@ -48,6 +48,7 @@ class Planner {
   std::shared_ptr<Job> job_;
   std::vector<GroupPlacement> targets_;
   std::vector<GroupId> misplaced_groups_;
+  std::vector<NodeId> excluded_nodes_;  // Those that were down when the last job started.
 };
 
 }  // namespace picket

@@ -7,7 +7,6 @@
 #include "base/test_hooks.h"
 #include "monitor/failure_detector.h"
 #include "monitor/membership_change.h"
-#include "monitor/node_lifecycle.h"
 
 namespace picket {
 namespace {

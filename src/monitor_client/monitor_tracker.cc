@@ -86,7 +86,7 @@ void MonitorTracker::send_due_pings() {
       ping.set_subscribe(id == map_source_);
       ping.set_address(own_address_);
       runtime_.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
-      const bool is_urgent = id == map_source_ || link.unanswered_since.has_value();
+      const bool is_urgent = id == map_source_ || link.unanswered_since || link.lost_connection;
       const Duration interval = is_urgent ? kMapSourcePingInterval : kIdlePingInterval;
       link.next_ping_time = now + (is_searching ? search_interval_ : interval);
       link.unanswered_since = link.unanswered_since.value_or(now);
