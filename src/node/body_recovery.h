@@ -15,13 +15,13 @@
 
 #include "base/lifetime.h"
 #include "node/background_budget.h"
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 
 namespace picket {
 
 class BodyRecovery {
  public:
-  BodyRecovery(ReplicaContext& context, const NodeSettings& settings, GroupTable& groups,
+  BodyRecovery(ReplicaContext& context, const NodeSettings& settings, HostedGroups& groups,
                BackgroundBudget& budget)
       : context_(context), settings_(settings), groups_(groups), budget_(budget) {}
 
@@ -64,7 +64,7 @@ class BodyRecovery {
 
   ReplicaContext& context_;
   const NodeSettings& settings_;
-  GroupTable& groups_;
+  HostedGroups& groups_;
   BackgroundBudget& budget_;
   std::vector<std::unique_ptr<Fetch>> fetches_;
   std::map<GroupId, TimePoint> retry_times_;  // Of groups whose last pass restored nothing.

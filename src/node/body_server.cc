@@ -48,7 +48,7 @@ void read_bodies(ReplicaContext& context, Group* group,
 
 }  // namespace
 
-void serve_body_request(ReplicaContext& context, GroupTable& groups, BackgroundBudget& budget,
+void serve_body_request(ReplicaContext& context, HostedGroups& groups, BackgroundBudget& budget,
                         NodeId requester, GroupId group, const proto::BodyRequest& request) {
   uint64_t cost = 0;
   for (const proto::ObjectRecord& record : request.records()) {

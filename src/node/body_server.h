@@ -4,14 +4,14 @@
 #include <cstdint>
 
 #include "node/background_budget.h"
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 
 namespace picket {
 
 inline constexpr uint32_t kMaxBodyRequestRecords = 64;
 
 // Sends `requester` the requested bodies that this node holds.
-void serve_body_request(ReplicaContext& context, GroupTable& groups, BackgroundBudget& budget,
+void serve_body_request(ReplicaContext& context, HostedGroups& groups, BackgroundBudget& budget,
                         NodeId requester, GroupId group, const proto::BodyRequest& request);
 
 // What a body costs the background budget, its disk operation and message included.

@@ -9,7 +9,7 @@
 #include "monitor_client/monitor_client.h"
 #include "node/body_recovery.h"
 #include "node/boot.h"
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 #include "node/peer_router.h"
 #include "node/request_router.h"
 #include "node/scrubber.h"
@@ -53,7 +53,7 @@ class BootedNode {
   ClientOutbox clients_;
   PeerWatcher watcher_;
   BackgroundBudget budget_;
-  GroupTable groups_;
+  HostedGroups groups_;
   ReplicaContext context_;
   BodyRecovery recovery_;
   Scrubber scrubber_;

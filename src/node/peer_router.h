@@ -9,14 +9,14 @@
 #include <vector>
 
 #include "node/body_recovery.h"
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 #include "node/peer_watcher.h"
 
 namespace picket {
 
 class PeerRouter {
  public:
-  PeerRouter(ReplicaContext& context, GroupTable& groups, PeerWatcher& watcher,
+  PeerRouter(ReplicaContext& context, HostedGroups& groups, PeerWatcher& watcher,
              BackgroundBudget& budget, BodyRecovery& recovery)
       : context_(context),
         groups_(groups),
@@ -49,7 +49,7 @@ class PeerRouter {
                     std::span<const Buffer> bodies);
 
   ReplicaContext& context_;
-  GroupTable& groups_;
+  HostedGroups& groups_;
   PeerWatcher& watcher_;
   BackgroundBudget& budget_;
   BodyRecovery& recovery_;

@@ -7,13 +7,13 @@
 #include <vector>
 
 #include "node/body_recovery.h"
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 
 namespace picket {
 
 class ReadHandler {
  public:
-  ReadHandler(ReplicaContext& context, GroupTable& groups, BodyRecovery& recovery)
+  ReadHandler(ReplicaContext& context, HostedGroups& groups, BodyRecovery& recovery)
       : context_(context), groups_(groups), recovery_(recovery) {}
 
   // S9: `group` has an active primary here.
@@ -60,7 +60,7 @@ class ReadHandler {
   void on_scanned(const Listing& listing, Result<RecordPage> page);
 
   ReplicaContext& context_;
-  GroupTable& groups_;
+  HostedGroups& groups_;
   BodyRecovery& recovery_;
   uint64_t pending_count_ = 0;
 };

@@ -9,7 +9,7 @@
 #include <deque>
 #include <span>
 
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 #include "node/node_settings.h"
 #include "node/read_handler.h"
 
@@ -17,7 +17,7 @@ namespace picket {
 
 class RequestRouter {
  public:
-  RequestRouter(ReplicaContext& context, const NodeSettings& settings, GroupTable& groups,
+  RequestRouter(ReplicaContext& context, const NodeSettings& settings, HostedGroups& groups,
                 BodyRecovery& recovery)
       : context_(context),
         settings_(settings),
@@ -55,7 +55,7 @@ class RequestRouter {
 
   ReplicaContext& context_;
   const NodeSettings& settings_;
-  GroupTable& groups_;
+  HostedGroups& groups_;
   ReadHandler reads_;
   std::deque<HeldRequest> held_;
   uint64_t held_bytes_ = 0;

@@ -8,13 +8,13 @@
 #include <vector>
 
 #include "node/background_budget.h"
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 
 namespace picket {
 
 class Scrubber {
  public:
-  Scrubber(ReplicaContext& context, const NodeSettings& settings, GroupTable& groups,
+  Scrubber(ReplicaContext& context, const NodeSettings& settings, HostedGroups& groups,
            BackgroundBudget& budget);
 
   void on_tick();
@@ -40,7 +40,7 @@ class Scrubber {
 
   ReplicaContext& context_;
   const NodeSettings& settings_;
-  GroupTable& groups_;
+  HostedGroups& groups_;
   BackgroundBudget& budget_;
   Phase phase_ = Phase::kIdle;
   TimePoint previous_scrub_time_;

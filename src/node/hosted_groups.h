@@ -19,13 +19,13 @@
 
 namespace picket {
 
-class GroupTable final : public ReplicaHost {
+class HostedGroups final : public ReplicaHost {
  public:
   using Groups = std::map<GroupId, std::unique_ptr<Group>>;
 
   // `on_group_active` runs within a group's event, and must not call into it.
-  GroupTable(ReplicaContext& context, HostMarker& marker, PeerWatcher& watcher,
-             BackgroundBudget& budget, std::function<void()> on_group_active)
+  HostedGroups(ReplicaContext& context, HostMarker& marker, PeerWatcher& watcher,
+               BackgroundBudget& budget, std::function<void()> on_group_active)
       : context_(context),
         marker_(marker),
         watcher_(watcher),

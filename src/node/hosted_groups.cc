@@ -1,4 +1,4 @@
-#include "node/group_table.h"
+#include "node/hosted_groups.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 
 namespace picket {
 
-void GroupTable::load_groups(std::vector<RecoveredGroup> recovered) {
+void HostedGroups::load_groups(std::vector<RecoveredGroup> recovered) {
   for (RecoveredGroup& group : recovered) {
     if (to_number(group.group) < context_.map.groups.size()) {
       add_group(std::move(group));
@@ -20,7 +20,7 @@ void GroupTable::load_groups(std::vector<RecoveredGroup> recovered) {
   on_map(all_groups);
 }
 
-void GroupTable::add_group(RecoveredGroup recovered) {
+void HostedGroups::add_group(RecoveredGroup recovered) {
   const GroupId id = recovered.group;
   auto group = std::make_unique<Group>(context_, std::move(recovered), marker_.is_verified(id));
   groups_by_id_[id] = group.get();
@@ -28,7 +28,7 @@ void GroupTable::add_group(RecoveredGroup recovered) {
 }
 
 // Any incarnation counts: the disk of a retired member may have returned with the last copy.
-bool GroupTable::is_holder(GroupId id) const {
+bool HostedGroups::is_holder(GroupId id) const {
   const GroupRecord& record = context_.map.get_group(id);
   const auto contains_node = [this](std::span<const Member> members) {
     return std::ranges::find(members, context_.self.node, &Member::node) != members.end();
@@ -37,7 +37,7 @@ bool GroupTable::is_holder(GroupId id) const {
          contains_node(record.learners) || contains_node(record.former_members);
 }
 
-void GroupTable::on_map(const std::vector<GroupId>& changed_groups) {
+void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
   for (const GroupId id : changed_groups) {
     if (is_holder(id) && find_group(id) == nullptr) add_group({.group = id});
   }
@@ -60,7 +60,7 @@ void GroupTable::on_map(const std::vector<GroupId>& changed_groups) {
 
 // The map names a former member until all three members hold everything, so a stray is never the
 // last copy, unless the map is older than the data (monitors rebuilt from a backup).
-void GroupTable::erase_stray_groups() {
+void HostedGroups::erase_stray_groups() {
   std::erase_if(stray_groups_, [this](GroupId id) {
     const Replica& replica = groups_.at(id)->get_replica();
     if (replica.is_installing() ||
@@ -76,23 +76,23 @@ void GroupTable::erase_stray_groups() {
   });
 }
 
-Group* GroupTable::find_group(GroupId id) const {
+Group* HostedGroups::find_group(GroupId id) const {
   const auto found = groups_by_id_.find(id);
   return found == groups_by_id_.end() ? nullptr : found->second;
 }
 
-Primary* GroupTable::find_active_primary(GroupId id) const {
+Primary* HostedGroups::find_active_primary(GroupId id) const {
   const Group* group = find_group(id);
   Primary* primary = group == nullptr ? nullptr : group->get_primary();
   return primary != nullptr && primary->is_active() ? primary : nullptr;
 }
 
-void GroupTable::wait_for_durable(GroupId group, StorePosition position, uint64_t size_bytes) {
+void HostedGroups::wait_for_durable(GroupId group, StorePosition position, uint64_t size_bytes) {
   durable_waiters_.push_back({position, group, size_bytes});
   queued_bytes_ += size_bytes;
 }
 
-void GroupTable::on_durable() {
+void HostedGroups::on_durable() {
   const StorePosition position = context_.store.get_durable_position();
   marker_.set_position(position);
   while (!durable_waiters_.empty() && durable_waiters_.front().position <= position) {
@@ -103,19 +103,19 @@ void GroupTable::on_durable() {
   }
 }
 
-void GroupTable::on_grant() {
+void HostedGroups::on_grant() {
   if (grant_waiters_.empty()) return;
   for (const GroupId id : std::exchange(grant_waiters_, {})) {
     if (Group* group = find_group(id)) group->on_grant();
   }
 }
 
-void GroupTable::on_tick() {
+void HostedGroups::on_tick() {
   for (const auto& [id, group] : groups_) group->on_tick();
   erase_stray_groups();
 }
 
-void GroupTable::on_group_active() {
+void HostedGroups::on_group_active() {
   has_report_change_ = true;
   on_group_active_();
 }
