@@ -58,11 +58,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer, or cannot serve requests."
       - alert: PicketDiskAlmostFull
-        expr: picket_store_free_bytes / picket_store_capacity_bytes < 0.15
+        expr: >-
+          picket_store_available_bytes
+          / (picket_store_available_bytes + picket_store_segment_bytes) < 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
       - alert: PicketDiskErrors
         expr: increase(picket_disk_errors_total[15m]) > 0
         labels: {severity: warning}

@@ -9,4 +9,4 @@ rule_files:
 scrape_configs:
   - job_name: picket
     static_configs:
-      - targets: ["monitor-0.example:7401", "node-0.example:7401"]
+      - targets: ["monitor-0.example:7500", "node-0.example:7501"]

@@ -37,7 +37,8 @@ void FileCache::open_file(const std::string& name, FileAccess access, OpenCallba
 }
 
 void FileCache::on_opened(const std::shared_ptr<Entry>& entry, Result<OpenFile> file) {
-  if (file.ok()) {
+  const Status status = file.status();
+  if (status.ok()) {
     const auto close_on_worker = [this](const OpenFile* released) {
       workers_.submit_work([owner = std::shared_ptr<const OpenFile>(released)] {}, nullptr);
     };
@@ -46,7 +47,7 @@ void FileCache::on_opened(const std::shared_ptr<Entry>& entry, Result<OpenFile> 
     erase_entry(entry->name, entry->access);
   }
   for (const OpenCallback& waiter : std::exchange(entry->waiters, {})) {
-    waiter(entry->file ? Result<SharedFile>(entry->file) : file.status());
+    waiter(entry->file ? Result<SharedFile>(entry->file) : status);
   }
 }
 
