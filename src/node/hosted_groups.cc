@@ -46,8 +46,11 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
   for (const auto& [id, group] : groups_) {
     group->on_map();
     if (!is_holder(id)) stray_groups_.insert(id);
-    if (group->get_primary() == nullptr && group->get_backup() == nullptr) continue;
-    for (const Member member : list_replicas(context_.map.get_group(id))) {
+    // Watching is mutual whatever the incarnation: a node that replaces a retired member is accused
+    // by that member's peers until they hear from it.
+    const std::vector<Member> replicas = list_replicas(context_.map.get_group(id));
+    if (std::ranges::find(replicas, context_.self.node, &Member::node) == replicas.end()) continue;
+    for (const Member member : replicas) {
       if (member.node != context_.self.node &&
           context_.map.get_node(member.node).incarnation != 0) {
         peers.insert(member.node);
