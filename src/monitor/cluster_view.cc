@@ -36,8 +36,7 @@ ClusterView::ClusterView(Runtime& runtime, const MonitorSettings& settings,
     : runtime_(runtime),
       settings_(settings),
       draft_(runtime, state.get_map(), state.get_tables()),
-      time_(runtime.get_time()),
-      resume_time_(time_) {
+      time_(runtime.get_time()) {
   rebuild_indexes();
 }
 
@@ -71,7 +70,6 @@ void ClusterView::advance_time() {
   const Duration gap = now - std::exchange(time_, now);
   if (gap < kStallThreshold) return;
   PICKET_COVER("monitor_leader_stalled");
-  resume_time_ = now;
   for (NodeObservation& node : nodes_) {
     // The reports of the stall are still queued, and the accusations from before it are outdated.
     node.heard_time += gap;
@@ -182,7 +180,7 @@ void ClusterView::reset_node(NodeId id) {
   node.store_position = node.missing_body_count = 0;
   node.disk.Clear();
   node.scrub.Clear();
-  node.heard_time = time_;
+  boot_time_ = node.heard_time = time_;
   node.grace_end_time = time_ + settings_.start_grace;
 }
 

@@ -100,8 +100,8 @@ class ClusterView {
   [[nodiscard]] TimePoint get_time() const { return time_; }
   // Call first in each event. After a stall of this process, no node counts as silent.
   void advance_time();
-  // When the tenure started, or the last stall ended.
-  [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
+  // When a node last booted in this tenure.
+  [[nodiscard]] std::optional<TimePoint> get_boot_time() const { return boot_time_; }
 
   // The ids that have a node.
   [[nodiscard]] auto get_node_ids() const {
@@ -185,7 +185,7 @@ class ClusterView {
   const MonitorSettings& settings_;
   Draft draft_;
   TimePoint time_;
-  TimePoint resume_time_;
+  std::optional<TimePoint> boot_time_;
   std::vector<NodeObservation> nodes_;
   std::vector<GroupObservation> groups_;
   std::vector<GroupId> dirty_groups_;

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 // A node without groups has no peer that could accuse it.
 constexpr int kPeerlessTimeoutFactor = 8;
+// A cold start lasts while nodes keep booting, but at most this many times start_grace.
+constexpr int kColdStartFactor = 6;
 // A node that the leader hears goes down when this share of its peers accuses it, and comes up
 // when half of that share does.
 constexpr uint32_t kAccuserShareDivisor = 3;
@@ -73,13 +75,17 @@ void FailureDetector::update_nodes() {
   const bool hears_majority = 2 * heard_count > up_count;
   if (!hears_majority) minority_time_ = view_.get_time();
   // The first nodes of a cold start accuse all that have not started yet.
-  const bool is_cold_start =
-      !hears_majority && view_.get_time() - start_time_ < view_.get_settings().start_grace;
+  const MonitorSettings& settings = view_.get_settings();
+  const Duration age = view_.get_time() - start_time_;
+  const std::optional<TimePoint> boot_time = view_.get_boot_time();
+  const bool are_nodes_booting = boot_time && age < kColdStartFactor * settings.start_grace &&
+                                 view_.get_time() - *boot_time < 2 * settings.report_timeout;
+  const bool is_cold_start = are_nodes_booting || (!hears_majority && age < settings.start_grace);
 
   for (const NodeId id : view_.get_node_ids()) {
     const NodeObservation& node = view_.get_node(id);
     if (view_.get_map().get_node(id).up) {
-      if (is_cold_start && !node.is_stopping) continue;
+      if (is_cold_start && !node.has_reported) continue;
       if (const auto reason = find_failure(id)) mark_node_down(view_, id, *reason);
     } else if (node.has_reported && node.heard_time > node.transition_time && view_.is_heard(id) &&
                !find_failure(id)) {

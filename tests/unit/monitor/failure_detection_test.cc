@@ -211,7 +211,7 @@ TEST_F(FailureDetectionTest, AColdStartWithSlowLinksMarksNobodyDown) {
   for (uint32_t id = 0; id < 3; ++id) start_monitor(id);
   for (ScriptedNode& node : nodes) {
     node.start();
-    world.run_for(20ms);
+    world.run_for(100ms);
   }
   world.run_for(6s);
   world.get_network().heal();
