@@ -94,16 +94,13 @@ void History::record_version(Value value, Version version) {
   put.version = version;
 }
 
-std::vector<Operation> History::collect_operations(const std::string& key) const {
+std::vector<Operation> History::collect_operations(const std::string& key, const std::vector<const Call*>& calls) const {
   std::vector<Operation> operations;
   std::vector<size_t> timed_out_indexes;
-  for (const Call& call : calls_) {
-    Value value = call.value;
-    if (call.type == CallType::kList && is_key_covered(call, key)) {
-      value = call.listed_values.contains(key) ? call.listed_values.at(key) : kAbsent;
-    } else if (call.key != key) {
-      continue;
-    }
+  for (const Call* pointer : calls) {
+    const Call& call = *pointer;
+    const auto listed = call.listed_values.find(key);
+    const Value value = listed == call.listed_values.end() ? call.value : listed->second;
     const Outcome outcome = classify_outcome(call);
     if (outcome == Outcome::kUnknown && call.is_finished() && value != kAbsent &&
         get_put(value).version) {
@@ -125,8 +122,20 @@ std::vector<Operation> History::collect_operations(const std::string& key) const
 
 std::vector<std::string> History::find_violations() const {
   std::vector<std::string> violations = violations_;
-  for (const std::string& key : keys_) {
-    const std::vector<Operation> operations = collect_operations(key);
+  std::map<std::string, std::vector<const Call*>> calls_by_key;
+  for (const Call& call : calls_) {
+    if (call.type != CallType::kList) {
+      calls_by_key[call.key].push_back(&call);
+      continue;
+    }
+    for (const std::string& key : keys_) {
+      if (is_key_covered(call, key)) {
+        calls_by_key[key].push_back(&call);
+      }
+    }
+  }
+  for (const auto& [key, calls] : calls_by_key) {
+    const std::vector<Operation> operations = collect_operations(key, calls);
     const history::CheckResult result = history::check_register(operations);
     if (result.verdict != history::Verdict::kLinearizable) {
       violations.push_back(

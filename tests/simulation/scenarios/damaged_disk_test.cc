@@ -89,8 +89,13 @@ class FullDisk : public Scenario {
     for (const auto& [key, value] : values) {
       remove_object(key);
     }
-    wait_until([&] { return client->put("resumed", {.size = kObjectBytes}).is_ok(); }, 1min);
-    put_objects("new key", values.size() / 4, kObjectBytes);
+    // Space returns gradually, as compaction proceeds.
+    size_t stored_count = 0;
+    wait_until([&] {
+      const std::string key = "new key" + std::to_string(stored_count);
+      stored_count += client->put(key, {.size = kObjectBytes}).is_ok() ? 1 : 0;
+      return stored_count == values.size() * 3 / 4;
+    });
   }
 
   const ClusterOptions options{.settings = {{"store_reserve_bytes", "524288"}}};

@@ -8,7 +8,7 @@ class Reads : public Scenario {
  protected:
   // The lease outlasts the failure detection, so only the new primary's wait keeps reads right.
   void start_cluster_with_long_lease() {
-    start_cluster({.settings = {{"lease_duration_ms", "5000"}}});
+    start_cluster({.settings = {{"lease_duration_ms", "5000"}, {"shutdown_timeout_ms", "20000"}}});
     reader = &add_client({{"client_hedged_reads", "false"}, {"client_request_timeout_ms", "100"}});
     old_value = put_object("key");
   }
@@ -56,9 +56,9 @@ TEST_F(Reads, LeaseSurvivesTwoQuickChangesOfPrimary) {
   cut_off({&p->get_host(), &reader->get_host()});
   wait_until([&] { return &get_primary() != p; });
   NodeServer& second = get_primary();
-  second.pause();
+  // It hands over while it still waits for P's lease, and stays as the second replica.
+  second.shut_down();
   wait_until([&] { return &get_primary() != &second; });
-  second.resume();
   ASSERT_NE(&get_primary(), p);
   expect_no_stale_read_after_overwrite();
 }
