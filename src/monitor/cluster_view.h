@@ -102,6 +102,11 @@ class ClusterView {
   void advance_time();
   // When a node last booted in this tenure.
   [[nodiscard]] std::optional<TimePoint> get_boot_time() const { return boot_time_; }
+  // During a cold start, a node that has not reported yet is presumed to be starting.
+  [[nodiscard]] bool is_starting(NodeId node) const {
+    return is_cold_start_ && !get_node(node).has_reported;
+  }
+  void set_cold_start(bool is_cold_start) { is_cold_start_ = is_cold_start; }
 
   // The ids that have a node.
   [[nodiscard]] auto get_node_ids() const {
@@ -186,6 +191,7 @@ class ClusterView {
   Draft draft_;
   TimePoint time_;
   std::optional<TimePoint> boot_time_;
+  bool is_cold_start_ = false;
   std::vector<NodeObservation> nodes_;
   std::vector<GroupObservation> groups_;
   std::vector<GroupId> dirty_groups_;

@@ -25,6 +25,7 @@ bool is_in_grace(const ClusterView& view, NodeId node) {
 // Links are slow while they are cold, so neither end's start is evidence against a live node.
 bool is_accusation_current(const ClusterView& view, NodeId accuser, NodeId suspect) {
   return view.get_silence(accuser) < 2 * view.get_settings().report_timeout &&
+         !view.is_starting(suspect) &&
          !(view.is_heard(suspect) && (is_in_grace(view, accuser) || is_in_grace(view, suspect)));
 }
 
@@ -80,12 +81,12 @@ void FailureDetector::update_nodes() {
   const std::optional<TimePoint> boot_time = view_.get_boot_time();
   const bool are_nodes_booting = boot_time && age < kColdStartFactor * settings.start_grace &&
                                  view_.get_time() - *boot_time < 2 * settings.report_timeout;
-  const bool is_cold_start = are_nodes_booting || (!hears_majority && age < settings.start_grace);
+  view_.set_cold_start(are_nodes_booting || (!hears_majority && age < settings.start_grace));
 
   for (const NodeId id : view_.get_node_ids()) {
     const NodeObservation& node = view_.get_node(id);
     if (view_.get_map().get_node(id).up) {
-      if (is_cold_start && !node.has_reported) continue;
+      if (view_.is_starting(id)) continue;
       if (const auto reason = find_failure(id)) mark_node_down(view_, id, *reason);
     } else if (node.has_reported && node.heard_time > node.transition_time && view_.is_heard(id) &&
                !find_failure(id)) {

@@ -1,6 +1,7 @@
 #include "monitor_harness.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -159,6 +160,8 @@ void ScriptedNode::run_tick() {
   if (edit_report) edit_report(report);
   process->monitors->send_to_leader(message);
 }
+
+Harness::Harness() { spdlog::set_level(spdlog::level::err); }
 
 void Harness::start_cluster(const std::vector<uint32_t>& racks, uint64_t group_count) {
   settings.group_count = group_count;

@@ -66,6 +66,8 @@ class ScriptedNode {
 
 class Harness : public testing::Test {
  public:
+  Harness();
+
   // Starts three monitors and the nodes, and waits until every group is clean.
   void start_cluster(const std::vector<uint32_t>& racks, uint64_t group_count);
   void start_monitors();
