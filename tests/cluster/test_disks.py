@@ -136,7 +136,7 @@ def test_full_disks_refuse_puts_but_restart_read_and_delete(start_cluster):
             break
         stored_paths.append(path)
         assert len(stored_paths) * len(body) <= 64 * mebibyte
-    assert result.returncode == EXIT_FAILED and "space" in result.stderr, result.stderr
+    assert result.returncode == EXIT_FAILED and "are full" in result.stderr, result.stderr
     assert len(stored_paths) > 20
 
     cluster.inject_fault("restart", "all")

@@ -58,7 +58,7 @@ def test_group_with_two_lost_copies_waits_for_the_operator(start_cluster):
         lambda status: [node["incarnation"] for node in status["nodes"]] == [1, 2, 2]
         and all(node["up"] for node in status["nodes"]), "the empty nodes have joined")
     cluster.run("get", "photos/late", "-", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE)
-    assert "accept-loss" in cluster.run("group", 0).stdout.decode()
+    assert "accept the loss" in cluster.run("group", 0).stdout.decode()
 
     cluster.run("accept-loss", 0, expected_code=EXIT_USAGE)
     cluster.run("accept-loss", 0, "--confirm-data-loss")

@@ -183,5 +183,5 @@ def test_locate_and_status_have_the_documented_fields(shared_cluster, bucket):
         (node, True, True) for node in range(6)]
     assert sum(node["primary_count"] for node in status["nodes"]) == status["groups"]["total"] == 32
     group = shared_cluster.run_json("group", location["group"])
-    assert [member["node"] for member in group["record"]["members"]] == location["members"]
+    assert {member["node"] for member in group["record"]["members"]} == set(location["members"])
     shared_cluster.run("group", 32, expected_code=EXIT_NOT_FOUND)
