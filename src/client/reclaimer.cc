@@ -18,6 +18,7 @@ namespace {
 
 // For each key space. Records beyond it wait until earlier ones are gone.
 constexpr size_t kMaxTrackedCount = 8192;
+constexpr int kChecksPerExpiry = 4;
 constexpr Duration kFirstPassDelay = std::chrono::seconds(1);  // For the map to arrive.
 
 class NodeReclaimer final : public Reclaimer, public MessageHandler {
@@ -53,6 +54,7 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
     proto::Attributes attributes;
     std::optional<TimePoint> wait_start;
     std::optional<uint64_t> fingerprint;  // Of an upload, at `wait_start`.
+    TimePoint progress_time{};            // When `fingerprint` was first computed.
     bool has_ended = false;  // For a sweep record: the upload had ended by `wait_start`.
   };
   using Tasks = std::map<std::string, Task>;
@@ -152,8 +154,7 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
 
   bool has_lease_ended(const Task& task) {
     return dispatcher_.get_time() - *task.wait_start >=
-               kUploadLease + get_drift_margin(kUploadLease) ||
-           PICKET_WEAKENED("reclaim_without_wait");
+           kUploadLease + get_drift_margin(kUploadLease);
   }
 
   // An upload record is created before its sweep record, and only once.
@@ -176,7 +177,8 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
       delete_record(key, expired_count_);
       return true;
     }
-    if (dispatcher_.get_time() - *task.wait_start < settings.stream_expiry) return false;
+    if (dispatcher_.get_time() - *task.wait_start < settings.stream_expiry / kChecksPerExpiry)
+      return false;
     if (upload.get_kind() == UploadKind::kMultipart &&
         dispatcher_.get_runtime().get_wall_time() - settings.upload_expiry <
             get_modified_time(task.attributes)) {
@@ -184,8 +186,10 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
     }
     compute_upload_fingerprint(dispatcher_, upload, [this, &key, &task](Result<uint64_t> result) {
       if (!result.ok()) return end_task(result.status());
-      task.wait_start = dispatcher_.get_time();
-      if (std::exchange(task.fingerprint, *result) != *result) return end_task({});
+      const TimePoint now = dispatcher_.get_time();
+      task.wait_start = now;
+      if (std::exchange(task.fingerprint, *result) != *result) task.progress_time = now;
+      if (now - task.progress_time < dispatcher_.get_settings().stream_expiry) return end_task({});
       PICKET_COVER("reclaim_upload_expired");
       delete_record(key, expired_count_);
     });

@@ -76,6 +76,15 @@ Status UploadCalls::delete_bucket() {
   return run_call<Status>(world, [&](auto done) { core.delete_bucket(bucket, done); });
 }
 
+ClusterTest::ClusterTest(uint64_t seed)
+    : cluster({.seed = seed,
+               .node_racks = {0, 1, 2, 0},
+               .group_count = 8,
+               .settings = {{"client_chunk_bytes", std::to_string(kChunkBytes)},
+                            {"client_reclaim_interval_ms", "2000"},
+                            {"client_stream_expiry_ms", "60000"},
+                            {"client_upload_expiry_ms", "60000"}}}) {}
+
 void ClusterTest::SetUp() {
   const Status status = cluster.start();
   ASSERT_TRUE(status.ok()) << status.message();

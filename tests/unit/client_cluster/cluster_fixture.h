@@ -41,6 +41,7 @@ class ClusterTest : public testing::Test {
  protected:
   static constexpr size_t kChunkBytes = 100;
 
+  explicit ClusterTest(uint64_t seed = 1);
   void SetUp() override;
 
   UploadCalls make_calls(sim::SimulatedClient& client);
@@ -50,12 +51,7 @@ class ClusterTest : public testing::Test {
   // Runs until every abandoned upload has expired, and every reclaim record has been due.
   void wait_for_reclaim();
 
-  sim::Cluster cluster{{.node_racks = {0, 1, 2, 0},
-                        .group_count = 8,
-                        .settings = {{"client_chunk_bytes", std::to_string(kChunkBytes)},
-                                     {"client_reclaim_interval_ms", "2000"},
-                                     {"client_stream_expiry_ms", "60000"},
-                                     {"client_upload_expiry_ms", "60000"}}}};
+  sim::Cluster cluster;
   sim::World& world = cluster.get_world();
   std::vector<sim::Host*> reclaimer_hosts;
   std::optional<UploadCalls> calls;
