@@ -12,7 +12,13 @@ constexpr Duration kMaxLeaseWait = std::chrono::minutes(1);
 
 }  // namespace
 
+// A reply describes one process. Its successor may hold less, and must not be copied from.
 void Peering::on_map() {
+  const ClusterMap& map = replica_.get_context().map;
+  const size_t outdated_count = std::erase_if(replies_, [&](const auto& item) {
+    return item.second.boot_id != map.get_node(item.first.node).boot_id;
+  });
+  if (outdated_count != 0 && phase_ == proto::GROUP_COPYING_LOG) return restart_queries();
   send_queries();
   advance_phase();
 }
@@ -22,9 +28,7 @@ void Peering::send_queries() {
   request_time_ = replica_.get_time();
   for (const Member member : list_voters(replica_.get_record())) {
     if (member == context.self || !is_member_up(context.map, member)) continue;
-    const auto found = replies_.find(member);
-    if (found == replies_.end() ||
-        found->second.boot_id != context.map.get_node(member.node).boot_id) {
+    if (!replies_.contains(member)) {
       replica_.add_message(member.node, Delivery::kControl).mutable_query();
     }
   }

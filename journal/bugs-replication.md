@@ -1,0 +1,6 @@
+# Bugs found in replication, peering and the node
+
+| Found by | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| Simulator | P5: a wiped node stayed down for ever. | Named only as a retired member, it had no role and sent no heartbeats, while its old peers kept accusing it. | Watching is mutual by node id, in any incarnation. |
+| Simulator | P2: acknowledged writes were lost. | A primary chose node 0's log. Node 0 then restarted with its index lost, the primary copied from the new, empty process, saw that committed states differed, and rebuilt itself from it. | A peering reply describes one process. It is dropped when that node boots again, and a copy starts over. |

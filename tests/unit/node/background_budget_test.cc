@@ -1,0 +1,63 @@
+#include "node/background_budget.h"
+
+#include <gtest/gtest.h>
+
+#include "support/world.h"
+
+namespace picket {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr uint64_t kBatchBytes = uint64_t{256} << 10;
+
+// Background work that is always ready, beside clients whose latency the test chooses.
+class Budget : public testing::Test {
+ protected:
+  void start_work() {
+    budget_.acquire(kBatchBytes, [this] {
+      copied_bytes_ += kBatchBytes;
+      start_work();
+    });
+  }
+  void run_windows(int window_count, Duration latency) {
+    for (int window = 0; window < window_count; ++window) {
+      for (int sample = 0; sample < 30; ++sample) budget_.record_latency(latency);
+      world_.run_for(milliseconds(100));
+      budget_.steer_rate();
+    }
+  }
+
+  sim::World world_{1};
+  NodeSettings settings_;
+  BackgroundBudget budget_{world_.add_host("node0:1").start_process({Role::kNode, 0}), settings_};
+  uint64_t copied_bytes_ = 0;
+};
+
+TEST_F(Budget, FixedRateIsKept) {
+  settings_.recovery_mode = "fixed";
+  start_work();
+  run_windows(20, milliseconds(100));
+  EXPECT_NEAR(copied_bytes_, 2 * settings_.recovery_rate_bytes, 8 * kBatchBytes);
+}
+
+TEST_F(Budget, RateRisesWhileClientsAreUnharmedAndFallsToTheFloorOtherwise) {
+  start_work();
+  run_windows(20, milliseconds(1));
+  EXPECT_GT(budget_.get_rate(), 4 * settings_.recovery_rate_bytes);
+  run_windows(30, milliseconds(20));
+  EXPECT_EQ(budget_.get_rate(), settings_.recovery_floor_bytes);
+  const uint64_t previous_bytes = copied_bytes_;
+  run_windows(10, milliseconds(20));
+  EXPECT_GT(copied_bytes_, previous_bytes);
+}
+
+TEST_F(Budget, LatencyThatWasHighBeforeIsNotBlamedOnRecovery) {
+  run_windows(20, milliseconds(20));
+  start_work();
+  run_windows(10, milliseconds(20));
+  EXPECT_GT(budget_.get_rate(), settings_.recovery_rate_bytes);
+}
+
+}  // namespace
+}  // namespace picket
