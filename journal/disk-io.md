@@ -24,7 +24,18 @@ Most of the gain comes from overwriting blocks that were written before, which n
 commit. `O_DIRECT` adds less than expected. It is still chosen, because no unsynced byte ever sits in
 the page cache. `RWF_DSYNC` is no faster than `fdatasync` here, but it is one request instead of two.
 
-Filling a file with zeros doubles the bytes written, unless the store recycles its segments.
+Always writing zeros first was a mistake for a growing store, which has no segment to recycle: the
+device wrote twice the bytes of the log. Six nodes on the one disk under `picket bench`, at a load
+average of 35 to 50:
+
+| New segments | 1 MiB puts a second | 4 KiB mix, ops a second |
+| --- | --- | --- |
+| Filled with zeros | 203, 198, 238 | 175k, 95k, 127k |
+| Only allocated | 424, 335, 360 | 176k, 99k, 94k |
+
+So a new file is filled only while writes average less than `disk_large_write_bytes` (64 KiB). The
+threshold is an estimate, not a measured optimum; for small writes the noise hid any difference in
+the cluster, and only `fio` shows the gain.
 
 ## Submitting
 

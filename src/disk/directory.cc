@@ -49,13 +49,11 @@ int write_fully(int descriptor, std::string_view bytes) {
   return 0;
 }
 
-// Blocks that are only allocated would need a journal commit at their first write, which doubles
-// the latency of a sync (journal/disk-io.md).
-int write_zeros(int descriptor, uint64_t size) {
+int allocate_zeros(int descriptor, uint64_t size, bool fill_with_zeros) {
   if (size == 0) return 0;
-  if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0 && errno != EOPNOTSUPP) {
-    return errno;
-  }
+  const bool is_allocated = fallocate(descriptor, 0, 0, static_cast<off_t>(size)) == 0;
+  if (!is_allocated && errno != EOPNOTSUPP) return errno;
+  if (is_allocated && !fill_with_zeros) return 0;
   const uint64_t padded_size = round_up_to_block(size);
   const size_t chunk_bytes = std::min(padded_size, kZeroChunkBytes);
   const std::shared_ptr<char> zeros = allocate_aligned(chunk_bytes);
@@ -157,9 +155,10 @@ Result<OpenFile> Directory::open_file(const std::string& name, FileAccess access
   return OpenFile{std::move(file), static_cast<uint64_t>(attributes.st_size)};
 }
 
-Status Directory::create_file(const std::string& name, uint64_t size) {
-  return write_new_file(name, O_DIRECT,
-                        [size](int descriptor) { return write_zeros(descriptor, size); });
+Status Directory::create_file(const std::string& name, uint64_t size, bool fill_with_zeros) {
+  return write_new_file(name, O_DIRECT, [=](int descriptor) {
+    return allocate_zeros(descriptor, size, fill_with_zeros);
+  });
 }
 
 Status Directory::replace_file(const std::string& name, std::string_view content) {

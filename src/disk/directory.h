@@ -34,7 +34,9 @@ class Directory {
 
   [[nodiscard]] Result<std::vector<FileInfo>> list_files() const;
   [[nodiscard]] Result<OpenFile> open_file(const std::string& name, FileAccess access) const;
-  Status create_file(const std::string& name, uint64_t size);
+  // The file reads as zeros either way. Without `fill_with_zeros`, the first write to each block
+  // also needs a commit of the file system's journal (journal/disk-io.md).
+  Status create_file(const std::string& name, uint64_t size, bool fill_with_zeros);
   Status replace_file(const std::string& name, std::string_view content);
   Status rename_file(const std::string& from, const std::string& to) const;
   Status remove_file(const std::string& name) const;

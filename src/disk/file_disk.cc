@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 constexpr size_t kNamespaceThreadCount = 4;
+constexpr uint64_t kMeanWriteWindow = 16;
 
 using ReadDone = std::function<void(Result<Buffer>)>;
 
@@ -37,8 +38,10 @@ class DirectFileDisk final : public FileDisk {
   Result<Buffer> read_blocking(const std::string& name, uint64_t offset, size_t length) override;
 
   void create_file(const std::string& name, uint64_t size, Done done) override {
+    // Writing zeros halves the latency of later small writes, and also the bandwidth of large ones.
+    const bool fill_with_zeros = mean_write_bytes_ < large_write_bytes_;
     change_namespace(
-        {name}, [this, name, size] { return directory_->create_file(name, size); },
+        {name}, [=, this] { return directory_->create_file(name, size, fill_with_zeros); },
         std::move(done));
   }
   void replace_file(const std::string& name, Buffer content, Done done) override {
@@ -99,6 +102,8 @@ class DirectFileDisk final : public FileDisk {
 
   Reactor& reactor_;
   FileAccess read_access_;
+  uint64_t large_write_bytes_;
+  uint64_t mean_write_bytes_ = 0;  // A moving average.
   std::unique_ptr<Directory> directory_;
   std::unique_ptr<MappedFile> marker_;
   std::unordered_set<std::string> synced_names_;
@@ -117,6 +122,7 @@ DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
                                std::unique_ptr<MappedFile> marker)
     : reactor_(loop.get_reactor()),
       read_access_(settings.direct_reads ? FileAccess::kDirectRead : FileAccess::kBufferedRead),
+      large_write_bytes_(settings.large_write_bytes),
       directory_(std::move(directory)),
       marker_(std::move(marker)),
       files_(reactor_, *directory_, settings.max_open_files),
@@ -173,6 +179,7 @@ void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
                             length, offset, name, kDiskBlockBytes, kMaxTransferBytes)});
     return;
   }
+  mean_write_bytes_ = ((kMeanWriteWindow - 1) * mean_write_bytes_ + length) / kMeanWriteWindow;
   transfer->memory = write_buffers_.acquire_buffer(length);
   transfer->bytes = {transfer->memory.get(), length};
   char* position = transfer->memory.get();
@@ -373,6 +380,10 @@ void DiskSettings::register_settings(SettingRegistry& registry) {
   registry
       .add("disk_inline_writes", inline_writes,
            "Whether the event loop submits writes itself: less CPU, but a hung disk can stall it.")
+      .is_tunable = false;
+  registry
+      .add("disk_large_write_bytes", large_write_bytes, 0, kMaxTransferBytes,
+           "Mean write size from which new files are allocated without writing zeros.")
       .is_tunable = false;
   registry.add("disk_max_open_files", max_open_files, 1, 1'000'000, "Descriptors to keep open.")
       .is_tunable = false;

@@ -25,6 +25,8 @@ struct DiskSettings {
   // off because a stalled file system journal can then block the loop, and so delay heartbeats.
   // Turn it on for a file system mounted with lazytime (journal/disk-io.md).
   bool inline_writes = false;
+  // While writes average at least this size, a new file is only allocated, not filled with zeros.
+  uint64_t large_write_bytes = uint64_t{64} << 10;
   uint64_t max_open_files = 4096;
 
   void register_settings(SettingRegistry& registry);

@@ -102,6 +102,16 @@ TEST_P(FileDiskTest, AReadDuringAWriteLeavesNoStaleBlockInThePageCache) {
   }
 }
 
+TEST_P(FileDiskTest, AFileCreatedDuringLargeWritesAlsoReadsAsZeros) {
+  const std::string large = make_pattern(size_t{4} << 20);
+  ASSERT_TRUE(create_file("first", large.size()).ok());
+  ASSERT_TRUE(write_bytes("first", 0, large).ok());
+  ASSERT_TRUE(create_file("second", (2 * kBlock) + 1).ok());
+  ASSERT_TRUE(write_bytes("second", 0, make_pattern(kBlock)).ok());
+  EXPECT_TRUE(read_bytes("second", 0, SIZE_MAX) ==
+              make_pattern(kBlock) + std::string(kBlock + 1, '\0'));
+}
+
 TEST_P(FileDiskTest, ANameNeverReadsItsPreviousFile) {
   ASSERT_TRUE(replace_file("a", "first").ok());
   EXPECT_EQ(read_bytes("a", 0, 100), "first");
