@@ -22,7 +22,7 @@ Time to demotion in `monitor_test`, 100 simulated runs each, with late syncs as 
 | Three events in 20 s, at least 1.4 s apart | 5.5, 7.5, 10.0 s | 9.5, 17.0, 37.0 s |
 | Also two events of twice the limit in 10 s (chosen) | 4.0, 5.5, 8.5 s | 7.0, 15.0, 23.5 s |
 
-At 0.4 a second, about a quarter of the runs still miss 10 s. No rule that waits for a second event
+At 0.4 a second, up to a quarter of the runs still miss 10 s. No rule that waits for a second event
 can do much better: 9% of 10 s periods hold fewer than two. Demoting on one event would punish any
 healthy disk for a single stall. The miss costs clients nothing, since a quorum of two and the hedged
 read mask the disk from the first request.

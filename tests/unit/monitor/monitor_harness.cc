@@ -292,6 +292,7 @@ uint32_t Harness::get_max_primary_change_count() const {
 
 std::vector<uint32_t> make_racks(uint32_t rack_count, uint32_t nodes_per_rack) {
   std::vector<uint32_t> racks;
+  racks.reserve(rack_count * nodes_per_rack);
   for (uint32_t node = 0; node < rack_count * nodes_per_rack; ++node) {
     racks.push_back(node % rack_count);
   }

@@ -1,0 +1,8 @@
+# Bugs that tests found in the monitors and in placement
+
+| Found by | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| `GrowsFromSixToTwelveNodesAndBack` | A node had 8% more primaries than its share. | Placement only avoided new peers, so copysets became isolated. | A cost on both sides of 32 peers, and a cap on the groups in one step. |
+| `DetectsOnePercentOfLateSyncs` | At 40 syncs a second, half of the runs took about 10 s or more. | Three events were required, at least 1.4 s apart. | Two severe events suffice, and a normal sample separates events. |
+| A staggered restart of 30 nodes | 13 healthy nodes were marked down. | The cold start ended once a majority had reported. | It lasts while boots keep arriving. |
+| `AColdStartWithSlowLinksMarksNobodyDown` | Groups changed primary twice. | Early backups accused a primary that had not booted yet. | Such accusations are void during a cold start. |
