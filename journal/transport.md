@@ -75,3 +75,16 @@ The worst case is a partition that ends shortly before the timeout, when the bac
 
 When both ends connect at once, both keep the connection of the lower identity, and the other one
 drains for 5 s, so no message is lost.
+
+## In a cluster
+
+Six nodes, 512 requests in flight, 4 KiB, 88% reads, load average 20 to 36: the nodes made 0.3 socket
+writes for each operation, and used 34, 38 and 40 µs of CPU. In the profile, sending was 20%,
+receiving 4% and `epoll` 4%, nearly all in the kernel; no function of the transport reached 0.5%.
+glibc's allocator was about 12%. Preloading tcmalloc gave 29, 34 and 25 µs, and jemalloc 31, 37 and
+25. At 10,000 operations a second there is nothing to batch (1.4 writes for each), and an operation
+costs 130 to 160 µs.
+
+An idle node with about 30 peers wakes 177 times a second, and used 1.8% of a core at a load average
+of 45, against a target of 1.5%. Half of that is sending, receiving and waking. Delaying control
+messages to batch the wake-ups was not tried, because it would slow peering and elections too.
