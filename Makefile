@@ -1,9 +1,10 @@
 # The entry points for building, trying, testing and packaging Picket on Debian 12.
 # docs/development.md describes each target.
 
-BUILD_PACKAGES := g++ cmake ninja-build pkgconf ccache mold protobuf-compiler libprotobuf-dev \
-  libboost1.81-dev libcli11-dev libcsv-dev libfmt-dev libisal-dev libpugixml-dev librocksdb-dev \
-  libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev
+BUILD_PACKAGES := g++ cmake ninja-build pkgconf ccache mold protobuf-compiler libboost1.81-dev \
+  libcli11-dev libcsv-dev libfmt-dev libgoogle-perftools-dev libisal-dev libprotobuf-dev \
+  libpugixml-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev \
+  libxxhash-dev nlohmann-json3-dev zlib1g-dev
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3 python3-matplotlib shellcheck
 TEST_PACKAGES := libclang-rt-19-dev libgtest-dev libgmock-dev librapidcheck-dev nftables prometheus \
   python3-pytest python3-pytest-xdist spin
