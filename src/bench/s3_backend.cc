@@ -100,8 +100,9 @@ class S3Backend final : public AsioBackend {
         options.rate > 0 ? 0 : options.concurrency / options.client_count;
     auto pool = HttpPool::create(get_context(), options.endpoints,
                                  std::max<size_t>(options.connection_count, closed_loop_count + 1));
-    if (pool.ok()) pool_ = *std::move(pool);
-    return pool.status();
+    if (!pool.ok()) return pool.status();
+    pool_ = *std::move(pool);
+    return {};
   }
 
   void connect(StatusCallback done) override {
