@@ -130,7 +130,7 @@ void Backup::send_rejection(uint64_t round) {
   proto::AppendRejected& rejection =
       *replica_.add_message(primary_, Delivery::kData).mutable_append_rejected();
   rejection.set_round(round);
-  replica_.fill_position(*rejection.mutable_position());
+  replica_.fill_position(*rejection.mutable_position(), receiver_.get_matched_sequence());
 }
 
 }  // namespace picket

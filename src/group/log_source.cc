@@ -22,16 +22,16 @@ std::optional<uint64_t> LogSource::match_or_offer_snapshot(NodeId receiver,
                                                            uint64_t round) {
   const GroupLog& log = replica_.get_log();
   const Version last{Epoch{position.last_epoch()}, position.last_sequence()};
-  const Version commit{Epoch{position.commit_epoch()}, position.commit_sequence()};
+  const Version matched{Epoch{position.matched_epoch()}, position.matched_sequence()};
   if (!position.needs_snapshot()) {
     if (log.contains(last)) return last.sequence;
-    if (log.contains(commit)) return commit.sequence;
+    if (log.contains(matched)) return matched.sequence;
   }
   proto::SnapshotOffer& offer =
       *replica_.add_message(receiver, Delivery::kData).mutable_snapshot_offer();
   offer.set_round(round);
   // Committed entries differ only after an accepted loss, or a fault outside the fault model.
-  offer.set_rebuild(commit.sequence >= log.get_base_sequence() && !log.contains(commit));
+  offer.set_rebuild(matched.sequence >= log.get_base_sequence() && !log.contains(matched));
   return std::nullopt;
 }
 

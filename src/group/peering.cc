@@ -47,9 +47,9 @@ void Peering::on_message(Member sender, const proto::GroupMessage& message,
   if (message.has_snapshot_offer()) receiver_->on_snapshot_offer(message.snapshot_offer(), true);
   if (message.has_snapshot_page()) receiver_->on_snapshot_page(message.snapshot_page());
   if (!message.has_append()) return;
-  const Version previous_last = replica_.get_log().get_last_version();
+  const uint64_t previous_sequence = receiver_->get_matched_sequence();
   receiver_->on_append(message.append(), bodies);
-  if (replica_.get_log().get_last_version() != previous_last) request_copy();
+  if (receiver_->get_matched_sequence() != previous_sequence) request_copy();
 }
 
 void Peering::record_reply(Member sender, const proto::QueryReply& reply) {
@@ -113,7 +113,8 @@ void Peering::request_copy() {
     advance_phase();
   } else if (receiver_) {
     proto::GroupMessage& message = replica_.add_message(receiver_->get_source(), Delivery::kData);
-    replica_.fill_position(*message.mutable_copy_request()->mutable_position());
+    replica_.fill_position(*message.mutable_copy_request()->mutable_position(),
+                           receiver_->get_matched_sequence());
   }
 }
 

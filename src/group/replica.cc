@@ -121,13 +121,14 @@ void Replica::trim_history(uint64_t replicated_sequence, std::optional<uint64_t>
   if (expired_sequence != 0) context_.store.trim_requests(group_, expired_sequence);
 }
 
-void Replica::fill_position(proto::LogPosition& position) const {
+void Replica::fill_position(proto::LogPosition& position, uint64_t matched_sequence) const {
   const Version last = log_.get_last_version();
-  const Version commit = log_.get_version_at(log_.get_commit_sequence());
+  const Version matched =
+      log_.get_version_at(std::max(log_.get_commit_sequence(), matched_sequence));
   position.set_last_epoch(to_number(last.epoch));
   position.set_last_sequence(last.sequence);
-  position.set_commit_epoch(to_number(commit.epoch));
-  position.set_commit_sequence(commit.sequence);
+  position.set_matched_epoch(to_number(matched.epoch));
+  position.set_matched_sequence(matched.sequence);
   position.set_needs_snapshot(needs_snapshot_);
 }
 

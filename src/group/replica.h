@@ -42,7 +42,8 @@ class Replica {
   // Forgets old requests, and the entries up to `replicated_sequence` or beyond the retention.
   // Entries after `pinned_sequence` are retained for longer.
   void trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence);
-  void fill_position(proto::LogPosition& position) const;
+  // The log is known to equal that of the position's receiver up to `matched_sequence`.
+  void fill_position(proto::LogPosition& position, uint64_t matched_sequence) const;
 
   // Replaces everything with the staged snapshot. Until `done`, is_installing() is true and the
   // log must not change.
