@@ -265,8 +265,8 @@ void Transport::on_connect_failed(Link& link, const Status& reason, bool refused
   link.next_connect_time = Reactor::get_time() + link.backoff;
   link.pending.consume_bytes(link.pending.size());
   report_loss(get_endpoint(link.peer), refused);
-  if (refused) link.remaining_probe_count = 0;
-  if (link.remaining_probe_count > 0 && --link.remaining_probe_count > 0) schedule_connect(link);
+  link.remaining_probe_count = refused ? 0 : std::max(link.remaining_probe_count - 1, 0);
+  if (link.remaining_probe_count > 0) schedule_connect(link);
 }
 
 void Transport::on_established(Connection& connection) {
