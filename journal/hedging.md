@@ -11,9 +11,9 @@ is the wrong reaction when the cause is overload.
 
 | Question | Options | Choice |
 | --- | --- | --- |
-| When to hedge | A fixed delay; a percentile for each node; one percentile for all nodes | One running p95, at least 2 ms. A fixed delay hedges everything under overload. A slow node would teach its own percentile that slow is normal, and with 600 nodes each has few samples. |
-| How to estimate it | A histogram; a stepping estimate | Steps of +9.5% and -0.5%. A read that waited 1 s for a failover moves it by one step. |
-| Budget | 10% of reads; the same, with winners refunded | Refunded. A silent rack of three affects a third of all reads, and a plain 10% budget would leave most of them waiting. |
+| When to hedge | A fixed delay; a percentile for each node; one percentile for all nodes | One running p98, at least 2 ms. A fixed delay hedges everything under overload. A slow node would teach its own percentile that slow is normal, and with 600 nodes each has few samples. |
+| How to estimate it | A histogram; a stepping estimate | Steps of +12% and -0.25%. A read that waited 1 s for a failover moves it by one step. |
+| Budget | 5% of reads; the same, with winners refunded | Refunded. A silent rack of three affects a third of all reads, and a plain 5% budget would leave most of them waiting. |
 | Known bad primary | Keep the delay; hedge at once | At once, after two lost races or a broken connection. The primary is still asked, so its first prompt answer ends this state. |
 | Body | From both backups; from one | From one, chosen at random unless one is marked slow or unresponsive. |
 
@@ -34,7 +34,13 @@ groups of node 0. The scripted nodes do not queue, so the last row shows the add
 | 10% of reads 300 ms late | off | 300.8 | 0 | 1.002 |
 | 10% of reads 300 ms late | on | 2.90 | 0 | 1.007 |
 | Every node 40 to 60 ms | off | 59.8 | 0 | 1.000 |
-| Every node 40 to 60 ms | on | 59.8 | 0 | 1.116 |
+| Every node 40 to 60 ms | on | 59.8 | 0 | 1.057 |
+
+The first version used p95 and a budget of 10%. It gave the same latencies in this table, and 1.116
+messages in the last row. On six real nodes at saturation (128 requests in flight, 12% writes, a
+machine with a load average near 35), three alternating runs gave 119, 127 and 122 thousand requests
+a second with p95, 140, 147 and 123 with p98, and 146, 137 and 118 without hedging: within the noise.
+Both versions hedged 4 to 6% of requests there, and most hedges won, so the stalls were real.
 
 ## Wrong first versions
 

@@ -32,12 +32,12 @@ class Budget {
   TimePoint refill_time_{};
 };
 
-// Tracks the 95th percentile of a latency in constant space: the estimate rests where 1 step up
-// balances 19 steps down. One outlier moves it by one step, however large the outlier is.
+// Tracks the 98th percentile of a latency in constant space: the estimate rests where 1 step up
+// balances 49 steps down. One outlier moves it by one step, however large the outlier is.
 class LatencyPercentile {
  public:
   void add_sample(Duration latency) {
-    estimate_ += latency > estimate_ ? estimate_ * 19 / 200 : -estimate_ / 200;
+    estimate_ += latency > estimate_ ? estimate_ * 49 / 400 : -estimate_ / 400;
     estimate_ = std::clamp<Duration>(estimate_, kMinimum, kMaximum);
   }
   [[nodiscard]] Duration get_estimate() const { return estimate_; }

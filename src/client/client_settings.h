@@ -19,7 +19,7 @@ struct ClientSettings {
 
   bool hedged_reads = true;
   Duration hedge_min_delay = std::chrono::milliseconds(2);
-  double hedge_budget = 0.1;
+  double hedge_budget = 0.05;
 
   uint64_t cache_bytes = uint64_t{64} << 20;
   bool share_validations = true;
