@@ -53,8 +53,11 @@ void Compactor::update() {
 // A small, busy store may hold more: most of its bodies are replaced before they would be moved.
 uint64_t Compactor::get_allowed_garbage_bytes() const {
   const StoreSettings& settings = context_.settings;
-  const double share = settings.max_space_amplification - 1;
-  return std::max({static_cast<uint64_t>(static_cast<double>(pool_.get_live_bytes()) * share),
+  const auto excess_bytes = static_cast<uint64_t>(static_cast<double>(pool_.get_live_bytes()) *
+                                                  (settings.max_space_amplification - 1));
+  // Spares and dead segments take turns, so their sum is about constant.
+  const uint64_t overhead_bytes = context_.index->get_disk_bytes() + (7 * pool_.get_segment_size());
+  return std::max({excess_bytes - std::min(overhead_bytes, excess_bytes / 2),
                    std::min(pool_.get_recent_write_bytes() * 2, settings.burst_garbage_bytes),
                    pool_.get_segment_size()});
 }

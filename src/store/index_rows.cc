@@ -17,14 +17,13 @@ uint64_t read_number(std::string_view bytes) {
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
 }
 
-// Returns the first key after all that start with `prefix`, whose first byte is a RowKind.
+}  // namespace
+
 std::string make_prefix_end(std::string prefix) {
   while (prefix.back() == '\xff') prefix.pop_back();
   prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
   return prefix;
 }
-
-}  // namespace
 
 void assign_row_key(std::string& row_key, RowKind kind, uint64_t owner, std::string_view suffix) {
   row_key.reserve(kRowPrefixBytes + suffix.size());

@@ -49,6 +49,8 @@ struct RowRange {
   std::string end;
 };
 
+// Returns the first key after all that start with `prefix`, whose first byte is a RowKind.
+std::string make_prefix_end(std::string prefix);
 RowRange make_row_range(RowKind kind);
 RowRange make_row_range(RowKind kind, TableId table, std::string_view start_after = {},
                         std::string_view prefix = {});

@@ -48,12 +48,9 @@ void SegmentPool::load(SegmentMap segments, const disk_format::LogTail& tail,
 void SegmentPool::on_tick() {
   previous_tick_write_bytes_ = std::exchange(tick_write_bytes_, 0);
   recent_write_bytes_ = recent_write_bytes_ * 19 / 20;
+  may_remove_spares_ = true;
   query_space();
   maintain_files();
-  if (!is_busy_ && get_spare_bytes() > 0 &&
-      get_spare_bytes() - segments_.rbegin()->second.size >= get_spare_limit()) {
-    remove_last_spare();
-  }
 }
 
 const Segment* SegmentPool::find_readable(BodyLocation location, uint64_t size) const {
@@ -213,8 +210,7 @@ uint64_t SegmentPool::get_spare_target() const {
 
 // A checkpoint releases many files at once. Keeping them saves the creation of as many.
 uint64_t SegmentPool::get_spare_limit() const {
-  return std::max(get_spare_target(),
-                  std::min(recent_write_bytes_, context_.settings.checkpoint_bytes));
+  return std::max(get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()));
 }
 
 uint64_t SegmentPool::get_unallocated_bytes(uint64_t reclaimed_bytes) const {
@@ -265,6 +261,9 @@ void SegmentPool::maintain_files() {
     dispose_of_file(file);
   } else if (required_bytes_ != 0 || get_spare_bytes() < get_spare_target()) {
     create_spare();
+  } else if (may_remove_spares_ &&
+             get_spare_bytes() - segments_.rbegin()->second.size >= get_spare_limit()) {
+    remove_last_spare();
   }
 }
 
@@ -345,6 +344,7 @@ void SegmentPool::add_spare(SegmentName name, uint64_t size) {
   segment_bytes_ += size;
   next_id_ = name.id + 1;
   required_bytes_ = 0;
+  may_remove_spares_ = false;  // A frame may be waiting for this one.
 }
 
 void SegmentPool::finish_operation(const char* operation, const Status& status) {

@@ -131,6 +131,7 @@ class SegmentPool {
   // An assumption until the first query returns. A creation that fails corrects it too.
   DiskSpace disk_space_{uint64_t{1} << 30, uint64_t{1} << 30};
   bool is_busy_ = false;
+  bool may_remove_spares_ = false;
   bool is_querying_ = false;
 };
 

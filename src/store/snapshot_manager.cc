@@ -4,7 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/test_hooks.h"
-#include "store/table_scanner.h"
+#include "store/page_reader.h"
 
 namespace picket {
 namespace {
@@ -78,7 +78,7 @@ void SnapshotManager::read_snapshot(SnapshotId id, const std::string& start_afte
   query_snapshot<RecordPage>(
       id,
       [start_after, byte_limit = context_.settings.page_bytes](IndexReader& reader, TableId table) {
-        return read_page(reader, {make_row_range(RowKind::kObject, table, start_after)}, SIZE_MAX,
+        return read_page(reader, RowKind::kObject, {table}, {.start_after = start_after},
                          byte_limit);
       },
       std::move(done));

@@ -73,6 +73,9 @@ struct ScanRequest {
   std::string prefix;
   std::string start_after;
   uint32_t limit = 0;
+  // If set, keys that are equal up to and including the first delimiter after `prefix` count as
+  // one: the scan returns the first of them and skips the others.
+  std::string delimiter;
 };
 
 // At most about 1 MiB. `truncated` implies that `records` is not empty.

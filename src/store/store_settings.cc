@@ -37,7 +37,7 @@ void StoreSettings::register_settings(SettingRegistry& registry) {
   registry.add("store_page_bytes", page_bytes, 1, uint64_t{1} << 20,
                "Size at which a page of a scan or a snapshot ends");
   registry.add("store_max_space_amplification", max_space_amplification, 1.05, 10.0,
-               "Ratio of segment bytes to live bytes above which compaction runs");
+               "Ratio of disk space to live bytes above which compaction runs");
   registry.add("store_burst_garbage_bytes", burst_garbage_bytes, 0, kMaxBytes,
                "Dead bytes that a store may hold while it is busy, however few are live");
   registry.add("store_probe_interval_ms", probe_interval, 10, 60'000,

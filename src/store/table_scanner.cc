@@ -1,51 +1,15 @@
 #include "store/table_scanner.h"
 
-#include <algorithm>
-#include <map>
-
 #include "base/test_hooks.h"
+#include "store/page_reader.h"
 
 namespace picket {
 namespace {
 
 constexpr size_t kMaxVerifiedRows = 4096;
 constexpr size_t kMaxVerifyReads = 4;
-constexpr uint64_t kRecordOverheadBytes = 40;
-
-uint64_t estimate_bytes(const proto::ObjectRecord& record) {
-  return record.key().size() + record.attributes().size() + kRecordOverheadBytes;
-}
 
 }  // namespace
-
-Result<RecordPage> read_page(IndexReader& reader, const std::vector<RowRange>& ranges,
-                             size_t record_limit, uint64_t byte_limit) {
-  // The first records so far. Once one is left out, each later range stops at its key, so that
-  // merging n ranges reads about log(n) pages and not n.
-  std::map<std::string, proto::ObjectRecord, std::less<>> records;
-  std::optional<std::string> end_key;
-  uint64_t bytes = 0;
-  for (const RowRange& range : ranges) {
-    const Status status = scan_rows<disk_format::ObjectRow>(
-        reader, range, [&](std::string_view row_key, const disk_format::ObjectRow& row) {
-          const std::string_view key = get_row_suffix(row_key);
-          if (end_key && key >= *end_key) return false;
-          const auto [item, is_new] = records.emplace(key, make_object_record(row_key, row));
-          if (is_new) bytes += estimate_bytes(item->second);
-          while (records.size() > record_limit || (bytes > byte_limit && records.size() > 1)) {
-            auto last = records.extract(std::prev(records.end()));
-            bytes -= estimate_bytes(last.mapped());
-            end_key = std::move(last.key());
-          }
-          return true;
-        });
-    if (!status.ok()) return status;
-  }
-  RecordPage page{.truncated = end_key.has_value()};
-  page.records.reserve(records.size());
-  for (auto& [key, record] : records) page.records.push_back(std::move(record));
-  return page;
-}
 
 std::vector<TableId> TableScanner::find_tables(const std::vector<GroupId>& groups) const {
   std::vector<TableId> tables;
@@ -56,26 +20,20 @@ std::vector<TableId> TableScanner::find_tables(const std::vector<GroupId>& group
 
 void TableScanner::scan_groups(RowKind kind, ScanRequest request, Store::Done<RecordPage> done) {
   std::vector<TableId> tables = find_tables(request.groups);
-  writer_.wait_until_written([this, kind, request = std::move(request), tables = std::move(tables),
-                              done] {
-    std::vector<RowRange> ranges;
-    for (const TableId table : tables) {
-      if (table == 0) continue;
-      ranges.push_back(make_row_range(kind, table, request.start_after, request.prefix));
-    }
-    context_.run_index_job(
-        kind == RowKind::kObject ? Runtime::kUnorderedQueue : kMaintenanceQueue,
-        [this, ranges = std::move(ranges), limit = request.limit == 0 ? SIZE_MAX : request.limit,
-         byte_limit = context_.settings.page_bytes] {
-          return read_page(*context_.index, ranges, limit, byte_limit);
-        },
-        [=, this](Result<RecordPage> page) {
-          if (find_tables(request.groups) == tables) return done(std::move(page));
-          // The scan may have seen a table whose rows were being removed.
-          PICKET_COVER("store_scan_raced_with_install");
-          scan_groups(kind, request, done);
-        });
-  });
+  writer_.wait_until_written(
+      [this, kind, request = std::move(request), tables = std::move(tables), done] {
+        context_.run_index_job(
+            kind == RowKind::kObject ? Runtime::kUnorderedQueue : kMaintenanceQueue,
+            [=, this, byte_limit = context_.settings.page_bytes] {
+              return read_page(*context_.index, kind, tables, request, byte_limit);
+            },
+            [=, this](Result<RecordPage> page) {
+              if (find_tables(request.groups) == tables) return done(std::move(page));
+              // The scan may have seen a table whose rows were being removed.
+              PICKET_COVER("store_scan_raced_with_install");
+              scan_groups(kind, request, done);
+            });
+      });
 }
 
 struct TableScanner::Verification {

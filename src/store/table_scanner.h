@@ -10,10 +10,6 @@
 
 namespace picket {
 
-// Returns the first records of the union of `ranges`. It blocks.
-Result<RecordPage> read_page(IndexReader& reader, const std::vector<RowRange>& ranges,
-                             size_t record_limit, uint64_t byte_limit);
-
 class TableScanner {
  public:
   TableScanner(StoreContext& context, SegmentPool& pool, IndexWriter& writer, GroupTable& groups)

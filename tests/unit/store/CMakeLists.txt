@@ -1,0 +1,1 @@
+picket_add_test(store picket_store picket_disk picket_test_support)

@@ -1,0 +1,375 @@
+// Scripted scenarios for the store: damage, full and slow disks, compaction and scans.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include "store/index_rows.h"
+#include "unit/store/simulated_store.h"
+
+namespace picket::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr GroupId kGroup{1};
+constexpr GroupId kOtherGroup{2};
+
+class StoreTest : public testing::Test, protected SimulatedStore {
+ protected:
+  StoreTest() { restart(); }
+
+  // Returns when the entry is durable. Its predecessors are committed.
+  proto::LogEntry append_entry(GroupId group, proto::EntryType type, const std::string& name,
+                               uint32_t size = 0) {
+    const uint64_t sequence = ++last_sequences_[group];
+    proto::LogEntry entry = make_entry(type, make_key(name), {Epoch{1}, sequence}, size);
+    wait_for_position(store->append(group, entry, make_entry_body(entry), sequence - 1));
+    return entry;
+  }
+
+  proto::LogEntry put_object(GroupId group, const std::string& name, uint32_t size = 3000) {
+    proto::LogEntry entry = append_entry(group, proto::ENTRY_PUT, name, size);
+    store->apply(group, entry, {});
+    return entry;
+  }
+
+  void delete_object(const std::string& name) {
+    store->apply(kGroup, append_entry(kGroup, proto::ENTRY_DELETE, name), {});
+  }
+
+  void expect_body(const proto::LogEntry& entry) {
+    const ReadResult result = read_object(kGroup, entry.object().key());
+    ASSERT_TRUE(result.body);
+    EXPECT_EQ(result.body->view(), make_body(entry.object()).view());
+  }
+
+  void apply_recovered_entries() {
+    for (const RecoveredGroup& group : recovered.groups) {
+      for (const RecoveredEntry& entry : group.log) store->apply(group.group, entry.entry, {});
+    }
+  }
+
+  // Returns the number of objects that fit.
+  int fill_store() {
+    int count = 0;
+    for (; store->get_available_bytes() > 3000; ++count) put_object(kGroup, std::to_string(count));
+    return count;
+  }
+
+  std::vector<std::string> scan_names(ScanRequest request) {
+    std::vector<std::string> names;
+    for (const auto& record : read_pages([&](const std::string& start_after, auto done) {
+           request.start_after = start_after;
+           store->scan(request, done);
+         })) {
+      names.push_back(record.key().substr(kStorageKeyPrefixBytes));
+    }
+    return names;
+  }
+
+ private:
+  std::map<GroupId, uint64_t> last_sequences_;
+};
+
+TEST_F(StoreTest, EmptyStoreTakesTwoSegmentsAndOnlyProbes) {
+  settings = {};
+  stop_process();
+  disk.wipe();
+  EXPECT_EQ(restart().position, 0);
+  wait_for_position(store->write_boot_record({5, NodeId{3}, 2, BootId{9}}));
+  world.run_for(10s);
+  EXPECT_LE(disk.get_used_bytes(), 17 << 20);
+  const uint64_t written_bytes = disk.get_written_bytes();
+  world.run_for(10s);
+  EXPECT_EQ(disk.get_written_bytes() - written_bytes, 20 * kDiskBlockBytes);
+  EXPECT_GE(store->get_disk_report().sync_count(), 2);
+  EXPECT_GE(store->get_disk_report().read_count(), 2);
+  EXPECT_EQ(restart().boot.boot_id, BootId{9});
+}
+
+TEST_F(StoreTest, StalledWriteDelaysNoReadAndShowsInTheReport) {
+  const proto::LogEntry entry = put_object(kGroup, "a");
+  disk.conditions.write_latency = {300ms, 300ms};
+  const StorePosition position = store->set_rolled_back(kOtherGroup, false);
+  world.run_for(200ms);
+  expect_body(entry);
+  EXPECT_LT(store->get_durable_position(), position);
+  EXPECT_GE(store->get_disk_report().sync_max_us(), 200'000);
+}
+
+TEST_F(StoreTest, SecondReadIsAnsweredAtOnce) {
+  const proto::LogEntry entry = put_object(kGroup, "a");
+  expect_body(entry);
+  std::vector<bool> has_body;
+  for (const Version known_version : {Version{}, get_version(entry.object())}) {
+    store->read(kGroup, entry.object().key(), true, known_version,
+                [&](Result<ReadResult> result) { has_body.push_back(result->body.has_value()); });
+  }
+  EXPECT_THAT(has_body, ElementsAre(true, false));
+}
+
+TEST_F(StoreTest, FailedSyncStopsTheStoreAndConfirmsNothing) {
+  put_object(kGroup, "a");
+  bool is_confirmed = false;
+  listener.on_durable = [&] { is_confirmed = true; };
+  restart();
+  world.run_for(100ms);
+  disk.conditions.write_failure_probability = 1;
+  store->set_rolled_back(kGroup, true);
+  world.run_for(1s);
+  EXPECT_THAT(exit_error, HasSubstr("cannot write its log"));
+  EXPECT_FALSE(is_confirmed);
+}
+
+TEST_F(StoreTest, DamagedFrameRollsBackOnlyItsGroupUntilCleared) {
+  append_entry(kGroup, proto::ENTRY_PUT, "first", 100);
+  append_entry(kGroup, proto::ENTRY_PUT, "damaged", 100);
+  append_entry(kOtherGroup, proto::ENTRY_PUT, "other", 100);
+  append_entry(kGroup, proto::ENTRY_PUT, "last", 100);
+  ASSERT_EQ(disk.corrupt_occurrences("damaged"), 1);
+  for (int count = 0; count < 2; ++count) {
+    restart();
+    EXPECT_FALSE(recovered.damaged);
+    EXPECT_TRUE(recovered.groups.at(0).rolled_back);
+    EXPECT_EQ(recovered.groups.at(0).log.size(), 1);
+    EXPECT_FALSE(recovered.groups.at(1).rolled_back);
+    EXPECT_EQ(recovered.groups.at(1).log.size(), 1);
+  }
+  wait_for_position(store->set_rolled_back(kGroup, false));
+  EXPECT_FALSE(restart().groups.at(0).rolled_back);
+}
+
+TEST_F(StoreTest, DamageToTheLastFrameOfAnIdleStoreIsNoTornTail) {
+  append_entry(kGroup, proto::ENTRY_PUT, "damaged", 100);
+  world.run_for(1s);
+  ASSERT_EQ(disk.corrupt_occurrences("damaged"), 1);
+  EXPECT_TRUE(restart().groups.at(0).rolled_back);
+}
+
+TEST_F(StoreTest, DamagedBodyIsMissingIfCommittedAndRollsBackIfNot) {
+  const proto::LogEntry committed = append_entry(kGroup, proto::ENTRY_PUT, "a", 100);
+  const proto::LogEntry uncommitted = append_entry(kOtherGroup, proto::ENTRY_PUT, "b", 100);
+  append_entry(kGroup, proto::ENTRY_NO_OP, "");
+  disk.corrupt_occurrences(make_body(committed.object()).view());
+  disk.corrupt_occurrences(make_body(uncommitted.object()).view());
+  restart();
+  EXPECT_FALSE(recovered.groups.at(0).rolled_back);
+  EXPECT_TRUE(recovered.groups.at(1).rolled_back);
+  EXPECT_TRUE(recovered.groups.at(1).log.empty());
+  apply_recovered_entries();
+  EXPECT_FALSE(store->is_missing_body_count_exact(kGroup));
+  wait_until([&] { return store->is_missing_body_count_exact(kGroup); });
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 1);
+
+  wait_for_call([&](auto done) {
+    store->restore_body(kGroup, committed.object(), make_body(committed.object()), done);
+  });
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 0);
+  restart();
+  apply_recovered_entries();
+  expect_body(committed);
+}
+
+TEST_F(StoreTest, VerificationCountsADamagedBodyAcrossRestarts) {
+  const proto::LogEntry entry = put_object(kGroup, "a", 100);
+  put_object(kGroup, "b");
+  expect_body(entry);
+  write_checkpoint();
+  disk.corrupt_occurrences(make_body(entry.object()).view());
+  EXPECT_EQ(verify_bodies(kGroup), 1);
+  EXPECT_FALSE(read_object(kGroup, entry.object().key()).body);
+  world.run_for(1s);
+  EXPECT_TRUE(restart().groups.at(0).log.empty());
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 1);
+}
+
+TEST_F(StoreTest, RemovedSegmentFileBecomesMissingBodies) {
+  for (int index = 0; index < 40; ++index) put_object(kGroup, std::to_string(index));
+  write_checkpoint();
+  stop_process();
+  sim::DiskImage image = disk.get_image();
+  image.erase(image.begin());
+  disk.restore_image(image);
+  EXPECT_FALSE(restart().groups.at(0).rolled_back);
+  EXPECT_FALSE(store->is_missing_body_count_exact(kGroup));
+  wait_until([&] { return store->is_missing_body_count_exact(kGroup); });
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 16);
+}
+
+TEST_F(StoreTest, CorruptIndexStopsOnceAndKeepsIdentityAndSegments) {
+  wait_for_position(store->write_boot_record({5, NodeId{3}, 2, BootId{9}}));
+  const proto::LogEntry entry = put_object(kGroup, "a", 100);
+  write_checkpoint();
+  const StorePosition position = store->get_durable_position();
+  index_state.is_corrupt = true;
+  Status status;
+  store->read(kGroup, make_key("b"), true, {},
+              [&](const auto& result) { status = result.status(); });
+  world.run_for(1s);
+  EXPECT_EQ(status.code(), StatusCode::kCorruption);
+  EXPECT_THAT(exit_error, HasSubstr("the index is corrupt"));
+  index_state.is_corrupt = false;  // The next start does not read the damaged part.
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(restart().damaged);
+    EXPECT_TRUE(recovered.groups.empty());
+    EXPECT_EQ(recovered.boot.incarnation, 2);
+    EXPECT_GT(recovered.position, position);
+    world.run_for(10s);
+  }
+  wait_for_position(store->write_boot_record({5, NodeId{3}, 2, BootId{10}}));
+  EXPECT_FALSE(restart().damaged);
+  EXPECT_EQ(disk.corrupt_occurrences(make_body(entry.object()).view()), 1);
+}
+
+TEST_F(StoreTest, SegmentsOfALostIndexGiveWayToNewData) {
+  settings.capacity_bytes = 2 << 20;
+  const int count = fill_store();
+  write_checkpoint();
+  stop_process();
+  index_state = {};
+  ASSERT_TRUE(restart().damaged);
+  for (int index = 0; index < count * 3 / 4; ++index)
+    put_object(kOtherGroup, std::to_string(index));
+  EXPECT_LE(disk.get_used_bytes(), settings.capacity_bytes + 2 * kDiskBlockBytes);
+}
+
+TEST_F(StoreTest, UnknownFormatVersionsAreRefused) {
+  put_object(kGroup, "a");
+  world.run_for(1s);
+  stop_process();
+  const sim::DiskImage original = disk.get_image();
+  for (const std::string& name : {original.begin()->first, std::string("store-state")}) {
+    sim::DiskImage image = original;
+    std::string block(image[name].blocks.at(0).view());
+    block[16] = 2;
+    const uint64_t checksum =
+        XXH3_64bits_withSeed(&block[8], get_sealed_length(block) - 8,
+                             parse_segment_name(name).value_or(SegmentName{}).salt);
+    std::memcpy(block.data(), &checksum, sizeof(checksum));
+    image[name].blocks[0] = Buffer::from_string(block);
+    disk.restore_image(image);
+    EXPECT_THAT(try_open().message(), HasSubstr(name + " has format version 2"));
+  }
+  disk.restore_image(original);
+  disk_format::Checkpoint checkpoint;
+  checkpoint.set_format_version(2);
+  index_state.entries[make_row_key(RowKind::kCheckpoint, 0)] = checkpoint.SerializeAsString();
+  EXPECT_THAT(try_open().message(), HasSubstr("the index has format version 2"));
+}
+
+TEST_F(StoreTest, CompactionBoundsSpaceAndKeepsAnUnappliedEntry) {
+  const proto::LogEntry unapplied = append_entry(kOtherGroup, proto::ENTRY_PUT, "waiting", 5000);
+  const std::string first_file = disk.get_image().begin()->first;
+  sim::Random random(1);
+  std::map<std::string, proto::LogEntry> entries;
+  for (int count = 0; count < 10'000; ++count) {
+    const std::string name = std::to_string(random.draw_index(1000));
+    entries[name] = put_object(kGroup, name, 6000);
+  }
+  world.run_for(60s);
+  EXPECT_LE(disk.get_used_bytes(), entries.size() * 6000 * 3 / 2);
+  EXPECT_FALSE(disk.get_image().contains(first_file));
+  const uint64_t moved_bytes = get_metric("store_compacted_bytes_total");
+  world.run_for(60s);
+  EXPECT_EQ(get_metric("store_compacted_bytes_total"), moved_bytes);
+  restart();
+  EXPECT_EQ(recovered.groups.at(1).log.at(0).body.view(), make_body(unapplied.object()).view());
+  apply_recovered_entries();
+  for (const auto& [name, entry] : entries) expect_body(entry);
+}
+
+TEST_F(StoreTest, CompactionObeysItsRate) {
+  for (int index = 0; index < 4000; ++index) put_object(kGroup, std::to_string(index), 4000);
+  world.run_for(120s);
+  store->set_compaction_rate(1 << 20);
+  const uint64_t read_bytes = disk.get_read_bytes();
+  const Duration start_time = world.get_time();
+  for (int index = 0; index < 4000; index += 40) delete_object(std::to_string(index));
+  settings.max_space_amplification = 1.05;
+  world.run_for(2s - (world.get_time() - start_time));
+  EXPECT_GT(disk.get_read_bytes() - read_bytes, 1 << 20);
+  EXPECT_LT(disk.get_read_bytes() - read_bytes, 3 << 20);
+}
+
+TEST_F(StoreTest, FullStoreRestartsDeletesAndAcceptsPutsAgain) {
+  settings.capacity_bytes = 2 << 20;
+  int count = fill_store();
+  for (int round = 0; round < 5; ++round) {
+    restart();
+    apply_recovered_entries();
+    world.run_for(10s);
+    count = std::max(count, fill_store());
+  }
+  EXPECT_TRUE(read_object(kGroup, make_key("1")).body);
+  for (int index = 0; index < 2000; ++index) delete_object("absent");
+  for (int index = 0; index < count; index += 2) delete_object(std::to_string(index));
+  wait_until([&] { return store->get_available_bytes() > settings.capacity_bytes / 16; });
+  EXPECT_LE(disk.get_used_bytes(), settings.capacity_bytes + 2 * kDiskBlockBytes);
+}
+
+TEST_F(StoreTest, FileSystemThatAnotherProgramFilledStillAllowsDeletes) {
+  for (int index = 0; index < 500; ++index) put_object(kGroup, std::to_string(index), 3950);
+  world.run_for(30s);
+  disk.conditions.capacity_bytes = disk.get_used_bytes();
+  restart();
+  apply_recovered_entries();
+  world.run_for(1s);
+  EXPECT_EQ(store->get_available_bytes(), 0);
+  put_object(kGroup, "in flight");
+  for (int index = 0; index < 500; index += 2) delete_object(std::to_string(index));
+  wait_until([&] { return store->get_available_bytes() > 0; });
+  EXPECT_TRUE(read_object(kGroup, make_key("499")).body);
+}
+
+TEST_F(StoreTest, BodyLargerThanASegmentGetsItsOwn) {
+  const proto::LogEntry entry = put_object(kGroup, "large", kMaxBodyBytes);
+  restart();
+  apply_recovered_entries();
+  expect_body(entry);
+}
+
+TEST_F(StoreTest, ScanMergesGroupsAndCollapsesCommonPrefixes) {
+  for (int index = 10; index < 60; ++index) {
+    put_object(index % 3 == 0 ? kGroup : kOtherGroup, fmt::format("p/dir/{}", index), 1);
+  }
+  for (const char* name : {"a", "p/b", "p/e/1", "q"}) put_object(kGroup, name, 1);
+  for (const char* name : {"p/a", "p/dir0", "p/e/0"}) put_object(kOtherGroup, name, 1);
+  EXPECT_THAT(scan_names({{kGroup, kOtherGroup}, make_key("p/"), "", 100, "/"}),
+              ElementsAre("p/a", "p/b", "p/dir/10", "p/dir0", "p/e/0"));
+  EXPECT_THAT(scan_names({{kGroup, kOtherGroup, GroupId{7}}, make_key("p/e"), "", 1}),
+              ElementsAre("p/e/0", "p/e/1"));
+  EXPECT_EQ(scan_names({{kGroup, kOtherGroup}, "", "", 7}).size(), 57);
+}
+
+TEST_F(StoreTest, DigestDependsOnRecordsButNotOnBodies) {
+  const auto compute_digest = [&](GroupId group) {
+    const SnapshotId snapshot = store->open_snapshot(group);
+    const auto digest =
+        wait_for_result<GroupDigest>([&](auto done) { store->compute_digest(snapshot, done); });
+    store->close_snapshot(snapshot);
+    return std::pair(digest.object_count, digest.digest);
+  };
+  const proto::LogEntry entry = put_object(kGroup, "a");
+  wait_for_position(store->append(kOtherGroup, entry, std::nullopt, 1));
+  store->apply(kOtherGroup, entry, {});
+  EXPECT_EQ(compute_digest(kGroup).first, 1);
+  EXPECT_EQ(compute_digest(kGroup), compute_digest(kOtherGroup));
+  put_object(kGroup, "a");
+  EXPECT_NE(compute_digest(kGroup), compute_digest(kOtherGroup));
+}
+
+TEST_F(StoreTest, TrimmedRequestsLeaveTheIndex) {
+  for (uint64_t sequence = 1; sequence <= 300; ++sequence) {
+    put_object(kGroup, "a", 10);
+    store->trim_requests(kGroup, sequence - std::min<uint64_t>(sequence, 10));
+    world.run_for(100ms);
+  }
+  write_checkpoint();
+  EXPECT_LT(index_state.entries.size(), 20);
+  EXPECT_EQ(restart().groups.at(0).requests.size(), 10);
+  EXPECT_EQ(recovered.groups.at(0).requests.front().request_sequence(), 391);
+}
+
+}  // namespace
+}  // namespace picket::test
