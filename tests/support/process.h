@@ -16,6 +16,9 @@ namespace picket::sim {
 class Host;
 class World;
 
+inline constexpr DurationRange kDefaultBackgroundLatency{std::chrono::microseconds(10),
+                                                         std::chrono::microseconds(300)};
+
 class Process final : public Runtime {
  public:
   Process(Host& host, Endpoint identity);
@@ -56,7 +59,7 @@ class Process final : public Runtime {
   [[nodiscard]] bool is_paused() const { return events_.is_paused; }
 
   // How long background work takes to start, and then to call back.
-  DurationRange background_latency{std::chrono::microseconds(10), std::chrono::microseconds(300)};
+  DurationRange background_latency = kDefaultBackgroundLatency;
 
  private:
   friend class Host;

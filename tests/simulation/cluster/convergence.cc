@@ -82,8 +82,7 @@ Result<std::vector<std::string>> read_replica(Cluster& cluster, NodeServer& node
       });
       if (record.size() > 0 &&
           !(read.ok() && read->body && compute_checksum(read->body->view()) == record.checksum())) {
-        return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}",
-                                          node.get_name(), record.key(), to_number(group)));
+        return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}", node.get_name(), record.key(), to_number(group)));
       }
       records.push_back(record.SerializeAsString());
       request.start_after = record.key();
@@ -93,22 +92,21 @@ Result<std::vector<std::string>> read_replica(Cluster& cluster, NodeServer& node
   return records;
 }
 
-// Whether every member has applied its primary's whole log.
+// Whether every member has applied its primary's whole log, and believes that it has all bodies.
 bool is_quiescent(Cluster& cluster, GroupId group) {
-  const GroupRecord& record = cluster.get_map().get_group(group);
-  return cluster.is_active(group) && std::ranges::all_of(record.members, [&](Member member) {
-           const auto replica = cluster.get_node(member.node).find_replica(group);
-           const Version last = cluster.get_primary(group).find_replica(group)->last_version;
-           return replica && replica->last_version == last &&
-                  replica->applied_sequence == last.sequence &&
-                  cluster.get_node(member.node).get_store().get_missing_body_count(group) == 0;
-         });
+  const auto is_complete = [&](Member member) {
+    const NodeServer& node = cluster.get_node(member.node);
+    const std::optional<ReplicaStatus> replica = node.find_replica(group);
+    const Version last = cluster.get_primary(group).find_replica(group)->last_version;
+    return replica && replica->last_version == last && replica->applied_sequence == last.sequence &&
+           node.get_store().is_missing_body_count_exact(group) &&
+           node.get_store().get_missing_body_count(group) == 0;
+  };
+  return cluster.is_active(group) &&
+         std::ranges::all_of(cluster.get_map().get_group(group).members, is_complete);
 }
 
 Status compare_replicas(Cluster& cluster, GroupId group) {
-  if (!cluster.wait_until([&] { return is_quiescent(cluster, group); }, 30s)) {
-    return make_violation(fmt::format("the logs of group {} differ", to_number(group)));
-  }
   std::optional<std::vector<std::string>> expected_records;
   const GroupRecord record = cluster.get_map().get_group(group);
   for (const Member& member : record.members) {
@@ -124,13 +122,29 @@ Status compare_replicas(Cluster& cluster, GroupId group) {
   return {};
 }
 
+// A write that was delayed in the network may arrive during a comparison, which is then repeated.
+Status compare_quiescent_replicas(Cluster& cluster, GroupId group) {
+  const auto get_last_version = [&] {
+    return cluster.get_primary(group).find_replica(group).value_or(ReplicaStatus()).last_version;
+  };
+  while (cluster.wait_until([&] { return is_quiescent(cluster, group); }, 30s)) {
+    const Version last_version = get_last_version();
+    Status status = compare_replicas(cluster, group);
+    if (status.ok() || get_last_version() == last_version) {
+      return status;
+    }
+  }
+  return make_violation(fmt::format("the logs of group {} differ", to_number(group)));
+}
+
 Status read_all_keys(Cluster& cluster) {
+  constexpr size_t kBatchSize = 4;  // Below any max_pending_reads.
   SimulatedClient& client = cluster.get_admin();
   std::vector<const Call*> calls{&client.start_list()};
   for (const std::string& key : cluster.get_history().get_keys()) {
     calls.push_back(&client.start_get(key));
-    if (calls.size() % 64 == 0) {
-      client.wait_for(*calls.back());
+    if (calls.size() % kBatchSize == 0) {
+      std::ranges::for_each(calls, [&](const Call* call) { client.wait_for(*call); });
     }
   }
   for (const Call* call : calls) {
@@ -184,7 +198,7 @@ Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
     status = run_scrub(cluster, options);
   }
   for (uint32_t group = 0; status.ok() && group < cluster.get_map().groups.size(); ++group) {
-    status = compare_replicas(cluster, GroupId{group});
+    status = compare_quiescent_replicas(cluster, GroupId{group});
   }
   return status.ok() ? read_all_keys(cluster) : status;
 }
@@ -202,6 +216,9 @@ void end_faults(Cluster& cluster, const ConvergenceOptions& options) {
     server->get_disk().conditions = {};
     server->get_disk().set_hung(false);
     server->resume();
+    if (server->is_running()) {
+      server->get_host().get_process()->background_latency = kDefaultBackgroundLatency;
+    }
   }
   for (SimulatedClient& client : cluster.get_clients()) {
     client.get_process().resume();

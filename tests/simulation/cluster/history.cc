@@ -94,7 +94,8 @@ void History::record_version(Value value, Version version) {
   put.version = version;
 }
 
-std::vector<Operation> History::collect_operations(const std::string& key, const std::vector<const Call*>& calls) const {
+std::vector<Operation> History::collect_operations(const std::string& key,
+                                                   const std::vector<const Call*>& calls) const {
   std::vector<Operation> operations;
   std::vector<size_t> timed_out_indexes;
   for (const Call* pointer : calls) {

@@ -66,7 +66,8 @@ class History {
   [[nodiscard]] std::vector<std::string> find_violations() const;
 
  private:
-  [[nodiscard]] std::vector<history::Operation> collect_operations(const std::string& key, const std::vector<const Call*>& calls) const;
+  [[nodiscard]] std::vector<history::Operation> collect_operations(
+      const std::string& key, const std::vector<const Call*>& calls) const;
 
   std::deque<Call> calls_;
   std::vector<Put> puts_;

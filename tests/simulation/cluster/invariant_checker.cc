@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/storage_key.h"
 #include "proto/envelope.pb.h"
 #include "simulation/cluster/payload.h"
@@ -39,6 +41,9 @@ uint64_t compute_map_hash(const ClusterMap& map) {
 }  // namespace
 
 void InvariantChecker::on_message(const MessageView& message) {
+  for (const proto::GroupMessage& group_message : message.envelope.peer().messages()) {
+    check_new_entries(group_message);
+  }
   if (message.envelope.client_request().has_write()) {
     const proto::ClientRequest& request = message.envelope.client_request();
     const proto::ObjectRecord& object = request.write().object();
@@ -86,6 +91,28 @@ void InvariantChecker::check_acknowledgement(NodeId node, const Write& write,
   if (acknowledged_requests_.emplace(std::pair(group, version), write.request_id).first->second !=
       write.request_id) {
     report_violation("P3", "another request has that version");
+  }
+  uint64_t& sequence = acknowledged_sequences_[{group, Epoch{reply.interval_epoch()}}];
+  sequence = std::max(sequence, version.sequence);
+}
+
+void InvariantChecker::check_new_entries(const proto::GroupMessage& message) {
+  const GroupId group{message.group()};
+  for (const proto::LogEntry& entry : message.append().entries()) {
+    const Version version = get_version(entry.object());
+    // An operator who accepts the loss of a group gives up its earlier writes.
+    const Epoch first_epoch = newest_map_.get_group(group).loss_epoch;
+    for (auto earlier = acknowledged_sequences_.lower_bound({group, first_epoch});
+         earlier != acknowledged_sequences_.end() &&
+         earlier->first < std::pair(group, version.epoch);
+         ++earlier) {
+      if (version.sequence <= earlier->second && violations_.empty()) {
+        violations_.push_back(fmt::format(
+            "P1: entry {}.{} of group {} replaces a write that was acknowledged in interval {}",
+            to_number(version.epoch), version.sequence, to_number(group),
+            to_number(earlier->first.second)));
+      }
+    }
   }
 }
 

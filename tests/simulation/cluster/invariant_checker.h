@@ -1,6 +1,7 @@
 // Checks, from the messages, the disks' bytes and the maps alone, what no client can see:
 //
-//   P1  when a node acknowledges a put, two disks have synced its entry and its body;
+//   P1  when a node acknowledges a put, two disks have synced its entry and its body; every later
+//       primary appends after the acknowledged entry, never over it;
 //   P3  only the primary process of an interval acknowledges writes in it, never for a stale stamp,
 //       and no version is acknowledged for two requests;
 //   S16 no epoch names two different maps.
@@ -19,7 +20,8 @@
 namespace picket {
 namespace proto {
 class ClientReply;
-}
+class GroupMessage;
+}  // namespace proto
 
 namespace sim {
 
@@ -44,6 +46,7 @@ class InvariantChecker {
   };
 
   void check_acknowledgement(NodeId node, const Write& write, const proto::ClientReply& reply);
+  void check_new_entries(const proto::GroupMessage& message);
 
   std::map<std::pair<uint64_t, uint64_t>, Write> writes_;  // By the client's endpoint and tag.
   std::unordered_map<std::string, std::set<NodeId>> token_holders_;
@@ -51,6 +54,8 @@ class InvariantChecker {
   ClusterMap newest_map_;
   std::map<std::pair<GroupId, Epoch>, std::pair<NodeId, BootId>> interval_primaries_;
   std::map<std::pair<GroupId, Version>, RequestId> acknowledged_requests_;
+  // The highest acknowledged sequence of each interval.
+  std::map<std::pair<GroupId, Epoch>, uint64_t> acknowledged_sequences_;
   std::vector<std::string> violations_;
 };
 

@@ -27,6 +27,18 @@ bool FaultInjector::slow_disk(const Target& target) {
   return true;
 }
 
+// Lookups, index writes and checkpoints then overlap with snapshots, compaction and crashes.
+bool FaultInjector::slow_index(const Target& target) {
+  if (!target.server.is_running()) {
+    return false;
+  }
+  Process& process = *target.server.get_host().get_process();
+  process.background_latency.maximum = random_.draw_choice<Duration>({10ms, 100ms, 500ms});
+  schedule(2 * draw_fault_duration(),
+           [&process] { process.background_latency = kDefaultBackgroundLatency; });
+  return true;
+}
+
 bool FaultInjector::hang_disk(const Target& target) {
   SimulatedDisk& disk = target.server.get_disk();
   disk.set_hung(true);
@@ -125,15 +137,28 @@ bool FaultInjector::corrupt_disk(const Target& target) {
   if (random_.draw_bool(0.6)) {
     stop_server(server, random_.draw_bool(0.5), draw_fault_duration() / 4);
   }
+  corrupt_files(server);
+  return true;
+}
+
+void FaultInjector::corrupt_files(Server& server) {
   SimulatedDisk& disk = server.get_disk();
-  const uint64_t kind = random_.draw_index(8);
+  const bool is_node = server.get_endpoint().role == Role::kNode;
+  const uint64_t kind = random_.draw_index(10);
   log(LogLevel::kInfo, "*** {}: corruption of kind {}", server.get_name(), kind);
   if (kind == 0 && is_node) {
     server.corrupt_index();
   } else if (kind == 1 && !server.is_running() && !disk.get_image().empty()) {
     const auto [name, file] = random_.draw_element(disk.get_image());
     disk.truncate_file(name, random_.draw_index(file.size));
-  } else if (kind < 4 && is_node) {
+  } else if (kind == 2 && !server.is_running() && !disk.get_image().empty()) {
+    DiskImage image = disk.get_image();
+    image.erase(random_.draw_element(image).first);
+    disk.restore_image(std::move(image));
+  } else if (kind == 3 && is_node) {
+    change_disk(server,
+                [](DiskConditions& conditions) { conditions.read_failure_probability = 0.5; });
+  } else if (kind < 6 && is_node) {
     const auto& calls = cluster_.get_history().get_calls();
     for (size_t index = calls.size() - std::min<size_t>(calls.size(), 30); index < calls.size();
          ++index) {
@@ -144,7 +169,6 @@ bool FaultInjector::corrupt_disk(const Target& target) {
       disk.flip_random_bit();
     }
   }
-  return true;
 }
 
 bool FaultInjector::lose_node(const Target& target) {
@@ -177,7 +201,10 @@ bool FaultInjector::fail_quorum_while_one_lags(const Target& target) {
   const Duration lag = random_.draw_duration({200ms, random_.draw_choice<Duration>({700ms, 2s})});
   split_network({&servers[0]->get_host()}, lag);
   schedule(lag, [this, servers, group = target.group] {
-    split_network({&servers[1]->get_host()}, random_.draw_duration({2s, 5s}));
+    // With a delay, the third may have begun to catch up from the second.
+    schedule(random_.draw_bool(0.5) ? 0ms : random_.draw_duration({0ms, 300ms}), [this, servers] {
+      split_network({&servers[1]->get_host()}, random_.draw_duration({2s, 5s}));
+    });
     const auto inject =
         random_.draw_choice({&FaultInjector::roll_back_disk, &FaultInjector::roll_back_disk,
                              &FaultInjector::wipe_disk, &FaultInjector::corrupt_disk,

@@ -27,6 +27,8 @@ FaultInjector::FaultInjector(Cluster& cluster, const SeedPlan& plan)
   }
   cluster.on_new_epoch = [this](const ClusterMap& map) { on_new_epoch(map); };
   cluster.on_message = [this](const MessageView& message) { on_message(message); };
+  cluster.get_network().set_filter(
+      [this](const MessageView& message) { return filter_message(message); });
   schedule_next_fault();
   supervise_servers();
 }
@@ -49,6 +51,9 @@ void FaultInjector::draw_fault_kinds() {
       {"monitor link cut", &Self::cut_monitor_links, 2},
       {"link delay", &Self::delay_links, 2},
       {"lossy network", &Self::degrade_network, 2},
+      {"reply loss", &Self::lose_client_replies, 2},
+      {"interception", &Self::intercept_messages, 4},
+      {"slow index", &Self::slow_index, 2},
       {"slow disk", &Self::slow_disk, 2},
       {"hung disk", &Self::hang_disk, 2},
       {"full disk", &Self::fill_disk, 1},
@@ -61,6 +66,7 @@ void FaultInjector::draw_fault_kinds() {
       {"add node", &Self::add_node, 2},
       {"mark out", &Self::mark_node_out, 3},
       {"remove node", &Self::remove_node, 1},
+      {"split during a move", &Self::split_moving_group, 6},
       {"weight", &Self::change_weight, 1},
       {"primary affinity", &Self::move_primaries, 2},
       {"scrub", &Self::start_scrub, 1},
@@ -69,7 +75,9 @@ void FaultInjector::draw_fault_kinds() {
   fault_kinds_.push_back(all_kinds[random_.draw_index(3)]);
   const double probability = random_.draw_choice({0.15, 0.4, 0.9});
   for (const FaultKind& kind : all_kinds) {
-    if (random_.draw_bool(probability)) {
+    const bool moves_replicas =
+        kind.inject == &Self::mark_node_out || kind.inject == &Self::split_moving_group;
+    if (random_.draw_bool(probability) || (moves_replicas && plan_.moves_replicas_often)) {
       fault_kinds_.insert(fault_kinds_.end(), kind.weight, kind);
     }
   }
@@ -79,6 +87,7 @@ ConvergenceOptions FaultInjector::stop() {
   is_stopped_ = true;
   cluster_.on_new_epoch = nullptr;
   cluster_.on_message = nullptr;
+  cluster_.get_network().set_filter({});
   return convergence_;
 }
 

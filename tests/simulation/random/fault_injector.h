@@ -40,6 +40,13 @@ class FaultInjector {
     bool (FaultInjector::*inject)(const Target&);
     size_t weight;
   };
+  // Drops or holds the messages of one kind that a server sends or receives.
+  struct Interception {
+    Endpoint server;
+    int message_kind = 0;
+    Verdict verdict = Verdict::kDrop;
+    Duration end_time{};
+  };
   struct ServerState {
     int outage_count = 0;  // While positive, the server is not restarted.
     bool has_disk_fault = false;
@@ -81,10 +88,14 @@ class FaultInjector {
   bool cut_monitor_links(const Target& target);
   bool delay_links(const Target& target);
   bool degrade_network(const Target& target);
+  bool lose_client_replies(const Target& target);
+  bool intercept_messages(const Target& target);
+  Verdict filter_message(const MessageView& message);
 
   // disk_faults.cc
   void change_disk(Server& server, const std::function<void(DiskConditions&)>& change);
   bool slow_disk(const Target& target);
+  bool slow_index(const Target& target);
   bool hang_disk(const Target& target);
   bool fill_disk(const Target& target);
   bool fail_disk_operations(const Target& target);
@@ -94,6 +105,7 @@ class FaultInjector {
   bool wipe_disk(const Target& target);
   bool roll_back_disk(const Target& target);
   bool corrupt_disk(const Target& target);
+  void corrupt_files(Server& server);
   bool lose_node(const Target& target);
   bool fail_quorum_while_one_lags(const Target& target);
 
@@ -104,6 +116,7 @@ class FaultInjector {
   bool mark_node_out(const Target& target);
   bool remove_node(const Target& target);
   void retire_drained_node(NodeId node);
+  bool split_moving_group(const Target& target);
   bool change_weight(const Target& target);
   bool move_primaries(const Target& target);
   bool start_scrub(const Target& target);
@@ -113,6 +126,7 @@ class FaultInjector {
   Random& random_;
   std::vector<FaultKind> fault_kinds_;  // Each is repeated by its weight.
   std::map<Endpoint, ServerState> server_states_;
+  std::vector<Interception> interceptions_;
   std::optional<int> awaited_message_kind_;
   Duration last_peering_fault_time_{};
   std::optional<Endpoint> damaged_node_;

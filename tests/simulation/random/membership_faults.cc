@@ -98,6 +98,28 @@ void FaultInjector::retire_drained_node(NodeId node) {
   schedule(2s, [this, node] { send_command(make_node_command(node, proto::NODE_REMOVE)); });
 }
 
+// The member that leaves, one that stays and a client miss the rest of a change of members.
+bool FaultInjector::split_moving_group(const Target& target) {
+  const GroupRecord& record = cluster_.get_map().get_group(target.group);
+  std::vector<Member> leaving = record.former_members;
+  for (const Member& member : record.members) {
+    if (!record.next_members.empty() && std::ranges::count(record.next_members, member) == 0) {
+      leaving = {member};
+    }
+  }
+  if (leaving.empty()) {
+    return false;
+  }
+  auto& clients = cluster_.get_clients();
+  const NodeId staying =
+      random_.draw_bool(0.5) ? record.primary : random_.draw_element(record.members).node;
+  split_network(
+      {&cluster_.get_node(leaving.back().node).get_host(), &cluster_.get_node(staying).get_host(),
+       &clients[random_.draw_integer(1, clients.size() - 1)].get_host()},
+      random_.draw_duration({1s, 5s}));
+  return true;
+}
+
 bool FaultInjector::change_weight(const Target& target) {
   const NodeServer* server = find_spare_node(target);
   if (server != nullptr) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "proto/envelope.pb.h"
 #include "simulation/random/fault_injector.h"
 
 namespace picket::sim {
@@ -20,6 +21,31 @@ std::string describe_hosts(const std::vector<Host*>& hosts) {
 std::vector<Host*> draw_subset(Random& random, std::vector<Host*> hosts, double probability) {
   std::erase_if(hosts, [&](Host*) { return !random.draw_bool(probability); });
   return hosts;
+}
+
+// Message kinds beside the cases of GroupMessage::kind.
+constexpr int kMapUpdateKind = -1;
+constexpr int kNodeReportKind = -2;
+constexpr int kBootRequestKind = -3;
+constexpr int kClientRequestKind = -4;
+constexpr int kClientReplyKind = -5;
+
+bool has_message_kind(const proto::Envelope& envelope, int kind) {
+  switch (kind) {
+    case kMapUpdateKind:
+      return envelope.monitor().has_map_update();
+    case kNodeReportKind:
+      return envelope.monitor().node_report().has_groups();
+    case kBootRequestKind:
+      return envelope.monitor().has_boot_request();
+    case kClientRequestKind:
+      return envelope.has_client_request();
+    case kClientReplyKind:
+      return envelope.has_client_reply();
+    default:
+      return std::ranges::count(envelope.peer().messages(), kind, &proto::GroupMessage::kind_case) >
+             0;
+  }
 }
 
 }  // namespace
@@ -129,6 +155,59 @@ bool FaultInjector::degrade_network(const Target& /*target*/) {
       .reorder_delay = {0ms, random_.draw_choice<Duration>({3ms, 200ms, 5s})}};
   schedule(2 * draw_fault_duration(), [this] { cluster_.get_network().conditions = {}; });
   return true;
+}
+
+// Writes commit, but their clients retry them at later primaries.
+bool FaultInjector::lose_client_replies(const Target& target) {
+  std::vector<Host*> nodes;
+  for (NodeServer* node : get_members(target.group)) {
+    nodes.push_back(&node->get_host());
+  }
+  auto& clients = cluster_.get_clients();
+  Host* client = &clients[random_.draw_integer(1, clients.size() - 1)].get_host();
+  const Duration duration = random_.draw_duration({1s, 6s});
+  block_links(nodes, {client}, duration);
+  schedule(100ms, [=, this] { block_links({client}, nodes, duration - 100ms); });
+  return true;
+}
+
+// Heartbeats still pass, so the server stays up while it lags or its peering stalls. Held messages
+// arrive when any hold ends, which may be several intervals and boots later.
+bool FaultInjector::intercept_messages(const Target& target) {
+  using proto::GroupMessage;
+  const Duration duration = draw_fault_duration();
+  const Interception interception{
+      target.server.get_endpoint(),
+      random_.draw_choice<int>(
+          {kMapUpdateKind, kNodeReportKind, kBootRequestKind, kClientRequestKind, kClientReplyKind,
+           GroupMessage::kQueryReply, GroupMessage::kCopyRequest, GroupMessage::kAppend,
+           GroupMessage::kAppend, GroupMessage::kProgress, GroupMessage::kAppendRejected,
+           GroupMessage::kSnapshotRequest, GroupMessage::kSnapshotPage, GroupMessage::kBodyReply}),
+      random_.draw_choice({Verdict::kDrop, Verdict::kHold}),
+      cluster_.get_world().get_time() + duration};
+  log(LogLevel::kInfo, "*** {} messages of kind {} for {} ms",
+      interception.verdict == Verdict::kDrop ? "drop" : "hold", interception.message_kind,
+      duration / 1ms);
+  interceptions_.push_back(interception);
+  if (interception.verdict == Verdict::kHold) {
+    schedule(duration + draw_fault_duration(), [this] {
+      log(LogLevel::kInfo, "*** release held messages");
+      cluster_.get_network().release_held_messages();
+    });
+  }
+  return true;
+}
+
+Verdict FaultInjector::filter_message(const MessageView& message) {
+  const Duration now = cluster_.get_world().get_time();
+  std::erase_if(interceptions_, [now](const Interception& rule) { return rule.end_time < now; });
+  for (const Interception& rule : interceptions_) {
+    if ((message.sender == rule.server || message.receiver == rule.server) &&
+        has_message_kind(message.envelope, rule.message_kind)) {
+      return rule.verdict;
+    }
+  }
+  return Verdict::kDeliver;
 }
 
 }  // namespace picket::sim

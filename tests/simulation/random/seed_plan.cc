@@ -50,7 +50,7 @@ std::vector<SettingChoices> get_server_choices() {
 
 std::vector<SettingChoices> get_client_choices() {
   return {
-      {"client_request_timeout_ms", {"300", "1000", "3000"}},
+      {"client_request_timeout_ms", {"300", "1000", "3000", "10000"}},
       {"client_resend_interval_ms", {"50", "250"}},
       {"client_hedged_reads", {"true", "true", "false"}},
       {"client_hedge_min_delay_ms", {"0", "2"}},
@@ -92,6 +92,7 @@ SeedPlan draw_seed_plan(uint64_t seed) {
                 .mean_fault_interval = random.draw_duration({500ms, 2s}),
                 .peering_fault_probability = random.draw_choice({0.0, 0.2, 0.5, 0.8}),
                 .has_short_long_down_delay = random.draw_bool(0.25),
+                .moves_replicas_often = random.draw_bool(0.25),
                 .hot_key_count = random.draw_choice<uint32_t>({1, 2, 4}),
                 .cold_key_count = random.draw_choice<uint32_t>({4, 16, 60}),
                 .write_probability = random.draw_choice({0.15, 0.4, 0.7}),

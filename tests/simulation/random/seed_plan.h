@@ -20,6 +20,7 @@ struct SeedPlan {
   // Nodes become `long_down` within seconds. Such a seed may lose a node for good, but has no old
   // or corrupt node disks: that combination is the residual risk of S15 (c).
   bool has_short_long_down_delay = false;
+  bool moves_replicas_often = false;
   uint32_t hot_key_count = 0;
   uint32_t cold_key_count = 0;
   double write_probability = 0;

@@ -64,6 +64,10 @@ SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,
   for (const auto& [name, count] : hooks.coverage_counts) {
     result.coverage_counts.emplace(name, count);
   }
+  // The repair hides a divergence that no fault of the model may cause.
+  if (result.coverage_counts.contains("replica_rebuilt")) {
+    result.violations.emplace_back("P1: a replica's committed state differed from the others'");
+  }
   return result;
 }
 

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <stdexcept>
+
+#include "base/test_hooks.h"
 
 namespace picket::sim {
 namespace {
@@ -33,6 +36,8 @@ const Call& require_answer(const Call& call, bool is_answered) {
 }  // namespace
 
 void Scenario::start_cluster(const ClusterOptions& options) {
+  const char* weakened_rule = std::getenv("PICKET_SIMULATION_WEAKEN");
+  test_hooks.weakened_rule = weakened_rule == nullptr ? "" : weakened_rule;
   cluster.emplace(options);
   get_network().set_filter([this](const MessageView& message) {
     for (const auto& [pattern, verdict] : rules_) {

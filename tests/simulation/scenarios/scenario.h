@@ -1,5 +1,7 @@
 // The fixture of the scripted scenarios. Each starts a cluster, in which P is the primary of group
 // 0 and B and C are its backups. Each ends with all faults healed and P1 to P5 checked.
+//
+// PICKET_SIMULATION_WEAKEN=<rule> disables a safety rule, to show that a scenario depends on it.
 #pragma once
 
 #include <gmock/gmock.h>
