@@ -42,6 +42,18 @@ machine with a load average near 35), three alternating runs gave 119, 127 and 1
 a second with p95, 140, 147 and 123 with p98, and 146, 137 and 118 without hedging: within the noise.
 Both versions hedged 4 to 6% of requests there, and most hedges won, so the stalls were real.
 
+Real processes: six local nodes on a shared, busy machine, one of which is paused halfway through
+`picket bench --rate 3000 --duration 6 --objects 2000 --zipf 0`. Three alternating runs:
+
+| Hedging | GET p99 (ms) | GET p99.9 (ms) | Slowest GET (ms) |
+| --- | --- | --- | --- |
+| off | 459, 541, 483 | 803, 836, 819 | 823, 847, 858 |
+| on | 0.96, 0.98, 2.2 | 2.6, 3.3, 4.6 | 5.8, 15, 12 |
+
+Hedging did not help when the node was killed instead (one run each: p99 344 ms with it, 369 ms
+without). The refused connections brought a new map at once, and while the new primary waited out
+the old lease, its interval had no backups that could answer.
+
 ## Wrong first versions
 
 Both were found by reading the code, not by a test.

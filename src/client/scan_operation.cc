@@ -109,6 +109,7 @@ class ScanOperation final : public Operation {
     for (const GroupId group : source.groups) request.add_groups(to_number(group));
     request.set_prefix(spec_.prefix);
     request.set_start_after(source.cursor);
+    request.set_delimiter(spec_.delimiter);
     request.set_limit(source.limit);
     source.stamp = dispatcher_.get_map().epoch;
     send(source.node, source.stamp, envelope, static_cast<uint32_t>(index));

@@ -143,8 +143,8 @@ void ReadHandler::list_objects(const ClientCall& call, const proto::ListRequest&
                                std::vector<GroupId> groups) {
   ++pending_count_;
   const auto listing = std::make_shared<Listing>(
-      call,
-      ScanRequest{std::move(groups), request.prefix(), request.start_after(), request.limit()});
+      call, ScanRequest{std::move(groups), request.prefix(), request.start_after(), request.limit(),
+                        request.delimiter()});
   for (const GroupId id : listing->scan.groups) {
     const Group& group = *groups_.find_group(id);
     listing->replica_tokens.push_back(group.get_replica().get_lifetime().get_token());

@@ -33,7 +33,7 @@ std::string_view find_write_error(const proto::WriteRequest& write,
 std::string_view find_list_error(const proto::ListRequest& list) {
   if (list.limit() == 0 || list.limit() > kMaxListLimit) return "the limit must be 1 to 1000";
   if (list.prefix().size() > kMaxStorageKeyBytes ||
-      list.start_after().size() > kMaxStorageKeyBytes) {
+      list.start_after().size() > kMaxStorageKeyBytes || list.delimiter().size() > kMaxKeyBytes) {
     return kInvalidKey;
   }
   return {};

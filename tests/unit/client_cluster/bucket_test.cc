@@ -84,5 +84,28 @@ TEST_F(BucketTest, PutAndDeleteOfItsBucketNeverBothSucceed) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+TEST_F(BucketTest, NodesSkipTheKeysBelowACommonPrefix) {
+  std::vector<std::string> expected_prefixes;
+  for (const std::string name : {"a", "b", "c", "d", "e"}) {
+    expected_prefixes.push_back(name + "/");
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_TRUE(calls->put(name + "/" + std::to_string(index), "").ok());
+    }
+    ASSERT_TRUE(calls->put(name, "").ok());
+  }
+  size_t record_count = 0;
+  cluster.get_network().set_filter([&](const sim::MessageView& message) {
+    record_count += message.envelope.client_reply().objects_size();
+    return sim::Verdict::kDeliver;
+  });
+  const ListPage page = *calls->list({.delimiter = "/"});
+  EXPECT_EQ(page.common_prefixes, expected_prefixes);
+  EXPECT_EQ(page.objects.size(), 5);
+  EXPECT_LE(record_count, 5 + 5 * cluster.get_nodes().size());
+  const ListPage next = *calls->list({.start_after = "b/", .delimiter = "/", .limit = 2});
+  EXPECT_EQ(next.objects.at(0).key, "c");
+  EXPECT_EQ(next.next_start_after, "c/");
+}
+
 }  // namespace
 }  // namespace picket

@@ -242,7 +242,13 @@ FakeResponse FakeCluster::serve_list(const proto::ListRequest& request) {
     }
   }
   FakeResponse response;
+  std::string_view common_prefix;
   for (const auto& [key, record] : matches) {
+    if (!common_prefix.empty() && key.starts_with(common_prefix)) continue;
+    const size_t index = key.find(request.delimiter(), request.prefix().size());
+    if (!request.delimiter().empty() && index != std::string_view::npos) {
+      common_prefix = key.substr(0, index + request.delimiter().size());
+    }
     if (static_cast<uint32_t>(response.reply.objects_size()) == request.limit()) {
       response.reply.set_truncated(true);
       break;
