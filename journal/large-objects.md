@@ -36,3 +36,22 @@ which goes in the body; those chunks are found by listing their common prefix.
 **Order of upload records.** The storage key is the object's key followed by the upload id, so with
 random ids the uploads of `a` and `ab` would interleave. Ids start with a zero byte, and keys may not
 contain one.
+
+## Measurements
+
+Six local nodes on one disk of a shared, busy machine, one blocking client with the cache off, one
+call at a time. Medians; expect a factor of two between runs.
+
+| Size | Put | Get |
+| --- | --- | --- |
+| 1 KiB | 1.2 ms | 0.28 ms |
+| 64 KiB | 1.6 ms | 0.28 ms |
+| 1 MiB | 6.8 ms | 1.2 ms |
+| 4 MiB | 25 ms | 3.4 ms |
+| 64 MiB, streamed | 338 ms | 36 ms |
+| 2 GiB, streamed | 8.7 s (one run) | 0.99 s (worst of three: 2.4 s) |
+| A range of 4 KiB, or 1 MiB, of those 2 GiB | | 0.41 ms, 1.1 ms |
+
+The client's peak RSS was 39 MiB. With 16 chunks in flight instead of 4, puts of 256 MiB ran at 386
+and 335 MiB/s instead of 414 and 336, in 90 MiB: three copies at that rate are close to the
+1.2 GB/s that `dd` got from the disk. So the default is 4. Separate disks may reward more.
