@@ -13,6 +13,8 @@ if(PICKET_SANITIZERS)
   add_compile_options(-fsanitize=${PICKET_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${PICKET_SANITIZERS})
+  # Boost.Asio has memory fences, which TSan ignores.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 if(PICKET_TEST_HOOKS)
   add_compile_definitions(PICKET_TEST_HOOKS)
