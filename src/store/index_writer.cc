@@ -6,7 +6,9 @@ namespace picket {
 namespace {
 
 // The log pauses while the index is this many batches behind.
-constexpr uint64_t kMaxBacklogBatches = 64;
+constexpr uint64_t kMaxBacklogBatches = 32;
+// Recovery waits for the count of missing bodies.
+constexpr Duration kMaxUncountedTime = std::chrono::milliseconds(50);
 
 bool is_uncounted_put(const ObjectOperation& operation) {
   return operation.type == ObjectOperation::Type::kPut && is_body_missing(operation.row);
@@ -43,12 +45,16 @@ Status IndexWriter::write_batch_blocking() {
 
 void IndexWriter::add_operation(ObjectOperation operation) {
   pool_.pin_body(get_pinned_location(operation), get_live_bytes(operation.row_key, operation.row));
-  if (is_uncounted_put(operation)) ++uncounted_puts_[get_row_owner(operation.row_key)];
+  const bool is_uncounted = is_uncounted_put(operation);
+if (is_uncounted) ++uncounted_puts_[get_row_owner(operation.row_key)];
   ++unwritten_operation_count_;
   const bool is_awaited = static_cast<bool>(operation.done);
   open_batch_.operations.push_back(std::move(operation));
   if (is_awaited || open_batch_.operations.size() >= context_.settings.index_batch_entries) {
     return request_batch();
+  }
+  if (is_uncounted && !std::exchange(open_batch_.has_uncounted_put, true)) {
+    context_.runtime.cancel_timer(std::exchange(timer_, {}));
   }
   schedule_batch();
 }
@@ -60,7 +66,9 @@ void IndexWriter::add_change(IndexChange change) {
 
 void IndexWriter::schedule_batch() {
   if (timer_ != TimerId{} || is_batch_requested_ || !context_.is_started) return;
-  timer_ = context_.runtime.start_timer(context_.settings.index_batch_delay, [this] {
+  Duration delay = context_.settings.index_batch_delay;
+if (open_batch_.has_uncounted_put) delay = std::min(delay, kMaxUncountedTime);
+timer_ = context_.runtime.start_timer(delay, [this] {
     timer_ = {};
     request_batch();
   });

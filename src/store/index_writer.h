@@ -70,6 +70,7 @@ class IndexWriter {
     std::vector<IndexChange> changes;
     std::vector<std::function<void()>> callbacks;
     uint64_t frame_number = 0;
+bool has_uncounted_put = false;
   };
 
   void request_batch();

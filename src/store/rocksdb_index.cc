@@ -52,6 +52,7 @@ rocksdb::Options make_options(uint64_t cache_bytes) {
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.create_if_missing = true;
+  options.db_host_id.clear();
   options.info_log = std::make_shared<SilentLogger>();
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kMemtableBytes;

@@ -4,3 +4,8 @@ foreach(name transport disk store)
   target_compile_options(${name}_benchmark PRIVATE ${PICKET_WARNINGS})
   target_link_libraries(${name}_benchmark PRIVATE picket_disk picket_store)
 endforeach()
+# The store allocates for each write, so it is measured with the allocator that the program uses.
+if(TCMALLOC_LIBRARY)
+  target_link_libraries(store_benchmark PRIVATE
+    -Wl,--push-state,--no-as-needed ${TCMALLOC_LIBRARY} -Wl,--pop-state)
+endif()

@@ -1,0 +1,141 @@
+// The store with its production disk and index, and the data directory of format version 1.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "unit/store/real_store.h"
+
+namespace picket::test {
+namespace {
+
+constexpr GroupId kGroup{4};
+constexpr uint64_t kAppliedCount = 30;
+constexpr uint64_t kEntryCount = 34;
+constexpr uint64_t kMissingSequence = 7;
+
+proto::LogEntry make_numbered_entry(uint64_t sequence) {
+  return make_entry(proto::ENTRY_PUT, make_key(fmt::format("object-{:02}", sequence)),
+                    {Epoch{3}, sequence}, static_cast<uint32_t>(sequence * 5));
+}
+
+class RocksDbStoreTest : public testing::Test, protected RealStore {
+ protected:
+  // Two entries are unapplied at the checkpoint, and two more follow it.
+  void write_sample() {
+    restart();
+    store->write_boot_record({11, NodeId{2}, 1, BootId{8}});
+    for (uint64_t sequence = 1; sequence <= kEntryCount; ++sequence) {
+      const proto::LogEntry entry = make_numbered_entry(sequence);
+      const auto body = sequence == kMissingSequence ? std::nullopt : make_entry_body(entry);
+      wait_for_position(store->append(kGroup, entry, body, std::min(sequence, kAppliedCount)));
+      if (sequence <= kAppliedCount) store->apply(kGroup, entry, {});
+      if (sequence == kAppliedCount + 2) run_loop([&](auto done) { store->write_checkpoint(done); });
+    }
+    close();
+  }
+
+  void expect_sample() {
+    const RecoveredState state = restart();
+    EXPECT_FALSE(state.damaged);
+    EXPECT_EQ(state.boot.boot_id, BootId{8});
+    EXPECT_EQ(state.position, kEntryCount + 1);
+    const RecoveredGroup& group = state.groups.at(0);
+    EXPECT_FALSE(group.rolled_back);
+    EXPECT_EQ(group.base.sequence(), kAppliedCount);
+    EXPECT_EQ(group.requests.size(), kAppliedCount);
+    EXPECT_EQ(store->get_missing_body_count(kGroup), 1);
+    for (const RecoveredEntry& entry : group.log) store->apply(kGroup, entry.entry, {});
+    for (uint64_t sequence = 1; sequence <= kEntryCount; ++sequence) {
+      const proto::ObjectRecord object = make_numbered_entry(sequence).object();
+      const ReadResult result = read_object(kGroup, object.key());
+      EXPECT_EQ(result.record.value().SerializeAsString(), object.SerializeAsString());
+      EXPECT_EQ(result.body.value_or(Buffer()).view(),
+                sequence == kMissingSequence ? "" : make_body(object).view());
+    }
+  }
+
+  [[nodiscard]] std::filesystem::path find_index_file(std::string_view name_part) const {
+    for (const auto& file : std::filesystem::directory_iterator(directory / "index")) {
+      if (file.path().filename().string().find(name_part) != std::string::npos) return file;
+    }
+    throw std::runtime_error(fmt::format("the index has no {} file", name_part));
+  }
+
+  void expect_lost_index() {
+    const RecoveredState state = restart();
+    EXPECT_TRUE(state.damaged);
+    EXPECT_TRUE(state.groups.empty());
+    EXPECT_EQ(state.boot.cluster_id, 11);
+    wait_for_position(store->write_boot_record(state.boot));
+    EXPECT_FALSE(restart().damaged);
+  }
+};
+
+// With PICKET_STORE_FIXTURE set, it also archives the directory as a fixture for a new version.
+TEST_F(RocksDbStoreTest, RecoversFromCheckpointAndLog) {
+  write_sample();
+  if (const char* archive = std::getenv("PICKET_STORE_FIXTURE")) {
+    const std::string command = fmt::format(
+        "tar --owner=0 --group=0 --numeric-owner --exclude=ballast -czf '{}' -C '{}' data", archive,
+        directory.parent_path().string());
+    ASSERT_EQ(std::system(command.c_str()), 0);
+  }
+  expect_sample();
+}
+
+TEST_F(RocksDbStoreTest, OpensTheDirectoryOfFormatVersion1) {
+  const std::string command = fmt::format("tar -xzf '{}/format-1.tar.gz' -C '{}'",
+                                          PICKET_FIXTURE_DIRECTORY, directory.parent_path().string());
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  expect_sample();
+}
+
+TEST_F(RocksDbStoreTest, SnapshotIgnoresLaterEntries) {
+  write_sample();
+  const RecoveredState state = restart();
+  const SnapshotId snapshot = store->open_snapshot(kGroup);
+  for (const RecoveredEntry& entry : state.groups.at(0).log) store->apply(kGroup, entry.entry, {});
+  EXPECT_EQ(wait_for_result<RecordPage>([&](auto done) {
+              store->scan({{kGroup}, make_key("object-3"), make_key("object-30"), 100}, done);
+            }).records.size(),
+            4);
+  EXPECT_EQ(wait_for_result<RecordPage>([&](auto done) {
+              store->read_snapshot(snapshot, "", done);
+            }).records.size(),
+            kAppliedCount);
+  store->close_snapshot(snapshot);
+}
+
+TEST_F(RocksDbStoreTest, RemovedIndexIsReportedAsDamage) {
+  write_sample();
+  std::filesystem::remove_all(directory / "index");
+  expect_lost_index();
+}
+
+class DamagedIndexFileTest : public RocksDbStoreTest,
+                             public testing::WithParamInterface<const char*> {};
+
+TEST_P(DamagedIndexFileTest, RemovalIsReportedAsDamage) {
+  write_sample();
+  std::filesystem::remove(find_index_file(GetParam()));
+  expect_lost_index();
+}
+
+TEST_P(DamagedIndexFileTest, TruncationIsReportedAsDamage) {
+  write_sample();
+  const std::filesystem::path path = find_index_file(GetParam());
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
+  expect_lost_index();
+}
+
+TEST_P(DamagedIndexFileTest, OverwrittenBytesAreReportedAsDamage) {
+  write_sample();
+  std::fstream(find_index_file(GetParam())).seekp(10) << "????";
+  expect_lost_index();
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, DamagedIndexFileTest, testing::Values(".sst", "MANIFEST", "CURRENT"));
+
+}  // namespace
+}  // namespace picket::test
