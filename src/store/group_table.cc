@@ -35,7 +35,7 @@ void GroupTable::load(const disk_format::Checkpoint& checkpoint,
     group.id = id;
     group.row = image.row;
     group.request_rows = std::move(image.request_rows);
-    table_groups_[group.row.table()] = id;
+    register_table(group);
     for (disk_format::EntryRow& row : image.entries) add_entry(group, std::move(row), true);
   }
 }
@@ -90,10 +90,15 @@ GroupTable::Group& GroupTable::get_group(GroupId id) {
     group.id = id;
     group.row.set_table(allocate_table());
     group.row.set_rolled_back(checkpoint_.damaged());
-    table_groups_[group.row.table()] = id;
+    register_table(group);
     mark_dirty(group);
   }
   return group;
+}
+
+void GroupTable::register_table(const Group& group) {
+  table_groups_[group.row.table()] = group.id;
+  group_tables_[group.id] = group.row.table();
 }
 
 void GroupTable::mark_dirty(Group& group) {
@@ -107,8 +112,8 @@ TableId GroupTable::allocate_table() {
 }
 
 TableId GroupTable::find_table(GroupId id) const {
-  const auto found = groups_.find(id);
-  return found == groups_.end() || removal_counts_.contains(id) ? 0 : found->second.row.table();
+  const auto found = group_tables_.find(id);
+  return found == group_tables_.end() || removal_counts_.contains(id) ? 0 : found->second;
 }
 
 bool GroupTable::replay_frame(LocatedFrame& located) {
@@ -223,6 +228,7 @@ void GroupTable::clear_group(Group& group) {
         make_removal(make_row_key(RowKind::kRequests, to_number(group.id), row.number)));
   }
   table_groups_.erase(group.row.table());
+  group_tables_.erase(group.id);
   writer_.drop_table(group.row.table());
   ++table_change_count_;
 }
@@ -269,6 +275,10 @@ void GroupTable::update_object(TableId table, std::string_view key,
       .may_create_reclaim_record = may_create_reclaim_record};
   CacheEntry& cached = cache_.pin_entry(operation.row_key);
   operation.pinned_entry = &cached;
+  operation.is_previous_row_known = cached.state != CacheEntry::State::kLoading &&
+                                    !is_reclaim_row(operation.row_key) &&
+                                    !writer_.is_body_changing(operation.row_key);
+  if (cached.state == CacheEntry::State::kPresent) operation.previous_row = std::move(cached.row);
   cache_.set_row(cached, row);
   if (row != nullptr) {
     operation.row = *row;
@@ -358,7 +368,7 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
   group.row.set_table(table);
   *group.row.mutable_base() = base;
   group.row.set_commit_sequence(base.sequence());
-  table_groups_[table] = id;
+  register_table(group);
   for (const proto::RequestRecord& request : requests) {
     add_request(group.new_requests, request, get_version(request), request.condition_failed());
     if (group.new_requests.sequences_size() == kMaxRequestsPerRow) write_requests(group);

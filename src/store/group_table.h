@@ -6,6 +6,7 @@
 // unapplied pins only its body, and never the log around it.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -91,6 +92,7 @@ class GroupTable {
   };
 
   Group& get_group(GroupId id);
+  void register_table(const Group& group);
   void mark_dirty(Group& group);
   bool replay_record(disk_format::Record& record, BodyLocation location);
   bool replay_entry(Group& group, disk_format::Record& record, BodyLocation location);
@@ -111,6 +113,7 @@ class GroupTable {
   disk_format::Checkpoint checkpoint_;
   std::map<GroupId, Group> groups_;
   std::map<TableId, GroupId> table_groups_;
+  boost::unordered_flat_map<GroupId, TableId> group_tables_;  // Each read looks here.
   std::map<GroupId, uint32_t> removal_counts_;
   std::vector<GroupId> dirty_groups_;
   uint64_t table_change_count_ = 0;

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/storage_key.h"
 #include "proto/store.pb.h"
 #include "store/key_value_index.h"
 #include "store/segment_format.h"
@@ -39,6 +40,10 @@ std::string make_row_key(RowKind kind, uint64_t owner, uint64_t number);
 uint64_t get_row_owner(std::string_view row_key);
 inline std::string_view get_row_suffix(std::string_view row_key) {
   return row_key.substr(kRowPrefixBytes);
+}
+// Reclaim records are created in the index, without passing through the cache.
+inline bool is_reclaim_row(std::string_view row_key) {
+  return get_row_suffix(row_key).starts_with(to_number(KeySpace::kReclaim));
 }
 // Returns 0 unless the suffix is a number.
 uint64_t get_row_number(std::string_view row_key);

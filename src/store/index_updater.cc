@@ -24,7 +24,13 @@ Result<IndexUpdate> IndexUpdater::write_batch(std::span<ObjectOperation> operati
   RowChanges rows;
   std::vector<RowChange*> targets;
   targets.reserve(operations.size());
-  for (const ObjectOperation& operation : operations) targets.push_back(&rows[operation.row_key]);
+  for (const ObjectOperation& operation : operations) {
+    const auto [item, is_first] = rows.try_emplace(operation.row_key);
+    if (is_first && operation.is_previous_row_known) {
+      item->second = {operation.previous_row, operation.previous_row, false, true};
+    }
+    targets.push_back(&item->second);
+  }
   Status status = fetch_rows(rows);
   for (size_t index = 0; index < operations.size() && status.ok(); ++index) {
     status = execute_operation(operations[index], *targets[index], rows);
@@ -34,18 +40,21 @@ Result<IndexUpdate> IndexUpdater::write_batch(std::span<ObjectOperation> operati
 }
 
 Status IndexUpdater::fetch_rows(RowChanges& rows) {
-  if (rows.empty()) return {};
   std::vector<std::string_view> keys;
-  keys.reserve(rows.size());
-  for (const auto& [row_key, change] : rows) keys.push_back(row_key);
+  std::vector<RowChange*> changes;
+  for (auto& [row_key, change] : rows) {
+    if (change.is_known) continue;
+    keys.push_back(row_key);
+    changes.push_back(&change);
+  }
   const Result<IndexReader::Values> values = index_.get_values(keys);
   if (!values.ok()) return values.status();
   auto value = values->begin();
-  for (auto& [row_key, change] : rows) {
+  for (RowChange* change : changes) {
     if (const std::optional<std::string>& bytes = *value++) {
-      Status status = parse_row(*bytes, change.before.emplace());
+      Status status = parse_row(*bytes, change->before.emplace());
       if (!status.ok()) return status;
-      change.after = change.before;
+      change->after = change->before;
     }
   }
   return {};

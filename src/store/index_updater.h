@@ -29,6 +29,9 @@ struct ObjectOperation {
   std::string row_key;
   disk_format::ObjectRow row;
   bool may_create_reclaim_record = false;
+  // The row that the operation replaces, if the cache had it. That saves a lookup.
+  bool is_previous_row_known = false;
+  std::optional<disk_format::ObjectRow> previous_row;
 
   // Results of kSetBody and kDropBody.
   std::optional<BodyLocation> final_location;  // Empty if the row is for another body.
@@ -72,6 +75,7 @@ class IndexUpdater {
     Row before;
     Row after;
     bool is_changed = false;
+    bool is_known = false;
   };
   using RowChanges = std::map<std::string, RowChange, std::less<>>;
 

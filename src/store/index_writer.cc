@@ -1,5 +1,6 @@
 #include "store/index_writer.h"
 
+#include "base/checksum.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -12,6 +13,11 @@ constexpr Duration kMaxUncountedTime = std::chrono::milliseconds(50);
 
 bool is_uncounted_put(const ObjectOperation& operation) {
   return operation.type == ObjectOperation::Type::kPut && is_body_missing(operation.row);
+}
+
+bool is_body_change(const ObjectOperation& operation) {
+  return operation.type == ObjectOperation::Type::kSetBody ||
+         operation.type == ObjectOperation::Type::kDropBody;
 }
 
 BodyLocation get_pinned_location(const ObjectOperation& operation) {
@@ -46,7 +52,8 @@ Status IndexWriter::write_batch_blocking() {
 void IndexWriter::add_operation(ObjectOperation operation) {
   pool_.pin_body(get_pinned_location(operation), get_live_bytes(operation.row_key, operation.row));
   const bool is_uncounted = is_uncounted_put(operation);
-if (is_uncounted) ++uncounted_puts_[get_row_owner(operation.row_key)];
+  if (is_uncounted) ++uncounted_puts_[get_row_owner(operation.row_key)];
+  if (is_body_change(operation)) ++body_change_counts_[compute_checksum(operation.row_key)];
   ++unwritten_operation_count_;
   const bool is_awaited = static_cast<bool>(operation.done);
   open_batch_.operations.push_back(std::move(operation));
@@ -67,8 +74,8 @@ void IndexWriter::add_change(IndexChange change) {
 void IndexWriter::schedule_batch() {
   if (timer_ != TimerId{} || is_batch_requested_ || !context_.is_started) return;
   Duration delay = context_.settings.index_batch_delay;
-if (open_batch_.has_uncounted_put) delay = std::min(delay, kMaxUncountedTime);
-timer_ = context_.runtime.start_timer(delay, [this] {
+  if (open_batch_.has_uncounted_put) delay = std::min(delay, kMaxUncountedTime);
+  timer_ = context_.runtime.start_timer(delay, [this] {
     timer_ = {};
     request_batch();
   });
@@ -131,6 +138,10 @@ void IndexWriter::finish_operation(const ObjectOperation& operation,
   pool_.unpin_body(get_pinned_location(operation),
                    get_live_bytes(operation.row_key, operation.row));
   if (operation.pinned_entry != nullptr) cache_.unpin_entry(*operation.pinned_entry);
+  if (is_body_change(operation)) {
+    const auto count = body_change_counts_.find(compute_checksum(operation.row_key));
+    if (--count->second == 0) body_change_counts_.erase(count);
+  }
   if (operation.final_location) {
     cache_.update_location(operation.row_key, operation.row, *operation.final_location);
   }
@@ -249,6 +260,10 @@ void IndexWriter::flush_index(std::vector<FileInfo> dead_files,
 TableTotals IndexWriter::get_totals(TableId table) const {
   const auto found = table_totals_.find(table);
   return found == table_totals_.end() ? TableTotals{} : found->second;
+}
+
+bool IndexWriter::is_body_changing(std::string_view row_key) const {
+  return !body_change_counts_.empty() && body_change_counts_.contains(compute_checksum(row_key));
 }
 
 bool IndexWriter::is_overloaded() const {

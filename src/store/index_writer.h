@@ -5,6 +5,7 @@
 // recovery replays exactly what follows. A checkpoint is a batch and then a flush.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -59,6 +60,8 @@ class IndexWriter {
   [[nodiscard]] bool is_missing_count_exact(TableId table) const {
     return !uncounted_puts_.contains(table);
   }
+  // May return true for a row whose body has no unwritten change, but never the reverse.
+  [[nodiscard]] bool is_body_changing(std::string_view row_key) const;
   [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] bool has_tables_to_drop() const { return !dropped_tables_.empty(); }
   [[nodiscard]] bool is_checkpoint_running() const { return is_checkpoint_running_; }
@@ -70,7 +73,7 @@ class IndexWriter {
     std::vector<IndexChange> changes;
     std::vector<std::function<void()>> callbacks;
     uint64_t frame_number = 0;
-bool has_uncounted_put = false;
+    bool has_uncounted_put = false;
   };
 
   void request_batch();
@@ -89,7 +92,9 @@ bool has_uncounted_put = false;
   Listener listener_;
   IndexUpdater updater_;
   Batch open_batch_;
-  std::map<TableId, TableTotals> table_totals_;
+  boost::unordered_flat_map<TableId, TableTotals> table_totals_;
+  // Unwritten kSetBody and kDropBody operations, by the hash of their key.
+  boost::unordered_flat_map<uint64_t, uint32_t> body_change_counts_;
   std::map<TableId, uint64_t> uncounted_puts_;  // Puts without a body that are not yet written.
   std::deque<TableId> dropped_tables_;
   std::vector<std::function<void()>> checkpoint_callbacks_;

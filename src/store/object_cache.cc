@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include "base/storage_key.h"
-
 namespace picket {
 namespace {
 
@@ -39,9 +37,7 @@ CacheEntry& ObjectCache::pin_entry(std::string_view row_key) {
 
 void ObjectCache::unpin_entry(CacheEntry& entry) {
   if (--entry.pin_count != 0) return;
-  // Reclaim records are created in the index, without passing through the cache.
-  if (entry.state == CacheEntry::State::kLoading ||
-      get_row_suffix(entry.row_key).starts_with(to_number(KeySpace::kReclaim))) {
+  if (entry.state == CacheEntry::State::kLoading || is_reclaim_row(entry.row_key)) {
     return erase_entry(entry);
   }
   eviction_queue_.push_back(entry);

@@ -4,6 +4,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <unistd.h>
 
@@ -61,6 +62,8 @@ rocksdb::Options make_options(uint64_t cache_bytes) {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.memtable_whole_key_filtering = true;
   options.allow_concurrent_memtable_write = false;
+  // A batch is sorted within each kind of row, so an insertion continues from the previous one.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * kMemtableBytes;
   options.target_file_size_base = kMemtableBytes;

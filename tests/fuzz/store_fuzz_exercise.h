@@ -14,7 +14,8 @@ inline void exercise_store(SimulatedStore& node) {
   const auto ignore = [](const auto&...) {};
   for (const RecoveredGroup& group : node.recovered.groups) {
     for (const RecoveredEntry& entry : group.log) store.apply(group.group, entry.entry, entry.body);
-    for (const char* name : {"0", "1", "2"}) store.read(group.group, make_key(name), true, {}, ignore);
+    for (const char* name : {"0", "1", "2"})
+      store.read(group.group, make_key(name), true, {}, ignore);
     store.scan({.groups = {group.group}, .limit = 10, .delimiter = "/"}, ignore);
     store.list_missing_bodies(group.group, "", 10, ignore);
     store.verify_bodies(group.group, "", 100'000, ignore);
@@ -30,8 +31,8 @@ inline void write_sample_store(SimulatedStore& node) {
   node.settings.min_segment_bytes = node.settings.max_segment_bytes = 16 << 10;
   node.restart();
   for (uint64_t sequence = 1; sequence <= 8; ++sequence) {
-    const proto::LogEntry entry = make_entry(proto::ENTRY_PUT, make_key(std::to_string(sequence % 3)),
-                                             {Epoch{1}, sequence}, 100);
+    const proto::LogEntry entry = make_entry(
+        proto::ENTRY_PUT, make_key(std::to_string(sequence % 3)), {Epoch{1}, sequence}, 100);
     node.wait_for_position(node.store->append(GroupId{1}, entry, make_entry_body(entry), 0));
     if (sequence < 5) node.store->apply(GroupId{1}, entry, {});
     if (sequence == 5) node.write_checkpoint();

@@ -30,7 +30,8 @@ class RocksDbStoreTest : public testing::Test, protected RealStore {
       const auto body = sequence == kMissingSequence ? std::nullopt : make_entry_body(entry);
       wait_for_position(store->append(kGroup, entry, body, std::min(sequence, kAppliedCount)));
       if (sequence <= kAppliedCount) store->apply(kGroup, entry, {});
-      if (sequence == kAppliedCount + 2) run_loop([&](auto done) { store->write_checkpoint(done); });
+      if (sequence == kAppliedCount + 2)
+        run_loop([&](auto done) { store->write_checkpoint(done); });
     }
     close();
   }
@@ -85,8 +86,9 @@ TEST_F(RocksDbStoreTest, RecoversFromCheckpointAndLog) {
 }
 
 TEST_F(RocksDbStoreTest, OpensTheDirectoryOfFormatVersion1) {
-  const std::string command = fmt::format("tar -xzf '{}/format-1.tar.gz' -C '{}'",
-                                          PICKET_FIXTURE_DIRECTORY, directory.parent_path().string());
+  const std::string command =
+      fmt::format("tar -xzf '{}/format-1.tar.gz' -C '{}'", PICKET_FIXTURE_DIRECTORY,
+                  directory.parent_path().string());
   ASSERT_EQ(std::system(command.c_str()), 0);
   expect_sample();
 }
@@ -135,7 +137,8 @@ TEST_P(DamagedIndexFileTest, OverwrittenBytesAreReportedAsDamage) {
   expect_lost_index();
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, DamagedIndexFileTest, testing::Values(".sst", "MANIFEST", "CURRENT"));
+INSTANTIATE_TEST_SUITE_P(Files, DamagedIndexFileTest,
+                         testing::Values(".sst", "MANIFEST", "CURRENT"));
 
 }  // namespace
 }  // namespace picket::test

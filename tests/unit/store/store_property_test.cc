@@ -85,6 +85,9 @@ class PropertyRun {
     }
     wait_for_calls();
     for (Group& group : groups_) check_group(group);
+    // Any error in the accounting of live bytes would leave some.
+    for (Group& group : groups_) remove_group(group);
+    node_.wait_until([&] { return node_.get_metric("store_live_bytes") == 0; });
   }
 
  private:

@@ -360,6 +360,7 @@ TEST_F(StoreTest, DigestDependsOnRecordsButNotOnBodies) {
 }
 
 TEST_F(StoreTest, TrimmedRequestsLeaveTheIndex) {
+  settings.index_batch_delay = 50ms;  // Requests are trimmed by whole batches.
   for (uint64_t sequence = 1; sequence <= 300; ++sequence) {
     put_object(kGroup, "a", 10);
     store->trim_requests(kGroup, sequence - std::min<uint64_t>(sequence, 10));
