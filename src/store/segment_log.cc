@@ -8,8 +8,9 @@ namespace {
 // Upper bounds of what the encoding adds.
 constexpr uint64_t kFrameOverheadBytes = kSealBytes + 64;
 constexpr uint64_t kRecordOverheadBytes = 4;
-// Beyond this many writes in flight, a small one would only add a sync: durability is in order.
-constexpr size_t kEagerWriteCount = 2;
+// Each write costs tens of microseconds of CPU, and frames become durable in order. So records wait
+// for the write in flight, unless they are many or it is slow.
+constexpr Duration kSlowWriteTime = std::chrono::milliseconds(1);
 constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
 
 Buffer get_padding(size_t bytes) {
@@ -73,7 +74,8 @@ void SegmentLog::schedule_writes() {
 
 bool SegmentLog::should_start_write() const {
   return queued_bytes_ != 0 && writes_.size() < context_.settings.max_concurrent_writes &&
-         (writes_.size() < kEagerWriteCount || queued_bytes_ >= kLargeWriteBytes) &&
+         (writes_.empty() || queued_bytes_ >= kLargeWriteBytes ||
+          context_.runtime.get_time() - last_write_time_ >= kSlowWriteTime) &&
          !context_.has_failed && !listener_.is_paused();
 }
 
@@ -147,7 +149,8 @@ void SegmentLog::submit_write(Write& write, std::vector<Buffer> parts) {
     write.is_durable = true;
     report_durable_writes();
   };
-  const auto operation = context_.sync_latency.begin_operation(context_.runtime.get_time());
+  last_write_time_ = context_.runtime.get_time();
+  const auto operation = context_.sync_latency.begin_operation(last_write_time_);
   context_.disk.write_and_sync(
       head.file_name, offset, std::move(parts), [=, this](const Status& status) {
         context_.sync_latency.end_operation(operation, context_.runtime.get_time());

@@ -81,6 +81,7 @@ class SegmentLog {
   std::deque<std::pair<uint64_t, std::function<void()>>> waiters_;
   disk_format::LogTail tail_;
   std::optional<disk_format::FrameSummary> durable_summary_;
+  TimePoint last_write_time_;
   uint64_t generation_start_ = 0;
   uint64_t last_position_ = 0;
   uint64_t queued_bytes_ = 0;
