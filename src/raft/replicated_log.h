@@ -63,11 +63,6 @@ class ReplicatedLog {
   static Result<std::unique_ptr<ReplicatedLog>> open(Runtime& runtime, Disk& disk,
                                                      const RaftSettings& settings, Options options,
                                                      ReplicatedStateMachine& state_machine);
-  // Starts a new history in the empty directory `disk`, with the state `snapshot` and the voters
-  // `monitor_ids`. Each other voter must be empty or created from the same arguments. Monitors of
-  // the former history are ignored. A refusal calls `done` before this returns.
-  static void create_from_snapshot(Disk& disk, std::string_view snapshot,
-                                   const std::vector<uint32_t>& monitor_ids, Disk::Done done);
   virtual ~ReplicatedLog() = default;
 
   // True once this monitor leads and has applied every command of earlier terms.

@@ -117,17 +117,7 @@ TEST(Storage, SingleMonitorWithDamagedCheckpointCreatesNoCluster) {
   EXPECT_FALSE(cluster.find_leader());
 }
 
-Status create_from_snapshot(TestCluster& cluster, uint32_t id, std::string_view snapshot) {
-  cluster.get_host(id).start_process({Role::kMonitor, id});
-  std::optional<Status> result;
-  ReplicatedLog::create_from_snapshot(cluster.get_disk(id), snapshot, {0, 1, 2},
-                                      [&](const Status& status) { result = status; });
-  EXPECT_TRUE(cluster.world.run_until([&] { return result.has_value(); }, 1s));
-  cluster.kill(id);
-  return result.value();
-}
-
-TEST(Storage, RebuildsFromSnapshotAndIgnoresFormerHistory) {
+TEST(Storage, NewlyBootstrappedMonitorsIgnoreAFormerHistory) {
   TestCluster cluster(3);
   cluster.start_all();
   ASSERT_TRUE(cluster.commit(0, "old"));
@@ -136,18 +126,14 @@ TEST(Storage, RebuildsFromSnapshotAndIgnoresFormerHistory) {
     cluster.kill(id);
   }
   const sim::DiskImage former_image = cluster.get_disk(2).get_image();
-  EXPECT_EQ(create_from_snapshot(cluster, 0, "rebuilt\n").code(), StatusCode::kNotEmpty);
-  cluster.committed_commands.clear();
+  cluster.forget_history();
   for (uint32_t id = 0; id < 3; ++id) {
     cluster.get_disk(id).wipe();
-  }
-  ASSERT_TRUE(create_from_snapshot(cluster, 0, "rebuilt\n").ok());
-  for (uint32_t id = 0; id < 3; ++id) {
-    cluster.start(id, false);
+    cluster.start(id);
   }
   ASSERT_TRUE(cluster.commit(cluster.wait_for_leader(), "new"));
   ASSERT_TRUE(cluster.wait_until_converged());
-  EXPECT_THAT(cluster.get_monitor(2).commands, ElementsAre("rebuilt", "new"));
+  EXPECT_THAT(cluster.get_monitor(2).commands, ElementsAre("new"));
 
   cluster.kill(2);
   cluster.get_disk(2).restore_image(former_image);

@@ -70,6 +70,11 @@ class TestCluster {
   // Drops every message between `ids` and the other monitors.
   void partition(const std::vector<uint32_t>& ids);
 
+  // Call when every monitor has been wiped: the new history repeats terms and indexes.
+  void forget_history() {
+    committed_commands.clear();
+    leader_boots_.clear();
+  }
   // Returns the running, unpaused monitor that leads the highest term.
   std::optional<uint32_t> find_leader();
   uint32_t wait_for_leader();
