@@ -48,6 +48,9 @@ leader all see refused connections.
   30 nodes were then marked down. It now lasts while boots keep arriving.
 - *Not marking them down is enough.* Two early backups still replaced a primary that booted a moment
   later. Accusations against a node that has not reported yet are now void during a cold start.
+- *A crashed primary should be replaced as fast as possible.* Its successor then waits out the lease,
+  and reads wait too, because backups answer hedged reads only in an interval that has activated. The
+  node is still marked down at once, but keeps its groups for 650 ms.
 - *A repeated nonce makes boots idempotent.* Found on paper: a delayed "my disk is empty" request of a
   dead process would retire the disk of its successor. A boot is now a compare-and-swap on the previous
   boot id, at the cost of one round trip.

@@ -68,7 +68,7 @@ CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
   if (!view_.get_map().buckets.contains(id)) {
     return Status(StatusCode::kNoBucket, "the bucket has already been deleted");
   }
-  if (!is_in_force(mark) && !PICKET_WEAKENED("remove_bucket_without_mark")) {
+  if (!is_in_force(mark)) {
     return Status(StatusCode::kConditionFailed,
                   "the bucket has accepted puts since it was found empty; delete it again");
   }

@@ -99,6 +99,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.report_sequence = report.report_sequence();
   node.heard_time = time_;
   node.is_refusing = false;
+  node.failover_time.reset();
   node.peer_count = report.peer_count();
   node.store_position = std::max(node.store_position, report.store_position());
   node.missing_body_count = report.missing_body_count();
@@ -178,6 +179,7 @@ void ClusterView::reset_node(NodeId id) {
   }
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
+  node.failover_time.reset();
   node.disk.Clear();
   node.scrub.Clear();
   boot_time_ = node.heard_time = time_;

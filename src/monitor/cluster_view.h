@@ -41,6 +41,9 @@ struct NodeObservation {
   TimePoint transition_time;   // When it last went up or down, or the tenure started.
   TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
   TimePoint maintenance_end_time;
+  // Set when its connection breaks. A successor would have to wait for its lease until about then,
+  // and only the old interval can serve hedged reads meanwhile.
+  std::optional<TimePoint> failover_time;
   Epoch up_epoch{};  // Reports made before this map say nothing of the node's replicas.
 
   std::vector<GroupId> groups;  // Those that name it in any list.

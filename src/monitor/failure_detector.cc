@@ -84,7 +84,11 @@ void FailureDetector::update_nodes() {
   view_.set_cold_start(are_nodes_booting || (!hears_majority && age < settings.start_grace));
 
   for (const NodeId id : view_.get_node_ids()) {
-    const NodeObservation& node = view_.get_node(id);
+    NodeObservation& node = view_.get_node(id);
+    if (node.failover_time && view_.get_time() >= *node.failover_time) {
+      node.failover_time.reset();
+      view_.mark_groups_dirty(id);
+    }
     if (view_.get_map().get_node(id).up) {
       if (view_.is_starting(id)) continue;
       if (const auto reason = find_failure(id)) mark_node_down(view_, id, *reason);

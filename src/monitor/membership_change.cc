@@ -10,7 +10,7 @@ namespace picket {
 void add_former_member(const ClusterMap& map, Member member, GroupRecord& record) {
   std::vector<Member>& former = record.former_members;
   std::erase_if(former, [&](Member other) { return map.is_retired(other) || other == member; });
-  if (map.is_retired(member) || PICKET_WEAKENED("drop_former_members")) return;
+  if (map.is_retired(member)) return;
   // MembershipPolicy starts no move that could fill the list.
   if (former.size() == kMaxFormerMemberCount) former.erase(former.begin());
   former.push_back(member);

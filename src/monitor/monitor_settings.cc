@@ -19,6 +19,9 @@ void MonitorSettings::register_settings(SettingRegistry& registry) {
                "Least time between two epochs. Changes within it are batched.");
   registry.add("report_timeout_ms", report_timeout, 600, kMinuteMs,
                "Time without a report after which the leader counts a node as silent.");
+  registry.add("crash_failover_delay_ms", crash_failover_delay, 0, kMinuteMs,
+               "Time for which a crashed primary keeps its groups, so that hedged reads continue "
+               "while its lease runs out. Keep it just below the lease.");
   registry.add("start_grace_ms", start_grace, 0, 10 * kMinuteMs,
                "Time after a boot or a cold start in which accusations alone mark no node down.");
   registry.add("discount_accusers", discount_accusers,

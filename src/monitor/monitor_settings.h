@@ -23,6 +23,8 @@ struct MonitorSettings {
   // journal/failure-detection.md.
   Duration epoch_interval = std::chrono::milliseconds(100);  // 0: a rack costs an epoch per node.
   Duration report_timeout = std::chrono::milliseconds(800);
+  // 0: after a crash, reads wait for the lease instead of being hedged.
+  Duration crash_failover_delay = std::chrono::milliseconds(650);
   Duration start_grace = std::chrono::seconds(10);  // 0: a cold start marks healthy nodes down.
   bool discount_accusers = true;  // Off: two deaf nodes can take their healthy peers down.
   bool replace_unreachable_primaries = true;         // Off: a partial partition can stop a group.

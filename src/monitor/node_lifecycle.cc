@@ -75,7 +75,7 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
 
   const bool has_same_disk =
       old.incarnation != 0 && request.cluster_id() != 0 && request.incarnation() == old.incarnation;
-  if (!has_same_disk && (old.incarnation == 0 || !PICKET_WEAKENED("reuse_incarnation"))) {
+  if (!has_same_disk) {
     record.incarnation =
         std::max({details.last_incarnation(), old.incarnation, request.incarnation()}) + 1;
     record.slow = false;

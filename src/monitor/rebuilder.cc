@@ -118,7 +118,6 @@ Epoch Rebuilder::choose_next_epoch(const ClusterMap& map) const {
     highest = std::max(highest, request.last_boot_id());
     for (const auto& replica : request.replicas()) highest = std::max(highest, replica.epoch());
   }
-  if (PICKET_WEAKENED("rebuild_without_epoch_gap")) return Epoch{to_number(map.epoch) + 1};
   const int64_t wall_time_ms = view_.get_runtime().get_wall_time().time_since_epoch() / 1ms;
   return Epoch{std::max<uint64_t>(highest + kEpochGap, std::max<int64_t>(wall_time_ms, 0))};
 }

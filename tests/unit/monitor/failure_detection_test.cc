@@ -87,6 +87,17 @@ TEST_F(FailureDetectionTest, ActsOnRefusedConnectionsAtOnceEvenRightAfterABoot) 
   }
 }
 
+TEST_F(FailureDetectionTest, ACrashedPrimaryKeepsItsIntervalsUntilItsLeaseEnds) {
+  start_cluster(make_racks(3, 2), 50);
+  const size_t primary_count = count_primaries(0);
+  nodes[0].host.kill_process();
+  world.run_for(600ms);
+  EXPECT_FALSE(map.nodes[0].up);
+  EXPECT_EQ(count_primaries(0), primary_count);
+  world.run_for(120ms);
+  EXPECT_EQ(count_primaries(0), 0);
+}
+
 TEST_F(FailureDetectionTest, MarksNobodyDownAfterTheMonitorsWerePausedOrCutOff) {
   start_cluster(make_racks(3, 2), 50);
   const Epoch epoch = map.epoch;
