@@ -19,7 +19,10 @@ namespace picket {
 namespace {
 
 constexpr uint64_t kMemtableBytes = uint64_t{32} << 20;
-constexpr uint64_t kMinBallastBytes = uint64_t{1} << 20;
+constexpr uint64_t kMinBallastBytes = uint64_t{4} << 20;
+// Only opening may take this part of the ballast, a step at a time.
+constexpr uint64_t kOpenBallastBytes = uint64_t{1} << 20;
+constexpr uint64_t kBallastStepBytes = uint64_t{128} << 10;
 constexpr std::chrono::milliseconds kRetryDelay{200};
 constexpr int kMaxRetryCount = 300;
 
@@ -131,7 +134,7 @@ class RocksDbIndex final : public KeyValueIndex {
   Status open() override {
     rocksdb::DB* database = nullptr;
     rocksdb::Status status = rocksdb::DB::Open(make_options(cache_bytes_), path_, &database);
-    if (status.IsNoSpace() && remove_ballast()) {
+    while (status.IsNoSpace() && shrink_ballast(kBallastStepBytes, 0)) {
       status = rocksdb::DB::Open(make_options(cache_bytes_), path_, &database);
     }
     database_.reset(database);
@@ -141,7 +144,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
   Status reset() override {
     database_.reset();
-    remove_ballast();
+    shrink_ballast(UINT64_MAX, 0);
     std::error_code error;
     std::filesystem::remove_all(damaged_path_, error);
     if (!error) std::filesystem::rename(path_, damaged_path_, error);
@@ -199,14 +202,23 @@ class RocksDbIndex final : public KeyValueIndex {
   Status retry_without_space(Operation operation) {
     rocksdb::Status status = operation();
     for (int count = 0; status.IsNoSpace() && count < kMaxRetryCount; ++count) {
-      if (!remove_ballast()) std::this_thread::sleep_for(kRetryDelay);
+      if (!shrink_ballast(kBallastStepBytes << std::min(count, 10), kOpenBallastBytes)) {
+        std::this_thread::sleep_for(kRetryDelay);
+      }
       database_->Resume().PermitUncheckedError();
       status = operation();
     }
     return convert_status(status);
   }
 
-  bool remove_ballast() { return ::unlink(ballast_path_.c_str()) == 0; }
+  // Returns whether it freed any space.
+  bool shrink_ballast(uint64_t bytes, uint64_t min_size) {
+    std::error_code error;
+    const uint64_t size = std::filesystem::file_size(ballast_path_, error);
+    if (error || size <= min_size) return false;
+    std::filesystem::resize_file(ballast_path_, size - std::min(bytes, size - min_size), error);
+    return !error;
+  }
 
   // The ballast file holds space that the index takes when another program has filled the file
   // system, so that it still opens and flushes, and the store can release segments.
@@ -216,7 +228,7 @@ class RocksDbIndex final : public KeyValueIndex {
     const uint64_t ballast_bytes = std::clamp(table_bytes, kMinBallastBytes, 2 * kMemtableBytes);
     disk_bytes_ = table_bytes + ballast_bytes;
     std::error_code error;
-    if (std::filesystem::space(path_, error).available < 4 * ballast_bytes || error) return;
+    if (std::filesystem::space(path_, error).available < 2 * ballast_bytes || error) return;
     const int descriptor = ::open(ballast_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
     if (descriptor < 0) return;
     // Without the ballast, the index works as long as the file system has space.

@@ -205,18 +205,26 @@ uint64_t SegmentPool::get_spare_bytes() const {
 uint64_t SegmentPool::get_spare_target() const {
   const uint64_t size = get_segment_size();
   const uint64_t count = head_id_ == 1 && head_offset_ < size / 2 ? 1 : 2;
+  if (disk_space_.free_bytes < get_index_reserve()) return count * size;
   return std::clamp(tick_write_bytes_ + previous_tick_write_bytes_, count * size, 4 * size);
 }
 
 // A checkpoint releases many files at once. Keeping them saves the creation of as many.
 uint64_t SegmentPool::get_spare_limit() const {
+  if (disk_space_.free_bytes < get_index_reserve()) return get_spare_target();
   return std::max(get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()));
 }
 
-uint64_t SegmentPool::get_unallocated_bytes(uint64_t reclaimed_bytes) const {
-  // The index needs room to rewrite its files.
+// The index needs free space in the file system to flush and to rewrite its files.
+uint64_t SegmentPool::get_index_reserve() const {
   const uint64_t index_bytes = context_.index->get_disk_bytes();
-  uint64_t bytes = subtract_saturating(disk_space_.free_bytes + reclaimed_bytes, index_bytes / 2);
+  return std::min(3 * index_bytes, (uint64_t{256} << 20) + (index_bytes / 4));
+}
+
+uint64_t SegmentPool::get_unallocated_bytes(uint64_t reclaimed_bytes) const {
+  const uint64_t index_bytes = context_.index->get_disk_bytes();
+  uint64_t bytes =
+      subtract_saturating(disk_space_.free_bytes + reclaimed_bytes, get_index_reserve());
   if (const uint64_t limit = context_.settings.capacity_bytes; limit != 0) {
     bytes = std::min(bytes, subtract_saturating(limit + reclaimed_bytes,
                                                 file_bytes_ + orphaned_bytes_ + index_bytes));
@@ -246,15 +254,15 @@ void SegmentPool::query_space() {
   if (std::exchange(is_querying_, true)) return;
   context_.disk.query_space([this](const Result<DiskSpace>& space) {
     is_querying_ = false;
-    if (!space.ok()) return;
-    disk_space_ = *space;
+    has_queried_space_ = true;
+    if (space.ok()) disk_space_ = *space;
     maintain_files();
     on_space_change_();
   });
 }
 
 void SegmentPool::maintain_files() {
-  if (is_busy_ || context_.has_failed) return;
+  if (is_busy_ || !has_queried_space_ || context_.has_failed) return;
   if (!released_files_.empty()) {
     const FileInfo file = std::move(released_files_.front());
     released_files_.pop_front();

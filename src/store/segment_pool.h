@@ -96,6 +96,7 @@ class SegmentPool {
   [[nodiscard]] uint64_t get_spare_bytes() const;
   [[nodiscard]] uint64_t get_spare_target() const;
   [[nodiscard]] uint64_t get_spare_limit() const;
+  [[nodiscard]] uint64_t get_index_reserve() const;
   [[nodiscard]] uint64_t get_unallocated_bytes(uint64_t reclaimed_bytes) const;
   void query_space();
   // Starts the next file operation. One runs at a time, so spares appear in the order of their ids.
@@ -133,6 +134,7 @@ class SegmentPool {
   bool is_busy_ = false;
   bool may_remove_spares_ = false;
   bool is_querying_ = false;
+  bool has_queried_space_ = false;
 };
 
 }  // namespace picket

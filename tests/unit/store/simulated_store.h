@@ -68,6 +68,7 @@ class SimulatedStore : public MetricSink {
     stop_process();
     exit_error.clear();
     sim::Process& process = host.start_process({Role::kNode, 0});
+    process.background_latency = background_latency;
     auto opened = open_store(process, disk, create_memory_index(index_state), settings);
     if (!opened.ok()) return opened.status();
     store = &process.adopt(std::move(*opened));
@@ -157,6 +158,7 @@ class SimulatedStore : public MetricSink {
   sim::Host& host;
   sim::SimulatedDisk& disk = host.get_disk();
   StoreSettings settings;
+  sim::DurationRange background_latency{10us, 300us};
   MemoryIndexState index_state;
   Store::Listener listener;
   Store* store = nullptr;

@@ -61,6 +61,7 @@ class PropertyRun {
     settings.max_space_amplification = 1.05;
     node_.disk.conditions.slow_probability = random_.draw_choice({0.0, 0.05});
     node_.disk.conditions.slow_latency = {1ms, 30ms};
+    node_.background_latency = {10us, random_.draw_choice<Duration>({300us, 5ms, 50ms})};
     if (random_.draw_bool(0.3)) settings.capacity_bytes = 1 << 20;
     for (uint32_t id = 0; id < kGroupCount; ++id) groups_.push_back({GroupId{id}});
     node_.listener.on_durable = [this] { retire_calls(node_.store->get_durable_position()); };
