@@ -17,7 +17,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { jobs = int($$2 / 1572864
 CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # Debian's interpreter sees Debian's modules; another python3 on PATH may not.
 PYTHON ?= /usr/bin/python3
-PYTEST := $(PYTHON) -m pytest -n $(CLUSTER_JOBS)
+PYTEST := $(PYTHON) -m pytest -n $(CLUSTER_JOBS) --basetemp build/pytest
 DEMO_DIR ?= build/demo
 
 find_files = $(shell find .ci examples include model packaging src tests tools \

@@ -14,6 +14,9 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 PICKET = Path(os.environ.get("PICKET_BINARY", REPOSITORY / "build/release/bin/picket")).resolve()
 IMAGE = REPOSITORY / "examples/fence.jpg"
 
+os.environ.setdefault("TSAN_OPTIONS", f"suppressions='{REPOSITORY}/tests/tsan_suppressions.txt'")
+os.environ.setdefault("UBSAN_OPTIONS", "print_stacktrace=1")
+
 # No test measures speed: this only ends a wait for something that will never happen.
 TIMEOUT_S = 180
 

@@ -19,6 +19,8 @@ AsyncLogging::AsyncLogging(const std::string& level) {
 }
 
 AsyncLogging::~AsyncLogging() {
+  // The logger outlives the thread that shutdown() joins, so that TSan sees the order of the two.
+  const auto logger = spdlog::default_logger();
   spdlog::shutdown();
   configure_command_logging();
 }
