@@ -1,6 +1,7 @@
 #include "node/background_budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace picket {
 namespace {
@@ -12,7 +13,16 @@ constexpr double kLateFactor = 1.3;
 constexpr double kLateSlackNs = 3e6;
 constexpr double kLateFraction = 0.01;
 constexpr double kBaselineStep = 0.05;
-constexpr double kRateIncrease = 1.1;
+// With 4 writes in a window, this share of late windows is about 1% of the writes.
+constexpr double kAllowedLateWindowShare = 0.03;
+constexpr double kMaxLateWindowShare = 0.5;
+constexpr double kUsualWindowCount = 300;
+// A window with fewer samples has only those of the node's own timer, or hardly more.
+constexpr uint64_t kMinLoadedSampleCount = 8;
+constexpr double kStartRate = 8 << 20;
+constexpr double kStartRateIncrease = 1.04;
+constexpr double kIdleRateIncrease = 1.2;
+constexpr uint32_t kRestartWindowCount = 100;
 constexpr double kRateDecrease = 0.7;
 // Unused time that may be made up for at once.
 constexpr Duration kMaxBurst = std::chrono::milliseconds(2);
@@ -23,7 +33,7 @@ BackgroundBudget::BackgroundBudget(Runtime& runtime, const NodeSettings& setting
     : runtime_(runtime),
       settings_(settings),
       next_start_time_(runtime.get_time()),
-      steered_rate_(static_cast<double>(settings.recovery_rate_bytes)),
+      steered_rate_(kStartRate),
       baseline_ns_(kInitialBaselineNs) {}
 
 double BackgroundBudget::get_rate() const {
@@ -61,34 +71,46 @@ void BackgroundBudget::start_waiters() {
 
 void BackgroundBudget::record_latency(Duration latency) {
   const auto latency_ns = static_cast<double>(latency.count());
-  if (!is_busy()) {
-    // The steps balance where kLateFraction of the samples are above the baseline.
-    baseline_ns_ *=
-        latency_ns > baseline_ns_ ? 1 + kBaselineStep : 1 - kBaselineStep * kLateFraction;
-    return;
-  }
   ++sample_count_;
   if (latency_ns > std::max(baseline_ns_ * kLateFactor, baseline_ns_ + kLateSlackNs)) {
     ++late_sample_count_;
   }
+  if (!is_busy()) {
+    // The steps balance where kLateFraction of the samples are above the baseline.
+    baseline_ns_ *=
+        latency_ns > baseline_ns_ ? 1 + kBaselineStep : 1 - kBaselineStep * kLateFraction;
+  }
+}
+
+// The increases and decreases cancel out where the allowed share of the windows is late.
+double BackgroundBudget::get_rate_increase() const {
+  if (sample_count_ < kMinLoadedSampleCount) return kIdleRateIncrease;
+  const double allowed_share =
+      std::min(kAllowedLateWindowShare + (2 * usual_late_window_share_), kMaxLateWindowShare);
+  const double increase = std::pow(kRateDecrease, -allowed_share / (1 - allowed_share));
+  return is_starting_ ? std::max(increase, kStartRateIncrease) : increase;
 }
 
 void BackgroundBudget::steer_rate() {
+  const bool is_late =
+      static_cast<double>(late_sample_count_) > static_cast<double>(sample_count_) * kLateFraction;
   if (!is_busy()) {
-    steered_rate_ = static_cast<double>(settings_.recovery_rate_bytes);
-    return;
-  }
-  if (static_cast<double>(late_sample_count_) >
-      static_cast<double>(sample_count_) * kLateFraction) {
+    usual_late_window_share_ += ((is_late ? 1 : 0) - usual_late_window_share_) / kUsualWindowCount;
+    if (idle_window_count_ >= kRestartWindowCount) {
+      steered_rate_ = kStartRate;
+      is_starting_ = true;
+    }
+  } else if (is_late) {
     steered_rate_ *= kRateDecrease;
+    is_starting_ = false;
   } else if (was_limited_) {
-    steered_rate_ *= kRateIncrease;
+    steered_rate_ *= get_rate_increase();
   }
   steered_rate_ = std::max(std::min(steered_rate_, kMaxRate),
                            static_cast<double>(settings_.recovery_floor_bytes));
   sample_count_ = late_sample_count_ = 0;
   was_limited_ = false;
-  if (waiters_.empty()) ++idle_window_count_;
+  if (waiters_.empty() && idle_window_count_ < kRestartWindowCount) ++idle_window_count_;
 }
 
 }  // namespace picket

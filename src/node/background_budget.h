@@ -1,9 +1,11 @@
 // The byte rate that recovery and scrub share on one node, steered by foreground latency.
 //
-// While no background work runs, the budget learns the 99th percentile of foreground latency. While
-// some does, the rate falls multiplicatively after each window in which more than 1% of the samples
-// were well above that baseline, and otherwise rises while work waits. It never falls below a
-// floor, so recovery always ends.
+// A window is late if more than 1% of its samples were well above the baseline. While no background
+// work runs, the budget learns that baseline, the 99th percentile of foreground latency, and how
+// often a window is late anyway. While some runs, the rate falls after each late window, and
+// otherwise rises just fast enough to make a few more windows late than usual. It starts low, rises
+// faster until the first late window or without clients, and never falls below a floor, so recovery
+// always ends. See journal/recovery-rate.md.
 #pragma once
 
 #include <cstdint>
@@ -40,6 +42,7 @@ class BackgroundBudget {
 
   void schedule_waiter();
   void start_waiters();
+  [[nodiscard]] double get_rate_increase() const;
 
   Runtime& runtime_;
   const NodeSettings& settings_;
@@ -48,6 +51,8 @@ class BackgroundBudget {
   TimePoint next_start_time_;
   double steered_rate_;
   double baseline_ns_;
+  double usual_late_window_share_ = 0;
+  bool is_starting_ = true;  // No window was late since the work began.
   uint64_t sample_count_ = 0;
   uint64_t late_sample_count_ = 0;
   bool was_limited_ = false;

@@ -18,7 +18,7 @@ void NodeSettings::register_settings(SettingRegistry& registry) {
   registry.add("recovery_mode", recovery_mode, {"steered", "fixed", "unlimited"},
                "Whether recovery and scrub adapt their rate to clients' latency.");
   registry.add("recovery_rate_bytes", recovery_rate_bytes, 1024, kMaxRate,
-               "Bytes per second and node: the fixed rate, and the first steered rate.");
+               "Bytes per second and node, if recovery_mode is fixed.");
   registry.add("recovery_floor_bytes", recovery_floor_bytes, 1024, kMaxRate,
                "Bytes per second and node that steering never goes below.");
   registry.add("recovery_slots", recovery_slots, 1, 1000,

@@ -43,7 +43,7 @@ TEST_F(Budget, FixedRateIsKept) {
 
 TEST_F(Budget, RateRisesWhileClientsAreUnharmedAndFallsToTheFloorOtherwise) {
   start_work();
-  run_windows(20, milliseconds(1));
+  run_windows(80, milliseconds(1));
   EXPECT_GT(budget_.get_rate(), 4 * settings_.recovery_rate_bytes);
   run_windows(30, milliseconds(20));
   EXPECT_EQ(budget_.get_rate(), settings_.recovery_floor_bytes);
@@ -55,7 +55,30 @@ TEST_F(Budget, RateRisesWhileClientsAreUnharmedAndFallsToTheFloorOtherwise) {
 TEST_F(Budget, LatencyThatWasHighBeforeIsNotBlamedOnRecovery) {
   run_windows(20, milliseconds(20));
   start_work();
-  run_windows(10, milliseconds(20));
+  run_windows(40, milliseconds(20));
+  EXPECT_GT(budget_.get_rate(), settings_.recovery_rate_bytes);
+}
+
+TEST_F(Budget, FewWindowsAreLateOnADiskThatSaturates) {
+  constexpr double kDiskRate = 40 << 20;
+  start_work();
+  int late_window_count = 0;
+  for (int window = 0; window < 600; ++window) {
+    const bool is_saturated = budget_.get_rate() > kDiskRate;
+    late_window_count += is_saturated ? 1 : 0;
+    run_windows(1, milliseconds(is_saturated ? 20 : 1));
+  }
+  EXPECT_LE(late_window_count, 20);
+  EXPECT_GT(copied_bytes_, 0.7 * kDiskRate * 60);
+}
+
+TEST_F(Budget, UsualSpikesDoNotHoldTheRateAtTheFloor) {
+  for (int round = 0; round < 120; ++round) {
+    if (round == 90) start_work();
+    run_windows(9, milliseconds(1));
+    budget_.record_latency(milliseconds(500));
+    run_windows(1, milliseconds(1));
+  }
   EXPECT_GT(budget_.get_rate(), settings_.recovery_rate_bytes);
 }
 
