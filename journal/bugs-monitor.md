@@ -6,3 +6,4 @@
 | `DetectsOnePercentOfLateSyncs` | At 40 syncs a second, half of the runs took about 10 s or more. | Three events were required, at least 1.4 s apart. | Two severe events suffice, and a normal sample separates events. |
 | A staggered restart of 30 nodes | 13 healthy nodes were marked down. | The cold start ended once a majority had reported. | It lasts while boots keep arriving. |
 | `AColdStartWithSlowLinksMarksNobodyDown` | Groups changed primary twice. | Early backups accused a primary that had not booted yet. | Such accusations are void during a cold start. |
+| Simulation seed 2265, and draining six nodes at once | A node that was out kept a replica for ever, in a group reported as clean. | A group with two nodes to replace moved to a copyset that the single pass had already visited. | The pass repeats until nothing moves (`EmptiesEveryNodeThatIsOutInOneRun`), and the status warns of such a member. |

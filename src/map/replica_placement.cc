@@ -80,14 +80,9 @@ class ReplicaPlacer {
     if (receivers_.empty()) return;
     const size_t copyset_count = receivers_.size() * kTypicalPeerCount / 2;
     max_batch_size_ = (groups_.size() * kReplicaCount + copyset_count - 1) / copyset_count;
-    // The loop also visits the copysets that it appends.
-    for (uint32_t copyset = 0; copyset < graph_.get_copysets().size(); ++copyset) {
-      if (get_nodes(copyset)[0] == kVacant) create_copysets(copyset);
-      while (get_size(copyset) > 0 && replace_invalid_node(copyset)) {
-      }
-    }
     for (int round = 0; round < kMaxRoundCount; ++round) {
       const size_t previous_move_count = move_count_;
+      replace_invalid_nodes();
       for (uint32_t node = 0; node < nodes_.size(); ++node) {
         while (graph_.get_peer_count(node) > kPeerLimit && drop_peer(node)) {
         }
@@ -240,6 +235,17 @@ class ReplicaPlacer {
       slots.push_back(get_fill(slot) > get_fill(next) ? slot : next);
     }
     return slots;
+  }
+
+  // Groups with two invalid slots can move to a copyset that this pass has already visited.
+  void replace_invalid_nodes() {
+    for (bool has_moved = true; has_moved;) {
+      has_moved = false;
+      for (uint32_t copyset = 0; copyset < graph_.get_copysets().size(); ++copyset) {
+        if (get_nodes(copyset)[0] == kVacant) create_copysets(copyset);
+        while (get_size(copyset) > 0 && replace_invalid_node(copyset)) has_moved = true;
+      }
+    }
   }
 
   bool replace_invalid_node(uint32_t copyset) {

@@ -207,6 +207,7 @@ void StatusReporter::add_groups(proto::ClusterStatus& status) const {
   proto::RecoveryStatus& recovery = *status.mutable_recovery();
   std::vector<GroupId> inactive_examples;
   std::vector<GroupId> degraded_examples;
+  uint32_t stranded_count = 0;
   for (uint32_t index = 0; index < counts.total(); ++index) {
     const GroupId group{index};
     const GroupRecord& record = view_.get_map().get_group(group);
@@ -216,6 +217,8 @@ void StatusReporter::add_groups(proto::ClusterStatus& status) const {
     } else if (!is_placed) {
       recovery.set_waiting_move_count(recovery.waiting_move_count() + 1);
     }
+    const auto is_out = [&](Member member) { return !view_.get_map().get_node(member.node).in; };
+    stranded_count += is_placed && std::ranges::any_of(record.members, is_out) ? 1 : 0;
     if (!view_.is_active(group)) {
       if (inactive_examples.size() < kMaxExampleCount) inactive_examples.push_back(group);
       continue;
@@ -240,6 +243,8 @@ void StatusReporter::add_groups(proto::ClusterStatus& status) const {
                inactive_examples);
   add_problems(counts.degraded(), "have fewer than three complete copies", degraded_examples);
   add_problems(counts.moving(), "are moving to other nodes", std::vector<GroupId>());
+  add_problems(stranded_count, "have a member that is out, and no node can replace it",
+               std::vector<GroupId>());
 }
 
 void StatusReporter::add_recovery(proto::ClusterStatus& status) const {

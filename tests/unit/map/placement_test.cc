@@ -190,6 +190,35 @@ TEST(PlacementTest, KeepsTheGoalsThroughHundredsOfRandomChanges) {
   }
 }
 
+TEST(PlacementTest, EmptiesEveryNodeThatIsOutInOneRun) {
+  for (uint32_t seed = 1; seed <= 2000; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    Layout layout(6 + random() % 6, 1 + random() % 5, 1 + random() % 64);
+    layout.place();
+    for (int step = 0; step < 5; ++step) {
+      for (PlacementNode& node : layout.nodes) {
+        node.weight = static_cast<double>(random() % 3);
+        node.can_receive = random() % 4 != 0;
+      }
+      const auto is_receiver = [](const auto& node) { return node.weight > 0 && node.can_receive; };
+      layout.place();
+      const std::vector<GroupPlacement> placed = layout.groups;
+      place_replicas(layout.nodes, layout.groups);
+      ASSERT_TRUE(layout.groups == placed);
+      std::set<uint32_t> racks;
+      for (const PlacementNode& node : layout.nodes) {
+        if (is_receiver(node)) racks.insert(node.rack);
+      }
+      if (racks.size() < kReplicaCount) continue;
+      layout.check_racks();
+      for (size_t node = 0; node < layout.nodes.size(); ++node) {
+        ASSERT_TRUE(layout.nodes[node].weight > 0 || layout.count_replicas()[node] == 0);
+      }
+    }
+  }
+}
+
 TEST(PlacementTest, RemovesThePeersOfARandomAssignment) {
   Layout layout(150, 3, 10000);
   std::mt19937 random(1);

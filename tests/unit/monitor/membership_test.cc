@@ -169,6 +169,17 @@ TEST_F(MembershipTest, MovesGroupsWithTheFewestCopiesFirst) {
   }
 }
 
+TEST_F(MembershipTest, WarnsOfAMemberThatIsOutAndCannotBeReplaced) {
+  start_cluster(make_racks(3, 1), 6);
+  ASSERT_TRUE(change_node(0, proto::NODE_MARK_OUT).ok());
+  world.run_for(5s);
+  EXPECT_THAT(get_status().problems(),
+              testing::Contains(testing::HasSubstr("no node can replace")));
+  add_node(0).start();
+  EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 10s));
+  EXPECT_EQ(count_memberships(0), 0);
+}
+
 TEST_F(MembershipTest, StartsNoMoveWhileRecoveryIsPaused) {
   start_cluster(make_racks(3, 2), 20);
   proto::AdminRequest request;
