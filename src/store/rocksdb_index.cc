@@ -4,6 +4,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <unistd.h>
@@ -46,17 +47,28 @@ class SilentLogger final : public rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
+// RocksDB's own recovery from a full disk waits until a whole memtable fits, and makes Resume()
+// fail meanwhile. The store frees space only after a flush, so both would wait forever.
+class ManualRecovery final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* is_automatic) override {
+    *is_automatic = false;
+  }
+};
+
 rocksdb::Options make_options(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   // Filters and block indexes stay in memory, outside the cache, so a lookup reads one block.
   table.block_cache = rocksdb::NewLRUCache(cache_bytes, 2);
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(16));
   table.optimize_filters_for_memory = true;
   table.checksum = rocksdb::kXXH3;
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.create_if_missing = true;
   options.db_host_id.clear();
+  options.listeners.push_back(std::make_shared<ManualRecovery>());
   options.info_log = std::make_shared<SilentLogger>();
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kMemtableBytes;
@@ -228,11 +240,14 @@ class RocksDbIndex final : public KeyValueIndex {
     const uint64_t ballast_bytes = std::clamp(table_bytes, kMinBallastBytes, 2 * kMemtableBytes);
     disk_bytes_ = table_bytes + ballast_bytes;
     std::error_code error;
-    if (std::filesystem::space(path_, error).available < 2 * ballast_bytes || error) return;
+    const uint64_t available_bytes = std::filesystem::space(path_, error).available;
+    if (error) return;
     const int descriptor = ::open(ballast_path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
     if (descriptor < 0) return;
     // Without the ballast, the index works as long as the file system has space.
-    static_cast<void>(::fallocate(descriptor, 0, 0, static_cast<off_t>(ballast_bytes)));
+    const auto size = static_cast<uint64_t>(::lseek(descriptor, 0, SEEK_END));
+    const uint64_t new_size = std::min(ballast_bytes, size + (available_bytes * 3 / 4));
+    static_cast<void>(::fallocate(descriptor, 0, 0, static_cast<off_t>(new_size)));
     ::close(descriptor);
   }
 

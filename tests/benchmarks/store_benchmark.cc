@@ -2,9 +2,10 @@
 // commands.
 //
 // Usage: store_benchmark DIRECTORY STEP... where each step is SETTING=VALUE or one of
-//   fill    puts every object once, as fast as possible
-//   run     reads, replaces and deletes for `seconds`: at `rate`, or as fast as possible if it is 0
-//   crash   ends the process at once
+//   fill        puts every object once, as fast as possible
+//   run         reads, replaces and deletes for `seconds`: at `rate`, or unpaced if that is 0
+//   checkpoint  after a fill or a run: leaves nothing to replay
+//   crash       ends the process at once
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -98,6 +99,11 @@ class Benchmark final : public MetricSink {
       return;
     }
     if (step == "crash") _exit(0);
+    if (step == "checkpoint" && store_) {
+      store_->write_checkpoint([this] { loop_->stop(""); });
+      PICKET_CHECK(loop_->run().ok());
+      return;
+    }
     if (step != "fill" && step != "run") throw std::runtime_error("unknown step " + step);
     if (!store_) open_directory();
     measure_phase(step == "fill");
