@@ -1,5 +1,7 @@
 """Crashes, pauses and power losses under load lose no write and give no stale answer."""
 
+import shutil
+
 import pytest
 
 from harness import EXIT_UNAVAILABLE, IMAGE, SHORT_TIMEOUT
@@ -90,6 +92,21 @@ def test_cluster_restarts_with_its_data(cluster):
     assert cluster.get("photos/kept.jpg") == IMAGE.read_bytes()
     assert cluster.run("list", "photos").stdout == b"kept.jpg\n"
     load.finish()
+
+
+def test_cluster_is_restored_from_a_consistent_copy(cluster, tmp_path):
+    cluster.run("bucket", "create", "photos")
+    cluster.put("photos/key", b"in the copy")
+    cluster.stop()
+    shutil.copytree(cluster.directory / "data", tmp_path / "copy")
+    cluster.start()
+    cluster.put("photos/key", b"after the copy")
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    (tmp_path / "copy").rename(cluster.directory / "data")
+    cluster.start()
+    assert cluster.get("photos/key") == b"in the copy"
+    cluster.start_load().finish()
 
 
 def test_write_with_one_reachable_replica_is_refused(cluster):

@@ -112,3 +112,15 @@ def test_monitors_are_rebuilt_after_every_one_is_wiped(cluster, tmp_path, has_ba
     assert (access_key in cluster.run("access-key", "list").stdout.decode()) == has_backup
     cluster.inject_fault("restart", "node:1")
     load.finish()
+
+
+def test_failover_proceeds_while_the_leader_has_a_hung_disk(cluster):
+    load = cluster.start_load()
+    cluster.inject_fault("slow_disk", "monitor:leader", fsync_delay_ms=3_600_000)
+    cluster.inject_fault("kill", "node:0")
+    cluster.wait_until_down(0)
+    cluster.wait_until_active()
+    load.wait_for_writes()
+    cluster.inject_fault("restart", "node:0")
+    load.finish()
+    cluster.inject_fault("kill", "all")
