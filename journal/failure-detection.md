@@ -6,7 +6,7 @@ A silent rack must be down within about 1 s, in at most 5 epochs. The same rules
 the monitors are paused, a node is deaf, a rack flaps or 600 hosts start at once.
 
 Figures are from the simulated world of `monitor_test`: real monitors, and scripted nodes that accuse
-a peer after 800 ms. None is from real hosts.
+a peer after 800 ms. None is from real hosts, and one, which says so, from real processes.
 
 ## Each mechanism alone
 
@@ -50,7 +50,9 @@ leader all see refused connections.
   later. Accusations against a node that has not reported yet are now void during a cold start.
 - *A crashed primary should be replaced as fast as possible.* Its successor then waits out the lease,
   and reads wait too, because backups answer hedged reads only in an interval that has activated. The
-  node is still marked down at once, but keeps its groups for 650 ms.
+  node is still marked down at once, but keeps its groups for 650 ms. On real processes (6 nodes, 2,000
+  ops/s for 5 s, one killed; three alternating runs on a very busy machine), GET p99 fell from 352 to
+  401 ms to 2.4 to 5.0 ms. The slowest PUT stayed: 680 to 724 ms without, 683 to 743 ms with.
 - *A repeated nonce makes boots idempotent.* Found on paper: a delayed "my disk is empty" request of a
   dead process would retire the disk of its successor. A boot is now a compare-and-swap on the previous
   boot id, at the cost of one round trip.
