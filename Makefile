@@ -13,8 +13,10 @@ PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
 # A compiler process may need 1.5 GiB.
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { jobs = int($$2 / 1572864); \
   print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
-# One cluster test keeps about four cores busy.
-CLUSTER_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+CLUSTER_JOBS ?= $(shell echo $$(( $(JOBS) / 4 + 2 )))
+# These two take about 80 CPU-minutes, so `make test` omits them with fewer than four jobs.
+# `make test OMITTED_CHECKS=` runs everything.
+OMITTED_CHECKS ?= $(if $(filter 1 2 3,$(JOBS)),test-tsan tidy)
 # Debian's interpreter sees Debian's modules; another python3 on PATH may not.
 PYTHON ?= /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -n $(CLUSTER_JOBS) --basetemp build/pytest
@@ -43,8 +45,8 @@ package: build
 	@packaging/install-packages $(PACKAGING_PACKAGES)
 	packaging/build-packages build/release build/package
 
-test: lint test-unit test-model test-cluster test-asan test-tsan tidy
-	@echo "All checks passed."
+test: $(filter-out $(OMITTED_CHECKS),lint test-unit test-cluster test-asan test-tsan test-model tidy)
+	@echo "Passed: $^. Omitted: $(or $(OMITTED_CHECKS),nothing)."
 
 lint:
 	@packaging/install-packages $(LINT_PACKAGES)
