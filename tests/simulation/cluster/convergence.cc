@@ -82,7 +82,8 @@ Result<std::vector<std::string>> read_replica(Cluster& cluster, NodeServer& node
       });
       if (record.size() > 0 &&
           !(read.ok() && read->body && compute_checksum(read->body->view()) == record.checksum())) {
-        return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}", node.get_name(), record.key(), to_number(group)));
+        return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}",
+                                          node.get_name(), record.key(), to_number(group)));
       }
       records.push_back(record.SerializeAsString());
       request.start_after = record.key();

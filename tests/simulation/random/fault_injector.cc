@@ -119,6 +119,12 @@ void FaultInjector::on_new_epoch(const ClusterMap& map) {
   for (size_t offset = 0; offset < map.groups.size(); ++offset) {
     const GroupId group{static_cast<uint32_t>((first_index + offset) % map.groups.size())};
     const GroupRecord& record = map.get_group(group);
+    if (!record.learners.empty() && plan_.moves_replicas_often && random_.draw_bool(0.3)) {
+      schedule({}, [this, group] {
+        apply_fault({"split during a move", &FaultInjector::split_moving_group},
+                    {group, cluster_.get_primary(group)});
+      });
+    }
     const double probability =
         plan_.peering_fault_probability * (record.next_members.empty() ? 1 : 2);
     if (record.interval_epoch == map.epoch &&
@@ -147,15 +153,21 @@ void FaultInjector::on_message(const MessageView& message) {
 
 void FaultInjector::inject_fault(const Target& target) {
   constexpr int kMaxAttempts = 5;
-  for (int attempt = 0; attempt < kMaxAttempts && fault_count_ < kMaxFaultCount; ++attempt) {
-    const FaultKind kind = random_.draw_element(fault_kinds_);
-    if ((this->*kind.inject)(target)) {
-      log(LogLevel::kInfo, "*** injected {}, aimed at {} and group {}", kind.name,
-          target.server.get_name(), to_number(target.group));
-      ++fault_count_;
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    if (apply_fault(random_.draw_element(fault_kinds_), target)) {
       return;
     }
   }
+}
+
+bool FaultInjector::apply_fault(const FaultKind& kind, const Target& target) {
+  if (fault_count_ >= kMaxFaultCount || !(this->*kind.inject)(target)) {
+    return false;
+  }
+  log(LogLevel::kInfo, "*** injected {}, aimed at {} and group {}", kind.name,
+      target.server.get_name(), to_number(target.group));
+  ++fault_count_;
+  return true;
 }
 
 // Restarts the servers that have stopped by themselves, as a service manager does.

@@ -18,6 +18,13 @@
 
 namespace picket::sim {
 
+// Message kinds beside the cases of GroupMessage::kind.
+inline constexpr int kMapUpdateKind = -1;
+inline constexpr int kNodeReportKind = -2;
+inline constexpr int kBootRequestKind = -3;
+inline constexpr int kClientRequestKind = -4;
+inline constexpr int kClientReplyKind = -5;
+
 class FaultInjector {
  public:
   // Starts at once.
@@ -38,7 +45,7 @@ class FaultInjector {
     const char* name;
     // Returns false, having done nothing, if the fault does not apply now.
     bool (FaultInjector::*inject)(const Target&);
-    size_t weight;
+    size_t weight = 1;
   };
   // Drops or holds the messages of one kind that a server sends or receives.
   struct Interception {
@@ -59,6 +66,7 @@ class FaultInjector {
   void on_new_epoch(const ClusterMap& map);
   void on_message(const MessageView& message);
   void inject_fault(const Target& target);
+  bool apply_fault(const FaultKind& kind, const Target& target);
   void supervise_servers();
   void schedule(Duration delay, std::function<void()> action);
   Duration draw_fault_duration();

@@ -98,25 +98,27 @@ void FaultInjector::retire_drained_node(NodeId node) {
   schedule(2s, [this, node] { send_command(make_node_command(node, proto::NODE_REMOVE)); });
 }
 
-// The member that leaves, one that stays and a client miss the rest of a change of members.
+// The primary, one member and a client miss the next maps of a change of members, and are then cut
+// off from the other replicas.
 bool FaultInjector::split_moving_group(const Target& target) {
   const GroupRecord& record = cluster_.get_map().get_group(target.group);
-  std::vector<Member> leaving = record.former_members;
-  for (const Member& member : record.members) {
-    if (!record.next_members.empty() && std::ranges::count(record.next_members, member) == 0) {
-      leaving = {member};
-    }
-  }
-  if (leaving.empty()) {
+  if (record.learners.empty() && record.next_members.empty()) {
     return false;
   }
+  const Member other = *std::ranges::max_element(record.members, {}, [&](Member member) {
+    return std::pair(member.node != record.primary, out_nodes_.contains(member.node));
+  });
   auto& clients = cluster_.get_clients();
-  const NodeId staying =
-      random_.draw_bool(0.5) ? record.primary : random_.draw_element(record.members).node;
-  split_network(
-      {&cluster_.get_node(leaving.back().node).get_host(), &cluster_.get_node(staying).get_host(),
-       &clients[random_.draw_integer(1, clients.size() - 1)].get_host()},
-      random_.draw_duration({1s, 5s}));
+  const std::vector<Host*> side{&cluster_.get_node(record.primary).get_host(),
+                                &cluster_.get_node(other.node).get_host(),
+                                &clients[random_.draw_integer(1, clients.size() - 1)].get_host()};
+  const Duration delay = random_.draw_duration({0ms, 800ms});
+  for (const Host* host : side) {
+    interceptions_.push_back(
+        {host->get_process() != nullptr ? host->get_process()->get_identity() : Endpoint(),
+         kMapUpdateKind, Verdict::kDrop, cluster_.get_world().get_time() + delay});
+  }
+  schedule(delay, [this, side] { split_network(side, random_.draw_duration({2s, 6s})); });
   return true;
 }
 

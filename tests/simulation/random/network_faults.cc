@@ -23,13 +23,6 @@ std::vector<Host*> draw_subset(Random& random, std::vector<Host*> hosts, double 
   return hosts;
 }
 
-// Message kinds beside the cases of GroupMessage::kind.
-constexpr int kMapUpdateKind = -1;
-constexpr int kNodeReportKind = -2;
-constexpr int kBootRequestKind = -3;
-constexpr int kClientRequestKind = -4;
-constexpr int kClientReplyKind = -5;
-
 bool has_message_kind(const proto::Envelope& envelope, int kind) {
   switch (kind) {
     case kMapUpdateKind:

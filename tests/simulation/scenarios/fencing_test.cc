@@ -6,10 +6,6 @@ namespace {
 
 using Fencing = Scenario;
 
-bool is_map_update(const MessageView& message) {
-  return message.envelope.monitor().has_map_update();
-}
-
 bool is_acknowledgement(const MessageView& message) {
   const proto::ClientReply& reply = message.envelope.client_reply();
   return reply.status() == proto::REPLY_OK && reply.has_object();

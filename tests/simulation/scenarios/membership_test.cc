@@ -30,6 +30,7 @@ TEST_P(SplitDuringMove, NeverLeavesTwoCommittingQuorums) {
   const std::vector new_side{&b->get_host(), &d->get_host(), &new_side_client.get_host()};
   bool is_split = false;
   // The split precedes the delivery of the step's map to any node.
+  hold_messages({.condition = is_map_update});
   cluster->on_new_epoch = [&, step = step, keep = old_side_has_monitors](const ClusterMap& map) {
     const GroupRecord& record = map.get_group(kGroup);
     const bool is_due = step == MoveStep::kLearner ? has_node(record.learners, *d)
@@ -39,8 +40,12 @@ TEST_P(SplitDuringMove, NeverLeavesTwoCommittingQuorums) {
       cut_off(keep ? new_side : old_side);
     }
   };
-  change_node(*c, proto::NODE_MARK_OUT);
-  wait_until([&] { return is_split; });
+  client->get_core().run_command(make_node_command(c->get_id(), proto::NODE_MARK_OUT), [](auto) {});
+  wait_until([&] {
+    is_split ? get_network().drop_held_messages() : get_network().release_held_messages();
+    return is_split;
+  });
+  clear_message_rules();
   run_for(3s);
 
   const Call& old_side_put = old_side_client.start_put("key");

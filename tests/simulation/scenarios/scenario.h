@@ -33,6 +33,10 @@ struct MessagePattern {
   std::function<bool(const MessageView&)> condition;
 };
 
+inline bool is_map_update(const MessageView& message) {
+  return message.envelope.monitor().has_map_update();
+}
+
 // The helpers throw, and so fail the test, when a step cannot be carried out.
 class Scenario : public testing::Test {
  protected:
