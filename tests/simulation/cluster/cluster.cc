@@ -39,9 +39,7 @@ Cluster::Cluster(const ClusterOptions& options)
         }
       });
   for (uint32_t id = 0; id < options.monitor_count; ++id) {
-    Host& host = world_->add_host(fmt::format("monitor{}:1", id));
-    context_.monitor_addresses.push_back(host.get_address());
-    monitors_.emplace_back(context_, host, id, /*bootstrap=*/true);
+    add_monitor(/*bootstrap=*/true);
   }
   for (const uint32_t rack : options.node_racks) {
     add_node(rack);
@@ -62,6 +60,13 @@ Status Cluster::start() {
   proto::AdminRequest request;
   request.mutable_create_bucket()->set_name(kBucket);
   return get_admin().run_command(request).status();
+}
+
+MonitorServer& Cluster::add_monitor(bool bootstrap) {
+  const auto id = static_cast<uint32_t>(monitors_.size());
+  Host& host = world_->add_host(fmt::format("monitor{}:1", id));
+  context_.monitor_addresses.push_back(host.get_address());
+  return monitors_.emplace_back(context_, host, id, bootstrap);
 }
 
 NodeServer& Cluster::add_node(uint32_t rack) {
@@ -185,6 +190,13 @@ proto::AdminRequest make_node_command(NodeId node, proto::NodeAction action, dou
   change.mutable_selector()->add_nodes(to_number(node));
   change.set_action(action);
   change.set_value(value);
+  return request;
+}
+
+proto::AdminRequest make_monitor_command(const Server& monitor, const std::string& address) {
+  proto::AdminRequest request;
+  request.mutable_change_monitor()->set_id(monitor.get_endpoint().id);
+  request.mutable_change_monitor()->set_address(address);
   return request;
 }
 

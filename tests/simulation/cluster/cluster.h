@@ -43,7 +43,8 @@ class Cluster {
 
   // Starts every server, waits until all groups are clean, and creates kBucket.
   Status start();
-  // The node is not started.
+  // These two do not start the server.
+  MonitorServer& add_monitor(bool bootstrap = false);
   NodeServer& add_node(uint32_t rack);
   // `settings` override the cluster's.
   SimulatedClient& add_client(const SettingValues& settings = {});
@@ -101,5 +102,7 @@ class Cluster {
 };
 
 proto::AdminRequest make_node_command(NodeId node, proto::NodeAction action, double value = 0);
+// An empty `address` removes the monitor.
+proto::AdminRequest make_monitor_command(const Server& monitor, const std::string& address);
 
 }  // namespace picket::sim

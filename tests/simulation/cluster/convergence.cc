@@ -19,10 +19,7 @@ Status make_violation(const std::string& description) {
 // Acts as the service manager, which also restarts a server that a past fault stops only now.
 void start_servers(Cluster& cluster, const ConvergenceOptions& options) {
   for (Server* server : cluster.get_servers()) {
-    const auto is_this_server = [&](NodeId node) {
-      return make_endpoint(node) == server->get_endpoint();
-    };
-    if (std::ranges::none_of(options.absent_nodes, is_this_server)) {
+    if (!options.absent_servers.contains(server->get_endpoint())) {
       server->start();
     }
   }
@@ -157,10 +154,12 @@ Status read_all_keys(Cluster& cluster) {
 }
 
 Status wait_for_repair(Cluster& cluster, const ConvergenceOptions& options) {
+  const auto is_as_expected = [&](const Server& server) {
+    return server.is_running() || options.absent_servers.contains(server.get_endpoint());
+  };
   const auto is_repaired = [&] {
     start_servers(cluster, options);
-    return cluster.is_clean() &&
-           std::ranges::all_of(cluster.get_monitors(), &MonitorServer::is_running) &&
+    return cluster.is_clean() && std::ranges::all_of(cluster.get_monitors(), is_as_expected) &&
            std::ranges::none_of(cluster.get_clients(), &SimulatedClient::get_pending_count);
   };
   return cluster.wait_until(is_repaired, options.timeout, 100ms)

@@ -1,6 +1,7 @@
 // The check of P5: once the faults end, the cluster repairs itself.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,8 @@ namespace picket::sim {
 
 struct ConvergenceOptions {
   Duration timeout = std::chrono::minutes(3);
-  bool scrub = false;                // Needed to find damage that no read has met.
-  std::vector<NodeId> absent_nodes;  // These stay off.
+  bool scrub = false;                 // Needed to find damage that no read has met.
+  std::set<Endpoint> absent_servers;  // These stay off.
 };
 
 // Heals the network and the disks, and starts or resumes every process.

@@ -177,9 +177,8 @@ bool FaultInjector::lose_node(const Target& target) {
     return false;
   }
   out_nodes_.insert(node->get_id());
-  convergence_.absent_nodes.push_back(node->get_id());
-  ++server_states_[node->get_endpoint()].outage_count;
   node->cut_power();
+  retire_server(*node);
   return true;
 }
 

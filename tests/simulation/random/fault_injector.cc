@@ -67,6 +67,7 @@ void FaultInjector::draw_fault_kinds() {
       {"mark out", &Self::mark_node_out, 3},
       {"remove node", &Self::remove_node, 1},
       {"split during a move", &Self::split_moving_group, 6},
+      {"replace monitor", &Self::replace_monitor, 4},
       {"weight", &Self::change_weight, 1},
       {"primary affinity", &Self::move_primaries, 2},
       {"scrub", &Self::start_scrub, 1},

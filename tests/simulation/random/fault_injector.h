@@ -76,6 +76,7 @@ class FaultInjector {
 
   // process_faults.cc
   void stop_server(Server& server, bool cut_power, Duration duration);
+  void retire_server(Server& server);
   bool kill_server(const Target& target);
   bool cut_server_power(const Target& target);
   bool pause_server(const Target& target);
@@ -125,6 +126,7 @@ class FaultInjector {
   bool remove_node(const Target& target);
   void retire_drained_node(NodeId node);
   bool split_moving_group(const Target& target);
+  bool replace_monitor(const Target& target);
   bool change_weight(const Target& target);
   bool move_primaries(const Target& target);
   bool start_scrub(const Target& target);

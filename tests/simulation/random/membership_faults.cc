@@ -92,9 +92,7 @@ void FaultInjector::retire_drained_node(NodeId node) {
     schedule(100ms, [this, node] { retire_drained_node(node); });
     return;
   }
-  convergence_.absent_nodes.push_back(node);
-  ++server_states_[make_endpoint(node)].outage_count;
-  cluster_.get_node(node).kill();
+  retire_server(cluster_.get_node(node));
   schedule(2s, [this, node] { send_command(make_node_command(node, proto::NODE_REMOVE)); });
 }
 
@@ -119,6 +117,19 @@ bool FaultInjector::split_moving_group(const Target& target) {
          kMapUpdateKind, Verdict::kDrop, cluster_.get_world().get_time() + delay});
   }
   schedule(delay, [this, side] { split_network(side, random_.draw_duration({2s, 6s})); });
+  return true;
+}
+
+bool FaultInjector::replace_monitor(const Target& target) {
+  if (target.server.get_endpoint().role != Role::kMonitor ||
+      cluster_.get_monitors().size() > plan_.cluster.monitor_count) {
+    return false;
+  }
+  MonitorServer& added = cluster_.add_monitor();
+  added.start();
+  send_command(make_monitor_command(added, added.get_name()), [this, &removed = target.server] {
+    send_command(make_monitor_command(removed, ""), [this, &removed] { retire_server(removed); });
+  });
   return true;
 }
 

@@ -19,6 +19,12 @@ void FaultInjector::stop_server(Server& server, bool cut_power, Duration duratio
   });
 }
 
+void FaultInjector::retire_server(Server& server) {
+  server.kill();
+  ++server_states_[server.get_endpoint()].outage_count;
+  convergence_.absent_servers.insert(server.get_endpoint());
+}
+
 bool FaultInjector::kill_server(const Target& target) {
   if (!target.server.is_running()) {
     return false;

@@ -93,6 +93,7 @@ SeedPlan draw_seed_plan(uint64_t seed) {
                 .peering_fault_probability = random.draw_choice({0.0, 0.2, 0.5, 0.8}),
                 .has_short_long_down_delay = random.draw_bool(0.25),
                 .moves_replicas_often = random.draw_bool(0.25),
+                .is_long = random.draw_bool(0.03),
                 .hot_key_count = random.draw_choice<uint32_t>({1, 2, 4}),
                 .cold_key_count = random.draw_choice<uint32_t>({4, 16, 60}),
                 .write_probability = random.draw_choice({0.15, 0.4, 0.7}),
@@ -100,6 +101,12 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   if (plan.has_short_long_down_delay) {
     plan.cluster.settings["long_down_delay_ms"] = "3000";
     plan.cluster.settings["mark_out_delay_ms"] = random.draw_choice({"1000", "3000"});
+  }
+  if (plan.is_long) {
+    plan.duration *= 6;
+    plan.mean_fault_interval *= 4;
+    plan.cluster.settings["client_reclaim_interval_ms"] = "1000";
+    plan.cluster.settings["client_stream_expiry_ms"] = random.draw_choice({"500", "10000"});
   }
   for (uint64_t count = random.draw_integer(2, 4); count > 0; --count) {
     plan.client_settings.push_back(draw_settings(random, get_client_choices()));

@@ -21,6 +21,8 @@ struct SeedPlan {
   // or corrupt node disks: that combination is the residual risk of S15 (c).
   bool has_short_long_down_delay = false;
   bool moves_replicas_often = false;
+  // The run is long enough for request ids to expire and for chunks to be reclaimed.
+  bool is_long = false;
   uint32_t hot_key_count = 0;
   uint32_t cold_key_count = 0;
   double write_probability = 0;

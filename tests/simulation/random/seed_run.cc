@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "client/reclaimer.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/random/fault_injector.h"
 #include "simulation/random/workload.h"
@@ -15,12 +16,25 @@ namespace {
 
 using namespace std::chrono_literals;
 
+void start_reclaimers(Cluster& cluster) {
+  for (const NodeServer& node : cluster.get_nodes()) {
+    Process& process = cluster.get_world()
+                           .add_host(fmt::format("reclaimer{}", to_number(node.get_id())))
+                           .start_process({Role::kClient});
+    process.adopt(Reclaimer::start(process, cluster.get_settings().client,
+                                   cluster.get_monitor_addresses(), node.get_id()));
+  }
+}
+
 void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   log(LogLevel::kInfo, "racks {} settings {} clients {}", plan.cluster.node_racks,
       plan.cluster.settings, plan.client_settings);
   if (const Status status = cluster.start(); !status.ok()) {
     result.violations.push_back("P5: " + status.message());
     return;
+  }
+  if (plan.is_long) {
+    start_reclaimers(cluster);
   }
   Workload workload(cluster, plan);
   FaultInjector injector(cluster, plan);

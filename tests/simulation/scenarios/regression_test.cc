@@ -101,5 +101,47 @@ TEST_F(Regression, PeeringCopiesPastEntriesThatThePrimaryAlreadyHolds) {
   wait_until_active(3s);
 }
 
+TEST_F(Regression, AbsentNodeAndClientFindALeaderThatWasAddedMeanwhile) {
+  start_cluster();
+  cut_off({&c->get_host(), &client->get_host()});
+  wait_until([&] { return !is_up(*c); });
+  MonitorServer& added = cluster->add_monitor();
+  get_network().partition({&added.get_host()}, {&c->get_host(), &client->get_host()});
+  added.start();
+  ASSERT_TRUE(cluster->get_admin().run_command(make_monitor_command(added, added.get_name())).ok());
+  // Restarts each leader, until the new monitor wins an election.
+  wait_until([&] {
+    run_for(1s);
+    std::ranges::for_each(cluster->get_monitors(), &Server::start);
+    MonitorServer* leader = cluster->find_leader();
+    if (leader != nullptr && leader != &added) {
+      leader->kill();
+    }
+    return leader == &added;
+  }, 5min);
+
+  end_faults(*cluster);
+  wait_until([&] { return is_up(*c); });
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  EXPECT_TRUE(client->run_command(request).ok());
+  EXPECT_EQ(cluster->find_leader(), &added);
+}
+
+TEST_F(Regression, DeadFormerMemberIsMarkedDown) {
+  start_cluster({.node_racks = {0, 1, 2, 3}});
+  // The former member stays in the record for as long as B lacks a body.
+  drop_messages({.to = b, .kind = GroupMessage::kBodyReply});
+  b->kill();
+  put_object("key");
+  b->start();
+  change_node(*c, proto::NODE_MARK_OUT);
+  wait_until([&] { return !get_record().former_members.empty(); });
+  run_for(1s);
+  c->cut_power();
+  wait_until([&] { return !is_up(*c); });
+  EXPECT_THAT(get_record().former_members, testing::SizeIs(1));
+}
+
 }  // namespace
 }  // namespace picket::sim

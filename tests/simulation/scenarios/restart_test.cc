@@ -16,7 +16,7 @@ TEST_F(Restarts, GroupActivatesWithoutALongDownMemberAfterTotalPowerLoss) {
   for (Server* server : cluster->get_servers()) {
     server->cut_power();
   }
-  convergence.absent_nodes = {p->get_id()};
+  convergence.absent_servers = {p->get_endpoint()};
   end_faults(*cluster, convergence);
 
   EXPECT_FALSE(cluster->wait_until([&] { return cluster->is_active(kGroup); }, 9min, 100ms));
