@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A node without groups has no peer that could accuse it.
+// A node without groups, or only a former member, has no peer that could accuse it.
 constexpr int kPeerlessTimeoutFactor = 8;
 // A cold start lasts while nodes keep booting, but at most this many times start_grace.
 constexpr int kColdStartFactor = 6;
@@ -32,6 +32,14 @@ bool is_accusation_current(const ClusterView& view, NodeId accuser, NodeId suspe
 bool accuses(const ClusterView& view, NodeId accuser, NodeId suspect) {
   return std::ranges::binary_search(view.get_node(accuser).suspects, suspect) &&
          is_accusation_current(view, accuser, suspect);
+}
+
+bool has_peers(const ClusterView& view, NodeId node) {
+  return std::ranges::any_of(view.get_node(node).groups, [&](GroupId group) {
+    const GroupRecord& record = view.get_map().get_group(group);
+    return contains_node(record.members, node) || contains_node(record.next_members, node) ||
+           contains_node(record.learners, node);
+  });
 }
 
 bool accuses_most_peers(const NodeObservation& node) {
@@ -123,7 +131,7 @@ std::optional<std::string> FailureDetector::find_silent_failure(NodeId id) const
   const Duration timeout = view_.get_settings().report_timeout;
   const Duration silence = view_.get_silence(id);
   const char* evidence = node.is_refusing ? "its host refuses connections" : "its reports stopped";
-  if (node.groups.empty()) {
+  if (!has_peers(view_, id)) {
     const Duration observed_time = view_.get_time() - minority_time_;
     const bool is_dead =
         node.is_refusing || std::min(silence, observed_time) >= kPeerlessTimeoutFactor * timeout;

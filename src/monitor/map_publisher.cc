@@ -47,12 +47,10 @@ void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& pin
     if (reader.is_subscribed) send_update(sender, reader.sent_epoch);
   }
   proto::MonitorMessage message = make_notice();
-  if (log_.is_leader()) {
-    for (const MonitorAddress& monitor : log_.get_monitors()) {
-      proto::MonitorStatus& entry = *message.mutable_notice()->add_monitors();
-      entry.set_id(monitor.id);
-      entry.set_address(monitor.address);
-    }
+  for (const MonitorAddress& monitor : log_.get_monitors()) {
+    proto::MonitorStatus& entry = *message.mutable_notice()->add_monitors();
+    entry.set_id(monitor.id);
+    entry.set_address(monitor.address);
   }
   send_monitor_message(runtime_, sender, std::move(message));
 }

@@ -52,6 +52,7 @@ void MonitorTracker::on_notice(uint32_t monitor, const proto::MonitorNotice& not
   link.notice_time = runtime_.get_time();
   link.leader = notice.has_leader() ? std::optional(notice.leader()) : std::nullopt;
   link.term = notice.term();
+  learn_leader_address(notice);
   update_leader(was_lost && leader_ == monitor);
   if (leader_ == monitor && notice.monitors_size() > 0) update_monitors(notice);
 }
@@ -129,18 +130,27 @@ void MonitorTracker::replace_map_source() {
   }
 }
 
-// Follows the addition, removal and relocation of monitors. A configured address that works is
-// kept, because it may be the only one that this host can reach.
-void MonitorTracker::update_monitors(const proto::MonitorNotice& notice) {
-  const TimePoint now = runtime_.get_time();
+// The leader may have been added while this process heard no monitor, so only others can name it.
+void MonitorTracker::learn_leader_address(const proto::MonitorNotice& notice) {
   for (const proto::MonitorStatus& monitor : notice.monitors()) {
-    Link& link = links_[monitor.id()];
-    const bool is_silent = link.unanswered_since && now - *link.unanswered_since > kNoticeLifetime;
-    if (link.address != monitor.address() && (link.address.empty() || is_silent)) {
-      link.address = monitor.address();
-      runtime_.set_address(make_monitor_endpoint(monitor.id()), link.address);
-    }
+    if (notice.has_leader() && monitor.id() == notice.leader()) learn_address(monitor);
   }
+}
+
+// A configured address that works is kept, because it may be the only one that this host can reach.
+void MonitorTracker::learn_address(const proto::MonitorStatus& monitor) {
+  Link& link = links_[monitor.id()];
+  const bool is_silent =
+      link.unanswered_since && runtime_.get_time() - *link.unanswered_since > kNoticeLifetime;
+  if (link.address != monitor.address() && (link.address.empty() || is_silent)) {
+    link.address = monitor.address();
+    runtime_.set_address(make_monitor_endpoint(monitor.id()), link.address);
+  }
+}
+
+// Follows the addition, removal and relocation of monitors.
+void MonitorTracker::update_monitors(const proto::MonitorNotice& notice) {
+  for (const proto::MonitorStatus& monitor : notice.monitors()) learn_address(monitor);
   std::erase_if(links_, [&](const auto& entry) {
     return std::ranges::find(notice.monitors(), entry.first, &proto::MonitorStatus::id) ==
            notice.monitors().end();

@@ -50,6 +50,8 @@ class MonitorTracker {
   void schedule_pings(Duration delay);
   void update_leader(bool may_have_lost_messages);
   void replace_map_source();
+  void learn_leader_address(const proto::MonitorNotice& notice);
+  void learn_address(const proto::MonitorStatus& monitor);
   void update_monitors(const proto::MonitorNotice& notice);
 
   Runtime& runtime_;
