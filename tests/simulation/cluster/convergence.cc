@@ -154,12 +154,13 @@ Status read_all_keys(Cluster& cluster) {
 }
 
 Status wait_for_repair(Cluster& cluster, const ConvergenceOptions& options) {
-  const auto is_as_expected = [&](const Server& server) {
-    return server.is_running() || options.absent_servers.contains(server.get_endpoint());
+  const auto is_as_expected = [&](const Server* server) {
+    return (server->is_running() && !server->is_stopping()) ||
+           options.absent_servers.contains(server->get_endpoint());
   };
   const auto is_repaired = [&] {
     start_servers(cluster, options);
-    return cluster.is_clean() && std::ranges::all_of(cluster.get_monitors(), is_as_expected) &&
+    return cluster.is_clean() && std::ranges::all_of(cluster.get_servers(), is_as_expected) &&
            std::ranges::none_of(cluster.get_clients(), &SimulatedClient::get_pending_count);
   };
   return cluster.wait_until(is_repaired, options.timeout, 100ms)

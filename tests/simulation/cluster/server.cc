@@ -46,6 +46,7 @@ void Server::start() {
     return;
   }
   log_action("start");
+  is_stopping_ = false;
   error_ = start_program(host_.start_process(endpoint_)).message();
   if (!error_.empty()) {
     log_action("failed to start: " + error_);
@@ -82,6 +83,7 @@ void Server::resume() {
 void Server::shut_down() {
   if (is_running()) {
     log_action("shut down");
+    is_stopping_ = true;
     host_.get_process()->defer([this] { shut_down_program(); });
   }
 }

@@ -52,6 +52,7 @@ class Server {
   // A paused server is running.
   [[nodiscard]] bool is_running() const;
   [[nodiscard]] bool is_paused() const { return is_running() && host_.get_process()->is_paused(); }
+  [[nodiscard]] bool is_stopping() const { return is_running() && is_stopping_; }
   // Why the last process failed to start or stopped by itself. Empty if it did neither.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] Host& get_host() const { return host_; }
@@ -73,6 +74,7 @@ class Server {
   Endpoint endpoint_;
   MemoryIndexState index_;
   std::string error_;
+  bool is_stopping_ = false;
 };
 
 class MonitorServer final : public Server {

@@ -139,7 +139,7 @@ void SimulatedClient::record_page(Call& call, const ListPage& page) {
 
 const Call& SimulatedClient::wait_for(const Call& call) {
   PICKET_CHECK(host_.get_world().run_until([&] { return call.is_finished(); }, kCallTimeout));
-  return call;
+  return call;  // NOLINT(bugprone-return-const-ref-from-parameter): the history owns it.
 }
 
 Result<proto::AdminResult> SimulatedClient::run_command(const proto::AdminRequest& request) {

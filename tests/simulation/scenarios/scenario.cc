@@ -26,11 +26,11 @@ void require_success(const Status& status) {
   }
 }
 
-const Call& require_answer(const Call& call, bool is_answered) {
+Value require_answer(const Call& call, bool is_answered) {
   if (!is_answered) {
     throw std::runtime_error(describe_call(call));
   }
-  return call;
+  return call.value;
 }
 
 }  // namespace
@@ -159,7 +159,7 @@ void Scenario::start_load(double write_probability) {
 
 Value Scenario::put_object(const std::string& key, size_t size) {
   const Call& call = client->put(key, {.size = size});
-  return require_answer(call, call.is_ok()).value;
+  return require_answer(call, call.is_ok());
 }
 
 void Scenario::remove_object(const std::string& key) {
@@ -179,7 +179,7 @@ std::map<std::string, Value> Scenario::put_objects(const std::string& prefix, si
 
 Value Scenario::read_value(const std::string& key) {
   const Call& call = client->get(key);
-  return require_answer(call, is_answered(call)).value;
+  return require_answer(call, is_answered(call));
 }
 
 void Scenario::expect_values(const std::map<std::string, Value>& values) {
