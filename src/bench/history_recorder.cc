@@ -93,10 +93,10 @@ HistorySampler::HistorySampler(HistoryRecorder* recorder, uint64_t sample_period
 
 // Omitting whole keys, or any reads, never makes a linearizable history look like a violation.
 // Omitting repeated reads keeps one hot key from filling a sample.
-bool HistorySampler::is_sampled(const std::string& key, const history::Operation& operation) {
+bool HistorySampler::is_sampled(const Request& request, const history::Operation& operation) {
   if (sample_period_ == 1) return true;
-  const uint64_t key_hash = compute_checksum(key);
-  if (key_hash % sample_period_ != 0) return false;
+  const uint64_t key_hash = compute_checksum(request.key);
+  if (key_hash % sample_period_ != 0 && !request.is_hot) return false;
   if (operation.type == history::OperationType::kWrite) return true;
   RecentRead& recent = recent_reads_[(key_hash >> 32) % kRecentReadCount];
   if (recent.key_hash == key_hash && recent.value == operation.value &&
@@ -108,7 +108,7 @@ bool HistorySampler::is_sampled(const std::string& key, const history::Operation
 }
 
 void HistorySampler::record_operation(const Request& request, const history::Operation& operation) {
-  if (recorder_ == nullptr || !is_sampled(request.key, operation)) return;
+  if (recorder_ == nullptr || !is_sampled(request, operation)) return;
   batch_.reserve(kBatchSize);
   batch_.push_back({request.key, operation, request.kind,
                     operation.value != history::kAbsent && get_run_id(operation.value) != run_id_});

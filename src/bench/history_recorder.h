@@ -68,7 +68,7 @@ class HistorySampler {
     int64_t start_ns = 0;
   };
 
-  bool is_sampled(const std::string& key, const history::Operation& operation);
+  bool is_sampled(const Request& request, const history::Operation& operation);
 
   HistoryRecorder* recorder_;
   uint64_t sample_period_;

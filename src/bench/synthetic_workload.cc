@@ -86,7 +86,10 @@ class SyntheticWorkload final : public Workload {
 
   [[nodiscard]] Request make_preload_request(uint64_t index) const override {
     Random random(combine_seeds(options_.seed, ~index));
-    return {.kind = RequestKind::kPut, .key = make_object_key(index), .size = draw_size(random)};
+    return {.kind = RequestKind::kPut,
+            .key = make_object_key(index),
+            .size = draw_size(random),
+            .is_hot = index == 0 && options_.hot_fraction > 0};
   }
 
   ClientLoad make_load(uint32_t id) override {

@@ -104,7 +104,10 @@ void LogReceiver::on_snapshot_offer(const proto::SnapshotOffer& offer, bool is_u
   if (offer.rebuild()) replica_.request_rebuild();
   // on_snapshot_page() may have to apply any entry of the log, so all of them must be durable.
   if (transfer_ || log.get_durable_sequence() < log.get_last_sequence()) return;
-  if (!is_urgent && context.snapshot_transfer_count >= context.settings.snapshot_slots) return;
+  if (!is_urgent && (context.snapshot_transfer_count >= context.settings.snapshot_slots ||
+                     !context.host.admit_snapshot())) {
+    return;
+  }
   transfer_ = std::make_unique<Transfer>(context);
   context.store.reset_staging(replica_.get_id());
   request_page();

@@ -31,6 +31,8 @@ class ReplicaHost {
   virtual void on_group_active() = 0;
   // Something that the monitors act on changed in a GroupReport.
   virtual void on_report_change() = 0;
+  // Charges the background budget for a snapshot, or returns false if it must wait.
+  virtual bool admit_snapshot() = 0;
   virtual void record_foreground_latency(Duration latency) = 0;
 };
 

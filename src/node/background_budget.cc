@@ -26,6 +26,7 @@ constexpr uint32_t kRestartWindowCount = 100;
 constexpr double kRateDecrease = 0.7;
 // Unused time that may be made up for at once.
 constexpr Duration kMaxBurst = std::chrono::milliseconds(2);
+constexpr Duration kMaxSnapshotBurst = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -33,6 +34,7 @@ BackgroundBudget::BackgroundBudget(Runtime& runtime, const NodeSettings& setting
     : runtime_(runtime),
       settings_(settings),
       next_start_time_(runtime.get_time()),
+      next_snapshot_time_(next_start_time_),
       steered_rate_(kStartRate),
       baseline_ns_(kInitialBaselineNs) {}
 
@@ -45,6 +47,23 @@ double BackgroundBudget::get_rate() const {
 void BackgroundBudget::acquire(uint64_t size_bytes, std::function<void()> start) {
   waiters_.push_back({size_bytes, std::move(start)});
   if (!is_scheduled_) schedule_waiter();
+}
+
+bool BackgroundBudget::admit_snapshot() {
+  const TimePoint now = runtime_.get_time();
+  idle_window_count_ = 0;
+  if (next_snapshot_time_ > now) {
+    was_limited_ = true;
+    return false;
+  }
+  next_snapshot_time_ = std::max(next_snapshot_time_, now - kMaxSnapshotBurst) +
+                        get_cost(settings_.recovery_snapshot_cost_bytes);
+  return true;
+}
+
+Duration BackgroundBudget::get_cost(uint64_t size_bytes) const {
+  return std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(static_cast<double>(size_bytes) / get_rate()));
 }
 
 void BackgroundBudget::schedule_waiter() {
@@ -61,8 +80,7 @@ void BackgroundBudget::start_waiters() {
   while (!waiters_.empty() && next_start_time_ <= now) {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
-    const std::chrono::duration<double> cost(static_cast<double>(waiter.size_bytes) / get_rate());
-    next_start_time_ += std::chrono::duration_cast<Duration>(cost);
+    next_start_time_ += get_cost(waiter.size_bytes);
     waiter.start();
   }
   is_scheduled_ = false;

@@ -23,6 +23,9 @@ class BackgroundBudget {
 
   // Runs `start` in a later event, in order of request, when the rate allows `size_bytes` more.
   void acquire(uint64_t size_bytes, std::function<void()> start);
+  // Returns whether the transfer of a snapshot may start now. Snapshots follow the same rate, but
+  // do not queue behind bodies.
+  bool admit_snapshot();
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
 
   void record_latency(Duration latency);
@@ -40,6 +43,7 @@ class BackgroundBudget {
     std::function<void()> start;
   };
 
+  [[nodiscard]] Duration get_cost(uint64_t size_bytes) const;
   void schedule_waiter();
   void start_waiters();
   [[nodiscard]] double get_rate_increase() const;
@@ -49,6 +53,7 @@ class BackgroundBudget {
   std::deque<Waiter> waiters_;
   bool is_scheduled_ = false;
   TimePoint next_start_time_;
+  TimePoint next_snapshot_time_;
   double steered_rate_;
   double baseline_ns_;
   double usual_late_window_share_ = 0;

@@ -56,6 +56,7 @@ class HostedGroups final : public ReplicaHost {
   }
   void on_group_active() override;
   void on_report_change() override { has_report_change_ = true; }
+  bool admit_snapshot() override { return budget_.admit_snapshot(); }
   void record_foreground_latency(Duration latency) override { budget_.record_latency(latency); }
 
  private:

@@ -21,6 +21,8 @@ void NodeSettings::register_settings(SettingRegistry& registry) {
                "Bytes per second and node, if recovery_mode is fixed.");
   registry.add("recovery_floor_bytes", recovery_floor_bytes, 1024, kMaxRate,
                "Bytes per second and node that steering never goes below.");
+  registry.add("recovery_snapshot_cost_bytes", recovery_snapshot_cost_bytes, 0, uint64_t{1} << 30,
+               "How much of the recovery rate one snapshot takes, for its index flush.");
   registry.add("recovery_slots", recovery_slots, 1, 1000,
                "Groups whose missing bodies a node fetches at once.");
   registry.add("scrub_interval_ms", scrub_interval, 1000, uint64_t{366} * 24 * 3'600'000,

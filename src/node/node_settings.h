@@ -25,6 +25,7 @@ struct NodeSettings {
   std::string recovery_mode = "steered";
   uint64_t recovery_rate_bytes = uint64_t{32} << 20;
   uint64_t recovery_floor_bytes = uint64_t{2} << 20;
+  uint64_t recovery_snapshot_cost_bytes = uint64_t{4} << 20;
   uint64_t recovery_slots = 8;
   Duration scrub_interval = std::chrono::hours(7 * 24);
 

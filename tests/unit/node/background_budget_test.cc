@@ -41,6 +41,18 @@ TEST_F(Budget, FixedRateIsKept) {
   EXPECT_NEAR(copied_bytes_, 2 * settings_.recovery_rate_bytes, 8 * kBatchBytes);
 }
 
+TEST_F(Budget, SnapshotsFollowTheRateBesideBodies) {
+  settings_.recovery_mode = "fixed";
+  start_work();
+  uint64_t snapshot_count = 0;
+  for (int window = 0; window < 50; ++window) {
+    while (budget_.admit_snapshot()) ++snapshot_count;
+    run_windows(1, milliseconds(1));
+  }
+  EXPECT_NEAR(snapshot_count,
+              5.0 * settings_.recovery_rate_bytes / settings_.recovery_snapshot_cost_bytes, 2);
+}
+
 TEST_F(Budget, RateRisesWhileClientsAreUnharmedAndFallsToTheFloorOtherwise) {
   start_work();
   run_windows(80, milliseconds(1));
