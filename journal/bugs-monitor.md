@@ -7,3 +7,5 @@
 | A staggered restart of 30 nodes | 13 healthy nodes were marked down. | The cold start ended once a majority had reported. | It lasts while boots keep arriving. |
 | `AColdStartWithSlowLinksMarksNobodyDown` | Groups changed primary twice. | Early backups accused a primary that had not booted yet. | Such accusations are void during a cold start. |
 | Simulation seed 2265, and draining six nodes at once | A node that was out kept a replica for ever, in a group reported as clean. | A group with two nodes to replace moved to a copyset that the single pass had already visited. | The pass repeats until nothing moves (`EmptiesEveryNodeThatIsOutInOneRun`), and the status warns of such a member. |
+| Simulation seed 195 | After a monitor was added and became leader, some nodes and clients never reached it. | Only the leader told readers of new monitors' addresses. | Every monitor lists the monitors in its answer to a ping. |
+| Simulation seed 4891 | Groups waited for ever to move to a dead node. | It was only a former member, so nobody accused it, yet it did not count as a node without peers. | Only members and learners count as having peers. |

@@ -60,6 +60,16 @@ TEST_F(MembershipTest, ALostMemberIsReplacedAtOnceAndKeptAsAFormerMember) {
   EXPECT_TRUE(wait_until([&] { return count_groups_with(&GroupRecord::former_members) == 0; }, 2s));
 }
 
+TEST_F(MembershipTest, MarksADeadNodeDownThatIsOnlyAFormerMember) {
+  start_draining(1);
+  nodes[1].has_bodies = false;
+  nodes[3].is_caught_up = nodes[3].has_bodies = true;
+  ASSERT_TRUE(wait_until([&] { return count_groups_with(&GroupRecord::former_members) == 1; }, 5s));
+  world.run_for(1s);
+  nodes[0].host.cut_power();
+  EXPECT_TRUE(wait_until([&] { return !map.nodes[0].up; }, 10s));
+}
+
 TEST_F(MembershipTest, AJointIntervalEndsOnlyOnItsOwnReportOrIsAborted) {
   start_draining(1);
   for (ScriptedNode& node : nodes) node.activates_joint_intervals = false;

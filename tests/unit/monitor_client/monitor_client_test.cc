@@ -45,6 +45,11 @@ struct FakeMonitor : MessageHandler {
     proto::Envelope envelope;
     proto::MonitorNotice& notice = *envelope.mutable_monitor()->mutable_notice();
     notice.set_leader(leader);
+    for (uint32_t id = 0; id <= std::max(leader, 2U); ++id) {
+      proto::MonitorStatus& monitor = *notice.add_monitors();
+      monitor.set_id(id);
+      monitor.set_address("monitor" + std::to_string(id));
+    }
     notice.set_term(term);
     notice.set_epoch(to_number(maps.get_map().epoch));
     runtime.send(last_sender, Lane::kControl, envelope, {});
@@ -147,6 +152,16 @@ TEST_F(MonitorClientTest, FollowsTheHighestTermAtOnceAndALowerOneAfterARebuild) 
   reader.send_report();
   world.run_for(5ms);
   EXPECT_EQ(monitors[2].report_count, 1);
+}
+
+TEST_F(MonitorClientTest, LearnsTheAddressOfAnAddedLeaderFromAFollower) {
+  monitors.emplace_back(world.add_host("monitor3").start_process({Role::kMonitor, 3}));
+  for (FakeMonitor& monitor : monitors) monitor.leader = 3;
+  Reader& reader = add_reader(Role::kClient);
+  world.run_for(10ms);
+  reader.send_report();
+  world.run_for(5ms);
+  EXPECT_EQ(monitors[3].report_count, 1);
 }
 
 TEST_F(MonitorClientTest, GetsAMapFromANodeWhileTheMonitorsAreAway) {
