@@ -77,8 +77,14 @@ Json convert_to_json(const Message& message) {
 }
 
 std::string escape_text(std::string_view text) {
-  std::string quoted = fmt::format("{:?}", text);
-  return quoted.size() == text.size() + 2 ? std::string(text) : quoted;
+  bool needs_quotes = text.starts_with('"');
+  unsigned char previous = 0;
+  for (const unsigned char byte : text) {
+    // In UTF-8, the control characters U+0080 to U+009F start with 0xc2.
+    needs_quotes |= byte < 0x20 || byte == 0x7f || (previous == 0xc2 && byte < 0xa0);
+    previous = byte;
+  }
+  return needs_quotes ? fmt::format("{:?}", text) : std::string(text);
 }
 
 std::string format_bytes(double bytes) {

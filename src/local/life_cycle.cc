@@ -122,8 +122,7 @@ void update_cluster(LocalCluster& cluster, const ClusterShape& shape) {
   }
   SettingValues settings = shape.settings;
   settings.insert(cluster.settings.begin(), cluster.settings.end());
-  const uint32_t base_port = shape.base_port.value_or(cluster.base_port);
-  if (base_port != cluster.base_port) {
+  if (shape.base_port && *shape.base_port != cluster.base_port) {
     throw_error(StatusCode::kInvalidArgument,
                 "--base-port cannot change: the cluster in {} was created with {}",
                 cluster.get_directory().string(), cluster.base_port);
@@ -218,9 +217,10 @@ proto::ClusterStatus wait_until_active(LocalCluster& cluster, ThreadedClient& cl
       }
     } else if (Clock::now() >= deadline) {
       throw_error(StatusCode::kUnavailable,
-                  "after {} s, {} of {} nodes are up and {} of {} groups are active: {}{}",
+                  "after {} s, {} of {} nodes are up and {} of {} groups are active; the servers "
+                  "keep running. {}{}",
                   timeout_s, up_count, nodes.size(), groups.active(), groups.total(),
-                  result.status().message(), fmt::join(status.problems(), " "));
+                  result.status().message(), fmt::join(status.problems(), "\n"));
     }
     std::this_thread::sleep_for(20ms + nodes.size() * 200us);
   }
@@ -277,8 +277,10 @@ void bring_up(LocalCluster& cluster, const ClusterShape& shape, double timeout_s
     register_with_monitors(cluster, wait_until_active(cluster, *cluster.connect(2s), timeout_s));
     // Last, so that the gateways know the access key from their start.
     cluster.start_servers(cluster.select_servers(kGatewayRole));
-  } catch (const std::exception&) {
-    cluster.stop_servers(stopped_servers, StopMode::kKill);
+  } catch (const StatusError& error) {
+    if (error.get_code() != StatusCode::kUnavailable) {
+      cluster.stop_servers(stopped_servers, StopMode::kKill);
+    }
     throw;
   }
 }

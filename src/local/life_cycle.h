@@ -25,7 +25,8 @@ void check_shape(const ClusterShape& shape);
 
 // Creates the cluster or adds servers to it, ends every injected fault, starts the servers that do
 // not run, and returns when every group is active. Running servers restart only if the settings
-// change. After a failure, the servers that it started are stopped.
+// change. If a server fails, those that it started are stopped. After a timeout they keep running,
+// because the remedy may be a command such as `picket accept-loss`.
 void bring_up(LocalCluster& cluster, const ClusterShape& shape, double timeout_s);
 
 // Stops every server and ends every injected fault. The data stays.

@@ -85,9 +85,14 @@ ServerLauncher::ServerLauncher() : executable_(std::filesystem::read_symlink("/p
   if (pipe2(ends, O_CLOEXEC) != 0) throw StatusError(make_file_error("create", "a pipe"));
   read_end_ = ends[0];
   write_end_ = ends[1];
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, &original_signal_mask_);
 }
 
 ServerLauncher::~ServerLauncher() {
+  pthread_sigmask(SIG_SETMASK, &original_signal_mask_, nullptr);
   close(read_end_);
   if (write_end_ >= 0) close(write_end_);
 }
@@ -131,6 +136,7 @@ ProcessIdentity ServerLauncher::start_server(const std::vector<std::string>& arg
 }
 
 std::vector<pid_t> ServerLauncher::wait_for_start(std::chrono::seconds timeout) {
+  pthread_sigmask(SIG_SETMASK, &original_signal_mask_, nullptr);
   close(std::exchange(write_end_, -1));
   const auto deadline = Clock::now() + timeout;
   std::vector<pid_t> started_pids;

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <csignal>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,8 @@ void send_signal(const ProcessIdentity& process, int signal_number);
 // Returns false if one of them still runs after `timeout`.
 bool wait_for_exit(const std::vector<ProcessIdentity>& processes, std::chrono::seconds timeout);
 
-// Starts servers from this program's own executable, each in a session of its own.
+// Starts servers from this program's own executable, each in a session of its own. SIGHUP, SIGINT
+// and SIGTERM are deferred until wait_for_start(), so that the caller can record the servers first.
 class ServerLauncher {
  public:
   ServerLauncher();
@@ -40,6 +42,7 @@ class ServerLauncher {
 
  private:
   std::string executable_;
+  sigset_t original_signal_mask_{};
   int read_end_ = -1;
   int write_end_ = -1;
 };

@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, SHORT_TIMEOUT, TIMEOUT_S
+from harness import (EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, SHORT_TIMEOUT, TIMEOUT_S,
+                     run_picket)
 
 pytestmark = pytest.mark.fault
 
@@ -52,8 +53,8 @@ def test_group_with_two_lost_copies_waits_for_the_operator(start_cluster):
     cluster.put("photos/late", b"only on the disks that are lost")
     for node in ("node:1", "node:2"):
         cluster.inject_fault("wipe_disk", node)
-    for node in ("node:0", "node:1", "node:2"):
-        cluster.inject_fault("restart", node)
+    run_picket("local", "up", "--dir", cluster.directory, "--timeout", 1,
+               expected_code=EXIT_UNAVAILABLE)
     cluster.wait_for_status(
         lambda status: [node["incarnation"] for node in status["nodes"]] == [1, 2, 2]
         and all(node["up"] for node in status["nodes"]), "the empty nodes have joined")

@@ -71,6 +71,9 @@ def test_metadata_and_keys_cannot_forge_output(shared_cluster, bucket):
     assert shared_cluster.run_json("stat", path)["metadata"] == {"owner": "a=b", "note": "x\ny"}
     assert b'note="x\\ny"' in shared_cluster.run("stat", path).stdout
     assert shared_cluster.run("list", bucket).stdout == b'"two\\nlines\\x1b[2J"\n'
+    plain_key = 'a "b" \\ \u00a0 \U0001fae0'
+    shared_cluster.put(f"{bucket}/{plain_key}", b"")
+    assert shared_cluster.run("list", f"{bucket}/a").stdout.decode() == plain_key + "\n"
 
 
 def test_listing(shared_cluster, bucket):
