@@ -1,0 +1,122 @@
+// The operations on buckets themselves.
+#include <algorithm>
+
+#include "gateway/cors.h"
+#include "gateway/operations.h"
+#include "gateway/payload.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr size_t kMaxConfigurationBytes = size_t{8} << 10;
+
+// Clients probe a bucket before they use it, so the map answers while the monitors are unreachable.
+Task<Status> probe_bucket(Exchange& exchange) {
+  const std::string& bucket = exchange.request.bucket;
+  if (!exchange.services.access_keys.are_monitors_reachable() &&
+      exchange.client.get_map().bucket_ids.contains(bucket)) {
+    co_return Status();
+  }
+  Completion<Result<BucketInfo>> lookup;
+  exchange.client.stat_bucket(bucket, lookup.get_callback());
+  const Result<BucketInfo> info = co_await lookup;
+  co_return info.status();
+}
+
+Task<> require_bucket(Exchange& exchange) {
+  const Status status = co_await probe_bucket(exchange);
+  check_status(status, kNoSuchBucket);
+}
+
+}  // namespace
+
+Task<> list_buckets(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  const std::string& region = exchange.services.shared.settings.region;
+  const uint64_t limit =
+      std::max<uint64_t>(query.find_number("max-buckets").value_or(UINT64_MAX), 1);
+  Completion<Result<std::vector<BucketInfo>>> listing;
+  exchange.client.list_buckets(listing.get_callback());
+  Result<std::vector<BucketInfo>> result = co_await listing;
+  std::vector<BucketInfo> buckets = take_value(std::move(result));
+  std::erase_if(buckets, [&](const BucketInfo& bucket) {
+    return !exchange.access_key->allows_access(bucket.name, Access::kReadOrWrite) ||
+           !bucket.name.starts_with(query.get_value("prefix")) ||
+           bucket.name <= query.get_value("continuation-token") ||
+           query.find_value("bucket-region").value_or(region) != region;
+  });
+  std::ranges::sort(buckets, {}, &BucketInfo::name);
+  XmlWriter document("ListAllMyBucketsResult");
+  add_owner_element(document, "Owner");
+  if (buckets.size() > limit) {
+    buckets.resize(limit);
+    document.add_element("ContinuationToken", buckets.back().name);
+  }
+  document.open_element("Buckets");
+  for (const BucketInfo& bucket : buckets) {
+    document.open_element("Bucket")
+        .add_element("Name", bucket.name)
+        .add_element("CreationDate", format_iso_time(bucket.creation_time))
+        .add_element("BucketRegion", region)
+        .close_element();
+  }
+  exchange.set_xml_body(document.finish_document());
+}
+
+// As in S3's us-east-1, creating an existing bucket succeeds. rclone does so before each upload.
+Task<> create_bucket(Exchange& exchange) {
+  const std::string& bucket = exchange.request.bucket;
+  if (const Status status = check_bucket_name(bucket); !status.ok()) {
+    throw S3Error(kInvalidBucketName, status.message());
+  }
+  const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
+  const std::string text = co_await read_document(exchange, expected, kMaxConfigurationBytes);
+  if (!text.empty()) {
+    parse_xml(text, "CreateBucketConfiguration").check_children({"LocationConstraint"});
+  }
+  exchange.add_header("Location", "/" + bucket);
+  const Status existence = co_await probe_bucket(exchange);
+  if (existence.ok()) co_return;
+  if (existence.code() != StatusCode::kNoBucket) check_status(existence);
+  exchange.access_key->require_access(kEveryBucket, Access::kWrite);
+  Completion<Status> creation;
+  exchange.client.create_bucket(bucket, creation.get_callback());
+  const Status status = co_await creation;
+  if (status.code() != StatusCode::kAlreadyExists) check_status(status);
+}
+
+Task<> head_bucket(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  exchange.add_header("x-amz-bucket-region", exchange.services.shared.settings.region);
+}
+
+Task<> delete_bucket(Exchange& exchange) {
+  exchange.access_key->require_access(kEveryBucket, Access::kWrite);
+  const std::optional<BucketId> id = find_bucket_id(exchange.client, exchange.request.bucket);
+  Completion<Status> deletion;
+  exchange.client.delete_bucket(exchange.request.bucket, deletion.get_callback());
+  const Status status = co_await deletion;
+  check_status(status, kNoSuchBucket);
+  if (id) exchange.services.cors.discard_rules(*id);
+  exchange.status = 204;
+}
+
+Task<> get_bucket_location(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  const std::string& region = exchange.services.shared.settings.region;
+  exchange.set_xml_body(XmlWriter("LocationConstraint")
+                            .add_text(region == "us-east-1" ? "" : region)
+                            .finish_document());
+}
+
+Task<> get_bucket_versioning(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  exchange.set_xml_body(XmlWriter("VersioningConfiguration").finish_document());
+}
+
+Task<> get_object_lock_configuration(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  throw_s3_error(kNoObjectLock, "buckets have no object lock");
+}
+
+}  // namespace picket::gateway

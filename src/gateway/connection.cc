@@ -1,0 +1,214 @@
+#include "gateway/connection.h"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/check.h"
+#include "gateway/request.h"
+#include "net/openssl.h"
+#include "net/tls.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr size_t kSmallBufferBytes = kMaxHeaderBytes + 4096;
+constexpr size_t kLargeBufferBytes = size_t{256} << 10;
+constexpr size_t kProgressBytes = size_t{64} << 10;
+// Without this bound, a slow reader would have to empty megabytes before its progress shows.
+constexpr int kMaxUnsentBytes = 256 << 10;
+
+}  // namespace
+
+Result<HttpsContext> load_https_context(const std::string& certificate_file,
+                                        const std::string& key_file) {
+  const HttpsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  PICKET_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_RELEASE_BUFFERS);
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("cannot load the HTTPS certificate {:?} with the key {:?}: {}",
+                              certificate_file, key_file, take_openssl_error()));
+  }
+  return context;
+}
+
+Connection::Connection(Reactor& reactor, Descriptor socket, HttpsContext https)
+    : socket_(std::move(socket)), https_(std::move(https)) {
+  const int enabled = 1;
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(int));
+  watch_.emplace(reactor, socket_.get(), watched_events_, Lane::kData,
+                 [this](uint32_t events) { on_events(events); });
+}
+
+Connection::~Connection() { SSL_free(tls_); }
+
+void Connection::set_timeout(Duration timeout) {
+  timeout_ = remaining_time_ = timeout;
+  progress_bytes_ = 0;
+}
+
+void Connection::count_progress(size_t byte_count) {
+  progress_bytes_ += byte_count;
+  if (progress_bytes_ >= kProgressBytes) set_timeout(timeout_);
+}
+
+void Connection::check_timeout(TimePoint now) {
+  if (waiter_ != nullptr && now >= deadline_) std::exchange(waiter_, nullptr)->complete(false);
+}
+
+// The watch stays armed between waits, which saves two system calls for each request.
+void Connection::on_events(uint32_t events) {
+  if (waiter_ != nullptr) return std::exchange(waiter_, nullptr)->complete(true);
+  if ((events & (EPOLLERR | EPOLLHUP)) != 0) return watch_.reset();
+  watch_->set_events(watched_events_ = 0);
+}
+
+Task<bool> Connection::wait_for_events(uint32_t events) {
+  // I/O on a failed socket does not block.
+  if (!watch_) co_return true;
+  if (watched_events_ != events) watch_->set_events(watched_events_ = events);
+  Completion<bool> readiness;
+  waiter_ = &readiness;
+  deadline_ = Reactor::get_time() + remaining_time_;
+  const bool is_ready = co_await readiness;
+  remaining_time_ = deadline_ - Reactor::get_time();
+  co_return is_ready;
+}
+
+void Connection::prepare_buffer(uint64_t expected_bytes) {
+  const std::string_view input = get_input();
+  const size_t capacity = expected_bytes > kProgressBytes ? kLargeBufferBytes : kSmallBufferBytes;
+  if (capacity > input_capacity_ ||
+      (capacity < input_capacity_ && expected_bytes == 0 && input.size() <= kMaxHeaderBytes)) {
+    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+    input.copy(buffer.get(), input.size());
+    input_ = std::move(buffer);
+    input_capacity_ = capacity;
+  } else {
+    std::memmove(input_.get(), input.data(), input.size());
+  }
+  input_start_ = 0;
+  input_end_ = input.size();
+}
+
+void Connection::detect_tls() {
+  char first_byte = 0;
+  if (recv(socket_.get(), &first_byte, 1, MSG_PEEK) != 1) return;
+  const HttpsContext https = std::move(https_);
+  if (first_byte != kFirstTlsByte) return;
+  tls_ = SSL_new(https.get());
+  PICKET_CHECK(tls_ != nullptr);
+  SSL_set_fd(tls_, socket_.get());
+  SSL_set_accept_state(tls_);
+}
+
+Connection::Transfer Connection::get_tls_outcome(int result, size_t byte_count) const {
+  if (result == 1) return {byte_count};
+  const int error = SSL_get_error(tls_, result);
+  ERR_clear_error();
+  if (error == SSL_ERROR_WANT_READ) return {0, EPOLLIN};
+  if (error == SSL_ERROR_WANT_WRITE) return {0, EPOLLOUT};
+  return {};
+}
+
+Connection::Transfer Connection::read_socket() {
+  if (https_) detect_tls();
+  if (https_) return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
+  char* space = input_.get() + input_end_;
+  const size_t size = input_capacity_ - input_end_;
+  if (tls_ == nullptr) {
+    const ssize_t count = recv(socket_.get(), space, size, 0);
+    if (count >= 0) return {static_cast<size_t>(count)};
+    return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
+  }
+  // Each call returns one record. Only a full one suggests that another has arrived.
+  size_t total_bytes = 0;
+  while (true) {
+    size_t count = 0;
+    ERR_clear_error();
+    const int result = SSL_read_ex(tls_, space + total_bytes, size - total_bytes, &count);
+    if (total_bytes == 0 && result != 1) return get_tls_outcome(result, 0);
+    total_bytes += count;
+    if (count < SSL3_RT_MAX_PLAIN_LENGTH || total_bytes == size) return {total_bytes};
+  }
+}
+
+Connection::Transfer Connection::write_socket(std::string_view first, std::string_view second) {
+  if (tls_ != nullptr) {
+    const std::string_view bytes = first.empty() ? second : first;
+    size_t count = 0;
+    ERR_clear_error();
+    const int result = SSL_write_ex(tls_, bytes.data(), bytes.size(), &count);
+    return get_tls_outcome(result, count);
+  }
+  std::array<iovec, 2> ranges{{{const_cast<char*>(first.data()), first.size()},
+                               {const_cast<char*>(second.data()), second.size()}}};
+  const msghdr message{.msg_iov = ranges.data(), .msg_iovlen = ranges.size()};
+  const ssize_t count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (count >= 0) return {static_cast<size_t>(count)};
+  return {0, errno == EAGAIN ? uint32_t{EPOLLOUT} : 0};
+}
+
+// Waiting before each read saves a read that would block, and lets other connections take turns.
+Task<Connection::Reception> Connection::receive_bytes(uint64_t expected_bytes) {
+  prepare_buffer(expected_bytes);
+  Transfer transfer{0, tls_ != nullptr && SSL_pending(tls_) > 0 ? 0 : uint32_t{EPOLLIN}};
+  do {
+    if (transfer.awaited_events != 0) {
+      const bool is_ready = co_await wait_for_events(transfer.awaited_events);
+      if (!is_ready) co_return Reception::kTimeout;
+    }
+    errno = 0;
+    transfer = read_socket();
+    if (transfer.awaited_events != 0 && remaining_time_ <= Duration::zero()) {
+      co_return Reception::kTimeout;
+    }
+  } while (transfer.awaited_events != 0 && watch_);
+  input_end_ += transfer.byte_count;
+  count_progress(transfer.byte_count);
+  co_return transfer.byte_count > 0 ? Reception::kData : Reception::kEnd;
+}
+
+Task<> Connection::send_bytes(std::string_view first, std::string_view second) {
+  std::string record;
+  if (tls_ != nullptr && first.size() + second.size() <= SSL3_RT_MAX_PLAIN_LENGTH) {
+    first = record.append(first).append(std::exchange(second, {}));
+  }
+  while (!first.empty() || !second.empty()) {
+    const Transfer transfer = write_socket(first, second);
+    const size_t first_bytes = std::min(first.size(), transfer.byte_count);
+    first.remove_prefix(first_bytes);
+    second.remove_prefix(transfer.byte_count - first_bytes);
+    count_progress(transfer.byte_count);
+    if (transfer.byte_count > 0) continue;
+    if (transfer.awaited_events == 0 || !watch_) throw ConnectionLost("the client disconnected");
+    const bool is_ready = co_await wait_for_events(transfer.awaited_events);
+    if (!is_ready) throw ConnectionLost("the client did not read the response in time");
+  }
+}
+
+Task<> Connection::drain_input(Duration timeout) {
+  if (tls_ != nullptr) SSL_shutdown(tls_);
+  shutdown(socket_.get(), SHUT_WR);
+  set_timeout(timeout);
+  while (watch_ && remaining_time_ > Duration::zero()) {
+    const bool is_ready = co_await wait_for_events(EPOLLIN);
+    if (!is_ready) break;
+    // With MSG_TRUNC, TCP discards the bytes.
+    const ssize_t count = recv(socket_.get(), nullptr, INT_MAX, MSG_TRUNC);
+    if (count == 0 || (count < 0 && errno != EAGAIN)) break;
+  }
+}
+
+}  // namespace picket::gateway

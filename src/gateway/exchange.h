@@ -1,0 +1,98 @@
+// One HTTP request and its response: what a handler works with.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/client_core.h"
+#include "gateway/chunk_decoder.h"
+#include "gateway/connection.h"
+#include "gateway/gateway_settings.h"
+#include "gateway/s3_error.h"
+#include "gateway/signature.h"
+
+namespace picket::gateway {
+
+class CorsStore;
+
+// What the threads of one gateway share.
+struct SharedState {
+  GatewaySettings settings;
+  ClientSettings client_settings;
+  std::vector<std::string> domains;
+  HttpsContext https;
+  std::atomic<uint64_t> reserved_bytes = 0;
+  std::atomic<bool> is_draining = false;
+};
+
+// The parts of one thread.
+struct Services {
+  SharedState& shared;
+  Runtime& runtime;
+  ClientCore& client;
+  AccessKeyCache& access_keys;
+  CorsStore& cors;
+};
+
+class Exchange {
+ public:
+  Exchange(const Services& thread_services, Connection& connection);
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange();
+
+  // Raises this request's share of gateway_buffer_bytes to `byte_count`, or throws SlowDown.
+  void reserve_memory(uint64_t byte_count);
+  // The memory that streaming an object of `size` bytes takes, in either direction.
+  [[nodiscard]] uint64_t get_transfer_bytes(uint64_t size) const;
+
+  // Returns the next bytes of the HTTP body, which are valid until the next call, or nothing at the
+  // end. Throws S3Error for a truncated body.
+  Task<std::string_view> read_body_bytes();
+
+  // Drops a value that is not valid in a header, so that none can split the response.
+  void add_header(std::string_view name, std::string_view value);
+  // The header is sent with an error too.
+  void add_common_header(std::string_view name, std::string_view value);
+  void set_xml_body(std::string document);
+  void set_error(const S3Error& error);
+
+  // Sends `status`, the headers and `body`, unless the handler has sent a response.
+  Task<> finish_response();
+  // Sends the headers and the first of `content_length` bytes. send_bytes() sends the others.
+  Task<> start_response(uint64_t content_length, std::string_view first_bytes);
+  Task<> send_bytes(std::string_view bytes);
+
+  [[nodiscard]] bool is_encrypted() const { return connection_.is_encrypted(); }
+  [[nodiscard]] bool has_started_response() const { return has_started_response_; }
+  [[nodiscard]] bool keeps_connection() const { return request.keep_alive; }
+
+  const Services& services;
+  ClientCore& client;
+  Request request;
+  std::shared_ptr<AccessKey> access_key;
+  std::optional<ChunkVerifier> chunk_verifier;  // For a body with signed chunks.
+  unsigned status = 200;
+  uint64_t received_body_bytes = 0;
+  uint64_t sent_body_bytes = 0;
+
+ private:
+  [[nodiscard]] uint64_t get_unread_bytes() const;
+  std::string_view take_body_bytes();
+
+  Connection& connection_;
+  std::string request_id_;
+  uint64_t reserved_bytes_ = 0;
+  std::optional<ChunkDecoder> chunk_decoder_;
+  bool has_started_body_ = false;
+  bool has_started_response_ = false;
+  std::string headers_;
+  std::string common_headers_;
+  std::string body_;
+};
+
+}  // namespace picket::gateway

@@ -1,0 +1,153 @@
+#include "gateway/gateway.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "gateway/worker.h"
+#include "gateway/xml.h"
+#include "net/listener.h"
+
+namespace picket {
+namespace {
+
+using gateway::Worker;
+
+// The other half is for the kernel's network work and for nodes on the same host.
+uint64_t get_default_thread_count() {
+  constexpr int kMaxDefaultThreadCount = 8;
+  cpu_set_t cores;
+  const int core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  return std::clamp(core_count / 2, 1, kMaxDefaultThreadCount);
+}
+
+void refuse_connection(const Descriptor& socket, uint64_t limit) {
+  gateway::XmlWriter document("Error");
+  document.add_element("Code", gateway::kSlowDown.code)
+      .add_element("Message", fmt::format("gateway_max_connections ({}) are open", limit));
+  const std::string body = document.finish_document();
+  const std::string response = fmt::format(
+      "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
+      body.size(), body);
+  // Unread input would turn the close into a reset.
+  recv(socket.get(), nullptr, INT_MAX, MSG_TRUNC);
+  send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
+}
+
+class ThreadedGateway final : public Gateway {
+ public:
+  ThreadedGateway(EventLoop& loop, const GatewayOptions& options, Descriptor socket,
+                  gateway::HttpsContext https)
+      : loop_(loop), timer_(loop.get_reactor()) {
+    const uint64_t thread_count = options.settings.thread_count != 0 ? options.settings.thread_count
+                                                                     : get_default_thread_count();
+    shared_.settings = options.settings;
+    shared_.client_settings = options.client_settings;
+    shared_.client_settings.cache_bytes /= thread_count;
+    shared_.https = std::move(https);
+    for (const std::string_view domain : gateway::split_items(options.settings.domains, ',')) {
+      shared_.domains.push_back(gateway::to_lower_case(domain));
+    }
+    const auto on_failure = [&loop](const Status& status) {
+      loop.post([&loop, status] { loop.stop(status.message()); });
+    };
+    while (workers_.size() < thread_count) {
+      workers_.push_back(std::make_unique<Worker>(shared_, options.create_loop(),
+                                                  options.monitor_addresses, on_failure));
+    }
+    listener_.emplace(loop.get_reactor(), std::move(socket), Lane::kData,
+                      [this](Descriptor accepted, const SocketAddress& peer) {
+                        assign_connection(std::move(accepted), peer);
+                      });
+  }
+
+  void shut_down() override {
+    listener_.reset();
+    shared_.is_draining = true;
+    stop_when_idle(loop_.get_time() + shared_.settings.shutdown_timeout);
+  }
+
+  [[nodiscard]] std::string get_unready_reason() const override {
+    if (shared_.is_draining) return "the gateway is shutting down";
+    const bool has_keys = std::ranges::all_of(workers_, &Worker::has_access_keys);
+    return has_keys ? "" : "the gateway waits for the monitors' access keys";
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    gateway::MetricTotals totals;
+    Duration key_age{};
+    for (const auto& worker : workers_) {
+      worker->collect_metrics(totals);
+      key_age = std::max(key_age, worker->get_access_key_age());
+    }
+    totals.copy_to(sink);
+    sink.add_gauge("gateway_threads", "Threads that serve S3 requests.",
+                   static_cast<double>(workers_.size()), {});
+    sink.add_gauge("gateway_connections", "Open S3 connections.",
+                   static_cast<double>(count_connections()), {});
+    sink.add_counter("gateway_refused_connections_total", "Connections above the limit.",
+                     static_cast<double>(refused_count_), {});
+    sink.add_gauge("gateway_reserved_bytes", "The part of gateway_buffer_bytes that is in use.",
+                   static_cast<double>(shared_.reserved_bytes), {});
+    sink.add_gauge("gateway_access_key_age_seconds",
+                   "Time since the monitors last confirmed the access keys.",
+                   std::chrono::duration<double>(key_age).count(), {});
+  }
+
+ private:
+  [[nodiscard]] size_t count_connections() const {
+    size_t count = 0;
+    for (const auto& worker : workers_) count += worker->get_connection_count();
+    return count;
+  }
+
+  void assign_connection(Descriptor socket, const SocketAddress& peer) {
+    const GatewaySettings& settings = shared_.settings;
+    if (count_connections() >= settings.max_connections) {
+      ++refused_count_;
+      return refuse_connection(socket, settings.max_connections);
+    }
+    const bool requires_https = settings.tls == "auto" ? !peer.is_loopback() : settings.tls == "on";
+    (*std::ranges::min_element(workers_, {}, &Worker::get_connection_count))
+        ->add_connection(std::move(socket), requires_https);
+  }
+
+  void stop_when_idle(TimePoint deadline) {
+    constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+    if (count_connections() == 0 || loop_.get_time() >= deadline) return loop_.stop("");
+    timer_.start(kPollInterval, [this, deadline] { stop_when_idle(deadline); });
+  }
+
+  EventLoop& loop_;
+  gateway::SharedState shared_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::optional<Listener> listener_;
+  ScopedTimer timer_;
+  uint64_t refused_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
+                                                const GatewayOptions& options) {
+  const GatewaySettings& settings = options.settings;
+  Result<gateway::HttpsContext> https = gateway::HttpsContext();
+  if (!settings.tls_certificate_file.empty()) {
+    https = gateway::load_https_context(settings.tls_certificate_file, settings.tls_key_file);
+    if (!https.ok()) return https.status();
+  }
+  Result<Descriptor> socket = open_listener(options.listen_address);
+  if (!socket.ok()) return socket.status();
+  const bool needs_certificate =
+      settings.tls == "auto" ? !get_local_address(*socket).is_loopback() : settings.tls == "on";
+  if (needs_certificate && *https == nullptr) {
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("HTTPS on {} needs gateway_tls_certificate_file; gateway_tls = "
+                              "\"off\" allows plain HTTP",
+                              options.listen_address));
+  }
+  return std::unique_ptr<Gateway>(
+      std::make_unique<ThreadedGateway>(main_loop, options, *std::move(socket), *std::move(https)));
+}
+
+}  // namespace picket

@@ -1,0 +1,37 @@
+#include "gateway/gateway_settings.h"
+
+namespace picket {
+
+void GatewaySettings::register_settings(SettingRegistry& registry) {
+  constexpr uint64_t kMaxTimeoutMs = 3'600'000;
+  const auto add = [&](const std::string& name, auto& field, auto... limits_and_description) {
+    registry.add("gateway_" + name, field, limits_and_description...).is_tunable = false;
+  };
+  const std::vector<std::string> any_text;
+  add("threads", thread_count, 0, 256,
+      "Threads that serve S3 requests. 0: half of the cores, from 1 to 8.");
+  add("region", region, any_text,
+      "The region that buckets report. Requests may be signed for any region.");
+  add("domains", domains, any_text,
+      "Domains under which the host name BUCKET.DOMAIN addresses a bucket.");
+  add("tls", tls, std::vector<std::string>{"auto", "on", "off"},
+      "Whether S3 clients must use HTTPS. auto: all but those on loopback.");
+  add("tls_certificate_file", tls_certificate_file, any_text,
+      "The certificate chain for HTTPS (PEM). Empty: tls_certificate_file.");
+  add("tls_key_file", tls_key_file, any_text,
+      "The private key of gateway_tls_certificate_file (PEM).");
+  add("max_connections", max_connections, 1, 1'000'000,
+      "Open S3 connections above which new ones are refused.");
+  add("buffer_bytes", buffer_bytes, uint64_t{32} << 20, uint64_t{1} << 40,
+      "Memory for bodies above 64 KiB in transit. Further requests get SlowDown.");
+  add("header_timeout_ms", header_timeout, 100, kMaxTimeoutMs,
+      "Time limit for receiving a request's header.");
+  add("idle_timeout_ms", idle_timeout, 100, kMaxTimeoutMs,
+      "Time between requests after which a connection is closed.");
+  add("transfer_timeout_ms", transfer_timeout, 100, kMaxTimeoutMs,
+      "Time limit for a client to send or accept each 64 KiB of a body.");
+  add("shutdown_timeout_ms", shutdown_timeout, 0, kMaxTimeoutMs,
+      "Time that requests in progress get after SIGTERM.");
+}
+
+}  // namespace picket

@@ -1,0 +1,29 @@
+// Settings of the S3 gateway. They are read once, at start-up.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+#include "base/settings.h"
+
+namespace picket {
+
+struct GatewaySettings {
+  uint64_t thread_count = 0;
+  std::string region = "us-east-1";
+  std::string domains = "localhost";
+  std::string tls = "auto";
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  uint64_t max_connections = 10'000;
+  uint64_t buffer_bytes = uint64_t{1} << 30;
+  Duration header_timeout = std::chrono::seconds(10);
+  Duration idle_timeout = std::chrono::seconds(60);
+  Duration transfer_timeout = std::chrono::seconds(30);
+  Duration shutdown_timeout = std::chrono::seconds(10);
+
+  void register_settings(SettingRegistry& registry);
+};
+
+}  // namespace picket

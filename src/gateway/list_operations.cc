@@ -1,0 +1,160 @@
+// The listings of a bucket: objects in three formats, and multipart uploads.
+#include "gateway/object_attributes.h"
+#include "gateway/operations.h"
+
+namespace picket::gateway {
+namespace {
+
+// Writes the parts that all listings share, with keys encoded as the request asks.
+class ListingWriter : public XmlWriter {
+ public:
+  ListingWriter(std::string_view root_name, const Request& request) : XmlWriter(root_name) {
+    const std::optional<std::string_view> encoding = request.query.find_value("encoding-type");
+    if (encoding.value_or("url") != "url") {
+      throw_s3_error(kInvalidArgument, "encoding-type must be url, not {:?}", *encoding);
+    }
+    is_url_encoded_ = encoding.has_value();
+    if (is_url_encoded_) add_element("EncodingType", "url");
+    add_key("Prefix", request.query.get_value("prefix"));
+    const std::string_view delimiter = request.query.get_value("delimiter");
+    if (!delimiter.empty()) add_key("Delimiter", delimiter);
+  }
+
+  void add_key(std::string_view name, std::string_view key) {
+    is_url_encoded_ ? add_element(name, encode_uri(key, UriPart::kPath)) : add_element(name, key);
+  }
+
+  void add_common_prefixes(const std::vector<std::string>& prefixes) {
+    for (const std::string& prefix : prefixes) {
+      open_element("CommonPrefixes");
+      add_key("Prefix", prefix);
+      close_element();
+    }
+  }
+
+  void add_page(const Request& request, const ListPage& page, std::string_view element,
+                bool has_owner) {
+    add_element("Name", request.bucket);
+    add_number("MaxKeys", get_page_limit(request.query, "max-keys"));
+    add_flag("IsTruncated", page.next_start_after.has_value());
+    for (const ObjectInfo& object : page.objects) {
+      open_element(element);
+      add_key("Key", object.key);
+      if (element == "Version") add_element("VersionId", "null").add_flag("IsLatest", true);
+      add_element("LastModified", format_iso_time(object.modified_time));
+      add_element("ETag", get_etag(object));
+      add_number("Size", object.size);
+      add_element("StorageClass", "STANDARD");
+      if (has_owner) add_owner_element(*this, "Owner");
+      close_element();
+    }
+    add_common_prefixes(page.common_prefixes);
+  }
+
+ private:
+  bool is_url_encoded_ = false;
+};
+
+Task<ListPage> read_page(Exchange& exchange, std::string_view start_after) {
+  const FieldList& query = exchange.request.query;
+  const uint32_t limit = get_page_limit(query, "max-keys");
+  ListOptions options;
+  options.prefix = query.get_value("prefix");
+  options.start_after = start_after;
+  options.delimiter = query.get_value("delimiter");
+  options.limit = std::max(limit, 1U);
+  Completion<Result<ListPage>> listing;
+  exchange.client.list(exchange.request.bucket, std::move(options), listing.get_callback());
+  Result<ListPage> result = co_await listing;
+  ListPage page = take_value(std::move(result));
+  if (limit == 0) page = {};
+  co_return page;
+}
+
+}  // namespace
+
+Task<> list_objects(Exchange& exchange) {
+  const std::string_view marker = exchange.request.query.get_value("marker");
+  const ListPage page = co_await read_page(exchange, marker);
+  ListingWriter document("ListBucketResult", exchange.request);
+  document.add_key("Marker", marker);
+  if (page.next_start_after) document.add_key("NextMarker", *page.next_start_after);
+  document.add_page(exchange.request, page, "Contents", true);
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> list_objects_v2(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  if (query.get_value("list-type") != "2") throw_s3_error(kInvalidArgument, "list-type must be 2");
+  const std::optional<std::string_view> token = query.find_value("continuation-token");
+  const std::optional<std::string> token_key = decode_hex(token.value_or(""));
+  if (!token_key) throw_s3_error(kInvalidArgument, "continuation-token is not from a listing");
+  const std::string_view start_after =
+      token_key->empty() ? query.get_value("start-after") : *token_key;
+  const ListPage page = co_await read_page(exchange, start_after);
+  ListingWriter document("ListBucketResult", exchange.request);
+  if (token) document.add_element("ContinuationToken", *token);
+  if (query.contains("start-after")) document.add_key("StartAfter", query.get_value("start-after"));
+  if (page.next_start_after) {
+    document.add_element("NextContinuationToken", encode_hex(*page.next_start_after));
+  }
+  document.add_number("KeyCount", page.objects.size() + page.common_prefixes.size());
+  document.add_page(exchange.request, page, "Contents", query.get_value("fetch-owner") == "true");
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> list_object_versions(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  const std::string_view marker = query.get_value("key-marker");
+  const ListPage page = co_await read_page(exchange, marker);
+  ListingWriter document("ListVersionsResult", exchange.request);
+  document.add_key("KeyMarker", marker);
+  document.add_element("VersionIdMarker",
+                       query.get_value("version-id-marker").empty() ? "" : "null");
+  if (page.next_start_after) {
+    document.add_key("NextKeyMarker", *page.next_start_after);
+    document.add_element("NextVersionIdMarker", "null");
+  }
+  document.add_page(exchange.request, page, "Version", true);
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> list_multipart_uploads(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  UploadListOptions options;
+  options.prefix = query.get_value("prefix");
+  options.delimiter = query.get_value("delimiter");
+  options.start_after_key = query.get_value("key-marker");
+  if (!options.start_after_key.empty()) {
+    options.start_after_upload_id = query.get_value("upload-id-marker");
+  }
+  options.limit = get_page_limit(query, "max-uploads");
+  Completion<Result<UploadPage>> listing;
+  exchange.client.list_uploads(exchange.request.bucket, options, listing.get_callback());
+  Result<UploadPage> result = co_await listing;
+  const UploadPage page = take_value(std::move(result));
+  ListingWriter document("ListMultipartUploadsResult", exchange.request);
+  document.add_key("KeyMarker", options.start_after_key);
+  document.add_element("Bucket", exchange.request.bucket)
+      .add_element("UploadIdMarker", options.start_after_upload_id)
+      .add_number("MaxUploads", options.limit)
+      .add_flag("IsTruncated", page.truncated);
+  if (page.truncated) {
+    document.add_key("NextKeyMarker", page.next_key);
+    document.add_element("NextUploadIdMarker", page.next_upload_id);
+  }
+  for (const UploadInfo& upload : page.uploads) {
+    document.open_element("Upload");
+    document.add_key("Key", upload.key);
+    document.add_element("UploadId", upload.upload_id)
+        .add_element("Initiated", format_iso_time(upload.creation_time))
+        .add_element("StorageClass", "STANDARD");
+    add_owner_element(document, "Initiator");
+    add_owner_element(document, "Owner");
+    document.close_element();
+  }
+  document.add_common_prefixes(page.common_prefixes);
+  exchange.set_xml_body(document.finish_document());
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,47 @@
+// Maps S3's object headers to the client library's metadata.
+//
+// User metadata has the same names in both APIs, without `x-amz-meta-`. Every other attribute has a
+// name that starts with ':', which no header name can.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "gateway/checksums.h"
+#include "gateway/exchange.h"
+#include "gateway/xml.h"
+
+namespace picket::gateway {
+
+using Metadata = std::map<std::string, std::string>;
+
+inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
+inline constexpr std::array<std::string_view, 6> kContentHeaders{
+    "cache-control",    "content-disposition", "content-encoding",
+    "content-language", "content-type",        "expires"};
+
+// Collects the content headers and the user metadata of a request or a form. Throws S3Error.
+Metadata make_metadata(const FieldList& fields);
+// Returns only what make_metadata() would, without the attributes of one stored body.
+Metadata copy_metadata(const Metadata& metadata);
+
+void store_checksum(const Checksum& checksum, Metadata& metadata);
+Checksum load_checksum(const Metadata& metadata);
+void add_checksum_headers(Exchange& exchange, const Checksum& checksum);
+void add_checksum_elements(XmlWriter& document, const Checksum& checksum);
+
+// With quotes. An object that the native API stored without an etag gets one from its version.
+std::string get_etag(const ObjectInfo& info);
+std::string quote_etag(std::string_view etag);
+// `condition` is "*" or a list of ETags.
+bool matches_etag(std::string_view condition, const ObjectInfo& info);
+
+// Adds the content headers, with the request's `response-` overrides, and the user metadata.
+void add_metadata_headers(Exchange& exchange, const Metadata& metadata);
+
+enum class Precondition : uint8_t { kHolds, kNotModified, kFailed };
+// Evaluates If-Match, If-None-Match, If-Modified-Since and If-Unmodified-Since, each with `prefix`.
+Precondition evaluate_preconditions(const FieldList& headers, std::string_view prefix,
+                                    const ObjectInfo& info);
+
+}  // namespace picket::gateway

@@ -1,0 +1,138 @@
+// GetObject and HeadObject. The headers, the conditions and every byte of a response come from one
+// reader, and so from one version.
+#include "gateway/operations.h"
+#include "gateway/storage.h"
+
+namespace picket::gateway {
+namespace {
+
+using ReaderResult = Result<std::shared_ptr<ObjectReader>>;
+
+bool is_partial(const ReadOptions& options) {
+  return options.range || options.suffix_length || options.part_number;
+}
+
+ReadOptions make_read_options(const Request& request) {
+  check_version_id(request.query.find_value("versionId"));
+  ReadOptions options = parse_range(request.headers.get_value("range"));
+  options.part_number = find_part_number(request.query);
+  return options;
+}
+
+Task<ReaderResult> open_reader(Exchange& exchange, const ReadOptions& options) {
+  Completion<ReaderResult> opening;
+  exchange.client.open_reader(exchange.request.bucket, exchange.request.key, options,
+                              opening.get_callback());
+  ReaderResult reader = co_await opening;
+  co_return reader;
+}
+
+Task<ObjectInfo> stat_object(Exchange& exchange) {
+  Completion<Result<ObjectInfo>> lookup;
+  exchange.client.stat(exchange.request.bucket, exchange.request.key, lookup.get_callback());
+  Result<ObjectInfo> info = co_await lookup;
+  co_return take_value(std::move(info));
+}
+
+// Adds the object's headers. Returns false if the response is 304 Not Modified.
+bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) {
+  const FieldList& headers = exchange.request.headers;
+  const Precondition precondition = evaluate_preconditions(headers, "", info);
+  if (precondition == Precondition::kFailed) {
+    throw_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
+  }
+  exchange.add_header("ETag", get_etag(info));
+  exchange.add_header("Last-Modified", format_http_time(info.modified_time));
+  exchange.add_header("Accept-Ranges", "bytes");
+  add_metadata_headers(exchange, info.metadata);
+  if (precondition == Precondition::kNotModified) {
+    exchange.status = 304;
+    return false;
+  }
+  if (is_whole && headers.get_value("x-amz-checksum-mode") == "ENABLED") {
+    add_checksum_headers(exchange, load_checksum(info.metadata));
+  }
+  return true;
+}
+
+// Times have a resolution of one second, so only an ETag proves that the object is the same.
+bool is_range_outdated(const Request& request, const ObjectInfo& info) {
+  const std::optional<std::string_view> validator = request.headers.find_value("if-range");
+  return validator && request.headers.contains("range") && *validator != get_etag(info);
+}
+
+Task<> send_object(Exchange& exchange, ObjectReader& reader, const ReadOptions& options) {
+  const ObjectInfo& info = reader.get_info();
+  const ByteRange range = reader.get_range();
+  if (!describe_object(exchange, info, !is_partial(options))) co_return;
+  if (options.part_number && info.part_count > 0) {
+    exchange.add_header("x-amz-mp-parts-count", fmt::to_string(info.part_count));
+  }
+  if (is_partial(options) && range.length > 0) {
+    exchange.status = 206;
+    exchange.add_header("Content-Range", fmt::format("bytes {}-{}/{}", range.offset,
+                                                     range.offset + range.length - 1, info.size));
+  }
+  if (exchange.request.method == "HEAD" || range.length == 0) {
+    co_await exchange.start_response(range.length, {});
+    co_return;
+  }
+  exchange.reserve_memory(exchange.get_transfer_bytes(range.length));
+  // The header waits for the first bytes, so that a failure to read them gets an error response.
+  for (uint64_t sent_bytes = 0; sent_bytes < range.length;) {
+    Completion<Result<Buffer>> read;
+    reader.read(read.get_callback());
+    Result<Buffer> result = co_await read;
+    const Buffer buffer = take_value(std::move(result));
+    const std::string_view bytes = buffer.view();
+    if (bytes.empty()) throw_s3_error(kInternalError, "the object ends at byte {}", sent_bytes);
+    if (sent_bytes == 0) {
+      co_await exchange.start_response(range.length, bytes);
+    } else {
+      co_await exchange.send_bytes(bytes);
+    }
+    sent_bytes += bytes.size();
+  }
+}
+
+}  // namespace
+
+Task<> get_object(Exchange& exchange) {
+  const Request& request = exchange.request;
+  ReadOptions options = make_read_options(request);
+  if (request.method == "HEAD" && !is_partial(options)) {
+    const ObjectInfo info = co_await stat_object(exchange);
+    if (describe_object(exchange, info, true)) co_await exchange.start_response(info.size, {});
+    co_return;
+  }
+  ReaderResult reader = co_await open_reader(exchange, options);
+  if (reader.status().code() == StatusCode::kInvalidRange) {
+    // The conditions take precedence over the range.
+    const ObjectInfo info = co_await stat_object(exchange);
+    if (!is_range_outdated(request, info)) {
+      if (!describe_object(exchange, info, false)) co_return;
+      exchange.add_common_header("Content-Range", fmt::format("bytes */{}", info.size));
+      throw S3Error(options.part_number ? kInvalidPartNumber : kInvalidRange,
+                    reader.status().message());
+    }
+  } else {
+    const std::shared_ptr<ObjectReader> opened = take_value(std::move(reader));
+    if (!is_range_outdated(request, opened->get_info())) {
+      co_await send_object(exchange, *opened, options);
+      co_return;
+    }
+  }
+  options = {};
+  ReaderResult whole = co_await open_reader(exchange, options);
+  const std::shared_ptr<ObjectReader> opened = take_value(std::move(whole));
+  co_await send_object(exchange, *opened, options);
+}
+
+// No object can have tags. The AWS CLI asks for them before a multipart copy.
+Task<> get_object_tagging(Exchange& exchange) {
+  check_version_id(exchange.request.query.find_value("versionId"));
+  co_await stat_object(exchange);
+  exchange.set_xml_body(XmlWriter("Tagging").open_element("TagSet").finish_document());
+}
+
+}  // namespace picket::gateway

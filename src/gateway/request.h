@@ -1,0 +1,68 @@
+// The header of an S3 request, and its parser. Every function throws S3Error for bad input.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace picket::gateway {
+
+inline constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
+inline constexpr size_t kMaxFieldCount = 300;
+
+struct Field {
+  std::string name;
+  std::string value;
+};
+
+// Headers, query parameters or form fields. Each name occurs once.
+class FieldList {
+ public:
+  [[nodiscard]] std::optional<std::string_view> find_value(std::string_view name) const;
+  // Empty for an absent field.
+  [[nodiscard]] std::string_view get_value(std::string_view name) const {
+    return find_value(name).value_or("");
+  }
+  [[nodiscard]] bool contains(std::string_view name) const { return find_value(name).has_value(); }
+  // Fails unless the value is a decimal number.
+  [[nodiscard]] std::optional<uint64_t> find_number(std::string_view name) const;
+
+  // Fails for a repeated name.
+  void add_field(std::string name, std::string value);
+  // Joins the values of a repeated name with commas, as HTTP and the signatures do.
+  void merge_field(std::string name, std::string_view value);
+
+  [[nodiscard]] auto begin() const { return fields_.begin(); }
+  [[nodiscard]] auto end() const { return fields_.end(); }
+
+ private:
+  void append_field(std::string name, std::string value);
+
+  std::vector<Field> fields_;
+};
+
+struct Request {
+  std::string method;
+  std::string encoded_path;
+  FieldList query;    // Decoded.
+  FieldList headers;  // With lower-case names.
+  std::optional<uint64_t> content_length;
+  bool is_chunked = false;
+  bool keep_alive = false;
+
+  std::string bucket;
+  std::string key;
+  bool is_virtual_host = false;
+};
+
+// `header` ends with the empty line. A host name below one of `domains` addresses a bucket.
+Request parse_request(std::string_view header, std::span<const std::string> domains);
+
+void check_key_length(std::string_view key);
+
+std::string_view get_reason_phrase(unsigned status);
+
+}  // namespace picket::gateway

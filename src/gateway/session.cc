@@ -1,0 +1,134 @@
+#include "gateway/session.h"
+
+#include "base/log.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr Duration kDrainTimeout = std::chrono::seconds(5);
+
+using Reception = Connection::Reception;
+
+}  // namespace
+
+void RequestCounters::count_request(const Route* route, const Exchange& exchange,
+                                    Duration duration) {
+  Total& total = totals_[{route, exchange.status}];
+  ++total.count;
+  total.duration += duration;
+  received_bytes_ += exchange.received_body_bytes;
+  sent_bytes_ += exchange.sent_body_bytes;
+}
+
+void RequestCounters::collect_metrics(MetricSink& sink) const {
+  for (const auto& [key, total] : totals_) {
+    const std::string labels = fmt::format(R"(operation="{}",status="{}")",
+                                           key.first ? key.first->name : "Unknown", key.second);
+    sink.add_counter("gateway_requests_total", "Answered S3 requests.",
+                     static_cast<double>(total.count), labels);
+    sink.add_counter("gateway_request_seconds_total", "Time from first to last byte of requests.",
+                     std::chrono::duration<double>(total.duration).count(), labels);
+  }
+  sink.add_counter("gateway_broken_requests_total", "Requests whose response was cut off.",
+                   static_cast<double>(broken_count_), {});
+  sink.add_counter("gateway_received_bytes_total", "Bytes of request bodies.",
+                   static_cast<double>(received_bytes_), {});
+  sink.add_counter("gateway_sent_bytes_total", "Bytes of response bodies.",
+                   static_cast<double>(sent_bytes_), {});
+}
+
+Session::Session(const Services& services, RequestCounters& counters, Reactor& reactor,
+                 Descriptor socket, bool requires_https)
+    : services_(services),
+      counters_(counters),
+      connection_(reactor, std::move(socket), services.shared.https),
+      requires_https_(requires_https) {}
+
+void Session::start(std::function<void()> on_end) {
+  on_end_ = std::move(on_end);
+  task_.emplace(serve_connection());
+}
+
+void Session::check_timeout(TimePoint now) {
+  connection_.check_timeout(is_idle_ && services_.shared.is_draining ? TimePoint::max() : now);
+}
+
+Task<> Session::serve_connection() {
+  const GatewaySettings& settings = services_.shared.settings;
+  try {
+    connection_.set_timeout(settings.header_timeout);
+    for (bool is_open = true; is_open;) {
+      if (connection_.get_input().empty()) {
+        is_idle_ = true;
+        const Reception reception = co_await connection_.receive_bytes(0);
+        is_idle_ = false;
+        if (reception != Reception::kData) break;
+      }
+      is_open = co_await serve_request();
+      if (!is_open) co_await connection_.drain_input(kDrainTimeout);
+      connection_.set_timeout(settings.idle_timeout);
+    }
+  } catch (const ConnectionLost& error) {
+    counters_.count_broken_request();
+    log(LogLevel::kDebug, "closing an S3 connection: {}", error.what());
+  } catch (const std::exception& error) {
+    counters_.count_broken_request();
+    log(LogLevel::kWarning, "a response is cut off: {:?}", std::string_view(error.what()));
+  }
+  on_end_();
+}
+
+Task<> Session::receive_header(Exchange& exchange) {
+  constexpr std::string_view kTerminator = "\r\n\r\n";
+  const GatewaySettings& settings = services_.shared.settings;
+  connection_.set_timeout(settings.header_timeout);
+  for (size_t searched_bytes = 0;;) {
+    const std::string_view input = connection_.get_input().substr(0, kMaxHeaderBytes);
+    const size_t end = input.find(kTerminator, searched_bytes);
+    if (end != std::string_view::npos) {
+      const std::string_view header = input.substr(0, end + kTerminator.size());
+      connection_.consume_input(header.size());
+      connection_.set_timeout(settings.transfer_timeout);
+      exchange.request = parse_request(header, services_.shared.domains);
+      co_return;
+    }
+    if (input.size() == kMaxHeaderBytes) {
+      throw_s3_error(kHeaderTooLarge, "the header exceeds {} bytes", kMaxHeaderBytes);
+    }
+    // Such as a TLS handshake without a certificate here, which would otherwise time out.
+    if (input.front() < 'A' || input.front() > 'Z') {
+      throw_s3_error(kBadRequest, "the request does not start with an HTTP method");
+    }
+    searched_bytes = std::max(input.size(), kTerminator.size()) - kTerminator.size();
+    const Reception reception = co_await connection_.receive_bytes(0);
+    if (reception == Reception::kEnd) throw ConnectionLost("the header is cut off");
+    if (reception == Reception::kTimeout) {
+      throw_s3_error(kRequestTimeout, "the header did not arrive within {} ms",
+                     settings.header_timeout / std::chrono::milliseconds(1));
+    }
+  }
+}
+
+Task<bool> Session::serve_request() {
+  const TimePoint start_time = services_.runtime.get_time();
+  Exchange exchange(services_, connection_);
+  const Route* route = nullptr;
+  try {
+    co_await receive_header(exchange);
+    if (requires_https_ && !connection_.is_encrypted()) {
+      throw_s3_error(kAccessDenied, "this gateway needs HTTPS (see its setting gateway_tls)");
+    }
+    co_await handle_request(exchange, route);
+  } catch (const S3Error& error) {
+    // Only a response that is shorter than its Content-Length can tell the client now.
+    if (exchange.has_started_response()) throw;
+    exchange.set_error(error);
+  }
+  co_await exchange.finish_response();
+  log(LogLevel::kDebug, "{:?} {:?}: {}", exchange.request.method, exchange.request.encoded_path,
+      exchange.status);
+  counters_.count_request(route, exchange, services_.runtime.get_time() - start_time);
+  co_return exchange.keeps_connection();
+}
+
+}  // namespace picket::gateway

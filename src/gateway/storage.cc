@@ -1,0 +1,183 @@
+#include "gateway/storage.h"
+
+#include "config/config_file.h"
+
+namespace picket::gateway {
+namespace {
+
+// The unit in which a large object is handed to its writer.
+constexpr size_t kBlockBytes = size_t{1} << 20;
+// Hashing this much delays the thread's other requests by half a millisecond.
+constexpr size_t kCopyStepBytes = size_t{256} << 10;
+
+Task<Version> match_version(Exchange& exchange, const std::string& key, const std::string& etags) {
+  Completion<Result<ObjectInfo>> lookup;
+  exchange.client.stat(exchange.request.bucket, key, lookup.get_callback());
+  Result<ObjectInfo> result = co_await lookup;
+  const ObjectInfo info = take_value(std::move(result));
+  if (!matches_etag(etags, info)) {
+    throw_s3_error(kPreconditionFailed, "If-Match does not hold for the object's ETag");
+  }
+  co_return info.version;
+}
+
+void check_upload_size(uint64_t size) {
+  if (size <= kMaxUploadBytes) return;
+  throw_s3_error(kEntityTooLarge, "one request stores at most {} bytes; use a multipart upload",
+                 kMaxUploadBytes);
+}
+
+// Returns null for an object that one put() stores.
+std::shared_ptr<ObjectWriter> open_writer(Exchange& exchange, const StoreRequest& request,
+                                          uint64_t max_size) {
+  const std::string& bucket = exchange.request.bucket;
+  const std::string& key = exchange.request.key;
+  if (request.part_number != 0) {
+    return exchange.client.open_part_writer({bucket, key, request.upload_id}, request.part_number);
+  }
+  if (max_size <= exchange.services.shared.client_settings.chunk_bytes) return nullptr;
+  return exchange.client.open_writer(bucket, key);
+}
+
+Task<> write_block(ObjectWriter& writer, std::string& block) {
+  Completion<Status> write;
+  writer.write(Buffer::from_string(std::exchange(block, {})), write.get_callback());
+  const Status status = co_await write;
+  check_status(status, kNoSuchUpload);
+}
+
+}  // namespace
+
+WriteCondition WriteCondition::from_headers(const FieldList& headers) {
+  const std::optional<std::string_view> if_none_match = headers.find_value("if-none-match");
+  WriteCondition condition{.if_absent = if_none_match.has_value()};
+  condition.if_match = headers.find_value("if-match");
+  if (if_none_match.value_or("*") != "*" || (condition.if_absent && condition.if_match)) {
+    throw_s3_error(kNotImplemented, "a write takes either If-Match or \"If-None-Match: *\"");
+  }
+  return condition;
+}
+
+Task<> resolve_condition(Exchange& exchange, const std::string& key,
+                         const WriteCondition& condition, WriteOptions& options) {
+  options.if_absent = condition.if_absent;
+  if (!condition.if_match) co_return;
+  const Version version = co_await match_version(exchange, key, *condition.if_match);
+  options.if_version = version;
+}
+
+Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondition& condition,
+                   const Status& status, const ErrorKind& not_found) {
+  if (status.code() == StatusCode::kConditionFailed && condition.if_match) {
+    // The newer version may have the same ETag.
+    co_await match_version(exchange, key, *condition.if_match);
+    throw_s3_error(kConditionConflict, "another write came first; send the request again");
+  }
+  check_status(status, not_found);
+}
+
+Task<PayloadDigests> store_payload(Exchange& exchange, ByteSource& source, StoreRequest& request) {
+  const uint64_t max_size = source.get_max_size();
+  if (max_size != UINT64_MAX) check_upload_size(max_size);
+  exchange.reserve_memory(exchange.get_transfer_bytes(max_size));
+  const std::shared_ptr<ObjectWriter> writer = open_writer(exchange, request, max_size);
+  const size_t block_bytes = writer ? std::min<uint64_t>(kBlockBytes, max_size) : max_size;
+  PayloadVerifier verifier(request.expected);
+  std::string block;
+  for (uint64_t size = 0;;) {
+    const std::string_view bytes = co_await source.read_bytes();
+    if (bytes.empty()) break;
+    check_upload_size(size += bytes.size());
+    verifier.add_bytes(bytes);
+    if (writer && block.size() + bytes.size() > block_bytes) co_await write_block(*writer, block);
+    block.reserve(block_bytes);
+    block += bytes;
+  }
+  PayloadDigests digests = verifier.verify_payload(source.get_trailers());
+  if (writer) co_await write_block(*writer, block);
+
+  const std::string& key = exchange.request.key;
+  WriteOptions options;
+  options.etag = digests.etag;
+  options.metadata = std::move(request.metadata);
+  store_checksum(digests.checksum, options.metadata);
+  co_await resolve_condition(exchange, key, request.condition, options);
+  Completion<Result<Version>> commit;
+  if (writer) {
+    writer->commit(std::move(options), commit.get_callback());
+  } else {
+    exchange.client.put(exchange.request.bucket, key, Buffer::from_string(std::move(block)),
+                        std::move(options), commit.get_callback());
+  }
+  const Result<Version> version = co_await commit;
+  const Status status = version.status();
+  co_await check_write(exchange, key, request.condition, status, kNoSuchUpload);
+  co_return digests;
+}
+
+Task<CopySource> CopySource::open(Exchange& exchange) {
+  const Request& request = exchange.request;
+  std::string_view query = request.headers.get_value("x-amz-copy-source");
+  const std::string decoded_path = decode_uri(take_until(query, '?'), UriPart::kPath);
+  if (!query.empty()) {
+    take_until(query, '=');
+    check_version_id(query);
+  }
+  std::string_view key = decoded_path;
+  if (key.starts_with('/')) key.remove_prefix(1);
+  const std::string_view bucket = take_until(key, '/');
+  if (key.empty()) throw_s3_error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY");
+  exchange.access_key->require_access(bucket, Access::kRead);
+
+  const auto range_header = request.headers.find_value("x-amz-copy-source-range");
+  const ReadOptions options = parse_range(range_header.value_or(""));
+  Completion<Result<std::shared_ptr<ObjectReader>>> opening;
+  exchange.client.open_reader(std::string(bucket), std::string(key), options,
+                              opening.get_callback());
+  Result<std::shared_ptr<ObjectReader>> reader = co_await opening;
+  CopySource source;
+  source.reader_ = take_value(std::move(reader));
+  source.is_destination_ = bucket == request.bucket && key == request.key;
+  if (range_header && (!options.range || options.range->length != source.get_max_size())) {
+    throw_s3_error(kInvalidArgument,
+                   "x-amz-copy-source-range must be bytes=FIRST-LAST, within {} bytes",
+                   source.get_info().size);
+  }
+  if (evaluate_preconditions(request.headers, "x-amz-copy-source-", source.get_info()) !=
+      Precondition::kHolds) {
+    throw_s3_error(kPreconditionFailed, "a condition on the source does not hold");
+  }
+  exchange.reserve_memory(2 * exchange.get_transfer_bytes(source.get_max_size()));
+  co_return source;
+}
+
+Task<std::string_view> CopySource::read_bytes() {
+  if (offset_ == buffer_.size()) {
+    Completion<Result<Buffer>> read;
+    reader_->read(read.get_callback());
+    Result<Buffer> result = co_await read;
+    buffer_ = take_value(std::move(result));
+    offset_ = 0;
+  }
+  const std::string_view bytes = buffer_.view().substr(offset_, kCopyStepBytes);
+  offset_ += bytes.size();
+  co_return bytes;
+}
+
+ReadOptions parse_range(std::string_view header) {
+  if (take_until(header, '=') != "bytes" || header.find('-') == std::string_view::npos) return {};
+  const std::string_view first_text = take_until(header, '-');
+  const std::optional<uint64_t> first = parse_unsigned<uint64_t>(first_text);
+  const std::optional<uint64_t> last =
+      header.empty() ? UINT64_MAX : parse_unsigned<uint64_t>(header);
+  if (first_text.empty() && !header.empty()) return {.suffix_length = last};
+  if (!first || !last || *last < *first) return {};
+  return {.range = ByteRange{*first, std::min(*last - *first, kMaxObjectBytes) + 1}};
+}
+
+void check_version_id(std::optional<std::string_view> version_id) {
+  if (version_id.value_or("null") == "null") return;
+  throw_s3_error(kNoSuchVersion, "buckets have no versioning, so the only version id is \"null\"");
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,104 @@
+#include "gateway/worker.h"
+
+namespace picket::gateway {
+namespace {
+
+// One pass over the connections replaces a timer for each wait.
+constexpr Duration kTimeoutResolution = std::chrono::milliseconds(200);
+constexpr Duration kPublishInterval = std::chrono::milliseconds(800);
+
+}  // namespace
+
+MetricTotals::Sample& MetricTotals::add_sample(std::string_view name, std::string_view help,
+                                               double value, std::string_view labels) {
+  Sample& sample = samples_[{std::string(name), std::string(labels)}];
+  sample.help = help;
+  sample.value += value;
+  return sample;
+}
+
+void MetricTotals::add_counter(std::string_view name, std::string_view help, double value,
+                               std::string_view labels) {
+  add_sample(name, help, value, labels).is_counter = true;
+}
+
+void MetricTotals::add_gauge(std::string_view name, std::string_view help, double value,
+                             std::string_view labels) {
+  add_sample(name, help, value, labels);
+}
+
+void MetricTotals::copy_to(MetricSink& sink) const {
+  for (const auto& [key, sample] : samples_) {
+    const auto add = sample.is_counter ? &MetricSink::add_counter : &MetricSink::add_gauge;
+    (sink.*add)(key.first, sample.help, sample.value, key.second);
+  }
+}
+
+Worker::Worker(SharedState& shared, std::unique_ptr<EventLoop> loop,
+               std::vector<std::string> monitor_addresses, std::function<void(Status)> on_failure)
+    : loop_(std::move(loop)),
+      client_(ClientCore::create(*loop_, shared.client_settings, std::move(monitor_addresses))),
+      access_keys_(*loop_, *client_),
+      cors_(*loop_, *client_),
+      services_{shared, *loop_, *client_, access_keys_, cors_} {
+  client_->warm_up({});
+  run_periodic_work();
+  thread_ = std::thread([this, on_failure = std::move(on_failure)] {
+    pthread_setname_np(pthread_self(), "s3");
+    if (const Status status = loop_->run(); !status.ok()) on_failure(status);
+  });
+}
+
+Worker::~Worker() {
+  loop_->post([this] { loop_->stop(""); });
+  thread_.join();
+}
+
+void Worker::add_connection(Descriptor socket, bool requires_https) {
+  ++connection_count_;
+  loop_->post([this, requires_https, socket = std::make_shared<Descriptor>(std::move(socket))] {
+    start_session(std::move(*socket), requires_https);
+  });
+}
+
+void Worker::start_session(Descriptor socket, bool requires_https) {
+  const uint64_t number = session_count_++;
+  const auto entry = sessions_.try_emplace(number, services_, counters_, loop_->get_reactor(),
+                                           std::move(socket), requires_https);
+  entry.first->second.start([this, number] {
+    loop_->defer([this, number] {
+      sessions_.erase(number);
+      --connection_count_;
+    });
+  });
+}
+
+void Worker::run_periodic_work() {
+  const TimePoint now = loop_->get_time();
+  for (auto& [number, session] : sessions_) session.check_timeout(now);
+  has_access_keys_ = access_keys_.is_loaded();
+  access_key_age_ = access_keys_.get_age();
+  if (now >= next_publish_time_) {
+    next_publish_time_ = now + kPublishInterval;
+    publish_metrics();
+  }
+  loop_->start_timer(kTimeoutResolution, [this] { run_periodic_work(); });
+}
+
+void Worker::publish_metrics() {
+  MetricTotals metrics;
+  counters_.collect_metrics(metrics);
+  client_->collect_metrics(metrics);
+  metrics.add_counter("gateway_busy_seconds_total", "Time that the S3 threads spent working.",
+                      std::chrono::duration<double>(loop_->get_reactor().get_busy_time()).count(),
+                      {});
+  const std::lock_guard lock(mutex_);
+  metrics_ = std::move(metrics);
+}
+
+void Worker::collect_metrics(MetricSink& sink) const {
+  const std::lock_guard lock(mutex_);
+  metrics_.copy_to(sink);
+}
+
+}  // namespace picket::gateway

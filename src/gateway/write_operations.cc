@@ -1,0 +1,158 @@
+// PutObject, CopyObject, DeleteObject and DeleteObjects.
+#include <algorithm>
+
+#include "gateway/operations.h"
+#include "gateway/storage.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr size_t kMaxDeleteCount = 1000;
+constexpr size_t kDeleteConcurrency = 64;
+
+struct Deletion {
+  std::string key;
+  std::optional<std::string> version_id;
+  WriteCondition condition;
+  std::optional<S3Error> error;
+};
+
+Task<> remove_key(Exchange& exchange, const Deletion& deletion) {
+  check_key_length(deletion.key);
+  check_version_id(deletion.version_id);
+  WriteOptions options;
+  co_await resolve_condition(exchange, deletion.key, deletion.condition, options);
+  Completion<Status> removal;
+  exchange.client.remove(exchange.request.bucket, deletion.key, options, removal.get_callback());
+  const Status status = co_await removal;
+  co_await check_write(exchange, deletion.key, deletion.condition, status, kNoSuchKey);
+}
+
+// Several of these share `next_index`.
+Task<> remove_keys(Exchange& exchange, std::vector<Deletion>& deletions, size_t& next_index) {
+  while (next_index < deletions.size()) {
+    Deletion& deletion = deletions[next_index++];
+    try {
+      co_await remove_key(exchange, deletion);
+    } catch (const S3Error& error) {
+      deletion.error = error;
+    }
+  }
+}
+
+std::vector<Deletion> parse_deletions(const XmlElement& root) {
+  root.check_children({"Object", "Quiet"});
+  std::vector<Deletion> deletions;
+  for (const XmlElement& object : root.children) {
+    if (object.name != "Object") continue;
+    object.check_children({"Key", "VersionId", "ETag"});
+    Deletion& deletion = deletions.emplace_back();
+    deletion.key = object.get_text("Key");
+    deletion.version_id = object.find_text("VersionId");
+    deletion.condition.if_match = object.find_text("ETag");
+  }
+  if (deletions.empty() || deletions.size() > kMaxDeleteCount) {
+    throw_s3_error(kMalformedXml, "the request names {} objects; 1 to {} are allowed",
+                   deletions.size(), kMaxDeleteCount);
+  }
+  return deletions;
+}
+
+std::string format_deletions(const std::vector<Deletion>& deletions, bool is_quiet) {
+  XmlWriter document("DeleteResult");
+  for (const Deletion& deletion : deletions) {
+    if (is_quiet && !deletion.error) continue;
+    document.open_element(deletion.error ? "Error" : "Deleted").add_element("Key", deletion.key);
+    if (deletion.version_id) document.add_element("VersionId", *deletion.version_id);
+    if (deletion.error) {
+      document.add_element("Code", deletion.error->get_kind().code)
+          .add_element("Message", deletion.error->what());
+    }
+    document.close_element();
+  }
+  return document.finish_document();
+}
+
+StoreRequest make_copy_request(const FieldList& headers, const CopySource& source) {
+  const std::string_view directive =
+      headers.find_value("x-amz-metadata-directive").value_or("COPY");
+  if (directive != "COPY" && directive != "REPLACE") {
+    throw_s3_error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE");
+  }
+  const Metadata& source_metadata = source.get_info().metadata;
+  StoreRequest request{
+      .metadata = directive == "COPY" ? copy_metadata(source_metadata) : make_metadata(headers),
+      .condition = WriteCondition::from_headers(headers)};
+  const ChecksumKind* kind = parse_checksum_kind(headers.get_value("x-amz-checksum-algorithm"));
+  request.expected.checksum.kind = kind != nullptr ? kind : load_checksum(source_metadata).kind;
+  if (!source.is_destination()) return request;
+  if (directive == "COPY" && kind == nullptr) {
+    throw_s3_error(kInvalidRequest, "copying an object to itself must replace its metadata");
+  }
+  // A change of metadata must not bring back content that another write has replaced meanwhile.
+  WriteCondition& condition = request.condition;
+  if (condition.if_absent || !matches_etag(condition.if_match.value_or("*"), source.get_info())) {
+    throw_s3_error(kPreconditionFailed, "If-Match or If-None-Match does not hold");
+  }
+  condition.if_match = get_etag(source.get_info());
+  return request;
+}
+
+}  // namespace
+
+Task<> put_object(Exchange& exchange) {
+  const FieldList& headers = exchange.request.headers;
+  if (!exchange.request.content_length && !exchange.request.is_chunked) {
+    throw_s3_error(kMissingContentLength, "the request needs Content-Length");
+  }
+  StoreRequest request;
+  request.expected = ExpectedDigests::from_request(exchange.request);
+  request.metadata = make_metadata(headers);
+  request.condition = WriteCondition::from_headers(headers);
+  Payload payload(exchange);
+  const PayloadDigests digests = co_await store_payload(exchange, payload, request);
+  exchange.add_header("ETag", quote_etag(digests.etag));
+  add_checksum_headers(exchange, digests.checksum);
+}
+
+Task<> copy_object(Exchange& exchange) {
+  CopySource source = co_await CopySource::open(exchange);
+  StoreRequest request = make_copy_request(exchange.request.headers, source);
+  const PayloadDigests digests = co_await store_payload(exchange, source, request);
+  XmlWriter document("CopyObjectResult");
+  document.add_element("LastModified", format_iso_time(exchange.services.runtime.get_wall_time()))
+      .add_element("ETag", quote_etag(digests.etag));
+  add_checksum_elements(document, digests.checksum);
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> delete_object(Exchange& exchange) {
+  Deletion deletion;
+  deletion.key = exchange.request.key;
+  deletion.version_id = exchange.request.query.find_value("versionId");
+  deletion.condition = WriteCondition::from_headers(exchange.request.headers);
+  co_await remove_key(exchange, deletion);
+  exchange.status = 204;
+}
+
+Task<> delete_objects(Exchange& exchange) {
+  const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
+  const std::string text = co_await read_document(exchange, expected, kMaxXmlBytes);
+  const XmlElement root = parse_xml(text, "Delete");
+  const bool is_quiet = root.find_text("Quiet") == "true";
+  std::vector<Deletion> deletions = parse_deletions(root);
+  size_t next_index = 0;
+  std::vector<Task<>> tasks;
+  tasks.reserve(kDeleteConcurrency);
+  while (tasks.size() < kDeleteConcurrency && next_index < deletions.size()) {
+    tasks.push_back(remove_keys(exchange, deletions, next_index));
+  }
+  for (Task<>& task : tasks) co_await task;
+  const auto lacks_bucket = [](const Deletion& deletion) {
+    return deletion.error && deletion.error->get_kind().code == kNoSuchBucket.code;
+  };
+  if (std::ranges::all_of(deletions, lacks_bucket)) throw S3Error(*deletions.front().error);
+  exchange.set_xml_body(format_deletions(deletions, is_quiet));
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,51 @@
+// Reads the XML of requests within limits, and writes the XML of responses.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace picket::gateway {
+
+inline constexpr size_t kMaxXmlBytes = size_t{4} << 20;
+inline constexpr size_t kMaxXmlDepth = 8;
+inline constexpr size_t kMaxXmlTagCount = 100'000;
+
+struct XmlElement {
+  std::string name;  // Without a namespace prefix.
+  std::string text;
+  std::vector<XmlElement> children;
+
+  [[nodiscard]] std::optional<std::string_view> find_text(std::string_view child_name) const;
+  // Throws S3Error if the child is absent.
+  [[nodiscard]] std::string_view get_text(std::string_view child_name) const;
+  // Throws S3Error for a child with another name, so that no unsupported option is dropped.
+  void check_children(std::initializer_list<std::string_view> supported_names) const;
+};
+
+// Throws S3Error unless `document` is well-formed, within the limits, has no document type, and has
+// the root `root_name`.
+XmlElement parse_xml(std::string_view document, std::string_view root_name);
+
+// Escapes all text. Each name must outlive the writer.
+class XmlWriter {
+ public:
+  explicit XmlWriter(std::string_view root_name);
+
+  XmlWriter& open_element(std::string_view name);
+  XmlWriter& close_element();
+  XmlWriter& add_text(std::string_view text);
+  XmlWriter& add_element(std::string_view name, std::string_view text);
+  XmlWriter& add_number(std::string_view name, uint64_t value);
+  XmlWriter& add_flag(std::string_view name, bool value);
+  // Closes the open elements.
+  std::string finish_document();
+
+ private:
+  std::string document_;
+  std::vector<std::string_view> open_names_;
+};
+
+}  // namespace picket::gateway
