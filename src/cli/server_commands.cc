@@ -41,6 +41,8 @@ void add_server_commands(Command& program, Session& session) {
   Command node = add_server_command(program, session, "node",
                                     "Run a storage node, or manage the nodes", run_node);
   add_node_commands(node, session);
+
+  add_server_command(program, session, "gateway", "Run an S3 gateway", run_gateway);
 }
 
 }  // namespace picket

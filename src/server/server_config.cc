@@ -45,6 +45,7 @@ ServerConfig::ServerConfig() {
   node.register_settings(registry_);
   monitor.register_settings(registry_);
   client.register_settings(registry_);
+  gateway.register_settings(registry_);
 }
 
 ServerConfig::ServerConfig(std::string config_path, const SettingValues& overrides)

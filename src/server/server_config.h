@@ -11,6 +11,7 @@
 #include "config/config_file.h"
 #include "config/connection_config.h"
 #include "disk/file_disk.h"
+#include "gateway/gateway_settings.h"
 #include "monitor/monitor_settings.h"
 #include "net/net_settings.h"
 #include "node/node_settings.h"
@@ -61,6 +62,7 @@ class ServerConfig {
   NodeSettings node;
   MonitorSettings monitor;
   ClientSettings client;
+  GatewaySettings gateway;
 
  private:
   SettingRegistry registry_;
