@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "store/body_reader.h"
 
 namespace picket {
 namespace {
@@ -102,7 +103,7 @@ void Compactor::start_pass(uint64_t id) {
   const Segment& segment = pool_.get_segments().at(id);
   pass_ = {.segment = id,
            .table_change_count = groups_.get_table_change_count(),
-           .were_tables_stable = !groups_.is_installing() && !writer_.has_tables_to_drop(),
+           .is_conclusive = !groups_.is_installing() && !writer_.has_tables_to_drop(),
            .scans_index = segment.file_name.empty() || segment.compaction_count >= kFramePassCount,
            .next_step_time = context_.runtime.get_time()};
   // Every other live body of the segment has an object row once the index has caught up.
@@ -189,11 +190,14 @@ void Compactor::move_bodies(std::vector<LiveBody> bodies) {
       copy_body(reference, std::move(body.bytes));
       continue;
     }
-    pool_.read_body(reference.location, reference.object.size(), reference.object.checksum(),
-                    [this, reference, copy_body](std::optional<Buffer> bytes) {
-                      if (bytes) return copy_body(reference, std::move(*bytes));
-                      groups_.drop_body(reference, [this](bool) { finish_move(); });
-                    });
+    read_stored_body(context_, pool_, reference,
+                     [this, reference, copy_body](Result<Buffer> bytes) {
+                       if (bytes.ok()) return copy_body(reference, std::move(*bytes));
+                       if (bytes.status().code() == StatusCode::kCorruption)
+                         return groups_.drop_body(reference, [this](bool) { finish_move(); });
+                       pass_.is_conclusive = false;
+                       finish_move();
+                     });
   }
   finish_move();
 }
@@ -211,7 +215,7 @@ void Compactor::finish_pass() {
   const auto found = pool_.get_segments().find(id);
   if (found != pool_.get_segments().end() && found->second.get_live_bytes() != 0) {
     // A table that is being installed or removed holds bodies that the pass does not look for.
-    if (!pass_.were_tables_stable || pass_.table_change_count != groups_.get_table_change_count()) {
+    if (!pass_.is_conclusive || pass_.table_change_count != groups_.get_table_change_count()) {
       is_idle_until_tick_ = true;
     } else if (pool_.count_compaction(id) == kMaxPassCount) {
       log(LogLevel::kError, "segment {} stays: the index counts {} live bytes in it, but no body",

@@ -32,7 +32,7 @@ class Compactor {
   struct Pass {
     uint64_t segment = 0;
     uint64_t table_change_count = 0;
-    bool were_tables_stable = false;
+    bool is_conclusive = false;  // Whether it can be expected to find and read every body.
     bool scans_index = false;
     bool is_complete = false;
     uint64_t offset = 0;

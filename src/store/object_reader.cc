@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "store/body_reader.h"
 
 namespace picket {
 namespace {
@@ -124,25 +125,25 @@ void ObjectReader::read_body(const CacheEntry& entry, proto::ObjectRecord record
       BodyRead{{request.group, std::move(record), get_location(entry.row)},
                get_row_owner(entry.row_key),
                std::move(request)});
-  pool_.read_body(
-      read->reference.location, entry.row.size(), entry.row.checksum(),
-      [this, read](std::optional<Buffer> body) {
-        proto::ObjectRecord& object = read->reference.object;
-        if (!body) {
-          // The body is damaged, or has moved and its segment was recycled. The index knows which.
-          return groups_.drop_body(read->reference, [this, read](bool) {
-            read_object(read->reference.object.key(), std::move(read->request));
-          });
-        }
-        assign_row_key(row_key_, RowKind::kObject, read->table, object.key());
-        const CacheEntry* found = cache_.find_entry(row_key_);
-        if (found != nullptr && found->row.segment() != 0 && is_same_body(found->row, object)) {
-          CacheEntry& cached = cache_.pin_entry(row_key_);
-          cache_.set_body(cached, *body);
-          cache_.unpin_entry(cached);
-        }
-        read->request.done(ReadResult{std::move(object), std::move(body)});
+  read_stored_body(context_, pool_, read->reference, [this, read](Result<Buffer> body) {
+    proto::ObjectRecord& object = read->reference.object;
+    if (body.status().code() == StatusCode::kCorruption) {
+      // The body is damaged, or has moved and its segment was recycled. The index knows which.
+      return groups_.drop_body(read->reference, [this, read](bool) {
+        read_object(read->reference.object.key(), std::move(read->request));
       });
+    }
+    // The caller then gets the body from another replica.
+    if (!body.ok()) return read->request.done(ReadResult{std::move(object)});
+    assign_row_key(row_key_, RowKind::kObject, read->table, object.key());
+    const CacheEntry* found = cache_.find_entry(row_key_);
+    if (found != nullptr && found->row.segment() != 0 && is_same_body(found->row, object)) {
+      CacheEntry& cached = cache_.pin_entry(row_key_);
+      cache_.set_body(cached, *body);
+      cache_.unpin_entry(cached);
+    }
+    read->request.done(ReadResult{std::move(object), std::move(*body)});
+  });
 }
 
 }  // namespace picket

@@ -79,6 +79,9 @@ rocksdb::Options make_options(uint64_t cache_bytes) {
   options.allow_concurrent_memtable_write = false;
   // A batch is sorted within each kind of row, so an insertion continues from the previous one.
   options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
+  // Each snapshot install flushes a small file, and recovery installs hundreds.
+  options.level0_slowdown_writes_trigger = 48;
+  options.level0_stop_writes_trigger = 64;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * kMemtableBytes;
   options.target_file_size_base = kMemtableBytes;

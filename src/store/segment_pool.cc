@@ -59,29 +59,6 @@ const Segment* SegmentPool::find_readable(BodyLocation location, uint64_t size) 
   return &found->second;
 }
 
-void SegmentPool::read_body(BodyLocation location, uint32_t size, uint64_t checksum,
-                            std::function<void(std::optional<Buffer>)> done) {
-  // A body is given up only if a second read fails too, because it might be the last copy.
-  read_body_with_retries(location, size, checksum, 1, std::move(done));
-}
-
-void SegmentPool::read_body_with_retries(BodyLocation location, uint32_t size, uint64_t checksum,
-                                         uint32_t retry_count,
-                                         std::function<void(std::optional<Buffer>)> done) {
-  const Segment* segment = find_readable(location, size);
-  if (segment == nullptr) return done(std::nullopt);
-  const auto operation = context_.read_latency.begin_operation(context_.runtime.get_time());
-  context_.disk.read(segment->file_name, location.offset, size,
-                     [=, this, done = std::move(done)](Result<Buffer> body) {
-                       context_.read_latency.end_operation(operation, context_.runtime.get_time());
-                       if (body.ok() && is_body_intact(body->view(), size, checksum)) {
-                         return done(std::move(*body));
-                       }
-                       if (retry_count == 0) return done(std::nullopt);
-                       read_body_with_retries(location, size, checksum, retry_count - 1, done);
-                     });
-}
-
 uint64_t SegmentPool::get_head_space() const {
   const auto head = segments_.find(head_id_);
   if (head == segments_.end()) return 0;

@@ -10,7 +10,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -45,9 +44,6 @@ class SegmentPool {
   void load(SegmentMap segments, const disk_format::LogTail& tail, uint64_t first_segment);
   void on_tick();
   [[nodiscard]] const SegmentMap& get_segments() const { return segments_; }
-  // Reads a body. `done` gets nothing if it is unreadable or damaged, and may run at once.
-  void read_body(BodyLocation location, uint32_t size, uint64_t checksum,
-                 std::function<void(std::optional<Buffer>)> done);
   [[nodiscard]] const Segment* find_readable(BodyLocation location, uint64_t size) const;
 
   // Makes get_head_space() at least `bytes`. Fails if no spare is large enough yet.
@@ -90,9 +86,6 @@ class SegmentPool {
  private:
   Segment& get_segment(uint64_t id);
   void update_liveness(const Segment& segment);
-  void read_body_with_retries(BodyLocation location, uint32_t size, uint64_t checksum,
-                              uint32_t retry_count,
-                              std::function<void(std::optional<Buffer>)> done);
   [[nodiscard]] uint64_t get_spare_bytes() const;
   [[nodiscard]] uint64_t get_spare_target() const;
   [[nodiscard]] uint64_t get_spare_limit() const;

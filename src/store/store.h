@@ -64,7 +64,8 @@ struct RecoveredState {
 
 struct ReadResult {
   std::optional<proto::ObjectRecord> record;  // Empty if the key does not exist.
-  // Empty if it was not requested, is missing, or failed its checksum (it is then missing).
+  // Empty if it was not requested, is missing, failed its checksum (it is then missing), or is in a
+  // file that cannot be read now.
   std::optional<Buffer> body;
 };
 

@@ -19,7 +19,7 @@ struct StoreSettings {
   uint64_t max_write_bytes = uint64_t{1} << 20;
   uint64_t max_concurrent_writes = 4;
   uint64_t checkpoint_bytes = uint64_t{256} << 20;
-  uint64_t checkpoint_entries = 200'000;
+  uint64_t checkpoint_entries = 100'000;
   uint64_t index_batch_entries = 2048;
   Duration index_batch_delay = std::chrono::seconds(1);
   uint64_t cache_bytes = uint64_t{384} << 20;

@@ -1,6 +1,7 @@
 #include "store/table_scanner.h"
 
 #include "base/test_hooks.h"
+#include "store/body_reader.h"
 #include "store/page_reader.h"
 
 namespace picket {
@@ -40,6 +41,7 @@ struct TableScanner::Verification {
   std::vector<BodyReference> bodies;
   VerifyProgress progress;
   Store::Done<VerifyProgress> done;
+  Status failure;
   size_t running_count = 0;
 };
 
@@ -81,6 +83,7 @@ void TableScanner::verify_bodies(GroupId group, std::string start_after, uint64_
 
 void TableScanner::continue_verification(const std::shared_ptr<Verification>& verification) {
   if (verification->bodies.empty() && verification->running_count == 0) {
+    if (!verification->failure.ok()) return verification->done(verification->failure);
     return verification->done(verification->progress);
   }
   const auto finish_body = [this, verification](bool is_damaged) {
@@ -92,11 +95,12 @@ void TableScanner::continue_verification(const std::shared_ptr<Verification>& ve
     const BodyReference body = std::move(verification->bodies.back());
     verification->bodies.pop_back();
     ++verification->running_count;
-    pool_.read_body(body.location, body.object.size(), body.object.checksum(),
-                    [this, body, finish_body](const std::optional<Buffer>& bytes) {
-                      if (bytes) return finish_body(false);
-                      groups_.drop_body(body, finish_body);
-                    });
+    read_stored_body(context_, pool_, body, [=, this](const Result<Buffer>& bytes) {
+      if (bytes.status().code() == StatusCode::kCorruption)
+        return groups_.drop_body(body, finish_body);
+      if (!bytes.ok()) verification->failure = bytes.status();
+      finish_body(false);
+    });
   }
 }
 

@@ -184,6 +184,16 @@ TEST_F(StoreTest, VerificationCountsADamagedBodyAcrossRestarts) {
   EXPECT_EQ(store->get_missing_body_count(kGroup), 1);
 }
 
+TEST_F(StoreTest, ReadErrorsOnAWholeFileDiscardNoBody) {
+  const proto::LogEntry entry = put_object(kGroup, "a");
+  disk.conditions.read_failure_probability = 1;
+  EXPECT_FALSE(read_object(kGroup, entry.object().key()).body);
+  EXPECT_THROW(verify_bodies(kGroup), std::runtime_error);
+  disk.conditions.read_failure_probability = 0;
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 0);
+  expect_body(entry);
+}
+
 TEST_F(StoreTest, RemovedSegmentFileBecomesMissingBodies) {
   for (int index = 0; index < 40; ++index) put_object(kGroup, std::to_string(index));
   write_checkpoint();
