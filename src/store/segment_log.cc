@@ -33,6 +33,7 @@ uint64_t SegmentLog::append_record(disk_format::Record record, Buffer body) {
 
 void SegmentLog::append_body(Queue queue, uint32_t group, const proto::ObjectRecord& object,
                              Buffer body, std::function<void()> done) {
+  if (queue == kCompaction) moved_bytes_ += body.size();
   QueuedRecord queued{.body = std::move(body), .done = std::move(done)};
   queued.record.set_type(disk_format::RECORD_BODY);
   queued.record.set_group(group);
@@ -48,6 +49,7 @@ void SegmentLog::enqueue_record(Queue queue, QueuedRecord queued) {
   queued.record.set_body_bytes(static_cast<uint32_t>(queued.body.size()));
   queued.bytes = queued.record.ByteSizeLong() + kRecordOverheadBytes + queued.body.size();
   queued_bytes_ += queued.bytes;
+  if (queue == kOrdered) entry_bytes_ += queued.bytes;
   queues_.at(queue).push_back(std::move(queued));
   schedule_writes();
 }
@@ -57,8 +59,9 @@ void SegmentLog::wait_until_durable(std::function<void()> done) {
   waiters_.emplace_back(last_position_, std::move(done));
 }
 
-void SegmentLog::reserve_for_compaction(uint64_t bytes) {
-  compaction_bytes_ = bytes;
+void SegmentLog::set_compaction_needs(uint64_t reserved_bytes, bool is_first) {
+  compaction_bytes_ = reserved_bytes;
+  is_compaction_first_ = is_first;
   schedule_writes();
 }
 
@@ -97,7 +100,11 @@ bool SegmentLog::start_write() {
   uint64_t frame_bytes = kFrameOverheadBytes + frame.ByteSizeLong();
   const uint64_t writable_bytes = pool_.get_writable_bytes();
   std::vector<Buffer> parts(1);
-  for (const Queue queue : {kOrdered, kCompaction, kRestore}) {
+  std::array order{kOrdered, kCompaction, kRestore};
+  // Entries keep a third of the frames, so they never starve.
+  if (is_compaction_first_ && (tail_.frame_number() + writes_.size()) % 3 != 0)
+    std::swap(order[0], order[1]);
+  for (const Queue queue : order) {
     std::deque<QueuedRecord>& records = queues_.at(queue);
     while (!records.empty()) {
       QueuedRecord& queued = records.front();

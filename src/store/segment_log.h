@@ -40,8 +40,8 @@ class SegmentLog {
                    std::function<void()> done);
   // Runs `done` once all records that have a position by now are durable.
   void wait_until_durable(std::function<void()> done);
-  // Keeps deletes from taking the space that a compaction in progress needs.
-  void reserve_for_compaction(uint64_t bytes);
+  // Deletes leave `reserved_bytes` free. `is_first` puts kCompaction ahead of kOrdered.
+  void set_compaction_needs(uint64_t reserved_bytes, bool is_first);
   void schedule_writes();
 
   // The end of the durable frames.
@@ -50,6 +50,8 @@ class SegmentLog {
     return durable_summary_;
   }
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] uint64_t get_moved_bytes() const { return moved_bytes_; }
+  [[nodiscard]] uint64_t get_entry_bytes() const { return entry_bytes_; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
@@ -86,8 +88,11 @@ class SegmentLog {
   uint64_t last_position_ = 0;
   uint64_t queued_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  uint64_t entry_bytes_ = 0;
+  uint64_t moved_bytes_ = 0;
   uint64_t compaction_bytes_ = 0;
   bool is_compaction_blocked_ = false;
+  bool is_compaction_first_ = false;
   bool is_scheduled_ = false;
 };
 

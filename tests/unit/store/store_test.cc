@@ -289,6 +289,16 @@ TEST_F(StoreTest, CompactionBoundsSpaceAndKeepsAnUnappliedEntry) {
   for (const auto& [name, entry] : entries) expect_body(entry);
 }
 
+TEST_F(StoreTest, CompactionStopsWhenOnlyPaddingIsLeft) {
+  settings.max_write_bytes = 1;  // One body in each frame.
+  for (int index = 0; index < 200; ++index) put_object(kGroup, std::to_string(index), 1000);
+  world.run_for(60s);
+  const uint64_t moved_bytes = get_metric("store_compacted_bytes_total");
+  EXPECT_GT(moved_bytes, 0);
+  world.run_for(60s);
+  EXPECT_EQ(get_metric("store_compacted_bytes_total"), moved_bytes);
+}
+
 TEST_F(StoreTest, CompactionObeysItsRate) {
   for (int index = 0; index < 4000; ++index) put_object(kGroup, std::to_string(index), 4000);
   world.run_for(120s);

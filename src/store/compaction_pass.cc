@@ -1,0 +1,127 @@
+#include "store/compaction_pass.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "store/body_reader.h"
+
+namespace picket {
+namespace {
+
+// A client's write may wait for the copies of one step, so steps are as small as the rate allows.
+constexpr uint64_t kMinWindowBytes = uint64_t{128} << 10;
+constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20;
+constexpr double kStepsPerSecond = 250;
+
+}  // namespace
+
+void CompactionPass::start(uint64_t segment_id, bool scans_index) {
+  PICKET_COVER("store_compacted_segment");
+  segment_id_ = segment_id;
+  scans_index_ = scans_index;
+  // A table that is being installed or removed holds bodies that the pass does not look for.
+  table_change_count_ = groups_.get_table_change_count();
+  is_conclusive_ = !groups_.is_installing() && !writer_.has_tables_to_drop();
+  next_step_time_ = context_.runtime.get_time();
+  // Every other live body of the segment has an object row once the index has caught up.
+  std::vector<LiveBody> bodies;
+  groups_.visit_unapplied_puts(
+      [&](GroupId group, const proto::ObjectRecord& object, BodyLocation location) {
+        if (location.segment == segment_id) bodies.push_back({{group, object, location}});
+      });
+  writer_.wait_until_written([this, bodies = std::move(bodies)] { move_bodies(bodies); });
+}
+
+void CompactionPass::start_step() {
+  const auto found = pool_.get_segments().find(segment_id_);
+  if (is_complete_ || found == pool_.get_segments().end() || found->second.get_live_bytes() == 0) {
+    return writer_.wait_until_written([this, on_finished = listener_.on_finished] {
+      on_finished(is_conclusive_ && table_change_count_ == groups_.get_table_change_count());
+    });
+  }
+  if (scans_index_) return scan_index();
+  read_window(found->second);
+}
+
+void CompactionPass::read_window(const Segment& segment) {
+  const double rate = listener_.get_rate();
+  const uint64_t preferred_length = round_up_to_block(
+      std::clamp(static_cast<uint64_t>(rate / kStepsPerSecond), kMinWindowBytes, kMaxWindowBytes));
+  const uint64_t end_offset = segment.size - segment.unused_bytes;
+  const uint64_t length = std::max(std::min(preferred_length, end_offset - offset_), min_length_);
+  const auto on_read = [=, this, name = segment.name, size = segment.size,
+                        start_time = context_.runtime.get_time()](Result<Buffer> bytes) {
+    if (!bytes.ok() || bytes->size() != length) {
+      scans_index_ = true;
+      return start_step();
+    }
+    context_.run_index_job(
+        kMaintenanceQueue,
+        [this, window = SegmentWindow{name, size, offset_, std::move(*bytes)},
+         table_groups = groups_.get_table_groups()] {
+          return find_bodies_in_window(*context_.index, window, table_groups);
+        },
+        [=, this](Result<WindowBodies> found) {
+          if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
+          const std::chrono::duration<double> step_time(
+              static_cast<double>(found->next_offset - offset_) / rate);
+          next_step_time_ = start_time + std::chrono::duration_cast<Duration>(step_time);
+          offset_ = found->next_offset;
+          min_length_ = found->next_length;
+          is_complete_ = offset_ >= end_offset;
+          move_bodies(std::move(found->bodies));
+        });
+  };
+  context_.disk.read(segment.file_name, offset_, length, on_read);
+}
+
+void CompactionPass::scan_index() {
+  PICKET_COVER("store_compaction_scanned_index");
+  std::set<uint64_t> segments = pool_.get_lost_ids();
+  segments.insert(segment_id_);
+  context_.run_index_job(
+      kMaintenanceQueue,
+      [this, row_key = row_key_, segments = std::move(segments),
+       table_groups = groups_.get_table_groups()] {
+        return find_bodies_in_index(*context_.index, row_key, segments, table_groups);
+      },
+      [this](Result<ScannedBodies> found) {
+        if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
+        is_complete_ = !found->next_row_key;
+        row_key_ = found->next_row_key.value_or("");
+        move_bodies(std::move(found->bodies));
+      });
+}
+
+void CompactionPass::move_bodies(std::vector<LiveBody> bodies) {
+  running_move_count_ = bodies.size() + 1;
+  const auto copy_body = [this](const BodyReference& reference, Buffer bytes) {
+    log_.append_body(SegmentLog::kCompaction, to_number(reference.group), reference.object,
+                     std::move(bytes), [this] { finish_move(); });
+  };
+  for (LiveBody& body : bodies) {
+    const BodyReference& reference = body.reference;
+    if (!body.bytes.empty()) {
+      copy_body(reference, std::move(body.bytes));
+      continue;
+    }
+    read_stored_body(context_, pool_, reference, [=, this](Result<Buffer> bytes) {
+      if (bytes.ok()) return copy_body(reference, std::move(*bytes));
+      if (bytes.status().code() == StatusCode::kCorruption) {
+        return groups_.drop_body(reference, [this](bool) { finish_move(); });
+      }
+      is_conclusive_ = false;
+      finish_move();
+    });
+  }
+  finish_move();
+}
+
+void CompactionPass::finish_move() {
+  if (--running_move_count_ != 0) return;
+  const Duration delay = next_step_time_ - context_.runtime.get_time();
+  if (delay <= Duration::zero()) return start_step();
+  context_.runtime.start_timer(delay, [this] { start_step(); });
+}
+
+}  // namespace picket

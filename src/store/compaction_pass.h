@@ -1,0 +1,65 @@
+// Copies the live bodies of one closed segment to the head of the log, one step at a time.
+//
+// It frees nothing itself. A copy takes effect only for a row or an entry that still has the same
+// version, and a segment is recycled only when no live byte is left in it. So a body that a pass
+// overlooks costs another pass, and never data.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "store/live_body_finder.h"
+#include "store/segment_log.h"
+
+namespace picket {
+
+class CompactionPass {
+ public:
+  struct Listener {
+    // Called before each step. Returns the bytes per second that the pass may read.
+    std::function<double()> get_rate;
+    // `is_conclusive`: the pass could be expected to move every body. It may destroy the pass.
+    std::function<void(bool is_conclusive)> on_finished;
+  };
+
+  CompactionPass(StoreContext& context, SegmentPool& pool, SegmentLog& log, IndexWriter& writer,
+                 GroupTable& groups, Listener listener)
+      : context_(context),
+        pool_(pool),
+        log_(log),
+        writer_(writer),
+        groups_(groups),
+        listener_(std::move(listener)) {}
+
+  // With `scans_index`, it finds the bodies by a scan of the index, and not in the segment's
+  // frames.
+  void start(uint64_t segment_id, bool scans_index);
+
+ private:
+  void start_step();
+  void read_window(const Segment& segment);
+  void scan_index();
+  void move_bodies(std::vector<LiveBody> bodies);
+  void finish_move();
+
+  StoreContext& context_;
+  SegmentPool& pool_;
+  SegmentLog& log_;
+  IndexWriter& writer_;
+  GroupTable& groups_;
+  Listener listener_;
+  uint64_t segment_id_ = 0;
+  uint64_t table_change_count_ = 0;
+  uint64_t offset_ = 0;
+  uint64_t min_length_ = 0;
+  std::string row_key_;
+  TimePoint next_step_time_;
+  size_t running_move_count_ = 0;
+  bool is_conclusive_ = false;
+  bool scans_index_ = false;
+  bool is_complete_ = false;
+};
+
+}  // namespace picket
