@@ -6,10 +6,20 @@
 #include "base/checksum.h"
 
 namespace picket {
+namespace {
+
+template <class Visitor>
+void visit_key_hashes(const LogSlot& slot, const Visitor& visit) {
+  visit(slot.key_hash);
+  if (!slot.entry.consumed_key().empty()) visit(compute_checksum(slot.entry.consumed_key()));
+}
+
+}  // namespace
 
 void GroupLog::reset(const proto::LogBase& base) {
   base_ = base;
   slots_.clear();
+  unapplied_key_counts_.clear();
   applied_sequence_ = commit_sequence_ = durable_sequence_ = base.sequence();
   body_bytes_ = 0;
 }
@@ -41,6 +51,8 @@ const LogSlot* GroupLog::find_newest(std::string_view key, uint64_t after_sequen
                                      uint64_t last_sequence) const {
   if (last_sequence <= after_sequence) return nullptr;
   const uint64_t key_hash = compute_checksum(key);
+  if (after_sequence >= applied_sequence_ && !unapplied_key_counts_.contains(key_hash))
+    return nullptr;
   for (uint64_t sequence = last_sequence; sequence > after_sequence; --sequence) {
     const LogSlot& slot = get_slot(sequence);
     if (slot.key_hash == key_hash && slot.entry.object().key() == key) return &slot;
@@ -52,13 +64,14 @@ const LogSlot* GroupLog::find_newest(std::string_view key, uint64_t after_sequen
 void GroupLog::append(LogSlot slot) {
   PICKET_CHECK(slot.entry.object().sequence() == get_last_sequence() + 1);
   slot.key_hash = compute_checksum(slot.entry.object().key());
+  visit_key_hashes(slot, [this](uint64_t key_hash) { ++unapplied_key_counts_[key_hash]; });
   if (slot.body) body_bytes_ += slot.body->size();
   slots_.push_back(std::move(slot));
 }
 
 void GroupLog::remove_last() {
   PICKET_CHECK(get_last_sequence() > commit_sequence_);
-  release_body(slots_.back());
+  release_slot(slots_.back());
   slots_.pop_back();
   durable_sequence_ = std::min(durable_sequence_, get_last_sequence());
 }
@@ -77,7 +90,7 @@ void GroupLog::advance_durable(StorePosition durable_position) {
 
 void GroupLog::advance_applied() {
   PICKET_CHECK(applied_sequence_ < std::min(commit_sequence_, durable_sequence_));
-  release_body(slots_[applied_sequence_ - base_.sequence()]);
+  release_slot(slots_[applied_sequence_ - base_.sequence()]);
   ++applied_sequence_;
 }
 
@@ -89,9 +102,13 @@ void GroupLog::trim(uint64_t sequence) {
   slots_.erase(slots_.begin(), slots_.begin() + count);
 }
 
-void GroupLog::release_body(LogSlot& slot) {
+void GroupLog::release_slot(LogSlot& slot) {
   if (slot.body) body_bytes_ -= slot.body->size();
   slot.body.reset();
+  visit_key_hashes(slot, [this](uint64_t key_hash) {
+    const auto found = unapplied_key_counts_.find(key_hash);
+    if (--found->second == 0) unapplied_key_counts_.erase(found);
+  });
 }
 
 }  // namespace picket

@@ -6,6 +6,7 @@
 // an uncommitted entry never waits for a disk. Applying an entry releases its body.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -64,10 +65,14 @@ class GroupLog {
   void trim(uint64_t sequence);
 
  private:
-  void release_body(LogSlot& slot);
+  // Call when `slot` is applied or removed.
+  void release_slot(LogSlot& slot);
 
   proto::LogBase base_;
   std::deque<LogSlot> slots_;
+  // Counts the unapplied entries by the hash of each key that they touch. Most reads find none, and
+  // so do not search the entries, however many a slow disk leaves.
+  boost::unordered_flat_map<uint64_t, uint32_t> unapplied_key_counts_;
   uint64_t applied_sequence_ = 0;
   uint64_t commit_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
