@@ -5,3 +5,4 @@
 | Simulator | P5: a wiped node stayed down for ever. | Named only as a retired member, it had no role and sent no heartbeats, while its old peers kept accusing it. | Watching is mutual by node id, in any incarnation. |
 | Simulator | P2: acknowledged writes were lost. | A primary chose node 0's log. Node 0 then restarted with its index lost, the primary copied from the new, empty process, saw that committed states differed, and rebuilt itself from it. | A peering reply describes one process. It is dropped when that node boots again, and a copy starts over. |
 | Simulator | P5: a primary copied the chosen log for ever. | Each request named its commit position. When a whole batch after it was already in its log, the position never advanced. | A position names the last entry known to match the source. |
+| Simulator | P5: a replica was offered a snapshot, and abandoned it, for ever. | The source had trimmed its log to an entry between the commit position of the replica and its divergent tail, so neither end of its position matched, yet the snapshot was not needed. | The last entry of that snapshot is committed, and becomes the position. |

@@ -134,9 +134,18 @@ void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
   if (page.page_index() == 0) transfer_->base = page.base();
   // The base differs if a delayed first request made the source open the snapshot again.
   if (get_version(page.base()) != get_version(transfer_->base) ||
-      !std::ranges::all_of(page.records(), is_valid_record) || !is_snapshot_needed(page.base())) {
+      !std::ranges::all_of(page.records(), is_valid_record)) {
+    transfer_.reset();
+    return;
+  }
+  if (!is_snapshot_needed(page.base())) {
     PICKET_COVER("snapshot_abandoned");
     transfer_.reset();
+    // The source's log starts within this one, so from there on it can send entries.
+    if (replica_.get_log().contains(get_version(page.base()))) {
+      replica_.advance_commit(page.base().sequence());
+    }
+    on_position_change_();
     return;
   }
   // An entry that the snapshot names is committed. Applying it puts its body in the index, where
@@ -173,7 +182,7 @@ void LogReceiver::install_snapshot() {
   const std::unique_ptr<Transfer> transfer = std::move(transfer_);
   matched_sequence_ = 0;
   replica_.install_snapshot(transfer->base, std::move(transfer->requests),
-                            lifetime_.guard_callback([this] { on_installed_(); }));
+                            lifetime_.guard_callback([this] { on_position_change_(); }));
 }
 
 void LogReceiver::on_tick() {

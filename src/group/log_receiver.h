@@ -23,9 +23,9 @@ class LogReceiver {
  public:
   enum class Outcome : uint8_t { kAccepted, kMismatch, kDropped };
 
-  // `on_installed` runs after a snapshot has replaced the log.
-  LogReceiver(Replica& replica, NodeId source, std::function<void()> on_installed)
-      : replica_(replica), source_(source), on_installed_(std::move(on_installed)) {}
+  // `on_position_change` runs after a snapshot has replaced the log, or has proved unnecessary.
+  LogReceiver(Replica& replica, NodeId source, std::function<void()> on_position_change)
+      : replica_(replica), source_(source), on_position_change_(std::move(on_position_change)) {}
 
   Outcome on_append(const proto::Append& append, std::span<const Buffer> bodies);
   // Without `is_urgent`, the offer is ignored while the node's snapshot slots are taken.
@@ -62,7 +62,7 @@ class LogReceiver {
 
   Replica& replica_;
   NodeId source_;
-  std::function<void()> on_installed_;
+  std::function<void()> on_position_change_;
   uint64_t matched_sequence_ = 0;
   std::unique_ptr<Transfer> transfer_;
   Lifetime lifetime_;
