@@ -1,0 +1,1 @@
+"""Scripted runs on many hosts. docs/scale.md describes the procedure."""

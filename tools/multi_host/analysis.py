@@ -1,0 +1,228 @@
+"""Computes each target's figures from the results of a run on many hosts."""
+
+import math
+import statistics
+from collections.abc import Iterator
+
+from harness.figures import Figure
+from harness.load import count_wrong_results
+from harness.picket_cluster import is_clean
+from harness.scenario_run import KINDS, get_limit_ms
+from harness.scenarios import MIB, T1_LIMITS_MS, split_windows
+from harness.system import Json, run_json
+from multi_host.results import Results, get_cpu_use
+from multi_host.timeline import Event, Stage
+
+REPLICA_COUNT = 3
+RETURN_WINDOW_S = 25  # How long after a rack's return its effect is measured.
+Figures = Iterator[Figure]
+
+
+def list_t1_figures(label: str, report: Json) -> Figures:
+    for kind, (p99_ms, p999_ms) in T1_LIMITS_MS.items():
+        yield Figure(f"{label}{kind.upper()} median (ms)", report[kind]["p50_ms"])
+        yield Figure(f"{label}{kind.upper()} p99 (ms)", report[kind]["p99_ms"], p99_ms)
+        yield Figure(f"{label}{kind.upper()} p99.9 (ms)", report[kind]["p999_ms"], p999_ms)
+
+
+def list_p99_figures(label: str, reports: list[Json], steady: Json, factor: float) -> Figures:
+    for kind in KINDS:
+        worst_ms = max(report[kind]["p99_ms"] for report in reports)
+        limit_ms = get_limit_ms(steady[kind]["p99_ms"], factor)
+        yield Figure(f"{kind.upper()} p99, {label} (ms)", worst_ms, limit_ms)
+
+
+class Analysis:
+    def __init__(self, results: Results) -> None:
+        self._results = results
+        self._timeline = results.timeline
+        self._statuses = results.load_all_records("status")
+        self._start_status = results.load_all_records("start")[0]
+        self._samples = {role: results.load_records(role) for role in ("node", "monitor", "load")}
+        steady = self._timeline.list_events("steady")[0]
+        self._steady = results.get_window(steady.start_s, steady.end_s)
+
+    def list_sections(self) -> Iterator[tuple[str, Figures]]:
+        for stage in self._timeline.stages:
+            if stage.list_rate:
+                yield "Listings beside the peak", self._list_listing_figures(stage)
+            if stage.hot_fraction:
+                yield "T7, viral object", self._list_hot_figures(stage)
+        sections = {
+            "steady": ("T1, steady", self._list_steady_figures),
+            "rate": ("T6, higher load", self._list_rate_figures),
+            "slow_disk": ("T2, slow disk", self._list_slow_disk_figures),
+            "pause": ("T3 and T4, silent rack", self._list_pause_figures),
+            "power_loss": ("Power loss of a rack", self._list_power_loss_figures),
+            "partition": ("T5, partition, mark-out and re-copy", self._list_partition_figures),
+        }
+        for event in self._timeline.events:
+            title, list_figures = sections[event.kind]
+            leader = " with the monitor leader" if event.with_leader else ""
+            yield f"{title}{leader}, from {event.start_s} s", list_figures(event)
+        yield "Promises", self._list_promise_figures()
+
+    def _list_statuses(self, start_s: float, end_s: float) -> list[Json]:
+        return [status for status in self._statuses if start_s <= status["time_s"] < end_s]
+
+    def _list_cpu_figures(self, start_s: float, end_s: float) -> Figures:
+        for role, hosts in self._samples.items():
+            uses = [use for records in hosts if (use := get_cpu_use(records, start_s, end_s))]
+            if uses:
+                percents = [use.busy_percent for use in uses]
+                yield Figure(f"CPU of the median {role} host (%)", statistics.median(percents))
+                limit = 50 if role == "load" else None
+                yield Figure(f"CPU of the busiest {role} host (%)", max(percents), limit)
+                yield Figure("  most steal time (%)", max(use.steal_percent for use in uses))
+
+    def _list_health_figures(self, start_s: float, end_s: float, faulty: set[int]) -> Figures:
+        statuses = self._list_statuses(start_s, end_s)
+        for state, label in (("down", "marked down"), ("slow", "demoted")):
+            nodes = {node for status in statuses for node in status[state]}
+            earlier_nodes = set(self._list_statuses(-math.inf, start_s)[-1][state])
+            yield Figure(f"other nodes {label}", len(nodes - earlier_nodes - faulty), 0)
+
+    def _get_rack_nodes(self, event: Event) -> set[int]:
+        return {node["id"] for node in self._start_status["nodes"] if node["rack"] == event.rack}
+
+    def _list_common_figures(self, start_s: float, end_s: float, report: Json) -> Figures:
+        yield Figure("served (ops/s)", report["ops_per_s"])
+        yield Figure("client errors", report["error_count"], 0)
+        yield from self._list_cpu_figures(start_s, end_s)
+        yield from self._list_health_figures(start_s, end_s, set())
+
+    def _list_steady_figures(self, event: Event) -> Figures:
+        yield from list_t1_figures("", self._steady)
+        yield from self._list_common_figures(event.start_s, event.end_s, self._steady)
+
+    def _list_listing_figures(self, stage: Stage) -> Figures:
+        report = self._results.get_window(stage.start_s, stage.end_s)
+        yield Figure("median page of 1,000 keys (ms)", report["list"]["p50_ms"])
+        yield Figure("slowest page (ms)", report["list"]["max_ms"], 1000)
+        yield from list_t1_figures("", report)
+        yield from self._list_common_figures(stage.start_s, stage.end_s, report)
+
+    def _list_hot_figures(self, stage: Stage) -> Figures:
+        report = self._results.get_window(stage.start_s, stage.end_s)
+        yield from list_t1_figures("same primary: ", report["affected"])
+        yield from list_t1_figures("other primaries: ", report["unaffected"])
+        hot_reads = report["hot"]["get"]
+        yield Figure("hot reads per second", hot_reads["count"] / report["duration_s"])
+        yield Figure("hot GET p99 (ms)", hot_reads["p99_ms"])
+        yield from self._list_common_figures(stage.start_s, stage.end_s, report)
+
+    def _list_rate_figures(self, event: Event) -> Figures:
+        report = self._results.get_window(event.start_s, event.end_s)
+        for kind in KINDS:
+            yield Figure(f"{kind.upper()} p99 (ms)", report[kind]["p99_ms"])
+            yield Figure(f"{kind.upper()} p99.9 (ms)", report[kind]["p999_ms"])
+        yield from self._list_common_figures(event.start_s, event.end_s, report)
+        after = self._results.get_window(event.end_s + 5, event.end_s + 10)
+        yield from list_p99_figures("5 s after its end", [after], self._steady, 2)
+
+    def _list_slow_disk_figures(self, event: Event) -> Figures:
+        assert event.node is not None
+        node = self._start_status["nodes"][event.node]
+        yield Figure("groups of which the node is primary", node["primary_count"])
+        steady = self._steady["affected"]
+        for kind in KINDS:
+            yield Figure(f"affected {kind.upper()} p99, steady (ms)", steady[kind]["p99_ms"])
+        for label, start_s, end_s in (
+            ("affected, first 10 s", event.start_s, event.start_s + 10),
+            ("affected, afterwards", event.start_s + 10, event.end_s),
+        ):
+            report = self._results.get_window(start_s, end_s)["affected"]
+            yield from list_p99_figures(label, [report], steady, 2)
+        statuses = self._list_statuses(event.start_s, event.end_s)
+        demotion_s = min((s["time_s"] for s in statuses if event.node in s["slow"]), default=1e6)
+        yield Figure("time to demotion (s)", demotion_s - event.start_s, 10)
+        yield from self._list_health_figures(event.start_s, event.end_s, {event.node})
+
+    def _list_pause_figures(self, event: Event) -> Figures:
+        results = self._results
+        signals = [r for r in results.load_all_records("signals") if r["due_s"] == event.start_s]
+        times_s = [record["time_s"] for record in signals]
+        yield Figure("servers paused", len(times_s))
+        yield Figure("spread of the pauses (ms)", 1000 * (max(times_s) - min(times_s)))
+        report = results.get_window(event.start_s, event.end_s)
+        limit_s = 3 if event.with_leader else 1.5
+        # Later outages are not part of the failover. They show in the slowest PUT.
+        outages = [o for o in report["write_outages"] if o["start_s"] < event.start_s + limit_s]
+        outage_ends_s = [outage["start_s"] + outage["duration_ms"] / 1000 for outage in outages]
+        outage_s = max([event.start_s, *outage_ends_s]) - event.start_s
+        yield Figure("worst group takes writes again after (s)", outage_s, limit_s)
+        yield Figure("slowest PUT (ms)", report["put"]["max_ms"])
+        first_seconds = results.get_window(event.start_s, event.start_s + 10)
+        yield Figure("GET p99.9, first 10 s (ms)", first_seconds["get"]["p999_ms"], 100)
+        seconds = report["seconds"][3:]
+        yield from list_p99_figures("worst second from 3 s on", seconds, self._steady, 2)
+        statuses = self._list_statuses(event.start_s - 2, event.end_s)
+        yield Figure("epochs", statuses[-1]["epoch"] - statuses[0]["epoch"], 5)
+        path = results.find_files(f"observer-{event.start_s}.histograms")[0]
+        change_count = run_json([results.program, "bench-merge", path])["max_primary_change_count"]
+        yield Figure("most changes of primary in a group", change_count, 1)
+        yield from self._list_return_figures(event)
+
+    def _list_return_figures(self, event: Event) -> Figures:
+        end_s = event.end_s + RETURN_WINDOW_S
+        reports = [self._results.get_window(*w) for w in split_windows(event.end_s, end_s, 5)]
+        yield from list_p99_figures("worst 5 s after the return", reports, self._steady, 2)
+        yield Figure("clean after the return (s)", self._find_clean_time(event.end_s) - event.end_s)
+        error_count = self._results.get_window(event.start_s, end_s)["error_count"]
+        yield Figure("client errors", error_count, 0)
+        yield from self._list_health_figures(event.start_s, end_s, self._get_rack_nodes(event))
+
+    def _find_clean_time(self, start_s: float) -> float:
+        statuses = self._list_statuses(start_s, math.inf)
+        times_s = (s["time_s"] for s in statuses if s["groups"]["clean"] == s["groups"]["total"])
+        return float(min(times_s, default=math.inf))
+
+    def _list_failure_figures(self, start_s: float, end_s: float) -> Figures:
+        report = self._results.get_window(start_s, end_s)
+        yield Figure("GET p99.9 during the failover (ms)", report["get"]["p999_ms"])
+        yield Figure("slowest PUT (ms)", report["put"]["max_ms"])
+
+    def _list_power_loss_figures(self, event: Event) -> Figures:
+        yield from self._list_failure_figures(event.start_s, event.end_s)
+        yield from self._list_return_figures(event)
+
+    def _list_partition_figures(self, event: Event) -> Figures:
+        nodes = self._get_rack_nodes(event)
+        statuses = self._list_statuses(event.start_s, event.end_s)
+        first_out = next((s for s in statuses if nodes & set(s["out"])), statuses[-1])
+        start_s = first_out["time_s"]
+        yield from self._list_failure_figures(event.start_s, start_s)
+        clean_s = self._find_clean_time(start_s)
+        end_s = math.ceil(min(clean_s, event.end_s))
+        report = self._results.get_window(start_s, end_s)
+        yield from list_p99_figures("during recovery", [report], self._steady, 1.5)
+        node_count = self._timeline.node_count
+        yield Figure("replicas per node", first_out["object_count"] / node_count, minimum=50_000)
+        yield Figure("from mark-out to three copies (s)", clean_s - start_s)
+        lost_mib = first_out["live_bytes"] / MIB * len(nodes) / node_count
+        yield Figure("copied (MiB)", lost_mib)
+        mib_per_s = lost_mib / (clean_s - start_s) / (node_count - len(nodes))
+        yield Figure("rate per node (MiB/s)", mib_per_s)
+        error_count = self._results.get_window(event.start_s, event.end_s)["error_count"]
+        yield Figure("client errors", error_count, 0)
+        yield from self._list_cpu_figures(start_s, end_s)
+        yield from self._list_health_figures(event.start_s, event.end_s, nodes)
+
+    def _list_promise_figures(self) -> Figures:
+        results = self._results
+        reports = [results.get_window(s.start_s, s.end_s) for s in self._timeline.stages]
+        yield Figure("requests served", sum(report["completed_count"] for report in reports))
+        yield Figure("client errors", sum(report["error_count"] for report in reports))
+        yield Figure("uploads read back", sum(report["read_back_count"] for report in reports))
+        yield Figure("wrong or unreadable objects", sum(map(count_wrong_results, reports)), 0)
+        summaries = results.check_histories()
+        yield Figure("clock uncertainty (ms)", results.get_clock_uncertainty_ms())
+        yield Figure("operations checked", sum(s["operation_count"] for s in summaries))
+        violation_count = sum(s["violation_count"] + s["undecided_count"] for s in summaries)
+        yield Figure("keys that are not linearizable", violation_count, 0)
+        statuses = results.load_all_records("final-status")
+        yield Figure("final status with every group clean", sum(map(is_clean, statuses)), minimum=1)
+        for scrub, status in zip(results.load_all_records("final-scrub"), statuses):
+            object_count = status["object_count"] // REPLICA_COUNT
+            yield Figure("objects scrubbed", scrub["object_count"], minimum=object_count)
+            yield Figure("scrub mismatches", scrub["mismatch_count"], 0)

@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Runs one host's part of a timeline on many hosts. docs/scale.md describes the procedure."""
+
+import argparse
+import statistics
+from pathlib import Path
+
+from harness.system import DEFAULT_PROGRAM, run_main
+from multi_host.clock import parse_address, sample_clock, serve_time
+from multi_host.host import Host
+from multi_host.timeline import load_timeline
+
+
+def parse_arguments() -> argparse.Namespace:
+    reference = argparse.ArgumentParser(add_help=False)
+    reference.add_argument(
+        "--reference", type=parse_address, required=True, metavar="HOST:PORT",
+        help="the UDP address of `serve-time`",
+    )
+    common = argparse.ArgumentParser(add_help=False, parents=[reference])
+    common.add_argument("--timeline", type=Path, required=True)
+    common.add_argument("--start-time", type=float, required=True, help="seconds since 1970")
+    common.add_argument("--program", type=Path, default=DEFAULT_PROGRAM)
+    common.add_argument("--config", type=Path, required=True, help="of the server or client")
+    common.add_argument("--output", type=Path, required=True, help="this host's result directory")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parts = parser.add_subparsers(dest="part", required=True)
+    parts.add_parser("serve-time", parents=[reference], help="serves the reference clock")
+    parts.add_parser("round-trip", parents=[reference], help="measures the bare round trip")
+    parts.add_parser("control", parents=[common], help="records the status, then scrubs")
+    server = parts.add_parser("server", parents=[common], help="samples and pauses a server")
+    server.add_argument("--pid-file", type=Path, required=True)
+    for name, description in (("preload", "writes the objects"), ("load", "runs the stages")):
+        part = parts.add_parser(name, parents=[common], help=description)
+        part.add_argument("--host-index", type=int, required=True)
+        part.add_argument(
+            "--step-clock", action="store_true", help="first set the clock to the reference"
+        )
+    return parser.parse_args()
+
+
+def print_round_trip(address: tuple[str, int]) -> None:
+    times_ms = [sample.round_trip_ns / 1e6 for sample in sample_clock(address, 1000, 0.002)]
+    quantiles = statistics.quantiles(times_ms, n=100)
+    print(f"round trip: p50 {quantiles[49]:.2f} ms, p99 {quantiles[98]:.2f} ms")
+
+
+def run_timeline_part(options: argparse.Namespace) -> None:
+    options.output.mkdir(parents=True, exist_ok=True)
+    host = Host(
+        load_timeline(options.timeline), options.start_time, options.reference, options.program,
+        options.config, options.output,
+    )
+    if getattr(options, "step_clock", False):
+        host.step_clock()
+    if options.part == "control":
+        host.run_control_part()
+    elif options.part == "server":
+        host.run_server_part(options.pid_file)
+    elif options.part == "preload":
+        host.preload_objects(options.host_index)
+    else:
+        host.run_load_part(options.host_index)
+
+
+def main() -> int:
+    options = parse_arguments()
+    if options.part == "serve-time":
+        serve_time(options.reference[1])
+    elif options.part == "round-trip":
+        print_round_trip(options.reference)
+    else:
+        run_timeline_part(options)
+    return 0
+
+
+if __name__ == "__main__":
+    run_main(main)
