@@ -23,6 +23,36 @@ struct MetricSum final : MetricSink {
   std::optional<double> sum;
 };
 
+// RocksDB also flushes by itself, so a crash may keep writes that the store never asked to keep.
+class SelfFlushingIndex final : public KeyValueIndex {
+ public:
+  SelfFlushingIndex(MemoryIndexState& state, uint64_t seed)
+      : index_(create_memory_index(state)),
+        random_(seed),
+        flush_probability_(random_.draw_choice({0.0, 0.05, 1.0})) {}
+
+  Status write(std::span<const IndexChange> changes) override {
+    const Status status = index_->write(changes);
+    return status.ok() && random_.draw_bool(flush_probability_) ? flush() : status;
+  }
+  Status open() override { return index_->open(); }
+  Status reset() override { return index_->reset(); }
+  Status flush() override { return index_->flush(); }
+  Result<Values> get_values(std::span<const std::string_view> keys) override {
+    return index_->get_values(keys);
+  }
+  Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
+    return index_->scan_range(begin, end, visit);
+  }
+  std::shared_ptr<IndexReader> create_snapshot() override { return index_->create_snapshot(); }
+  [[nodiscard]] uint64_t get_disk_bytes() const override { return index_->get_disk_bytes(); }
+
+ private:
+  std::unique_ptr<KeyValueIndex> index_;
+  Random random_;
+  double flush_probability_;
+};
+
 }  // namespace
 
 Server::Server(const ServerContext& context, Host& host, Endpoint endpoint)
@@ -146,8 +176,9 @@ double NodeServer::get_metric(std::string_view name) const {
 
 Status NodeServer::start_program(Process& process) {
   const ServerContext& context = get_context();
-  Result<std::unique_ptr<Store>> store =
-      open_store(process, get_disk(), create_memory_index(get_index()), context.settings.store);
+  Result<std::unique_ptr<Store>> store = open_store(
+      process, get_disk(), std::make_unique<SelfFlushingIndex>(get_index(), process.get_random()),
+      context.settings.store);
   if (!store.ok()) {
     return store.status();
   }

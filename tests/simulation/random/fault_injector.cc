@@ -25,6 +25,11 @@ FaultInjector::FaultInjector(Cluster& cluster, const SeedPlan& plan)
   for (Host* host : cluster_.get_hosts()) {
     host->set_clock_drift(random_.draw_choice({-10'000, 0, 10'000}));
   }
+  for (NodeServer& node : cluster.get_nodes()) {
+    if (plan.has_small_disks) {
+      node.get_disk().conditions.capacity_bytes = random_.draw_integer(256 << 10, 1 << 20);
+    }
+  }
   cluster.on_new_epoch = [this](const ClusterMap& map) { on_new_epoch(map); };
   cluster.on_message = [this](const MessageView& message) { on_message(message); };
   cluster.get_network().set_filter(
