@@ -47,6 +47,32 @@ TEST_F(Regression, PeeringDoesNotCopyFromASourceThatRebootedWithoutItsIndex) {
   expect_values(values);
 }
 
+TEST_F(Regression, SnapshotWhoseBaseIsInTheLogEndsADivergence) {
+  start_cluster({.settings = {{"log_retention_entries", "1"}}});
+  SimulatedClient& writer = add_client({{"client_request_timeout_ms", "50"}});
+  // P stores a second put, which nobody else gets, before it learns that the first is committed.
+  hold_messages({.kind = GroupMessage::kProgress});
+  const Call& committed = client->start_put("committed");
+  run_for(10ms);
+  stop_replication_to(*b);
+  stop_replication_to(*c);
+  writer.put("divergent");
+  clear_message_rules();
+  stop_replication_to(*b);
+  stop_replication_to(*c);
+  get_network().release_held_messages();
+  ASSERT_TRUE(client->wait_for(committed).is_ok());
+  wait_until(
+      [&] { return get_replica(*b).log_entry_count + get_replica(*c).log_entry_count == 0; });
+
+  // The successor can commit nothing more without P.
+  p->kill();
+  wait_until([&] { return &get_primary() != p && get_replica(get_primary()).log_entry_count > 0; });
+  p->start();
+  wait_until_active(5s);
+  EXPECT_EQ(read_value("committed"), committed.value);
+}
+
 TEST_F(Regression, PeeringCopiesPastEntriesThatThePrimaryAlreadyHolds) {
   start_cluster({.settings = {{"append_batch_entries", "1"}}});
   SimulatedClient& writer = add_client({{"client_request_timeout_ms", "50"}});
