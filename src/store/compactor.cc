@@ -20,8 +20,8 @@ constexpr double kMinRateBytesPerSecond = 1 << 20;
 constexpr double kSinglePassRate = 128 << 20;
 constexpr double kUnlimitedRate = 1e12;
 // Ratios of the garbage to its allowance.
-constexpr double kRampRatio = 1.04;
-constexpr double kBehindRatio = 1.14;
+constexpr double kRampRatio = 1.02;
+constexpr double kBehindRatio = 1.1;
 
 // What moving the segment's bodies writes at most.
 uint64_t get_move_bytes(const Segment& segment) {
