@@ -165,24 +165,47 @@ void show_events(Session& session, const StatusArguments& arguments) {
   }
 }
 
-void run_scrub(Session& session, const StatusArguments& arguments) {
+proto::ScrubStatus request_scrub(Session& session, const StatusArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_start_scrub();
   proto::ScrubStatus scrub = session.run_command(request).scrub();
-  if (arguments.wait) {
-    request.mutable_get_scrub();
-    const auto is_finished = [&](const proto::AdminResult& result) {
-      return result.scrub().scrub_id() >= scrub.scrub_id() && result.scrub().finished();
-    };
-    scrub = session.wait_until(request, arguments.timeout_s, "the scrub ends", is_finished).scrub();
-  }
-  if (session.is_json()) return print_json(convert_to_json(scrub));
+  if (!arguments.wait) return scrub;
+  request.mutable_get_scrub();
+  const auto is_finished = [&](const proto::AdminResult& result) {
+    return result.scrub().scrub_id() >= scrub.scrub_id() && result.scrub().finished();
+  };
+  return session.wait_until(request, arguments.timeout_s, "the scrub ends", is_finished).scrub();
+}
+
+void print_scrub(const proto::ScrubStatus& scrub) {
   if (!scrub.finished()) return fmt::print("Scrub {} has started.\n", scrub.scrub_id());
   fmt::print("Scrub {} checked {} objects on {} nodes: {} mismatches, {} repaired.\n",
              scrub.scrub_id(), scrub.object_count(), scrub.node_count(), scrub.mismatch_count(),
              scrub.repaired_count());
   if (scrub.skipped_node_count() > 0) {
     fmt::print("It skipped {} nodes that were down or restarted.\n", scrub.skipped_node_count());
+  }
+}
+
+void run_scrub(Session& session, const StatusArguments& arguments) {
+  constexpr int kMaxAttemptCount = 3;
+  proto::ScrubStatus scrub = request_scrub(session, arguments);
+  for (int attempt = 1; attempt < kMaxAttemptCount && scrub.skipped_group_count() > 0; ++attempt) {
+    const proto::ScrubStatus previous = std::exchange(scrub, request_scrub(session, arguments));
+    // What was not repaired is found again.
+    scrub.set_mismatch_count(scrub.mismatch_count() + previous.repaired_count());
+    scrub.set_repaired_count(scrub.repaired_count() + previous.repaired_count());
+  }
+  if (session.is_json()) {
+    print_json(convert_to_json(scrub));
+  } else {
+    print_scrub(scrub);
+  }
+  if (scrub.skipped_group_count() > 0) {
+    throw_error(StatusCode::kUnavailable,
+                "the scrub skipped {} groups that were not active or changed primary: repeat it "
+                "when `picket status` shows every group clean",
+                scrub.skipped_group_count());
   }
 }
 

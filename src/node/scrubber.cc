@@ -99,6 +99,7 @@ bool Scrubber::poll_comparison(GroupId id, Comparison& comparison) {
   const bool is_current = comparison.interval_epoch == record.interval_epoch;
   if (is_current && primary != nullptr) {
     if (const std::optional<ComparisonResult> result = primary->poll_comparison()) {
+      current_.set_compared_group_count(current_.compared_group_count() + 1);
       current_.set_object_count(current_.object_count() + result->object_count);
       current_.set_mismatch_count(current_.mismatch_count() + result->mismatch_count);
       current_.set_repaired_count(current_.repaired_count() + result->rebuild_count);
