@@ -281,6 +281,12 @@ def get_disk_bytes(directory: Path) -> int:
     return sum(path.stat().st_blocks * 512 for path in directory.rglob("*"))
 
 
+def get_mean_private_mib(pids: list[int]) -> float:
+    fields = [Path(f"/proc/{pid}/statm").read_text().split() for pid in pids]
+    page_count = sum(int(resident) - int(shared) for _, resident, shared, *_ in fields)
+    return page_count * os.sysconf("SC_PAGE_SIZE") / len(pids) / MIB
+
+
 def run_scale(run: ScenarioRun) -> None:
     idle_s = 20
     run.node_count = int(run.parameters["scale_nodes"])
@@ -293,10 +299,16 @@ def run_scale(run: ScenarioRun) -> None:
         wait_until(lambda: is_clean(cluster.get_status()), 300, "every group is clean")
         time.sleep(10)
         pids = cluster.list_pids(role="node")
+        monitor_pids = cluster.list_pids(role="monitor")
         start_cpu_s = get_cpu_seconds(pids)
+        monitor_cpu_s = -get_cpu_seconds(monitor_pids)
         time.sleep(idle_s)
+        monitor_cpu_s += get_cpu_seconds(monitor_pids)
         cpu_share = (get_cpu_seconds(pids) - start_cpu_s) / idle_s / len(pids)
         run.add_figure("CPU of an idle node (% of a core)", 100 * cpu_share, 1.5)
+        run.add_figure("memory of an idle node (MiB)", get_mean_private_mib(pids))
+        run.add_figure("descriptors of an idle node", len(os.listdir(f"/proc/{pids[0]}/fd")))
+        run.add_figure("CPU of the monitors (% of a core)", 100 * monitor_cpu_s / idle_s)
         directories = [Path(node["data_dir"]) for node in cluster.list_processes(role="node")]
         run.add_figure("largest empty node (MiB)", max(map(get_disk_bytes, directories)) / MIB, 24)
         measure_silent_rack(run, "pause", has_latency_targets=False)
