@@ -33,6 +33,9 @@ zombie with one thread: its main thread becomes a zombie while others still hold
 lock. All servers of one start share one pipe, on which each reports its pid when it listens; the end
 of the pipe means that each has started or died, with no polling.
 
+With 1,000 nodes and 2,000 groups (heartbeats slowed to 2 s, because the machine was shared), one run
+took 4.4 s for `local up`, 0.15 s to partition a rack of 40, and 1.1 s for `local down`.
+
 ## Cost of the reclaimer
 
 The first version ran a reclaimer, which is a client with its own thread and map, in every node. At
