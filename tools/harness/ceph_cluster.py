@@ -11,7 +11,7 @@ import os
 import socket
 import subprocess
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,11 +19,12 @@ from harness.system import make_command, run_command, wait_until
 
 CEPH_PACKAGES = ["ceph-mon", "ceph-mgr", "ceph-osd", "librados-dev"]
 PLACEMENT_GROUP_COUNT = 256
+BENCH_POOL = {"bench": PLACEMENT_GROUP_COUNT}
 MONITOR_NAMES = ("a", "b", "c")
 # Ceph formats log lines into memory up to the second level of each subsystem's setting.
 LOG_SUBSYSTEMS = (
     "osd ms bluestore bluefs bdev rocksdb optracker objecter objclass rados monc mgrc mon paxos "
-    "mgr auth crush finisher throttle tp timer heartbeatmap perfcounter context asok"
+    "mgr rgw auth crush finisher throttle tp timer heartbeatmap perfcounter context asok"
 ).split()
 
 
@@ -47,12 +48,15 @@ class CephCluster:
         return [process.pid for process in self._processes]
 
     @contextlib.contextmanager
-    def start(self, osd_count: int, osd_size_mib: int) -> Iterator[None]:
+    def start(
+        self, osd_count: int, osd_size_mib: int, pools: Mapping[str, int] = BENCH_POOL
+    ) -> Iterator[None]:
+        """`pools` maps the name of each pool to its number of placement groups."""
         self._directory.mkdir()
         try:
             self._start_monitors(max(1, len(self._cpus) // osd_count))
             self._start_osds(osd_count, osd_size_mib)
-            self._create_pool()
+            self._set_up_pools(pools)
             yield
         finally:
             for process in self._processes:
@@ -155,17 +159,18 @@ class CephCluster:
     def _count_up_osds(self) -> int:
         return int(json.loads(self._run_ceph("osd", "stat", "-f", "json"))["num_up_osds"])
 
-    def _create_pool(self) -> None:
-        count = PLACEMENT_GROUP_COUNT
+    def _set_up_pools(self, pools: Mapping[str, int]) -> None:
         self._run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
-        self._run_ceph("osd", "pool", "create", "bench", count, count, "replicated", "racks")
         for flag in ("noscrub", "nodeep-scrub"):
             self._run_ceph("osd", "set", flag)
-        wait_until(self._is_clean, 180, "every placement group is clean")
+        for name, count in pools.items():
+            self._run_ceph("osd", "pool", "create", name, count, count, "replicated", "racks")
+        group_count = sum(pools.values())
+        wait_until(lambda: self._is_clean(group_count), 180, "every placement group is clean")
         self._run_ceph("balancer", "off")
 
-    def _is_clean(self) -> bool:
+    def _is_clean(self, group_count: int) -> bool:
         states = json.loads(self._run_ceph("status", "-f", "json"))["pgmap"].get("pgs_by_state", [])
         return [state["state_name"] for state in states] == ["active+clean"] and bool(
-            states[0]["count"] >= PLACEMENT_GROUP_COUNT
+            states[0]["count"] >= group_count
         )

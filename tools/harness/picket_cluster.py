@@ -29,8 +29,9 @@ class PicketCluster:
     @contextlib.contextmanager
     def start(self, shape: Mapping[str, int], settings: Mapping[str, object]) -> Iterator[None]:
         """Runs the cluster on `cpus`. The keys of `shape` are options of `picket local up`."""
+        shape = {"gateways": 0, **shape}
         options = [word for name, count in shape.items() for word in (f"--{name}", count)]
-        options += ["--gateways", 0, "--timeout", 600, *format_assignments("--set", settings)]
+        options += ["--timeout", 600, *format_assignments("--set", settings)]
         try:
             self._run_local("up", *options)
             yield
