@@ -59,11 +59,12 @@ using Membership = Scenario;
 TEST_F(Membership, LateReportOfAFinishedBackfillIsRefusedForAWipedTarget) {
   start_cluster({.node_racks = {0, 1, 2, 3}});
   put_objects("key", 10);
+  bool is_report_held = false;
   const auto is_report = [](const MessageView& message) {
     return message.envelope.monitor().has_node_report();
   };
   drop_messages({.from = p, .condition = [&](const MessageView& message) {
-                   return is_report(message) && get_network().get_held_count() > 0;
+                   return is_report(message) && is_report_held;
                  }});
   hold_messages({.from = p, .condition = [&](const MessageView& message) {
                    const auto& groups = message.envelope.monitor().node_report().groups();
@@ -73,12 +74,12 @@ TEST_F(Membership, LateReportOfAFinishedBackfillIsRefusedForAWipedTarget) {
                           });
                  }});
   change_node(*c, proto::NODE_MARK_OUT);
-  wait_until([&] { return get_network().get_held_count() > 0; });
+  wait_until([&] { return is_report_held = get_network().get_held_count() > 0; });
 
   stop_replication_to(*d);
   d->wipe_disk();
   d->start();
-  wait_until([&] { return d->get_node().is_booted(); });
+  wait_until([&] { return std::ranges::count(get_record().learners, Member{d->get_id(), 2}) > 0; });
   get_network().release_held_messages();
   EXPECT_FALSE(cluster->wait_until(
       [&] { return has_node(get_record().next_members, *d) || is_member(get_record(), *d); }, 5s,

@@ -31,6 +31,52 @@ TEST_F(Recovery, DelayedSnapshotDoesNotRemoveLaterEntries) {
   expect_values(later_values);
 }
 
+TEST_F(Recovery, SnapshotThatEndsWithinTheLogKeepsTheEntriesAfterIt) {
+  start_cluster({.settings = {{"log_retention_entries", "1"}}});
+  SimulatedClient& writer = add_client({{"client_request_timeout_ms", "50"}});
+  change_node(*c, proto::NODE_SET_PRIMARY_AFFINITY, 0);
+  wait_until_clean();
+  ASSERT_EQ(&get_primary(), p);
+  // Before P learns of any commit, all get two puts, P and B get w, and P alone gets a fourth.
+  drop_messages({.kind = GroupMessage::kProgress});
+  writer.put("first");
+  writer.put("second");
+  const uint64_t second_sequence = get_replica(*p).last_version.sequence;
+  stop_replication_to(*c);
+  const Call& w = client->start_put("key");
+  run_for(10ms);
+  stop_replication_to(*b);
+  writer.put("divergent");
+
+  // B learns that the first two are committed, and trims its log. Then w is acknowledged.
+  clear_message_rules();
+  stop_replication_to(*b);
+  stop_replication_to(*c);
+  drop_messages({.from = b, .kind = GroupMessage::kProgress, .condition = [&](const MessageView&) {
+                   return get_replica(*b).applied_sequence < second_sequence;
+                 }});
+  drop_messages({p, b, GroupMessage::kNotice, [&](const MessageView&) {
+                   return get_replica(*p).commit_sequence > second_sequence;
+                 }});
+  ASSERT_TRUE(client->wait_for(w).is_ok());
+  run_for(200ms);
+  p->kill();
+  wait_until([&] { return &get_primary() == b; });
+
+  // P is offered a snapshot without w, and B fails before it can send w again.
+  clear_message_rules();
+  stop_replication_to(*c);
+  const size_t& page_count = count_messages({b, p, GroupMessage::kSnapshotPage});
+  drop_messages({b, p, GroupMessage::kAppend, [&](const MessageView&) { return page_count > 0; }});
+  p->start();
+  wait_until([&] { return page_count > 0; });
+  run_for(100ms);
+  b->pause();
+  clear_message_rules();
+  wait_for_failover(*b);
+  EXPECT_EQ(read_value("key"), w.value);
+}
+
 // The parameter is the log's retention, which covers the deletes or not.
 using DeletesWhileDown = ScenarioWith<const char*>;
 INSTANTIATE_TEST_SUITE_P(Retention, DeletesWhileDown, testing::Values("2", "4096"));
