@@ -46,6 +46,7 @@ def parse_options() -> argparse.Namespace:
     add("--param", type=parse_parameter, action="append", default=[], metavar="NAME=NUMBER")
     add("--program", type=Path, help="the picket program (default: builds build/release)")
     add("--work-directory", type=Path, default=system.REPOSITORY / "build", help="for the data")
+    add("--keep-data", action="store_true", help="do not delete the clusters' directories")
     add("--output-directory", type=Path, default=system.REPOSITORY / "build/scenarios")
     options = parser.parse_args()
     if options.runs < 1 or not 4 <= options.racks <= options.nodes:
@@ -73,6 +74,7 @@ def run_scenario(name: str, label: str, options: argparse.Namespace) -> list[str
         rack_count=options.racks,
         settings=dict(options.set),
         parameters=PARAMETERS | dict(options.param),
+        keeps_data=options.keep_data,
     )
     print(label, flush=True)
     misses = []

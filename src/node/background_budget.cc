@@ -10,11 +10,11 @@ constexpr double kMaxRate = 4e9;
 constexpr double kInitialBaselineNs = 2e6;
 // A sample is late above the larger of baseline * factor and baseline + slack.
 constexpr double kLateFactor = 1.3;
-constexpr double kLateSlackNs = 3e6;
+constexpr double kLateSlackNs = 4e6;
 constexpr double kLateFraction = 0.01;
 constexpr double kBaselineStep = 0.05;
 // With 4 writes in a window, this share of late windows is about 1% of the writes.
-constexpr double kAllowedLateWindowShare = 0.03;
+constexpr double kAllowedLateWindowShare = 0.035;
 constexpr double kMaxLateWindowShare = 0.5;
 constexpr double kUsualWindowCount = 300;
 // A window with fewer samples has only those of the node's own timer, or hardly more.

@@ -23,7 +23,7 @@ PARAMETERS: dict[str, float] = {
     "objects_per_node": 1000,
     "clients": 4,
     "flap_duration_s": 300,
-    "recovery_replicas_per_node": 50_000,
+    "recovery_replicas_per_node": 180_000,  # 36 GiB in all, so that recovery takes a minute.
     "unthrottled_recovery_s": 0,  # 0 measures it.
     "overload_cores": 6,
     "hot_fraction": 0.2,
@@ -47,6 +47,7 @@ class ScenarioRun:
     rack_count: int
     settings: Mapping[str, str]
     parameters: Mapping[str, float]
+    keeps_data: bool = False
 
     figures: list[Figure] = field(default_factory=list)
     marks: list[tuple[float, str]] = field(default_factory=list)
@@ -70,7 +71,7 @@ class ScenarioRun:
         shape = {"nodes": self.node_count, "racks": self.rack_count, "monitors": 5}
         if group_count:
             shape["groups"] = group_count
-        with create_work_directory(self.work_directory) as directory:
+        with create_work_directory(self.work_directory, self.keeps_data) as directory:
             self.cluster = PicketCluster(self.program, directory / "cluster", self.server_cpus)
             try:
                 with self.cluster.start(shape, {**(settings or {}), **self.settings}):

@@ -109,10 +109,11 @@ def wait_until(is_done: Callable[[], bool], timeout_s: float, description: str) 
 
 
 @contextlib.contextmanager
-def create_work_directory(parent: Path) -> Iterator[Path]:
+def create_work_directory(parent: Path, is_kept: bool = False) -> Iterator[Path]:
     parent.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix="run-", dir=parent)).resolve()
     try:
         yield directory
     finally:
-        shutil.rmtree(directory, ignore_errors=True)
+        if not is_kept:
+            shutil.rmtree(directory, ignore_errors=True)
