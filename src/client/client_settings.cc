@@ -17,6 +17,8 @@ void ClientSettings::register_settings(SettingRegistry& registry) {
   add("retry_budget", retry_budget, "Limit retries to 10% of requests, plus 50 per second.");
   add("overload_backoff", overload_backoff,
       "Back off from an overloaded node, and give up when the retry budget is spent.");
+  add("list_requests_per_s", list_requests_per_s, 100, 10'000'000,
+      "Rate at which one listing asks the primaries.");
   add("hedged_reads", hedged_reads, "Ask both backups when the primary is late.");
   add("hedge_min_delay_ms", hedge_min_delay, 0, kMaxTimeoutMs,
       "Lower bound of the adaptive delay before a hedged read.");

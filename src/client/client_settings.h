@@ -17,6 +17,8 @@ struct ClientSettings {
   bool retry_budget = true;
   bool overload_backoff = true;
 
+  uint64_t list_requests_per_s = 1500;
+
   bool hedged_reads = true;
   Duration hedge_min_delay = std::chrono::milliseconds(2);
   double hedge_budget = 0.05;

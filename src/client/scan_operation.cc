@@ -21,6 +21,7 @@ namespace picket {
 namespace {
 
 constexpr Duration kRefusalBackoff = std::chrono::milliseconds(10);
+constexpr int64_t kBurstRequestCount = 4;
 
 class ScanOperation final : public Operation {
  public:
@@ -37,8 +38,8 @@ class ScanOperation final : public Operation {
     bool is_exhausted = false;
     bool is_fetching = false;
     Epoch stamp{};
-    TimePoint retry_time{};
-    uint32_t retry_count = 0;
+    TimePoint retry_time{};    // Or the time of a first request that is not yet due.
+    uint32_t retry_count = 0;  // Requests sent since the last page.
   };
 
   void start() override {
@@ -83,6 +84,7 @@ class ScanOperation final : public Operation {
                           .retry_count = sources_[index].retry_count};
     // A late reply would cover other groups than the source does from now on.
     if (groups_by_primary.size() > 1) forget_attempts(index);
+    int64_t request_count = 0;
     for (auto& [node, groups] : groups_by_primary) {
       if (node != groups_by_primary.begin()->first) {
         index = sources_.size();
@@ -93,8 +95,21 @@ class ScanOperation final : public Operation {
       source.node = node;
       source.groups = std::move(groups);
       if (source.limit == 0) source.limit = get_first_limit(source.groups.size());
-      send_request(index);
+      const int64_t burst_index = request_count++ / kBurstRequestCount;
+      if (burst_index == 0 || source.retry_count > 0) {
+        send_request(index);
+      } else {
+        source.stamp = map.epoch;
+        source.retry_time = dispatcher_.get_time() + get_burst_interval() * burst_index;
+      }
     }
+  }
+
+  // One round trip costs a small host 250 microseconds of CPU. Asking 600 primaries at once would
+  // delay the client's other requests by 150 ms.
+  [[nodiscard]] Duration get_burst_interval() const {
+    return Duration(std::chrono::seconds(kBurstRequestCount)) /
+           static_cast<int64_t>(dispatcher_.get_settings().list_requests_per_s);
   }
 
   void forget_attempts(size_t index) {
@@ -226,7 +241,7 @@ class ScanOperation final : public Operation {
   void refetch_if(const Predicate& predicate) {
     for (size_t index = 0, count = sources_.size(); index < count; ++index) {
       if (sources_[index].is_fetching && predicate(sources_[index])) {
-        ++dispatcher_.get_counters().retry_count;
+        if (sources_[index].retry_count > 0) ++dispatcher_.get_counters().retry_count;
         fetch_records(index);
       }
     }

@@ -21,6 +21,8 @@ constexpr size_t kOutlierCount = 3;
 constexpr Duration kOutlierWindow = 20s;
 constexpr int kSevereFactor = 2;
 constexpr Duration kRecentOutlierAge = 4s;
+// The median of fewer operations varies like a maximum, so only the limit for maxima applies.
+constexpr uint32_t kMinMedianOperationCount = 16;
 constexpr Duration kHangThreshold = 2s;
 constexpr unsigned kMaxRepeatCount = 4;
 constexpr int kRepeatMemoryFactor = 10;
@@ -35,14 +37,7 @@ void SlowDiskDetector::update_nodes() {
     const NodeRecord& record = view_.get_map().get_node(id);
     node_count += record.in ? 1 : 0;
     slow_count += record.in && record.slow ? 1 : 0;
-    auto& samples = disks_[to_number(id)].samples;
-    std::shift_right(samples.begin(), samples.end(), 1);
-    const proto::DiskReport& report = view_.get_node(id).disk;
-    samples[0] =
-        is_sampled(id)
-            ? Sample{microseconds(report.sync_max_us()), microseconds(report.sync_median_us()),
-                     microseconds(report.read_max_us()), microseconds(report.read_median_us())}
-            : Sample{};
+    record_sample(id);
   }
   const MonitorSettings& settings = view_.get_settings();
   const size_t max_slow_count = std::max<size_t>(
@@ -57,6 +52,25 @@ void SlowDiskDetector::update_nodes() {
       ++slow_count;
     }
   }
+}
+
+void SlowDiskDetector::record_sample(NodeId id) {
+  Disk& disk = disks_[to_number(id)];
+  std::shift_right(disk.samples.begin(), disk.samples.end(), 1);
+  disk.samples[0] = {};
+  if (!is_sampled(id)) disk.silent_time = view_.get_time();
+  // An operation that was in flight while its process was paused lasted as long as the pause.
+  if (disk.silent_time &&
+      view_.get_time() - *disk.silent_time <= kSampleOverlap + kSampleInterval) {
+    return;
+  }
+  const proto::DiskReport& report = view_.get_node(id).disk;
+  const auto get_median = [](uint32_t count, uint32_t median_us) {
+    return microseconds(count >= kMinMedianOperationCount ? median_us : 0);
+  };
+  disk.samples[0] = {
+      microseconds(report.sync_max_us()), get_median(report.sync_count(), report.sync_median_us()),
+      microseconds(report.read_max_us()), get_median(report.read_count(), report.read_median_us())};
 }
 
 bool SlowDiskDetector::is_sampled(NodeId id) const {

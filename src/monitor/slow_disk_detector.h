@@ -34,11 +34,13 @@ class SlowDiskDetector {
     std::array<Sample, kSampleCount> samples{};  // Newest first.
     std::deque<Outlier> outliers;                // The newest few.
     bool is_outlier = false;                     // In the last sample that was judged.
+    std::optional<TimePoint> silent_time;        // When the node was last down or not heard.
     std::optional<TimePoint> slow_since_time;
     TimePoint restore_time;
     unsigned repeat_count = 0;
   };
 
+  void record_sample(NodeId node);
   [[nodiscard]] bool is_sampled(NodeId node) const;
   [[nodiscard]] Sample compute_thresholds() const;
   // Returns why the disk should be demoted, or an empty string.

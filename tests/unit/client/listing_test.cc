@@ -42,6 +42,24 @@ Names compute_expected_names(const std::set<std::string>& keys, const ListOption
   return {names.begin(), names.end()};
 }
 
+TEST(ListingTest, PacesItsRequestsToManyPrimaries) {
+  FakeCluster cluster({.node_count = 600, .group_count = 1200});
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  cluster.store_object("a", "a");
+  ASSERT_EQ(list_all(calls, {}), Names{"a"});
+  std::vector<Duration> times;
+  cluster.handler = [&](const FakeRequest& request) -> std::optional<FakeResponse> {
+    times.push_back(cluster.world.get_time());
+    return cluster.serve(request);
+  };
+  EXPECT_EQ(list_all(calls, {}), Names{"a"});
+  ASSERT_EQ(times.size(), 600);
+  for (size_t index = 16; index < times.size(); ++index) {
+    EXPECT_GE(times[index] - times[index - 16], 5ms) << index;
+  }
+  EXPECT_LE(times.back() - times.front(), 410ms);
+}
+
 TEST(ListingTest, RandomListingsMatchAModelWhileRepliesAreLostOrLate) {
   FakeCluster cluster({.node_count = 7, .group_count = 20});
   BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};

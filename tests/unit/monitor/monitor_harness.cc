@@ -46,6 +46,8 @@ ScriptedNode::ScriptedNode(Harness& harness, uint32_t id, uint32_t rack)
   boot_request.set_weight(1);
   boot_request.set_address(host.get_address());
   boot_request.set_host(host.get_address());
+  report_template.mutable_disk()->set_sync_count(126);
+  report_template.mutable_disk()->set_read_count(100);
   report_template.mutable_disk()->set_sync_median_us(500);
   report_template.mutable_disk()->set_sync_max_us(3000);
 }

@@ -109,6 +109,25 @@ TEST_F(SlowDiskTest, CountsOneLongStallOnce) {
   EXPECT_FALSE(wait_until([&] { return map.nodes[0].slow; }, 10s));
 }
 
+TEST_F(SlowDiskTest, IgnoresTheMedianOfAFewOperations) {
+  start_cluster(make_racks(3, 2), 6);
+  get_disk(0).set_read_count(2);
+  get_disk(0).set_read_median_us(80'000);
+  get_disk(0).set_read_max_us(80'000);
+  EXPECT_FALSE(wait_until([&] { return map.nodes[0].slow; }, 30s));
+}
+
+TEST_F(SlowDiskTest, IgnoresAnOperationThatSpannedAPause) {
+  start_cluster(make_racks(3, 2), 6);
+  nodes[0].host.get_process()->pause();
+  world.run_for(15s);
+  nodes[0].host.get_process()->resume();
+  nodes[0].edit_report = [&, resume_time = world.get_time()](proto::NodeReport& report) {
+    if (world.get_time() - resume_time < 1s) report.mutable_disk()->set_sync_max_us(15'000'000);
+  };
+  EXPECT_FALSE(wait_until([&] { return map.nodes[0].slow; }, 10s));
+}
+
 TEST_F(SlowDiskTest, CapsTheShareOfDemotedNodes) {
   start_cluster(make_racks(5, 4), 40);
   for (uint32_t node = 0; node < 5; ++node) get_disk(node).set_sync_median_us(300'000);
