@@ -3,9 +3,9 @@
 
 #include <memory>
 
+#include "store/cached_object_reader.h"
 #include "store/compactor.h"
 #include "store/group_table.h"
-#include "store/object_reader.h"
 #include "store/segment_log.h"
 #include "store/snapshot_manager.h"
 #include "store/state_file.h"
@@ -33,7 +33,7 @@ struct StoreParts {
   SegmentLog log;
   IndexWriter writer;
   GroupTable groups;
-  ObjectReader reader;
+  CachedObjectReader reader;
   TableScanner scanner;
   SnapshotManager snapshots;
   Compactor compactor;

@@ -1,4 +1,4 @@
-#include "store/object_reader.h"
+#include "store/cached_object_reader.h"
 
 #include <algorithm>
 
@@ -14,7 +14,7 @@ constexpr size_t kMaxRunningJobs = 8;
 
 }  // namespace
 
-void ObjectReader::read_object(std::string_view key, ReadRequest request) {
+void CachedObjectReader::read_object(std::string_view key, ReadRequest request) {
   const TableId table = groups_.find_table(request.group);
   if (table == 0) return request.done(ReadResult{});
   assign_row_key(row_key_, RowKind::kObject, table, key);
@@ -31,7 +31,7 @@ void ObjectReader::read_object(std::string_view key, ReadRequest request) {
   answer_read(*entry, std::move(request));
 }
 
-void ObjectReader::schedule_lookups() {
+void CachedObjectReader::schedule_lookups() {
   if (queued_entries_.empty() || std::exchange(is_scheduled_, true)) return;
   context_.runtime.defer([this] {
     is_scheduled_ = false;
@@ -39,7 +39,7 @@ void ObjectReader::schedule_lookups() {
   });
 }
 
-void ObjectReader::start_lookups() {
+void CachedObjectReader::start_lookups() {
   const auto end = queued_entries_.begin() +
                    static_cast<ptrdiff_t>(std::min(queued_entries_.size(), kMaxKeysPerJob));
   std::vector<CacheEntry*> entries(queued_entries_.begin(), end);
@@ -67,8 +67,8 @@ void ObjectReader::start_lookups() {
       });
 }
 
-void ObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
-                                 const std::optional<std::string>& value) {
+void CachedObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
+                                       const std::optional<std::string>& value) {
   Status failure;
   // An entry that is no longer loading was applied meanwhile, and is newer than `value`.
   if (entry.state == CacheEntry::State::kLoading) {
@@ -99,7 +99,7 @@ void ObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
   cache_.unpin_entry(entry);
 }
 
-void ObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
+void CachedObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
   ReadResult result;
   if (entry.state == CacheEntry::State::kPresent) {
     result.record = make_object_record(entry.row_key, entry.row);
@@ -114,8 +114,8 @@ void ObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
   request.done(std::move(result));
 }
 
-void ObjectReader::read_body(const CacheEntry& entry, proto::ObjectRecord record,
-                             ReadRequest request) {
+void CachedObjectReader::read_body(const CacheEntry& entry, proto::ObjectRecord record,
+                                   ReadRequest request) {
   struct BodyRead {
     BodyReference reference;
     TableId table = 0;

@@ -12,9 +12,10 @@
 
 namespace picket {
 
-class ObjectReader {
+class CachedObjectReader {
  public:
-  ObjectReader(StoreContext& context, SegmentPool& pool, ObjectCache& cache, GroupTable& groups)
+  CachedObjectReader(StoreContext& context, SegmentPool& pool, ObjectCache& cache,
+                     GroupTable& groups)
       : context_(context), pool_(pool), cache_(cache), groups_(groups) {}
 
   void read_object(std::string_view key, ReadRequest request);
