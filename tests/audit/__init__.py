@@ -1,0 +1,1 @@
+"""An audit of the documented promises, made from outside. See README.md."""

@@ -1,0 +1,337 @@
+"""Fault scenarios, all within the fault model of docs/guarantees.md.
+
+Each scenario ends its own faults. The caller then waits for convergence, so at most one disk is
+lost, old or corrupt at any time.
+"""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from .workload import BUCKET
+
+RACK_COUNT = 3
+REVERSE_ACTIONS = {"kill": "restart", "wipe_disk": "restart", "pause": "resume",
+                   "partition": "heal", "slow_disk": "restore_disk", "fail_disk": "restore_disk"}
+SCENARIOS = {}
+
+
+def register_scenario(function):
+    SCENARIOS[function.__name__] = function
+    return function
+
+
+class Injector:
+    def __init__(self, cluster, workload, output_directory, seed, outages):
+        self.cluster = cluster
+        self.workload = workload
+        self.output_directory = output_directory
+        self.random = random.Random(seed)
+        self.outages = outages
+
+    def record_event(self, **event):
+        with (self.output_directory / "faults.jsonl").open("a") as log:
+            print(json.dumps({"time_ns": time.monotonic_ns(), **event}), file=log)
+
+    def inject(self, action, target, **parameters):
+        self.record_event(action=action, target=target, **parameters)
+        self.cluster.inject_fault(action, target, **parameters)
+
+    def run_command(self, *arguments):
+        self.record_event(command=arguments)
+        self.cluster.run(*arguments)
+
+    @contextlib.contextmanager
+    def apply(self, action, *targets, **parameters):
+        for target in targets:
+            self.inject(action, target, **parameters)
+        yield
+        for target in self.random.sample(targets, len(targets)):
+            self.inject(REVERSE_ACTIONS[action], target)
+
+    def sleep(self, shortest_s=1.5, longest_s=3.5):
+        time.sleep(self.random.uniform(shortest_s, longest_s))
+
+    def hold(self, action, *targets, **parameters):
+        with self.apply(action, *targets, **parameters):
+            self.sleep()
+
+    def locate_hot_key(self):
+        """Returns the members of the busiest key's group as targets, the primary first."""
+        location = self.cluster.run_json("locate", f"{BUCKET}/hot/00")
+        members = sorted(location["members"], key=lambda node: node != location["primary"])
+        return [f"node:{node}" for node in members]
+
+    def choose_racks(self, count):
+        return [f"rack:{rack}" for rack in self.random.sample(range(RACK_COUNT), count)]
+
+    def choose_flag(self):
+        return self.random.random() < 0.5
+
+    def get_data_directory(self, target):
+        role, server_id = target.split(":")
+        return Path(self.cluster.get_process(role, int(server_id))["data_dir"])
+
+    def wait_for_writes(self):
+        self.workload.wait_for_writes({"library": 30, "s3": 10})
+
+    def wait_until_repaired(self):
+        def is_repaired(status):
+            return (status["groups"]["clean"] == status["groups"]["total"]
+                    and status["groups"]["moving"] == 0
+                    and all(node["up"] for node in status["nodes"])
+                    and all(monitor["is_reachable"] for monitor in status["monitors"]))
+
+        self.cluster.wait_for_status(is_repaired, "every server is up and every group is clean")
+
+    @contextlib.contextmanager
+    def expect_new_boot(self, target):
+        """Until the node has booted again, `status` may still describe its former process."""
+        def get_boot_id(status):
+            return next(node["boot_id"] for node in status["nodes"]
+                        if f"node:{node['id']}" == target)
+
+        boot_id = get_boot_id(self.cluster.wait_until_clean())
+        yield
+        self.cluster.wait_for_status(lambda status: get_boot_id(status) > boot_id,
+                                     f"{target} has booted")
+
+    def copy_disk(self, target):
+        with self.apply("pause", target):
+            return shutil.copytree(self.get_data_directory(target), self.output_directory / "copy")
+
+    def restore_disk(self, target, copy):
+        with self.apply("kill", target, power_loss=self.choose_flag()):
+            shutil.rmtree(self.get_data_directory(target))
+            copy.rename(self.get_data_directory(target))
+
+
+@register_scenario
+def kill_primary(injector):
+    injector.hold("kill", injector.locate_hot_key()[0], power_loss=injector.choose_flag())
+
+
+@register_scenario
+def pause_primary(injector):
+    injector.hold("pause", injector.locate_hot_key()[0])
+
+
+@register_scenario
+def isolate_primary_from_servers(injector):
+    """Clients still reach the deposed primary."""
+    injector.hold("partition", injector.locate_hot_key()[0], peers="servers")
+
+
+@register_scenario
+def partition_one_way(injector):
+    for direction in ("inbound", "outbound"):
+        injector.hold("partition", injector.locate_hot_key()[0], direction=direction,
+                      peers=injector.random.choice(["all", "servers"]))
+
+
+@register_scenario
+def isolate_primary_without_failover(injector):
+    """The primary keeps entries that no backup has, and commits them after their timeouts."""
+    primary = injector.locate_hot_key()[0]
+    with injector.apply("pause", "monitor:0", "monitor:1"):
+        injector.hold("partition", primary, peers="servers")
+        injector.sleep(0.5, 1)
+
+
+@register_scenario
+def partition_rack_with_leader(injector):
+    injector.hold("partition", *injector.choose_racks(1), "monitor:leader")
+
+
+@register_scenario
+def stop_two_racks(injector):
+    """Every group has one replica in each rack, so no write may be acknowledged."""
+    action = injector.random.choice(["kill", "pause"])
+    with injector.apply(action, *injector.choose_racks(2)):
+        injector.sleep(0.2, 0.2)
+        start_ns = time.monotonic_ns()
+        injector.sleep(2.5, 3.5)
+        injector.outages.append({"start_ns": start_ns, "end_ns": time.monotonic_ns()})
+
+
+@register_scenario
+def partition_both_backups(injector):
+    injector.hold("partition", *injector.locate_hot_key()[1:],
+                  peers=injector.random.choice(["all", "servers"]))
+
+
+@register_scenario
+def alternate_quorums(injector):
+    """Each replica in turn misses writes, and returns just as the next one fails."""
+    members = injector.locate_hot_key()
+    for target in injector.random.sample(members, len(members)):
+        with injector.apply(injector.random.choice(["kill", "pause", "partition"]), target):
+            injector.sleep(1, 2)
+
+
+@register_scenario
+def flap_rack(injector):
+    rack, = injector.choose_racks(1)
+    for _ in range(3):
+        with injector.apply(injector.random.choice(["pause", "partition"]), rack):
+            injector.sleep(0.5, 1.3)
+        injector.sleep(0.1, 0.5)
+
+
+@register_scenario
+def cut_all_power(injector):
+    """Slow syncs widen the window in which an early acknowledgement would be lost."""
+    with injector.apply("slow_disk", *injector.choose_racks(3), fsync_delay_ms=40):
+        injector.sleep(0.5, 1)
+        injector.inject("kill", "all", power_loss=True)
+    injector.inject("restart", "all")
+
+
+@register_scenario
+def cut_all_power_and_lose_disk(injector):
+    """P1 as stated: every acknowledged write must be on another disk."""
+    primary = injector.locate_hot_key()[0]
+    with injector.expect_new_boot(primary), injector.apply("kill", "all", power_loss=True):
+        injector.inject("wipe_disk", primary)
+
+
+@register_scenario
+def lose_disk_while_backup_lags(injector):
+    """The latest writes are on two disks only, and one of them is lost."""
+    primary, backup, _ = injector.locate_hot_key()
+    with injector.expect_new_boot(primary), injector.apply("pause", backup):
+        injector.sleep()
+        injector.inject("wipe_disk", primary)
+        injector.inject("restart", primary)
+
+
+@register_scenario
+def restore_old_disk_while_backup_lags(injector):
+    """The old disk and the lagging backup form a majority that lacks the latest writes."""
+    primary, backup, witness = injector.locate_hot_key()
+    with injector.expect_new_boot(primary):
+        copy = injector.copy_disk(primary)
+        injector.inject("partition", backup)
+        injector.sleep()
+        with injector.apply("pause", witness):
+            injector.restore_disk(primary, copy)
+            injector.inject("heal", backup)
+            injector.sleep(3, 4)
+
+
+@register_scenario
+def corrupt_disk(injector):
+    """Inverts a few bytes of the largest files, then lets a scrub find what no read has met."""
+    target = injector.locate_hot_key()[0]
+    with injector.expect_new_boot(target), injector.apply("kill", target):
+        for path in sorted(injector.get_data_directory(target).rglob("*")):
+            if path.is_file() and path.stat().st_size > 1 << 20:
+                content = bytearray(path.read_bytes())
+                for _ in range(5):
+                    content[injector.random.randrange(len(content))] ^= 0xff
+                path.write_bytes(content)
+    injector.wait_for_writes()
+    injector.wait_until_repaired()
+    injector.cluster.scrub()
+
+
+@register_scenario
+def slow_down_disks(injector):
+    primary, backup, _ = injector.locate_hot_key()
+    with injector.apply("slow_disk", primary, "monitor:leader", fsync_delay_ms=700,
+                        read_delay_ms=200, probability=injector.random.choice([0.1, 1])):
+        injector.sleep(1, 2)
+        injector.hold("kill", backup, power_loss=True)
+
+
+@register_scenario
+def fail_syncs(injector):
+    target = injector.locate_hot_key()[0]
+    injector.hold("fail_disk", target)
+    injector.inject("restart", target, power_loss=injector.choose_flag())
+
+
+@register_scenario
+def kill_leader_and_primary(injector):
+    injector.hold("kill", "monitor:leader", injector.locate_hot_key()[0],
+                  power_loss=injector.choose_flag())
+
+
+@register_scenario
+def stop_monitor_majority(injector):
+    """Running nodes and clients must keep serving."""
+    monitors = [f"monitor:{index}" for index in injector.random.sample(range(3), 2)]
+    with injector.apply(injector.random.choice(["kill", "pause", "partition"]), *monitors):
+        injector.sleep()
+        injector.wait_for_writes()
+
+
+@register_scenario
+def lose_monitor_disk(injector):
+    target = f"monitor:{injector.cluster.get_status()['monitor_leader']}"
+    if injector.choose_flag():
+        injector.hold("wipe_disk", target)
+    else:
+        copy = injector.copy_disk(target)
+        injector.sleep()
+        injector.restore_disk(target, copy)
+    injector.sleep()
+
+
+@register_scenario
+def fail_gateways(injector):
+    for action, gateway in zip(("kill", "pause", "partition"), (0, 1, 0)):
+        with injector.apply(action, f"gateway:{gateway}"):
+            injector.sleep(0.5, 2.5)
+
+
+@register_scenario
+def pause_client_during_failover(injector):
+    """The client resumes with an old map, a warm cache and requests in progress."""
+    primary = injector.locate_hot_key()[0]
+    pid = injector.random.choice(injector.workload.driver_pids[:])
+    injector.record_event(action="pause", target=f"client process {pid}")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        injector.inject("partition", primary, peers="servers")
+        injector.sleep(2, 3)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    injector.sleep(0.5, 1)
+    injector.inject("heal", primary)
+
+
+@register_scenario
+def move_replicas_during_failure(injector):
+    moved, *others = injector.random.sample(injector.locate_hot_key(), 3)
+    for command, target in zip(("out", "in"), others):
+        injector.run_command("node", command, moved)
+        injector.sleep(0, 0.4)
+        injector.hold(injector.random.choice(["kill", "partition"]), target)
+        injector.wait_until_repaired()
+
+
+@register_scenario
+def add_and_remove_node(injector):
+    cluster = injector.cluster
+    old_ids = {node["id"] for node in cluster.get_status()["nodes"]}
+    injector.record_event(command="local up with one more node")
+    cluster.start(nodes=len(old_ids) + 1)
+    injector.hold("kill", injector.locate_hot_key()[0])
+    injector.wait_until_repaired()
+    node_id, = {node["id"] for node in cluster.get_status()["nodes"]} - old_ids
+    injector.run_command("node", "drain", f"node:{node_id}", "--wait")
+    injector.inject("remove", f"node:{node_id}")
+    cluster.wait_until_down(node_id)
+    injector.run_command("node", "remove", f"node:{node_id}")
+
+
+@register_scenario
+def restart_gracefully(injector):
+    for target in (*injector.choose_racks(1), "monitor:leader", "gateway:1"):
+        injector.inject("restart", target, graceful=True)

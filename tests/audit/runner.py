@@ -1,0 +1,138 @@
+"""Runs one audit: the workload, the scenarios, a final read of every key, and the checks."""
+
+import json
+import random
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import Cluster, wait_until
+
+from .checker import Violation, check_history
+from .faults import SCENARIOS, Injector
+from .native_api import LibraryApi, build_driver
+from .s3_api import S3Api
+from .workload import BUCKET, CHUNK_BYTES, Session, Workload
+
+# Small chunks make large objects cheap, and the short times reclaim chunks during the run.
+SETTINGS = {"client_chunk_bytes": CHUNK_BYTES, "client_reclaim_interval_ms": 1000,
+            "client_request_timeout_ms": 3000, "gateway_threads": 2,
+            "client_stream_expiry_ms": 15000, "client_upload_expiry_ms": 15000,
+            "recovery_floor_bytes": 32 << 20}
+# Each is drawn from the seed. The small values cause snapshots, checkpoints and compaction.
+SETTING_CHOICES = {
+    "log_retention_entries": (32, 4096), "flap_backoff_ms": (0, 0, 10000),
+    "read_mode": ("lease", "lease", "lease", "quorum"),
+    "store_checkpoint_entries": (2000, 200000), "store_burst_garbage_bytes": (0, 536870912),
+    "store_cache_bytes": (1 << 20, 64 << 20), "raft_log_file_bytes": (65536, 8388608),
+}
+
+
+def read_history(output_directory):
+    return [json.loads(line) for path in sorted(output_directory.glob("history-*.jsonl"))
+            for line in path.read_text().splitlines()]
+
+
+def perform_until_answered(session, request):
+    def get_answer():
+        operation = session.perform(request)
+        return operation["code"] in ("ok", "not_found", "no_bucket") and operation
+
+    return wait_until(get_answer, f"{request} is answered")
+
+
+def apply_to_every_key(name, apis, output_directory):
+    """Performs the operation `name` once on each key that was ever written."""
+    keys = sorted({(operation["bucket"], operation["key"])
+                   for operation in read_history(output_directory) if operation["op"] == "put"})
+
+    def apply_to_share(index):
+        session = Session(apis[index], f"final-{index}", output_directory)
+        for bucket, key in keys[index::len(apis)]:
+            perform_until_answered(session, {"op": name, "bucket": bucket, "key": key})
+
+    with ThreadPoolExecutor(len(apis)) as executor:
+        list(executor.map(apply_to_share, range(len(apis))))
+
+
+def list_bucket(api, output_directory):
+    session = Session(api, "final-0", output_directory)
+    page = {"next_start_after": ""}
+    while "next_start_after" in page:
+        page = perform_until_answered(session, {"op": "list", "bucket": BUCKET, "prefix": "",
+                                                "start_after": page["next_start_after"],
+                                                "limit": 1000})
+
+
+def inspect_final_state(cluster, driver, output_directory, check_reclamation):
+    scrub = cluster.scrub()
+    assert scrub["mismatch_count"] == 0, f"the replicas differ: {scrub}"
+    library = LibraryApi(driver, cluster.config, {})
+    apis = [S3Api(cluster.read_record()["s3"], gateway) for gateway in (0, 1)] + [library] * 6
+    try:
+        apply_to_every_key("get", apis, output_directory)
+        for api in apis[1:3]:
+            list_bucket(api, output_directory)
+        if check_reclamation:
+            apply_to_every_key("delete", apis, output_directory)
+            cluster.wait_for_status(
+                lambda status: not any(node["disk"]["object_count"] for node in status["nodes"]),
+                "every chunk is reclaimed")
+    finally:
+        library.close()
+
+
+def run_scenarios(injector, scenario_names):
+    for name in scenario_names:
+        start_s = time.monotonic()
+        injector.record_event(scenario=name)
+        SCENARIOS[name](injector)
+        injector.wait_for_writes()
+        injector.wait_until_repaired()
+        print(f"{name}: converged after {time.monotonic() - start_s:.1f} s", flush=True)
+
+
+def record_history(cluster, driver, output_directory, seed, scenario_names, outages):
+    """Raises AssertionError if the cluster does not converge."""
+    generator = random.Random(seed)
+    settings = {name: generator.choice(values) for name, values in SETTING_CHOICES.items()}
+    print(f"seed {seed}, settings {settings}", flush=True)
+    cluster.start({**SETTINGS, **settings}, gateways=2)
+    setup = Session(S3Api(cluster.read_record()["s3"], 0), "setup", output_directory)
+    perform_until_answered(setup, {"op": "create_bucket", "bucket": BUCKET})
+    workload = Workload(cluster, driver, output_directory, seed)
+    try:
+        injector = Injector(cluster, workload, output_directory, seed, outages)
+        workload.wait_for_writes({"library": 200, "s3": 50, "command": 1})
+        run_scenarios(injector, scenario_names)
+    finally:
+        has_stopped = workload.stop()
+    assert has_stopped, "a recorder failed"
+    injector.wait_until_repaired()
+
+
+def run_audit(output_directory, seed, scenario_names, check_reclamation=False):
+    """Returns the Checker with the findings. The history and logs stay in `output_directory`."""
+    driver = build_driver(output_directory)
+    cluster = Cluster(output_directory / "cluster")
+    outages = []
+    failures = []
+    try:
+        record_history(cluster, driver, output_directory, seed, scenario_names, outages)
+        inspect_final_state(cluster, driver, output_directory, check_reclamation)
+        cluster.check_logs()
+    except AssertionError as error:
+        failures.append(Violation("incomplete_run", str(error), []))
+        cluster.print_diagnostics()
+    finally:
+        cluster.close()
+    operations = read_history(output_directory)
+    checker = check_history(operations, outages)
+    checker.violations += failures
+    for api in sorted({operation["api"] for operation in operations}):
+        counts = Counter(operation["code"] for operation in operations if operation["api"] == api)
+        print(f"{api}: {dict(counts.most_common())}")
+    print(f"{len(operations)} operations on {len(checker.names)} keys: "
+          f"{len(checker.violations)} violations, {len(checker.late_effects)} keys with a late "
+          f"effect")
+    return checker
