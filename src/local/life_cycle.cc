@@ -226,6 +226,40 @@ proto::ClusterStatus wait_until_active(LocalCluster& cluster, ThreadedClient& cl
   }
 }
 
+bool is_ready(const LocalCluster& cluster, const LocalServer& server) {
+  constexpr std::string_view kRequest = "GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n";
+  constexpr std::string_view kSuccess = "HTTP/1.1 200";
+  const ScopedDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const timeval timeout{.tv_sec = 1};
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
+    setsockopt(connection.get(), SOL_SOCKET, option, &timeout, sizeof(timeout));
+  }
+  const sockaddr_in address{AF_INET,
+                            htons(cluster.get_status_port()),
+                            {inet_addr(cluster.get_ip_address(server).c_str())}};
+  std::string reply(kSuccess.size(), ' ');
+  return connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
+             0 &&
+         send(connection.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL) > 0 &&
+         recv(connection.get(), reply.data(), reply.size(), MSG_WAITALL) > 0 && reply == kSuccess;
+}
+
+void start_gateways(LocalCluster& cluster, double timeout_s) {
+  const auto deadline = Clock::now() + std::chrono::duration<double>(timeout_s);
+  const ServerSelection gateways = cluster.select_servers(kGatewayRole);
+  cluster.start_servers(gateways);
+  for (const LocalServer* gateway : gateways) {
+    while (!is_ready(cluster, *gateway)) {
+      cluster.check_running(gateways);
+      if (Clock::now() >= deadline) {
+        throw_error(StatusCode::kUnavailable, "gateway {} is not ready after {} s; see {}",
+                    gateway->id, timeout_s, cluster.get_log_path(*gateway).string());
+      }
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
 void register_with_monitors(LocalCluster& cluster, const proto::ClusterStatus& status) {
   const auto client = cluster.connect(30s);
   proto::AdminRequest request;
@@ -276,7 +310,7 @@ void bring_up(LocalCluster& cluster, const ClusterShape& shape, double timeout_s
     cluster.start_servers(cluster.select_servers(kNodeRole));
     register_with_monitors(cluster, wait_until_active(cluster, *cluster.connect(2s), timeout_s));
     // Last, so that the gateways know the access key from their start.
-    cluster.start_servers(cluster.select_servers(kGatewayRole));
+    start_gateways(cluster, timeout_s);
   } catch (const StatusError& error) {
     if (error.get_code() != StatusCode::kUnavailable) {
       cluster.stop_servers(stopped_servers, StopMode::kKill);

@@ -166,7 +166,7 @@ std::string LocalCluster::get_listen_address(const LocalServer& server) const {
 }
 
 std::string LocalCluster::get_status_address(const LocalServer& server) const {
-  return fmt::format("{}:{}", get_ip_address(server), base_port + 1);
+  return fmt::format("{}:{}", get_ip_address(server), get_status_port());
 }
 
 ServerSelection LocalCluster::select_servers(const std::string& role) {
