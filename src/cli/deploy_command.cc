@@ -53,7 +53,7 @@ void add_deploy_command(Command& program) {
   names = ["store{01..40}.example.com"]
   roles = ["node"]
   rack = 0
-  data_dirs = ["/srv/picket/disk0", "/srv/picket/disk1"])")
+  data_dirs = ["/srv/disk0/picket", "/srv/disk1/picket"])")
       .set_action([arguments] { run_deploy(*arguments); });
 }
 

@@ -11,6 +11,7 @@
 #include "cli/output.h"
 #include "cli/output_file.h"
 #include "config/config_file.h"
+#include "net/descriptor.h"
 
 namespace picket {
 namespace {
@@ -63,8 +64,8 @@ Result<Buffer> read_block(int descriptor, const std::string& path) {
 void put_object(Session& session, const ObjectArguments& arguments) {
   const ObjectPath path = parse_object_path(arguments.path);
   const WriteOptions options = make_write_options(arguments);
-  const ScopedDescriptor file(arguments.file == "-" ? dup(STDIN_FILENO)
-                                                    : open(arguments.file.c_str(), O_RDONLY));
+  const Descriptor file(arguments.file == "-" ? dup(STDIN_FILENO)
+                                              : open(arguments.file.c_str(), O_RDONLY));
   struct stat attributes{};
   if (!file.is_open() || fstat(file.get(), &attributes) != 0) {
     throw StatusError(make_file_error("open", arguments.file));

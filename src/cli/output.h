@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "http/units.h"
+
 namespace google::protobuf {
 class Message;
 }
@@ -24,8 +26,6 @@ Json convert_to_json(const google::protobuf::Message& message);
 
 // Quotes and escapes text that could forge a line or control a terminal; returns other text as is.
 std::string escape_text(std::string_view text);
-std::string format_bytes(double bytes);
-std::string format_duration(double duration_s);
 // RFC 3339, in UTC.
 std::string format_time(std::chrono::system_clock::time_point time);
 

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "config/small_file.h"
+#include "net/descriptor.h"
 
 namespace picket {
 
@@ -27,8 +28,8 @@ class OutputFile {
   void create_temporary_file(mode_t mode);
 
   std::string path_;
-  std::string temporary_path_;            // Empty if the destination is written directly.
-  std::optional<ScopedDescriptor> file_;  // Empty for standard output.
+  std::string temporary_path_;      // Empty if the destination is written directly.
+  std::optional<Descriptor> file_;  // Empty for standard output.
 };
 
 }  // namespace picket

@@ -8,25 +8,20 @@
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cerrno>
-#include <system_error>
-#include <utility>
+#include <filesystem>
+
+#include "net/descriptor.h"
 
 namespace picket {
 
-ScopedDescriptor::ScopedDescriptor(ScopedDescriptor&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)) {}
-
-ScopedDescriptor::~ScopedDescriptor() {
-  if (is_open()) close(descriptor_);
-}
-
 Status make_file_error(std::string_view action, const std::string& path) {
+  const int error = errno;
   return {StatusCode::kIoError,
-          fmt::format("cannot {} {}: {}", action, path, std::generic_category().message(errno))};
+          make_system_error(fmt::format("{} {}", action, path), error).message()};
 }
 
 Result<std::string> read_small_file(const std::string& path, size_t max_bytes) {
-  const ScopedDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open()) return make_file_error("open", path);
   std::string content;
   std::array<char, 16384> block;
@@ -69,7 +64,7 @@ Status write_fully(int descriptor, std::string_view bytes, const std::string& pa
 
 Status write_small_file(const std::string& path, std::string_view content, mode_t mode) {
   std::string temporary_path = path + ".XXXXXX";
-  const ScopedDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  const Descriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) return make_file_error("create", path);
   Status status = write_fully(file.get(), content, path);
   if (status.ok() &&
@@ -78,7 +73,11 @@ Status write_small_file(const std::string& path, std::string_view content, mode_
     status = make_file_error("write", path);
   }
   if (!status.ok()) unlink(temporary_path.c_str());
-  return status;
+  if (!status.ok() || mode != kSecretFileMode) return status;
+  const std::string parent = std::filesystem::absolute(path).parent_path();
+  const Descriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || fsync(directory.get()) != 0) return make_file_error("sync", parent);
+  return {};
 }
 
 }  // namespace picket

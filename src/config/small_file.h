@@ -15,7 +15,8 @@ inline constexpr size_t kMaxSmallFileBytes = size_t{16} << 20;
 inline constexpr mode_t kPublicFileMode = 0644;
 inline constexpr mode_t kSecretFileMode = 0600;
 
-// Describes errno after `action` (such as "open") failed for `path`.
+// Describes errno after `action` (such as "open") failed for `path`. The code is always
+// kIoError: kNotFound would tell a script that an object is absent.
 Status make_file_error(std::string_view action, const std::string& path);
 
 Result<std::string> read_small_file(const std::string& path, size_t max_bytes = kMaxSmallFileBytes);
@@ -30,19 +31,5 @@ Status write_small_file(const std::string& path, std::string_view content, mode_
 
 // Writes all of `bytes`. `path` names the file in a failure.
 Status write_fully(int descriptor, std::string_view bytes, const std::string& path);
-
-// Owns a file descriptor, which is negative if the call that returned it failed.
-class ScopedDescriptor {
- public:
-  explicit ScopedDescriptor(int descriptor) : descriptor_(descriptor) {}
-  ScopedDescriptor(ScopedDescriptor&& other) noexcept;
-  ~ScopedDescriptor();
-
-  [[nodiscard]] int get() const { return descriptor_; }
-  [[nodiscard]] bool is_open() const { return descriptor_ >= 0; }
-
- private:
-  int descriptor_;
-};
 
 }  // namespace picket

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <vector>
 
+#include "http/units.h"
 #include "proto/admin.pb.h"
 
 namespace picket {
@@ -52,19 +52,6 @@ std::string escape_html(std::string_view text) {
     }
   }
   return escaped;
-}
-
-std::string format_bytes(double bytes) {
-  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB"};
-  size_t index = 0;
-  for (; bytes >= 1024 && index + 1 < kUnits.size(); ++index) bytes /= 1024;
-  return fmt::format("{:.{}f} {}", bytes, index == 0 ? 0 : 1, kUnits.at(index));
-}
-
-std::string format_duration(double seconds) {
-  if (seconds < 120) return fmt::format("{:.0f} s", seconds);
-  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
-  return fmt::format("{:.1f} h", seconds / 3600);
 }
 
 std::string format_latency(uint32_t count, uint32_t median_us, uint32_t max_us) {

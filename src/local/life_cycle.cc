@@ -12,6 +12,7 @@
 #include "deploy/access_key.h"
 #include "deploy/cluster_secrets.h"
 #include "local/faults.h"
+#include "net/descriptor.h"
 #include "proto/admin.pb.h"
 #include "server/servers.h"
 
@@ -42,7 +43,7 @@ void check_range(const char* option, std::optional<uint32_t> value, uint32_t min
 }
 
 bool is_port_in_use(uint32_t ip_address, uint32_t port) {
-  const ScopedDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Descriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int enabled = 1;
   setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   const sockaddr_in address{AF_INET, htons(port), {htonl(ip_address)}};
@@ -229,7 +230,7 @@ proto::ClusterStatus wait_until_active(LocalCluster& cluster, ThreadedClient& cl
 bool is_ready(const LocalCluster& cluster, const LocalServer& server) {
   constexpr std::string_view kRequest = "GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n";
   constexpr std::string_view kSuccess = "HTTP/1.1 200";
-  const ScopedDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const Descriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const timeval timeout{.tv_sec = 1};
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(connection.get(), SOL_SOCKET, option, &timeout, sizeof(timeout));

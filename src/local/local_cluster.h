@@ -17,6 +17,7 @@
 #include "config/config_file.h"
 #include "config/small_file.h"
 #include "local/process.h"
+#include "net/descriptor.h"
 #include "net/partition.h"
 
 namespace picket {
@@ -95,7 +96,7 @@ class LocalCluster {
   [[noreturn]] void report_failed_server(const LocalServer& server, const char* failure) const;
 
   std::filesystem::path directory_;
-  std::optional<ScopedDescriptor> lock_;
+  std::optional<Descriptor> lock_;
 };
 
 }  // namespace picket

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "config/small_file.h"
 #include "config/status_error.h"
+#include "net/descriptor.h"
 
 namespace picket {
 namespace {
@@ -17,7 +18,7 @@ void report_started() {
   const char* variable = std::getenv(kReadyDescriptorVariable);
   const auto descriptor = parse_unsigned<uint16_t>(variable == nullptr ? "" : variable);
   if (!descriptor) return;
-  const ScopedDescriptor pipe(*descriptor);
+  const Descriptor pipe(*descriptor);
   const pid_t pid = getpid();
   if (write(pipe.get(), &pid, sizeof(pid)) < 0) {
     log(LogLevel::kDebug, "{}", make_file_error("write", kReadyDescriptorVariable).message());
