@@ -1,7 +1,7 @@
 // The Picket client library.
 //
-// Every call is linearizable for its object. A write that fails with kOutcomeUnknown may take effect,
-// but only before every later write to its key; any other failure means that it had none.
+// Every call is linearizable for its object. A write that fails with kOutcomeUnknown may take
+// effect, but only before every later write to its key; any other failure means that it had none.
 #pragma once
 
 #include <chrono>
