@@ -30,8 +30,8 @@ void run_up(LocalArguments& arguments) {
              cluster.select_servers(kMonitorRole).size(), cluster.select_servers(kNodeRole).size());
   std::vector<TableRow> rows{{"Client configuration:", config_path}, {"Status page:", status_page}};
   for (const LocalServer* gateway : cluster.select_servers(kGatewayRole)) {
-    rows.push_back({"S3 endpoint:", fmt::format("http://{} (the key is in cluster.json)",
-                                                cluster.get_listen_address(*gateway))});
+    rows.push_back({"S3 endpoint:", fmt::format("{} (the key is in cluster.json)",
+                                                cluster.get_s3_endpoint(*gateway))});
   }
   print_table(rows);
 }

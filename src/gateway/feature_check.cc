@@ -14,7 +14,8 @@ constexpr std::string_view kCommonHeaders =
     "x-amz-date x-amz-content-sha256 x-amz-meta-* x-amz-sdk-checksum-algorithm "
     "x-amz-checksum-mode x-amz-checksum-algorithm x-amz-checksum-type x-amz-trailer "
     "x-amz-decoded-content-length x-amz-user-agent x-amz-api-version x-amz-te "
-    "x-amz-request-payer x-amz-optional-object-attributes x-amz-tagging-directive";
+    "x-amz-request-payer x-amz-optional-object-attributes x-amz-tagging-directive "
+    "x-amz-object-annotation-directive";
 
 // The values that ask for what the gateway does anyway.
 constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kNeutralValues{

@@ -34,6 +34,8 @@ class ListingWriter : public XmlWriter {
 
   void add_page(const Request& request, const ListPage& page, std::string_view element,
                 bool has_owner) {
+    constexpr size_t kTypicalEntryBytes = 320;
+    reserve_bytes(kTypicalEntryBytes * page.objects.size());
     add_element("Name", request.bucket);
     add_number("MaxKeys", get_page_limit(request.query, "max-keys"));
     add_flag("IsTruncated", page.next_start_after.has_value());

@@ -72,7 +72,7 @@ bool matches_route(const Route& route, const Request& request) {
 }
 
 Task<> authenticate_request(Exchange& exchange) {
-  Request& request = exchange.request;
+  const Request& request = exchange.request;
   const SignatureClaim claim = parse_signature_claim(
       request, std::chrono::floor<std::chrono::seconds>(exchange.services.runtime.get_wall_time()));
   exchange.access_key = co_await exchange.services.access_keys.find_key(claim.access_key_id);
@@ -80,7 +80,6 @@ Task<> authenticate_request(Exchange& exchange) {
   if (claim.is_v4 && request.headers.get_value("x-amz-content-sha256").starts_with("STREAMING-")) {
     exchange.chunk_verifier.emplace(exchange.access_key->get_signing_key(claim.scope), claim);
   }
-  copy_query_to_headers(request);
 }
 
 bool is_form_upload(const Request& request) {
@@ -89,8 +88,6 @@ bool is_form_upload(const Request& request) {
 }
 
 }  // namespace
-
-std::span<const Route> get_routes() { return kRoutes; }
 
 const Route& find_route(const Request& request) {
   if (request.method == kPreflightRoute.method) return kPreflightRoute;
@@ -117,6 +114,7 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
   if (!is_preflight && request.headers.contains("origin")) co_await add_cors_headers(exchange);
   const bool is_signed = !is_preflight && !is_form_upload(request);
   if (is_signed) co_await authenticate_request(exchange);
+  copy_query_to_headers(exchange.request);
   route = &find_route(request);
   if (is_signed && route->target != kService) {
     exchange.access_key->require_access(request.bucket, route->access);

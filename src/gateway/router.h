@@ -1,7 +1,6 @@
 // Selects a request's operation, and checks that its sender may run it.
 #pragma once
 
-#include <span>
 #include <string_view>
 
 #include "gateway/exchange.h"
@@ -21,8 +20,6 @@ struct Route {
   std::string_view parameters;
   std::string_view headers;
 };
-
-std::span<const Route> get_routes();
 
 // Throws NotImplemented unless one route supports the request with all its parameters and headers.
 const Route& find_route(const Request& request);

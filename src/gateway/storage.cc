@@ -7,7 +7,7 @@ namespace {
 
 // The unit in which a large object is handed to its writer.
 constexpr size_t kBlockBytes = size_t{1} << 20;
-// Hashing this much delays the thread's other requests by half a millisecond.
+// A copy hands over less than a block at a time, so that blocks keep their size.
 constexpr size_t kCopyStepBytes = size_t{256} << 10;
 
 Task<Version> match_version(Exchange& exchange, const std::string& key, const std::string& etags) {

@@ -108,7 +108,7 @@ void LocalCluster::save() const {
                          {"address", get_listen_address(server)},
                          {"status_address", get_status_address(server)},
                          {"start_id", server.process.start_id}});
-    if (server.role == kGatewayRole) endpoints.push_back("http://" + get_listen_address(server));
+    if (server.role == kGatewayRole) endpoints.push_back(get_s3_endpoint(server));
   }
   Json record{{"format_version", kFormatVersion},
               {"directory", directory_},
@@ -163,6 +163,11 @@ std::string LocalCluster::get_listen_address(const LocalServer& server) const {
   return server.role == kGatewayRole
              ? fmt::format("{}:{}", kLocalClientAddress, base_port + server.id)
              : fmt::format("{}:{}", get_ip_address(server), base_port);
+}
+
+std::string LocalCluster::get_s3_endpoint(const LocalServer& gateway) const {
+  const bool needs_https = settings.contains("gateway_tls") && settings.at("gateway_tls") == "on";
+  return (needs_https ? "https://" : "http://") + get_listen_address(gateway);
 }
 
 std::string LocalCluster::get_status_address(const LocalServer& server) const {

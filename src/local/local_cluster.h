@@ -66,6 +66,7 @@ class LocalCluster {
   [[nodiscard]] std::string get_ip_address(const LocalServer& server) const;
   [[nodiscard]] std::string get_listen_address(const LocalServer& server) const;
   [[nodiscard]] uint32_t get_status_port() const { return base_port + 1; }
+  [[nodiscard]] std::string get_s3_endpoint(const LocalServer& gateway) const;
   [[nodiscard]] std::string get_status_address(const LocalServer& server) const;
 
   // An empty `role` selects every server.
