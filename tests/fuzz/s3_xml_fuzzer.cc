@@ -1,0 +1,42 @@
+// Any XML body is either accepted or refused with an S3Error, and escaped text stays text.
+#include "base/check.h"
+#include "gateway/cors.h"
+#include "gateway/part_selection.h"
+#include "gateway/s3_error.h"
+#include "gateway/text.h"
+
+namespace picket::gateway {
+namespace {
+
+void check_document(const std::function<void()>& parse_document) {
+  try {
+    parse_document();
+  } catch (const S3Error& error) {
+    PICKET_CHECK(is_header_value(error.what()));
+  }
+}
+
+void check_bytes(std::string bytes) {
+  check_document([&] { parse_xml(bytes, "a"); });
+  check_document([&] {
+    const std::string stored = format_cors_rules(parse_cors_rules(
+        "<CORSConfiguration><CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>" + bytes +
+        "</AllowedOrigin></CORSRule></CORSConfiguration>"));
+    PICKET_CHECK(format_cors_rules(parse_cors_rules(stored)) == stored);
+  });
+  check_document([&] {
+    const XmlElement root =
+        parse_xml("<a><Part><ETag>e</ETag><PartNumber>" + bytes + "</PartNumber></Part></a>", "a");
+    select_parts(root, {{.number = 1, .etag = "e"}}, {});
+  });
+  std::erase(bytes, '\0');
+  PICKET_CHECK(parse_xml(XmlWriter("a").add_text(bytes).finish_document(), "a").text == bytes);
+}
+
+}  // namespace
+}  // namespace picket::gateway
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  picket::gateway::check_bytes({data, data + size});
+  return 0;
+}

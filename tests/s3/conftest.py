@@ -1,0 +1,81 @@
+"""Fixtures for the tests of the S3 gateway."""
+
+import itertools
+import os
+import shutil
+import subprocess
+import sys
+import warnings
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("s3_harness")
+
+from harness import Cluster  # noqa: E402
+from s3_harness import CLIENT_DIRECTORY, Gateway  # noqa: E402
+
+EXIT_MICROMAMBA_MISSING = 3
+BUCKET_NUMBERS = itertools.count()
+
+
+@pytest.fixture(scope="session")
+def clients():
+    """Installs the current S3 clients, and makes boto3 importable."""
+    result = subprocess.run([Path(__file__).with_name("install-clients"), CLIENT_DIRECTORY],
+                            capture_output=True, text=True)
+    if result.returncode == EXIT_MICROMAMBA_MISSING:
+        warnings.warn(result.stderr)
+        pytest.skip(result.stderr)
+    assert result.returncode == 0, result.stdout + result.stderr
+    with pytest.MonkeyPatch.context() as patch:
+        for name in os.environ.copy():
+            if name.startswith("AWS_") or name.lower().endswith("_proxy"):
+                patch.delenv(name)
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        patch.setenv("AWS_CONFIG_FILE", os.devnull)
+        patch.setenv("AWS_SHARED_CREDENTIALS_FILE", os.devnull)
+        modules = CLIENT_DIRECTORY / "modules/lib/python3.11/site-packages"
+        patch.setattr(sys, "path", [str(modules), *sys.path])
+        yield
+
+
+@pytest.fixture(scope="session")
+def s3_cluster(tmp_path_factory):
+    """One cluster with two gateways, for the tests that inject no fault."""
+    cluster = Cluster(tmp_path_factory.mktemp("s3-cluster"))
+    try:
+        cluster.start(gateways=2, settings={"gateway_threads": 2})
+        yield cluster
+    finally:
+        cluster.close()
+    cluster.check_logs()
+    shutil.rmtree(cluster.directory)
+
+
+@pytest.fixture
+def gateway(s3_cluster):
+    return Gateway.from_cluster(s3_cluster)
+
+
+@pytest.fixture
+def other_gateway(s3_cluster):
+    return Gateway.from_cluster(s3_cluster, 1)
+
+
+@pytest.fixture
+def s3(clients, gateway):
+    """A boto3 client with default settings."""
+    return gateway.create_boto_client()
+
+
+@pytest.fixture
+def other_s3(clients, other_gateway):
+    return other_gateway.create_boto_client()
+
+
+@pytest.fixture
+def bucket(gateway):
+    name = f"bucket-{next(BUCKET_NUMBERS)}"
+    assert gateway.send_request("PUT", f"/{name}").status == 200
+    return name

@@ -1,0 +1,1 @@
+picket_add_test(gateway picket_gateway)

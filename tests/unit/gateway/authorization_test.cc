@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "gateway/cors.h"
+#include "gateway/form_policy.h"
+#include "gateway/signature.h"
+#include "unit/gateway/expect_error.h"
+
+namespace picket::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+const WallSeconds kNow = std::chrono::sys_days(std::chrono::year(2030) / 1 / 31);
+
+TEST(AccessKeyTest, PermissionsAreByBucketAndKind) {
+  const AccessKey key("id", "secret", {{"*", true, false}, {"photos", false, true}});
+  EXPECT_TRUE(key.allows_access("other", Access::kRead));
+  EXPECT_TRUE(key.allows_access("photos", Access::kWrite));
+  EXPECT_FALSE(key.allows_access("photos2", Access::kWrite));
+  EXPECT_FALSE(key.allows_access(kEveryBucket, Access::kWrite));
+  EXPECT_FALSE(key.allows_access(kConfigurationBucket, Access::kReadOrWrite));
+}
+
+TEST(SignatureTest, PresignedUrlIsValidOnlyWithinItsLifetime) {
+  const auto check_url = [](const std::string& lifetime_s, std::chrono::seconds age) {
+    const Request request = parse_request(
+        "GET /a/b?X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Date=20300131T000000Z&X-Amz-Signature=0&"
+        "X-Amz-Credential=id%2F20300131%2Fany%2Fs3%2Faws4_request&X-Amz-Expires=" +
+            lifetime_s + " HTTP/1.1\r\n\r\n",
+        {});
+    return get_error_code([&] { parse_signature_claim(request, kNow + age); });
+  };
+  EXPECT_EQ(check_url("60", 60s), "");
+  EXPECT_EQ(check_url("60", 61s), "AccessDenied");
+  EXPECT_EQ(check_url("60", -16min), "AccessDenied");
+  EXPECT_EQ(check_url("604801", 0s), "AuthorizationQueryParametersError");
+}
+
+TEST(FormPolicyTest, ChecksEveryConditionAndCoversEveryField) {
+  FieldList fields;
+  fields.add_field("key", "user/1.jpg");
+  fields.add_field("x-ignore-this", "1");
+  const auto check_conditions = [&](const std::string& conditions) {
+    const std::string policy =
+        R"({"expiration": "2030-01-31T00:00:00Z", "conditions": [)" + conditions + "]}";
+    return get_error_code([&] { check_form_policy(policy, "photos", fields, kNow); });
+  };
+  const std::string valid = R"({"bucket": "photos"}, ["starts-with", "$Key", "user/"])";
+  EXPECT_EQ(check_conditions(valid), "");
+  EXPECT_EQ(check_conditions(valid + R"(, ["eq", "$acl", "private"])"), "AccessDenied");
+  EXPECT_EQ(check_conditions(R"({"bucket": "photos"})"), "AccessDenied");
+  EXPECT_EQ(check_conditions(R"({"key": "user/1.jpg"})"), "AccessDenied");
+  for (const char* condition :
+       {R"(["ends-with", "$key", "g"])", R"(["content-length-range", -1, 5])", "[]", "7", "{"}) {
+    EXPECT_EQ(check_conditions(valid + "," + condition), "InvalidPolicyDocument") << condition;
+  }
+}
+
+TEST(CorsTest, WildcardDoesNotLetItsEndsOverlap) {
+  const CorsRules rules = parse_cors_rules(
+      "<CORSConfiguration><CORSRule><AllowedOrigin>https://a.*.a.com</AllowedOrigin>"
+      "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>");
+  EXPECT_NE(find_cors_rule(rules, "https://a.b.a.com", "GET", ""), nullptr);
+  EXPECT_EQ(find_cors_rule(rules, "https://a.a.com", "GET", ""), nullptr);
+  EXPECT_EQ(find_cors_rule(rules, "https://a.b.a.com", "GET", "range"), nullptr);
+}
+
+TEST(ErrorTest, OnlyAnInternalErrorLeavesTheOutcomeOpen) {
+  EXPECT_EQ(make_s3_error({StatusCode::kOutcomeUnknown, ""}).get_kind().status, 500);
+  EXPECT_EQ(make_s3_error({StatusCode::kOverloaded, ""}).get_kind().code, "SlowDown");
+}
+
+}  // namespace
+}  // namespace picket::gateway

@@ -1,0 +1,123 @@
+#include <gtest/gtest.h>
+
+#include "gateway/chunk_decoder.h"
+#include "gateway/form_parser.h"
+#include "gateway/router.h"
+#include "gateway/storage.h"
+#include "gateway/xml.h"
+#include "unit/gateway/expect_error.h"
+
+namespace picket::gateway {
+namespace {
+
+Request parse_line(const std::string& line, const std::string& headers = "") {
+  const std::vector<std::string> domains{"example.com", "s3.example.com"};
+  return parse_request(line + " HTTP/1.1\r\n" + headers + "\r\n", domains);
+}
+
+TEST(RequestTest, FindsTheBucketInThePathOrTheHost) {
+  const auto locate = [](const std::string& host) {
+    const Request request = parse_line("GET /a/../b+%20//c", "Host: " + host + "\r\n");
+    return request.bucket + "|" + request.key;
+  };
+  for (const char* host : {"10.0.0.1:9000", "[::1]:9000", "s3.example.com", "notexample.com", ""}) {
+    EXPECT_EQ(locate(host), "a|../b+ //c") << host;
+  }
+  EXPECT_EQ(locate("My.Photos.S3.example.com:443"), "my.photos|a/../b+ //c");
+}
+
+TEST(RequestTest, RefusesAmbiguousRequests) {
+  EXPECT_EQ(get_error_code([] { parse_line("GET /a?x=1&x=2"); }), "InvalidArgument");
+  EXPECT_EQ(get_error_code([] { parse_line("GET //key"); }), "InvalidURI");
+  EXPECT_EQ(get_error_code([] { parse_line("GET /a%2Fb/key"); }), "InvalidBucketName");
+  EXPECT_EQ(get_error_code([] { parse_line("PUT /a/b", "Transfer-Encoding: gzip\r\n"); }),
+            "NotImplemented");
+  EXPECT_EQ(get_error_code([] { parse_line("PUT /a/b", "Content-Length : 1\r\n"); }), "BadRequest");
+}
+
+TEST(RouterTest, SelectsTheOperation) {
+  EXPECT_EQ(find_route(parse_line("PUT /a/b?x-id=PutObject")).name, "PutObject");
+  EXPECT_EQ(find_route(parse_line("PUT /a/b", "x-amz-copy-source: a/c\r\n")).name, "CopyObject");
+  EXPECT_EQ(find_route(parse_line("PUT /a/b?uploadId=&partNumber=1")).name, "UploadPart");
+  EXPECT_EQ(find_route(parse_line("DELETE /a/?cors")).name, "DeleteBucketCors");
+  for (const char* line : {"DELETE /a?cors&policy", "DELETE /a/b?=x", "PUT /", "POST /a/b"}) {
+    EXPECT_EQ(get_error_code([&] { find_route(parse_line(line)); }), "NotImplemented") << line;
+  }
+}
+
+TEST(RangeTest, IgnoresWhatIsNotOneByteRange) {
+  EXPECT_EQ(parse_range("bytes=2-4").range->length, 3);
+  EXPECT_EQ(parse_range("bytes=-4").suffix_length, 4);
+  EXPECT_GT(parse_range("bytes=0-18446744073709551615").range->length, kMaxObjectBytes);
+  for (const char* text : {"", "bytes=", "bytes=-", "bytes=4-2", "bytes=0-1,3-4", "lines=0-1"}) {
+    EXPECT_FALSE(parse_range(text).range || parse_range(text).suffix_length) << text;
+  }
+}
+
+TEST(ChunkDecoderTest, StopsAtTheEndOfTheBodyWhereverItIsCut) {
+  const std::string_view body =
+      "3;a=1\r\nabc\r\nA\r\n0\r\n\r\n56789\r\n0;a=2\r\nSum: x \r\n\r\nnext";
+  for (size_t cut = 0; cut <= body.size(); ++cut) {
+    std::string output;
+    std::string rest;
+    ChunkDecoder decoder([&](std::string_view extension) { output.append(extension) += '|'; });
+    for (std::string_view input : {body.substr(0, cut), body.substr(cut)}) {
+      while (!input.empty() && !decoder.is_complete()) output += decoder.decode_bytes(input);
+      rest += input;
+    }
+    EXPECT_EQ(output, "abca=1|0\r\n\r\n56789|a=2|");
+    EXPECT_EQ(rest, "next");
+    EXPECT_EQ(decoder.get_trailers().get_value("sum"), "x");
+  }
+}
+
+TEST(ChunkDecoderTest, RefusesMalformedFraming) {
+  for (const std::string& body :
+       {std::string("1\r\nab\r\n"), std::string("1\na\n"), std::string("-1\r\n"),
+        std::string("\r\n"), std::string(17, 'f') + "\r\n", "1;" + std::string(600, 'x')}) {
+    const auto decode = [&] {
+      ChunkDecoder decoder;
+      for (std::string_view input = body; !input.empty();) decoder.decode_bytes(input);
+    };
+    EXPECT_EQ(get_error_code(decode), "InvalidRequest") << body;
+  }
+}
+
+TEST(FormParserTest, FindsTheFileWhereverTheBodyIsCut) {
+  const std::string_view body =
+      "--xy\r\nContent-Disposition: form-data; name=\"Key\"\r\n\r\na\r\nb\r\n"
+      "--xy\r\ncontent-disposition: form-data; filename=\"a; name=b\"; name=file\r\n"
+      "Content-Type: image/png\r\n\r\n\r\n--x--xy\r\n\r\n--xy\r\nignored";
+  for (size_t step = 1; step <= body.size(); ++step) {
+    FormParser parser("multipart/form-data; charset=utf-8; boundary=\"xy\"");
+    std::string file;
+    for (size_t offset = 0; offset < body.size(); offset += step) {
+      parser.add_bytes(body.substr(offset, step));
+      file += parser.take_file_bytes();
+    }
+    EXPECT_TRUE(parser.is_file_complete());
+    EXPECT_EQ(file, "\r\n--x--xy\r\n");
+    EXPECT_EQ(parser.get_file_name(), "a; name=b");
+    EXPECT_EQ(parser.get_fields().get_value("key"), "a\r\nb");
+  }
+}
+
+TEST(XmlTest, TextSurvivesARoundTrip) {
+  for (const std::string text : {" ", "<a>&amp;]]>", "\r\n\t\x01", "&#0;", "\xc3\xa9"}) {
+    const std::string document = XmlWriter("Root").add_element("Key", text).finish_document();
+    EXPECT_EQ(parse_xml(document, "Root").get_text("Key"), text);
+  }
+}
+
+TEST(XmlTest, JoinsTheTextAroundCommentsAndSections) {
+  EXPECT_EQ(parse_xml("<s:R><K>a<!---->b<![CDATA[<c]]></K></s:R>\n", "R").get_text("K"), "ab<c");
+}
+
+TEST(XmlTest, RefusesCharactersThatWouldEndAKey) {
+  for (const std::string text : {"&#0;", "&#x000;", "&#4294967296;", "&#x110000;"}) {
+    EXPECT_EQ(get_error_code([&] { parse_xml("<R>a" + text + "</R>", "R"); }), "MalformedXML");
+  }
+}
+
+}  // namespace
+}  // namespace picket::gateway
