@@ -7,3 +7,4 @@
 | Simulator | P5: a primary copied the chosen log for ever. | Each request named its commit position. When a whole batch after it was already in its log, the position never advanced. | A position names the last entry known to match the source. |
 | Simulator | P5: a replica was offered a snapshot, and abandoned it, for ever. | The source had trimmed its log to an entry between the commit position of the replica and its divergent tail, so neither end of its position matched, yet the snapshot was not needed. | The last entry of that snapshot is committed, and becomes the position. |
 | 40 real hosts | A scrub during rebalancing reported success after comparing half of the objects. | A group that changed primary was dropped by the old one and not known to the new one. | Nodes count the groups that they compared. `picket scrub --wait` repeats an incomplete scrub, and fails if it stays so. |
+| Audit | A stale `if_version` succeeded after a bucket was deleted and created again. | The new bucket id hashed the key to another group, whose versions repeated the old ones. | Placement uses a hash of the bucket name, which is part of the id. |

@@ -1,5 +1,6 @@
 #include "base/storage_key.h"
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
@@ -8,6 +9,8 @@ namespace picket {
 namespace {
 
 constexpr size_t kReclaimKeyBytes = kStorageKeyPrefixBytes + 16;
+constexpr size_t kNameHashBytes = 3;
+constexpr size_t kNameHashBits = 8 * kNameHashBytes;
 
 void append_number(std::string& key, uint64_t number) {
   key.resize(key.size() + sizeof(number));
@@ -20,6 +23,11 @@ uint64_t read_prefix_number(std::string_view storage_key) {
 }
 
 }  // namespace
+
+BucketId make_bucket_id(std::string_view name, BucketId previous, Epoch epoch) {
+  const uint64_t serial = std::max((to_number(previous) >> kNameHashBits) + 1, to_number(epoch));
+  return BucketId{(serial << kNameHashBits) | (compute_checksum(name) >> (64 - kNameHashBits))};
+}
 
 std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name) {
   std::string key;
@@ -64,7 +72,7 @@ uint64_t get_placement_hash(std::string_view storage_key) {
   const KeySpace space = get_key_space(storage_key);
   if (space == KeySpace::kReclaim) return read_prefix_number(storage_key);
   if (space == KeySpace::kUpload) storage_key.remove_suffix(kUploadIdBytes);
-  return compute_checksum(storage_key.substr(1));
+  return compute_checksum(storage_key.substr(kStorageKeyPrefixBytes - kNameHashBytes));
 }
 
 }  // namespace picket

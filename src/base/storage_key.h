@@ -19,6 +19,11 @@ enum class KeySpace : char { kObject = 'o', kUpload = 'u', kPart = 'p', kReclaim
 inline constexpr size_t kStorageKeyPrefixBytes = 9;
 inline constexpr size_t kUploadIdBytes = 16;
 
+// Returns an id above `previous` and with a serial number of at least `epoch`. Its last 3 bytes are
+// a hash of `name`, and placement ignores the rest. A key of a bucket that is created again thus
+// stays in its group, where its versions keep increasing.
+BucketId make_bucket_id(std::string_view name, BucketId previous, Epoch epoch);
+
 std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name);
 // Returns the key of the reclaim record for `version` of `storage_key`, which is in the same group.
 std::string make_reclaim_key(std::string_view storage_key, Version version);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "monitor/admin_commands.h"
 
@@ -33,7 +34,7 @@ CommandResult BucketCommands::create_bucket(const std::string& name) {
   Draft& draft = view_.get_draft();
   ClusterMap& map = draft.edit_globals();
   // Following the epoch keeps ids unique when the monitors are rebuilt from an old backup.
-  const BucketId id{std::max(to_number(map.last_bucket_id) + 1, to_number(draft.get_next_epoch()))};
+  const BucketId id = make_bucket_id(name, map.last_bucket_id, draft.get_next_epoch());
   map.last_bucket_id = id;
   map.buckets[id] = {.name = name, .creation_time = view_.get_runtime().get_wall_time()};
   map.bucket_ids[name] = id;

@@ -18,6 +18,19 @@ TEST(StorageKey, UploadAndReclaimRecordsArePlacedWithTheirObject) {
   EXPECT_EQ(get_bucket_id(object), kBucket);
 }
 
+TEST(StorageKey, KeyKeepsItsPlacementWhenItsBucketIsCreatedAgain) {
+  const auto get_hash = [](BucketId bucket) {
+    return get_placement_hash(make_storage_key(KeySpace::kObject, bucket, "a/1.jpg"));
+  };
+  const BucketId first = make_bucket_id("photos", BucketId{}, Epoch{9});
+  const BucketId other = make_bucket_id("videos", first, Epoch{9});
+  const BucketId second = make_bucket_id("photos", other, Epoch{9});
+  EXPECT_LT(first, other);
+  EXPECT_LT(other, second);
+  EXPECT_EQ(get_hash(first), get_hash(second));
+  EXPECT_NE(get_hash(first), get_hash(other));
+}
+
 TEST(StorageKey, RejectsMalformedKeys) {
   EXPECT_FALSE(is_valid_storage_key(""));
   EXPECT_FALSE(is_valid_storage_key(make_storage_key(KeySpace::kObject, kBucket, "")));
