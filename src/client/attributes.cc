@@ -32,8 +32,7 @@ proto::Attributes make_attributes(WallTime time, const std::string& etag,
   return attributes;
 }
 
-Result<proto::Attributes> decode_attributes(std::string_view bytes) {
-  proto::Attributes attributes;
+Status decode_attributes(std::string_view bytes, proto::Attributes& attributes) {
   if (!attributes.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
       (attributes.has_extent() && !is_valid_extent(attributes.extent())) ||
       (attributes.has_upload() && attributes.upload().upload_id().size() != kUploadIdBytes)) {
@@ -44,6 +43,12 @@ Result<proto::Attributes> decode_attributes(std::string_view bytes) {
                   fmt::format("a record has attribute format {}, which needs a newer client",
                               attributes.format_version()));
   }
+  return {};
+}
+
+Result<proto::Attributes> decode_attributes(std::string_view bytes) {
+  proto::Attributes attributes;
+  if (Status status = decode_attributes(bytes, attributes); !status.ok()) return status;
   return attributes;
 }
 

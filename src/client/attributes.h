@@ -19,6 +19,8 @@ using WallTime = std::chrono::system_clock::time_point;
 proto::Attributes make_attributes(WallTime time, const std::string& etag, const Metadata& metadata);
 // Fails with kCorruption.
 Result<proto::Attributes> decode_attributes(std::string_view bytes);
+// The same, reusing the allocations of `attributes`.
+Status decode_attributes(std::string_view bytes, proto::Attributes& attributes);
 
 WallTime get_modified_time(const proto::Attributes& attributes);
 Metadata get_metadata(const proto::Attributes& attributes);

@@ -13,14 +13,6 @@ constexpr uint32_t kRoundLimit = 24;
 // Groups the keys of a scan by the delimiter, and ends the scan when the page is full.
 class Pager : public std::enable_shared_from_this<Pager> {
  public:
-  struct Entry {
-    std::string key;
-    Version version;
-    uint32_t body_size = 0;
-    proto::Attributes attributes;
-    std::string upload_id;
-  };
-
   Pager(KeySpace space, BucketId bucket, ListOptions options)
       : space_(space), bucket_(bucket), options_(std::move(options)) {}
 
@@ -44,7 +36,8 @@ class Pager : public std::enable_shared_from_this<Pager> {
                  });
   }
 
-  std::vector<Entry> entries;
+  std::vector<ObjectInfo> objects;
+  std::vector<UploadInfo> uploads;
   std::vector<std::string> common_prefixes;
   bool truncated = false;
   std::string last_key;
@@ -63,30 +56,35 @@ class Pager : public std::enable_shared_from_this<Pager> {
   }
 
   ScanStep visit(const proto::ObjectRecord& record) {
-    Entry entry{.version = get_version(record), .body_size = record.size()};
+    std::string key;
+    std::string upload_id;
     if (space_ == KeySpace::kUpload) {
       Upload upload = Upload::from_storage_key(record.key());
       if (upload.get_kind() != UploadKind::kMultipart) return {};
-      entry.key = std::move(upload.key);
-      entry.upload_id = format_upload_id(upload.id);
+      key = std::move(upload.key);
+      upload_id = format_upload_id(upload.id);
     } else {
-      entry.key = record.key().substr(kStorageKeyPrefixBytes);
+      key = record.key().substr(kStorageKeyPrefixBytes);
     }
-    if (entries.size() + common_prefixes.size() == options_.limit) return {.stop = true};
-    if (const auto common_prefix = find_common_prefix(entry.key)) {
+    if (objects.size() + uploads.size() + common_prefixes.size() == options_.limit) {
+      return {.stop = true};
+    }
+    if (const auto common_prefix = find_common_prefix(key)) {
       last_key = common_prefixes.emplace_back(*common_prefix);
       last_upload_id.clear();
       return {.skip_through = make_last_key(make_key(last_key))};
     }
-    Result<proto::Attributes> attributes = decode_attributes(record.attributes());
-    if (!attributes.ok()) {
-      failure_ = attributes.status();
-      return {.stop = true};
+    failure_ = decode_attributes(record.attributes(), attributes_);
+    if (!failure_.ok()) return {.stop = true};
+    last_key = key;
+    last_upload_id = upload_id;
+    if (space_ == KeySpace::kUpload) {
+      uploads.push_back({std::move(key), std::move(upload_id), get_modified_time(attributes_),
+                         get_metadata(attributes_)});
+    } else {
+      objects.push_back(
+          make_object_info(std::move(key), get_version(record), record.size(), attributes_));
     }
-    entry.attributes = *std::move(attributes);
-    last_key = entry.key;
-    last_upload_id = entry.upload_id;
-    entries.push_back(std::move(entry));
     return {};
   }
 
@@ -94,29 +92,21 @@ class Pager : public std::enable_shared_from_this<Pager> {
   const BucketId bucket_;
   const ListOptions options_;
   Status failure_;
+  proto::Attributes attributes_;  // Of the latest record.
 };
 
 ListPage make_object_page(Pager& pager) {
-  ListPage page{.common_prefixes = std::move(pager.common_prefixes)};
-  page.objects.reserve(pager.entries.size());
-  for (Pager::Entry& entry : pager.entries) {
-    page.objects.push_back(
-        make_object_info(std::move(entry.key), entry.version, entry.body_size, entry.attributes));
-  }
+  ListPage page{std::move(pager.objects), std::move(pager.common_prefixes)};
   if (pager.truncated) page.next_start_after = pager.last_key;
   return page;
 }
 
 UploadPage make_upload_page(Pager& pager) {
-  UploadPage page{.common_prefixes = std::move(pager.common_prefixes),
-                  .truncated = pager.truncated,
-                  .next_key = pager.last_key,
-                  .next_upload_id = pager.last_upload_id};
-  for (Pager::Entry& entry : pager.entries) {
-    page.uploads.push_back({std::move(entry.key), std::move(entry.upload_id),
-                            get_modified_time(entry.attributes), get_metadata(entry.attributes)});
-  }
-  return page;
+  return {.uploads = std::move(pager.uploads),
+          .common_prefixes = std::move(pager.common_prefixes),
+          .truncated = pager.truncated,
+          .next_key = pager.last_key,
+          .next_upload_id = pager.last_upload_id};
 }
 
 template <class Page>

@@ -42,11 +42,11 @@ class ListingWriter : public XmlWriter {
     for (const ObjectInfo& object : page.objects) {
       open_element(element);
       add_key("Key", object.key);
-      if (element == "Version") add_element("VersionId", "null").add_flag("IsLatest", true);
-      add_element("LastModified", format_iso_time(object.modified_time));
-      add_element("ETag", get_etag(object));
-      add_number("Size", object.size);
-      add_element("StorageClass", "STANDARD");
+      if (element == "Version") add_markup("<VersionId>null</VersionId><IsLatest>true</IsLatest>");
+      add_markup("<LastModified>").add_text(format_iso_time(object.modified_time));
+      add_markup("</LastModified><ETag>").add_text(get_etag(object));
+      add_markup("</ETag><Size>").add_text(fmt::format_int(object.size).c_str());
+      add_markup("</Size><StorageClass>STANDARD</StorageClass>");
       if (has_owner) add_owner_element(*this, "Owner");
       close_element();
     }

@@ -1,6 +1,7 @@
 #include "gateway/xml.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <pugixml.hpp>
 
@@ -8,6 +9,14 @@
 
 namespace picket::gateway {
 namespace {
+
+constexpr auto kIsSpecial = [] {
+  std::array<bool, 256> table{};
+  for (size_t byte = 0; byte < table.size(); ++byte) {
+    table[byte] = byte < ' ' || byte == '&' || byte == '<' || byte == '>';
+  }
+  return table;
+}();
 
 // pugixml ends a text at a NUL character, which would turn one key into another.
 void check_characters(std::string_view document) {
@@ -112,9 +121,7 @@ XmlWriter& XmlWriter::close_element() {
 }
 
 XmlWriter& XmlWriter::add_text(std::string_view text) {
-  const auto is_special = [](unsigned char byte) {
-    return byte < ' ' || byte == '&' || byte == '<' || byte == '>';
-  };
+  const auto is_special = [](unsigned char byte) { return kIsSpecial[byte]; };
   while (true) {
     const auto* special = std::ranges::find_if(text, is_special);
     document_.append(text.data(), special - text.begin());

@@ -40,6 +40,12 @@ class XmlWriter {
   XmlWriter& add_element(std::string_view name, std::string_view text);
   XmlWriter& add_number(std::string_view name, uint64_t value);
   XmlWriter& add_flag(std::string_view name, bool value);
+  // For the fixed parts of long listings. It is not escaped, so it takes only a literal.
+  template <size_t kSize>
+  XmlWriter& add_markup(const char (&markup)[kSize]) {
+    document_.append(markup, kSize - 1);
+    return *this;
+  }
   void reserve_bytes(size_t byte_count) { document_.reserve(byte_count); }
   // Closes the open elements.
   std::string finish_document();

@@ -159,7 +159,7 @@ def print_summary(
                 values = [getattr(run, column) for run in system_runs]
                 worst = min(values) if column == "ops_per_s" else max(values)
                 cell = f"{format_number(statistics.median(values))} ({format_number(worst)})"
-                line += f"{cell:>{20 if column == 'ops_per_s' else 15}}"
+                line += f"{cell:>{20 if column == 'ops_per_s' else 17}}"
             print(line)
         for figure in list_figures(cases[name], runs):
             print(figure.format_line())
