@@ -87,3 +87,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps rejecting connections. Its log names the peers."
+      - alert: PicketGatewayErrors
+        expr: rate(picket_gateway_server_errors_total[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers S3 requests with server errors."
+      - alert: PicketGatewayKeysStale
+        expr: picket_gateway_access_key_age_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the monitors, and misses revoked keys."

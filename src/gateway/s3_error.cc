@@ -3,7 +3,7 @@
 namespace picket::gateway {
 namespace {
 
-const ErrorKind& get_error_kind(StatusCode code, const ErrorKind& not_found) {
+ErrorKind get_error_kind(StatusCode code, const ErrorKind& not_found) {
   switch (code) {
     case StatusCode::kNotFound:
       return not_found;

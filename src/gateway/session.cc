@@ -21,7 +21,11 @@ void RequestCounters::count_request(const Route* route, const Exchange& exchange
 }
 
 void RequestCounters::collect_metrics(MetricSink& sink) const {
+  uint64_t server_error_count = 0;
   for (const auto& [key, total] : totals_) {
+    if (key.second >= kInternalError.status && key.second != kNotImplemented.status) {
+      server_error_count += total.count;
+    }
     const std::string labels = fmt::format(R"(operation="{}",status="{}")",
                                            key.first ? key.first->name : "Unknown", key.second);
     sink.add_counter("gateway_requests_total", "Answered S3 requests.",
@@ -29,6 +33,8 @@ void RequestCounters::collect_metrics(MetricSink& sink) const {
     sink.add_counter("gateway_request_seconds_total", "Time from first to last byte of requests.",
                      std::chrono::duration<double>(total.duration).count(), labels);
   }
+  sink.add_counter("gateway_server_errors_total", "Answers with status 500, 503 or 507.",
+                   static_cast<double>(server_error_count), {});
   sink.add_counter("gateway_broken_requests_total", "Requests whose response was cut off.",
                    static_cast<double>(broken_count_), {});
   sink.add_counter("gateway_received_bytes_total", "Bytes of request bodies.",

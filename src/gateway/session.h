@@ -1,7 +1,6 @@
 // Serves the requests of one connection, one after another.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 
