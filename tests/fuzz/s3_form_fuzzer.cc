@@ -27,7 +27,7 @@ std::optional<std::string> parse_in_steps(std::string_view body, size_t step) {
 void check_bytes(const std::string& bytes) {
   const std::string part = "--b\r\nContent-Disposition: form-data; name=";
   const std::string file = part + "file\r\n\r\n" + bytes + "\r\n--b--";
-  for (const std::string& body : {bytes, part + bytes + "\r\n" + file}) {
+  for (const std::string& body : {bytes, fmt::format("{}{}\r\n{}", part, bytes, file)}) {
     PICKET_CHECK(parse_in_steps(body, 1) == parse_in_steps(body, body.size()));
   }
   PICKET_CHECK(parse_in_steps(file, 3) == bytes.substr(0, bytes.find("\r\n--b")));

@@ -39,8 +39,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       "AWS4-HMAC-SHA256 Credential=id/20300131/any/s3/aws4_request,"
       "SignedHeaders=host;x-amz-date,Signature=0";
   for (const std::string& header :
-       {bytes, "PUT /" + bytes + signed_lines + "\r\n\r\n",
-        "PUT /a/b" + signed_lines + bytes + "\r\n\r\n",
+       {bytes, fmt::format("PUT /{}{}\r\n\r\n", bytes, signed_lines),
+        fmt::format("PUT /a/b{}{}\r\n\r\n", signed_lines, bytes),
         "GET /a?Signature=0&Expires=9999999999&" + bytes + " HTTP/1.1\r\n\r\n"}) {
     try {
       picket::gateway::check_request(header);
