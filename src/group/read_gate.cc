@@ -1,5 +1,6 @@
 #include "group/read_gate.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace picket {
@@ -16,25 +17,26 @@ uint64_t ReadGate::find_uncommitted_write(std::string_view key) const {
   return slot == nullptr ? 0 : slot->entry.object().sequence();
 }
 
-bool ReadGate::is_interval_confirmed(TimePoint arrival_stamp) const {
+bool ReadGate::is_interval_confirmed(TimePoint arrival_stamp, Epoch quorum_epoch) const {
   const ReplicaContext& context = replica_.get_context();
   const GroupRecord& record = replica_.get_record();
+  const Epoch epoch = std::max(record.interval_epoch, quorum_epoch);
   return PICKET_WEAKENED("read_without_lease") || has_quorum(record, [&](Member member) {
-           return member == context.self ||
-                  context.leases.has_grant(member, record.interval_epoch, arrival_stamp);
+           return member == context.self || context.leases.has_grant(member, epoch, arrival_stamp);
          });
 }
 
 bool ReadGate::is_key_readable(std::string_view key, TimePoint arrival_stamp) const {
-  return find_uncommitted_write(key) == 0 && is_interval_confirmed(arrival_stamp);
+  return find_uncommitted_write(key) == 0 && is_interval_confirmed(arrival_stamp, {});
 }
 
 void ReadGate::wait_for_key(std::string_view key, TimePoint arrival_stamp, Done done) {
   add_waiter({arrival_stamp, find_uncommitted_write(key), 0, std::move(done)});
 }
 
-void ReadGate::wait_for_index(TimePoint arrival_stamp, Done done) {
-  add_waiter({arrival_stamp, 0, replica_.get_log().get_last_sequence(), std::move(done)});
+void ReadGate::wait_for_index(TimePoint arrival_stamp, Epoch quorum_epoch, Done done) {
+  add_waiter(
+      {arrival_stamp, 0, replica_.get_log().get_last_sequence(), std::move(done), quorum_epoch});
 }
 
 bool ReadGate::is_ready(const Waiter& waiter) const {
@@ -45,7 +47,7 @@ bool ReadGate::is_ready(const Waiter& waiter) const {
 
 void ReadGate::add_waiter(Waiter waiter) {
   ReplicaContext& context = replica_.get_context();
-  waiter.is_confirmed = is_interval_confirmed(waiter.arrival_stamp);
+  waiter.is_confirmed = is_interval_confirmed(waiter.arrival_stamp, waiter.quorum_epoch);
   if (is_ready(waiter)) {
     waiter.done(true);
     return;
@@ -68,10 +70,12 @@ void ReadGate::release_reads() {
   if (waiters_.empty()) return;
   const TimePoint now = replica_.get_time();
   bool needs_grant = false;
+  bool is_lease_missing = false;
   for (Waiter& waiter : std::exchange(waiters_, {})) {
-    // Waiters are in order of arrival: grants that fail one fail all later ones.
-    if (!waiter.is_confirmed && !needs_grant) {
-      waiter.is_confirmed = is_interval_confirmed(waiter.arrival_stamp);
+    // Waiters are in order of arrival: grants that are too old for one are for all later ones.
+    if (!waiter.is_confirmed && !is_lease_missing) {
+      waiter.is_confirmed = is_interval_confirmed(waiter.arrival_stamp, waiter.quorum_epoch);
+      is_lease_missing = !waiter.is_confirmed && waiter.quorum_epoch == Epoch{};
     }
     if (is_ready(waiter) || now - waiter.arrival_stamp > kMaxWait) {
       waiter.done(is_ready(waiter));

@@ -23,8 +23,9 @@ class ReadGate {
 
   [[nodiscard]] bool is_key_readable(std::string_view key, TimePoint arrival_stamp) const;
   void wait_for_key(std::string_view key, TimePoint arrival_stamp, Done done);
-  // Waits until the index reflects every write that is in the log now. May call back at once.
-  void wait_for_index(TimePoint arrival_stamp, Done done);
+  // Waits until the index reflects every write that is in the log now, and a quorum has applied the
+  // map of `quorum_epoch`. May call back at once.
+  void wait_for_index(TimePoint arrival_stamp, Epoch quorum_epoch, Done done);
 
   // Call when the log, the grants or the time has advanced.
   void release_reads();
@@ -36,11 +37,12 @@ class ReadGate {
     uint64_t commit_sequence = 0;
     uint64_t applied_sequence = 0;
     Done done;
+    Epoch quorum_epoch{};
     bool is_confirmed = false;
   };
 
   [[nodiscard]] uint64_t find_uncommitted_write(std::string_view key) const;
-  [[nodiscard]] bool is_interval_confirmed(TimePoint arrival_stamp) const;
+  [[nodiscard]] bool is_interval_confirmed(TimePoint arrival_stamp, Epoch quorum_epoch) const;
   [[nodiscard]] bool is_ready(const Waiter& waiter) const;
   void add_waiter(Waiter waiter);
 

@@ -107,8 +107,8 @@ void ReadHandler::send_object(const Read& read, const proto::ObjectRecord& recor
   }
 }
 
-// Every primary sees a bucket marked before the bucket is removed. From then on, absence here
-// proves nothing: the name may already belong to a new bucket.
+// Every primary, and one of its backups, sees a bucket marked before the bucket is removed. From
+// then on, absence here proves nothing: the name may already belong to a new bucket.
 void ReadHandler::send_absence(const Read& read, Version delete_version) {
   proto::ClientReply& reply = context_.clients.begin_reply(
       read.is_bucket_deleting ? proto::REPLY_UNAVAILABLE : proto::REPLY_NOT_FOUND,
@@ -140,7 +140,7 @@ void ReadHandler::read_body(const ClientCall& call, const proto::ReadRequest& re
 }
 
 void ReadHandler::list_objects(const ClientCall& call, const proto::ListRequest& request,
-                               std::vector<GroupId> groups) {
+                               std::vector<GroupId> groups, Epoch mark_epoch) {
   ++pending_count_;
   const auto listing = std::make_shared<Listing>(
       call, ScanRequest{std::move(groups), request.prefix(), request.start_after(), request.limit(),
@@ -150,7 +150,7 @@ void ReadHandler::list_objects(const ClientCall& call, const proto::ListRequest&
     listing->replica_tokens.push_back(group.get_replica().get_lifetime().get_token());
     ++listing->pending_count;
     group.get_primary()->get_reads().wait_for_index(
-        call.arrival_stamp,
+        call.arrival_stamp, mark_epoch,
         [this, listing](bool is_ready) { on_group_listable(listing, is_ready); });
   }
   on_group_listable(listing, true);

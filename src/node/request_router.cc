@@ -131,10 +131,14 @@ bool RequestRouter::route_listing(const ClientCall& call, const proto::ClientReq
   const Epoch stamp{request.map_epoch()};
   if (stamp > context_.map.epoch) return false;
   const std::string& prefix = request.list().prefix();
-  if (prefix.size() >= kStorageKeyPrefixBytes && get_key_space(prefix) == KeySpace::kObject &&
-      find_bucket(prefix) == nullptr) {
-    context_.clients.send_status(call, proto::REPLY_NO_BUCKET);
-    return true;
+  Epoch mark_epoch{};
+  if (prefix.size() >= kStorageKeyPrefixBytes && get_key_space(prefix) == KeySpace::kObject) {
+    const BucketRecord* bucket = find_bucket(prefix);
+    if (bucket == nullptr) {
+      context_.clients.send_status(call, proto::REPLY_NO_BUCKET);
+      return true;
+    }
+    mark_epoch = bucket->mark_epoch;
   }
   std::set<GroupId> groups;
   for (const uint32_t number : request.list().groups()) {
@@ -148,7 +152,7 @@ bool RequestRouter::route_listing(const ClientCall& call, const proto::ClientReq
     }
     groups.insert(id);
   }
-  reads_.list_objects(call, request.list(), {groups.begin(), groups.end()});
+  reads_.list_objects(call, request.list(), {groups.begin(), groups.end()}, mark_epoch);
   return true;
 }
 

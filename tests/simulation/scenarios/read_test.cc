@@ -1,5 +1,6 @@
 // Leases, quorum reads and hedged reads (S9 to S11).
 #include "simulation/scenarios/scenario.h"
+#include "unit/client/simulated_calls.h"
 
 namespace picket::sim {
 namespace {
@@ -144,6 +145,38 @@ TEST_F(Reads, HedgedReadDoesNotCombineAnswersOfDifferentIntervals) {
   get_network().release_held_messages();
   EXPECT_FALSE(is_answered(reader->wait_for(read)));
   EXPECT_GT(c_replies, 0);
+}
+
+TEST_F(Reads, BackupsThatMissedTheDeletionOfABucketReportNoAbsenceInItsSuccessor) {
+  start_cluster();
+  BucketCalls current{cluster->get_world(), client->get_core(), "videos"};
+  const auto run_bucket_call = [&](auto method) {
+    return run_call<Status>(current.world,
+                            [&](auto done) { (current.core.*method)(current.bucket, done); });
+  };
+  ASSERT_TRUE(run_bucket_call(&Client::create_bucket).ok());
+  SimulatedClient& reader = add_client();
+  BucketCalls stale{cluster->get_world(), reader.get_core(), "videos"};
+  ASSERT_EQ(stale.get("key").status().code(), StatusCode::kNotFound);
+  run_for(1s);
+
+  // B, C and the reader get no new map for 4 s, and the reader does not reach P.
+  drop_messages({.condition = [&, end_time = get_time() + 4s](const MessageView& message) {
+    const Endpoint& reader_endpoint = reader.get_process().get_identity();
+    const bool is_stale = message.receiver == b->get_endpoint() ||
+                          message.receiver == c->get_endpoint() ||
+                          message.receiver == reader_endpoint;
+    return get_time() < end_time &&
+           ((is_stale && is_map_update(message)) ||
+            (message.sender == reader_endpoint && message.receiver == p->get_endpoint()));
+  }});
+  ASSERT_TRUE(run_bucket_call(&Client::delete_bucket).ok());
+  ASSERT_TRUE(run_bucket_call(&Client::create_bucket).ok());
+  ASSERT_TRUE(current.put("key", "new").ok());
+  EXPECT_EQ(stale.get("key").status().code(), StatusCode::kOk);
+
+  clear_message_rules();
+  ASSERT_TRUE(current.remove("key").ok());
 }
 
 }  // namespace
