@@ -72,10 +72,12 @@ proto::ReplyStatus WriteHandler::check_write(const proto::WriteRequest& request)
   const TimePoint now = replica_.get_time();
   const TimePoint deadline{Duration(request.deadline_ns())};
   if (!PICKET_WEAKENED("ignore_write_deadline")) {
-    if (BootId{request.boot_id()} != context.boot_id || now > deadline) {
+    // A deadline is too far ahead if this host's clock has stopped since the client sampled it. The
+    // reply carries a new reading.
+    if (BootId{request.boot_id()} != context.boot_id || now > deadline ||
+        deadline > now + kMaxRequestTimeout) {
       return proto::REPLY_DEADLINE_EXCEEDED;
     }
-    if (deadline > now + kMaxRequestTimeout) return proto::REPLY_INVALID;
   }
   const auto is_up = [&](Member member) { return is_member_up(context.map, member); };
   if (record.members.size() < 2 || !is_up(context.self) || !has_quorum(record, is_up)) {
@@ -113,6 +115,7 @@ bool WriteHandler::has_space(uint64_t size_bytes) const {
 
 void WriteHandler::start_lookup(const std::shared_ptr<Lookup>& lookup) {
   ++lookup_count_;
+  replica_.get_context().uncommitted_bytes += lookup->body.size();
   lookup->applied_sequence = replica_.get_log().get_applied_sequence();
   lookup->pending_count = lookup->request.consumed_key().empty() ? 1 : 2;
   const auto read_version = [&](const std::string& key, std::optional<Version> Lookup::* field) {
@@ -127,6 +130,7 @@ void WriteHandler::start_lookup(const std::shared_ptr<Lookup>& lookup) {
             (*lookup).*field = get_version(*record);
           }
           if (--lookup->pending_count != 0) return;
+          context.uncommitted_bytes -= lookup->body.size();
           if (token.expired()) {
             context.clients.send_status(lookup->call, proto::REPLY_UNAVAILABLE);
           } else {

@@ -26,8 +26,8 @@ void RequestRouter::on_request(const Endpoint& client, const proto::ClientReques
       held_bytes_ > settings_.group.write_queue_bytes) {
     return context_.clients.send_status(call, proto::REPLY_OVERLOADED);
   }
-  held_bytes_ += body.size();
-  held_.push_back({call, request, body});
+  held_.push_back({call, request, body, request.SpaceUsedLong() + body.size()});
+  held_bytes_ += held_.back().size_bytes;
 }
 
 void RequestRouter::schedule_retry() {
@@ -44,7 +44,7 @@ void RequestRouter::retry_requests() {
     if (now - held.call.arrival_stamp > kMaxHoldTime) {
       context_.clients.send_status(held.call, proto::REPLY_UNAVAILABLE, "the group is not active");
     } else {
-      held_bytes_ += held.body.size();
+      held_bytes_ += held.size_bytes;
       held_.push_back(std::move(held));
     }
   }

@@ -39,6 +39,7 @@ class RequestRouter {
     ClientCall call;
     proto::ClientRequest request;
     Buffer body;
+    size_t size_bytes = 0;
   };
 
   // Each returns false if the request must wait.
