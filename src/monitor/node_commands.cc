@@ -131,6 +131,21 @@ std::optional<Member> find_best_survivor(const ClusterView& view, GroupId group)
   return best;
 }
 
+// A node that once booted without its disk mounted is retired, but its disk may be back since.
+std::optional<Member> find_returned_disk(const ClusterView& view, const GroupRecord& record) {
+  std::optional<Member> best;
+  uint64_t best_object_count = 0;
+  for (const Member& member : record.members) {
+    const NodeRecord& node = view.get_map().get_node(member.node);
+    const uint64_t object_count = view.get_node(member.node).disk.object_count();
+    if (node.up && object_count > best_object_count) {
+      best = {member.node, node.incarnation};
+      best_object_count = object_count;
+    }
+  }
+  return best;
+}
+
 std::optional<Member> find_fresh_node(const ClusterView& view) {
   std::optional<Member> best;
   for (const NodeId id : view.get_node_ids()) {
@@ -202,8 +217,16 @@ CommandResult accept_loss(ClusterView& view, uint32_t group_number) {
         StatusCode::kConditionFailed,
         fmt::format("group {} is not lost: a majority of its members is up", group_number));
   }
-  const std::optional<Member> survivor = find_best_survivor(view, group);
-  const std::optional<Member> member = survivor ? survivor : find_fresh_node(view);
+  std::optional<Member> member = find_best_survivor(view, group);
+  std::string_view origin = "from the replica on";
+  if (!member) {
+    member = find_returned_disk(view, old);
+    origin = "from any replica that remains on";
+  }
+  if (!member) {
+    member = find_fresh_node(view);
+    origin = "empty, on";
+  }
   if (!member) return Status(StatusCode::kUnavailable, "no node is up and in");
 
   PICKET_COVER("loss_accepted");
@@ -221,9 +244,8 @@ CommandResult accept_loss(ClusterView& view, uint32_t group_number) {
   keep_others(old.members);
   view.update_group(group, std::move(record), /*restarts_interval=*/true);
   view.request_placement(true);
-  const std::string text =
-      fmt::format("accepted the loss of group {}: it continues {} node {}", group_number,
-                  survivor ? "from the replica on" : "empty, on", to_number(member->node));
+  const std::string text = fmt::format("accepted the loss of group {}: it continues {} node {}",
+                                       group_number, origin, to_number(member->node));
   view.get_draft().add_event(text);
   return make_message_result(text);
 }

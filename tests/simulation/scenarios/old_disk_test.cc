@@ -110,5 +110,31 @@ TEST_F(EmptyDisk, GroupActivatesAndRefillsItWhileThePrimaryRestarts) {
   expect_values(values);
 }
 
+TEST_F(EmptyDisk, AcceptedLossContinuesFromADiskThatWasOnlyUnmounted) {
+  start_cluster({.node_racks = {0, 1, 2, 3}});
+  const std::map<std::string, Value> values = put_objects("key", 10);
+  run_for(3s);
+  std::map<NodeServer*, ServerImage> images;
+  for (NodeServer* node : {p, b, c}) {
+    node->kill();
+    images[node] = node->save_image();
+    node->wipe_disk();
+    node->start();
+  }
+  run_for(3s);
+  for (NodeServer* node : {p, b, c}) {
+    node->restore_image(images[node]);
+    node->start();
+  }
+  run_for(3s);
+  ASSERT_FALSE(cluster->is_active(kGroup));
+
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_group(to_number(kGroup));
+  ASSERT_TRUE(client->run_command(request).ok());
+  wait_until_clean();
+  expect_values(values);
+}
+
 }  // namespace
 }  // namespace picket::sim
