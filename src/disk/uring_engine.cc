@@ -1,5 +1,5 @@
-// The IoEngine on io_uring. All requests of one loop iteration share one system call, and a read
-// that hits the page cache completes within it.
+// The IoEngine on io_uring. All requests of one loop iteration share one system call, and a small
+// read that hits the page cache completes within it.
 #include <liburing.h>
 #include <sys/uio.h>
 
@@ -16,6 +16,9 @@ namespace {
 constexpr unsigned kRingSize = 256;
 // Leaves room in the ring, so that slow reads never delay a write.
 constexpr unsigned kReadLimit = 192;
+// A read that hits the page cache is copied within io_uring_submit(), on the loop. kReadLimit
+// bodies of 4 MiB would delay a heartbeat, so reads from this size on go to a kernel worker.
+constexpr unsigned kLargeReadBytes = 512 << 10;
 constexpr Duration kSubmitRetryDelay = std::chrono::milliseconds(1);
 
 class UringEngine final : public IoEngine {
@@ -115,6 +118,7 @@ void UringEngine::prepare_requests(RequestQueue& requests, unsigned in_flight_li
       if (!inline_writes_) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     } else {
       io_uring_prep_read(entry, request->descriptor, request->bytes.data(), size, request->offset);
+      if (size >= kLargeReadBytes) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
     }
     io_uring_sqe_set_data(entry, request);
   }
