@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint32_t kPageTimeoutFactor = 5;  // A multiple of retransmit_timeout.
 constexpr uint32_t kMaxPageAttemptCount = 5;
+constexpr uint64_t kSequenceLimit = uint64_t{1} << 62;  // Arithmetic below it cannot overflow.
 
 bool is_valid_record(const proto::ObjectRecord& record) {
   return is_valid_storage_key(record.key()) && record.size() <= kMaxBodyBytes &&
@@ -25,6 +26,11 @@ bool is_valid_entry(const proto::LogEntry& entry) {
   if (!entry.consumed_key().empty() || !proto::EntryType_IsValid(entry.type())) return false;
   return entry.type() == proto::ENTRY_DELETE ? is_valid_record(entry.object())
                                              : entry.object().key().empty();
+}
+
+bool is_valid_page(const proto::SnapshotPage& page, Epoch interval_epoch) {
+  return Epoch{page.base().epoch()} <= interval_epoch && page.base().sequence() < kSequenceLimit &&
+         std::ranges::all_of(page.records(), is_valid_record);
 }
 
 bool expects_body(const proto::Append& append, const proto::LogEntry& entry) {
@@ -83,6 +89,8 @@ LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
     }
     if (!group_log.contains(get_version(entry.object()))) {
       if (sequence < group_log.get_commit_sequence()) return Outcome::kMismatch;
+      // No correct source contradicts an entry that it sent in this interval.
+      if (sequence < matched_sequence_) return Outcome::kDropped;
       // The source sends this entry again, without its body once it is committed.
       if (body && is_queue_full) {
         PICKET_COVER("body_refused_by_slow_replica");
@@ -134,7 +142,7 @@ void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
   if (page.page_index() == 0) transfer_->base = page.base();
   // The base differs if a delayed first request made the source open the snapshot again.
   if (get_version(page.base()) != get_version(transfer_->base) ||
-      !std::ranges::all_of(page.records(), is_valid_record)) {
+      !is_valid_page(page, replica_.get_record().interval_epoch)) {
     transfer_.reset();
     return;
   }

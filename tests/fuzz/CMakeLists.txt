@@ -3,7 +3,7 @@
 option(PICKET_LIBFUZZER "Link the fuzz targets with libFuzzer (needs clang)" OFF)
 
 file(GLOB library_lists ${PROJECT_SOURCE_DIR}/src/*/CMakeLists.txt)
-set(libraries $<TARGET_NAME_IF_EXISTS:picket_test_support>)
+set(libraries picket_test_support picket_simulated_cluster)
 foreach(library_list ${library_lists})
   string(REGEX REPLACE ".*/([^/]+)/CMakeLists.txt" "picket_\\1" library ${library_list})
   if(NOT library MATCHES "^picket_(cli|local|server)$")
