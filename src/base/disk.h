@@ -19,6 +19,10 @@ namespace picket {
 // Offsets and lengths of writes are multiples of this.
 inline constexpr size_t kDiskBlockBytes = 4096;
 
+constexpr uint64_t round_up_to_block(uint64_t size) {
+  return (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
+}
+
 struct FileInfo {
   std::string name;
   uint64_t size = 0;

@@ -1,9 +1,9 @@
 #include "base/storage_key.h"
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
+#include "base/numbers.h"
 
 namespace picket {
 namespace {
@@ -11,16 +11,6 @@ namespace {
 constexpr size_t kReclaimKeyBytes = kStorageKeyPrefixBytes + 16;
 constexpr size_t kNameHashBytes = 3;
 constexpr size_t kNameHashBits = 8 * kNameHashBytes;
-
-void append_number(std::string& key, uint64_t number) {
-  key.resize(key.size() + sizeof(number));
-  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(&key[key.size() - sizeof(number)]),
-                               number);
-}
-
-uint64_t read_prefix_number(std::string_view storage_key) {
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&storage_key[1]));
-}
 
 }  // namespace
 
@@ -65,12 +55,12 @@ bool is_valid_storage_key(std::string_view storage_key) {
 KeySpace get_key_space(std::string_view storage_key) { return KeySpace{storage_key.front()}; }
 
 BucketId get_bucket_id(std::string_view storage_key) {
-  return BucketId{read_prefix_number(storage_key)};
+  return BucketId{read_number(storage_key.substr(1))};
 }
 
 uint64_t get_placement_hash(std::string_view storage_key) {
   const KeySpace space = get_key_space(storage_key);
-  if (space == KeySpace::kReclaim) return read_prefix_number(storage_key);
+  if (space == KeySpace::kReclaim) return read_number(storage_key.substr(1));
   if (space == KeySpace::kUpload) storage_key.remove_suffix(kUploadIdBytes);
   return compute_checksum(storage_key.substr(kStorageKeyPrefixBytes - kNameHashBytes));
 }

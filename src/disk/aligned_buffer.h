@@ -11,10 +11,6 @@
 
 namespace picket {
 
-constexpr uint64_t round_up_to_block(uint64_t size) {
-  return (size + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
-}
-
 // The content is not initialized.
 inline std::shared_ptr<char> allocate_aligned(size_t size) {
   constexpr std::align_val_t kAlignment{kDiskBlockBytes};

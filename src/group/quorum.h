@@ -11,6 +11,7 @@
 
 #include "base/test_hooks.h"
 #include "map/cluster_map.h"
+#include "map/members.h"
 
 namespace picket {
 
@@ -18,19 +19,10 @@ inline std::span<const Member> get_members(const GroupRecord& record) {
   return {record.members.data(), record.members.size()};
 }
 
-inline bool contains_member(std::span<const Member> members, Member member) {
-  return std::ranges::find(members, member) != members.end();
-}
-
 // Each of these lists a member once, and includes the previous one's result.
 std::vector<Member> list_voters(const GroupRecord& record);    // `members` and `next_members`.
 std::vector<Member> list_replicas(const GroupRecord& record);  // With the learners.
 std::vector<Member> list_holders(const GroupRecord& record);   // With the former members.
-
-// Whether the map says that the member's process can be reached.
-inline bool is_member_up(const ClusterMap& map, Member member) {
-  return !map.is_retired(member) && map.get_node(member.node).up;
-}
 
 // Returns the highest value that a majority of `members`, and of `next_members` if set, has
 // reached.

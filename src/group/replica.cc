@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "base/numbers.h"
 
 namespace picket {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 // stays although every replica has it.
 constexpr uint64_t kPinnedRetentionFactor = 16;
 constexpr uint64_t kMinimumRetentionDivisor = 256;
-
-uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 }  // namespace
 

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "map/members.h"
 #include "map/placement.h"
 #include "monitor/draft.h"
 #include "monitor/monitor_settings.h"
@@ -79,16 +80,6 @@ struct GroupObservation {
   bool is_dirty = false;
 };
 
-template <class List>
-bool contains_node(const List& list, NodeId node) {
-  return std::ranges::find(list, node, &Member::node) != list.end();
-}
-
-template <class List>
-bool contains_member(const List& list, Member member) {
-  return std::ranges::find(list, member) != list.end();
-}
-
 class ClusterView {
  public:
   ClusterView(Runtime& runtime, const MonitorSettings& settings, const MonitorState& state);
@@ -143,9 +134,7 @@ class ClusterView {
   [[nodiscard]] bool is_in_maintenance(NodeId node) const {
     return draft_.get_details(node).maintenance_remaining_ms() > 0;
   }
-  [[nodiscard]] bool is_available(Member member) const {
-    return get_map().get_node(member.node).up && !get_map().is_retired(member);
-  }
+  [[nodiscard]] bool is_available(Member member) const { return is_member_up(get_map(), member); }
   template <class List>
   [[nodiscard]] bool has_available_majority(const List& list) const {
     const size_t count =

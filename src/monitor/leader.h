@@ -8,6 +8,7 @@
 #include <memory>
 #include <set>
 
+#include "base/lifetime.h"
 #include "monitor/admin_commands.h"
 #include "monitor/failure_detector.h"
 #include "monitor/map_publisher.h"
@@ -109,7 +110,7 @@ class Leader {
   proto::ClusterStatus status_;
   std::optional<TimePoint> status_time_;
   // Expires with this object, for callbacks that the log holds.
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace picket

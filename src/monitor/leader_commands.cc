@@ -149,7 +149,7 @@ void Leader::change_monitor(const Endpoint& sender, const proto::CommandRequest&
                                                                   change.id(), change.address());
   context_.log.change_monitor(
       change.id(), change.address(),
-      [this, &runtime = runtime_, lifetime = std::weak_ptr(lifetime_), sender, id,
+      [this, &runtime = runtime_, lifetime = lifetime_.get_token(), sender, id,
        text](const Status& status) {
         const proto::CommandReply reply =
             encode_reply(id, status.ok() ? CommandResult(make_message_result(text)) : status);

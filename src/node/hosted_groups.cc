@@ -30,11 +30,9 @@ void HostedGroups::add_group(RecoveredGroup recovered) {
 // Any incarnation counts: the disk of a retired member may have returned with the last copy.
 bool HostedGroups::is_holder(GroupId id) const {
   const GroupRecord& record = context_.map.get_group(id);
-  const auto contains_node = [this](std::span<const Member> members) {
-    return std::ranges::find(members, context_.self.node, &Member::node) != members.end();
-  };
-  return contains_node(get_members(record)) || contains_node(record.next_members) ||
-         contains_node(record.learners) || contains_node(record.former_members);
+  const NodeId self = context_.self.node;
+  return contains_node(record.members, self) || contains_node(record.next_members, self) ||
+         contains_node(record.learners, self) || contains_node(record.former_members, self);
 }
 
 void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
@@ -49,7 +47,7 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
     // Watching is mutual whatever the incarnation: a node that replaces a retired member is accused
     // by that member's peers until they hear from it.
     const std::vector<Member> replicas = list_replicas(context_.map.get_group(id));
-    if (std::ranges::find(replicas, context_.self.node, &Member::node) == replicas.end()) continue;
+    if (!contains_node(replicas, context_.self.node)) continue;
     for (const Member member : replicas) {
       if (member.node != context_.self.node &&
           context_.map.get_node(member.node).incarnation != 0) {

@@ -17,10 +17,6 @@ inline constexpr uint64_t kNoLogId = 0;
 
 std::string make_log_file_name(uint64_t log_id);
 
-constexpr uint64_t round_up_to_block(uint64_t byte_count) {
-  return (byte_count + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
-}
-
 // The state of the files, as opposed to that of the protocol.
 struct DirectoryState {
   uint64_t position = 0;

@@ -81,16 +81,13 @@ std::string LogWriter::encode_record(proto::RaftRecord& record) const {
 }
 
 Disk::Done LogWriter::continue_with(std::function<void()> next) {
-  return [this, lifetime = std::weak_ptr(lifetime_), next = std::move(next)](const Status& status) {
-    if (lifetime.expired()) {
-      return;
-    }
+  return lifetime_.guard_callback([this, next = std::move(next)](const Status& status) {
     if (status.ok()) {
       next();
     } else {
       on_written_(status);
     }
-  };
+  });
 }
 
 void LogWriter::finish_write() {

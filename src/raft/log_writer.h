@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/disk.h"
+#include "base/lifetime.h"
 #include "raft/log_recovery.h"
 
 namespace picket::raft {
@@ -43,7 +44,7 @@ class LogWriter {
   uint64_t log_id_ = kNoLogId;
   uint64_t log_offset_ = 0;
   uint64_t log_file_bytes_ = 0;
-  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace picket::raft

@@ -6,6 +6,7 @@
 #include <map>
 #include <utility>
 
+#include "base/lifetime.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "proto/envelope.pb.h"
@@ -142,11 +143,7 @@ class RaftLog final : public ReplicatedLog {
   }
 
   void defer(std::function<void()> callback) {
-    runtime_.defer([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)] {
-      if (!lifetime.expired()) {
-        callback();
-      }
-    });
+    runtime_.defer(lifetime_.guard_callback(std::move(callback)));
   }
 
   void defer_output() {
@@ -315,7 +312,7 @@ class RaftLog final : public ReplicatedLog {
   TimePoint timer_deadline_;
   bool is_output_deferred_ = false;
   bool is_stopped_ = false;
-  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace

@@ -1,23 +1,10 @@
 #include "store/index_rows.h"
 
 #include <algorithm>
-#include <array>
-#include <boost/endian/conversion.hpp>
+
+#include "base/numbers.h"
 
 namespace picket {
-namespace {
-
-void append_number(std::string& key, uint64_t number) {
-  std::array<unsigned char, sizeof(number)> bytes{};
-  boost::endian::store_big_u64(bytes.data(), number);
-  key.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-}
-
-uint64_t read_number(std::string_view bytes) {
-  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(bytes.data()));
-}
-
-}  // namespace
 
 std::string make_prefix_end(std::string prefix) {
   while (prefix.back() == '\xff') prefix.pop_back();

@@ -34,10 +34,6 @@ struct SegmentName {
 std::string format_segment_name(SegmentName name);
 std::optional<SegmentName> parse_segment_name(std::string_view file_name);
 
-constexpr uint64_t round_up_to_block(uint64_t bytes) {
-  return (bytes + kDiskBlockBytes - 1) / kDiskBlockBytes * kDiskBlockBytes;
-}
-
 // The space that a live body takes, with an estimate of its metadata.
 constexpr uint64_t get_live_bytes(size_t key_bytes, uint64_t body_bytes) {
   return key_bytes + body_bytes + 48;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -10,10 +11,6 @@ namespace {
 
 constexpr uint64_t kSmallestSegmentBytes = 4 * kDiskBlockBytes;
 constexpr uint64_t kLargestSegmentBytes = uint64_t{2} << 30;
-
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 uint64_t round_down_to_block(uint64_t bytes) { return bytes - (bytes % kDiskBlockBytes); }
 
