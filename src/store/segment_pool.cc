@@ -186,7 +186,8 @@ uint64_t SegmentPool::get_spare_target() const {
 // A checkpoint releases many files at once. Keeping them saves the creation of as many.
 uint64_t SegmentPool::get_spare_limit() const {
   if (disk_space_.free_bytes < get_index_reserve()) return get_spare_target();
-  return std::max(get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()));
+  return std::max({get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()),
+                   std::min(recent_write_bytes_ / 2, 3 * context_.settings.checkpoint_bytes)});
 }
 
 // The index needs free space in the file system to flush and to rewrite its files.
@@ -252,8 +253,9 @@ void SegmentPool::maintain_files() {
 void SegmentPool::dispose_of_file(const FileInfo& file) {
   const uint64_t size = get_segment_size();
   // Another program could take the space of a file that is removed from a full file system.
-  const bool has_useful_size = (file.size >= size / 2 && file.size <= size * 2) ||
-                               (disk_space_.free_bytes < size && file.size >= size / 8);
+  const bool has_useful_size =
+      (file.size >= size / 2 && file.size <= size * 2) ||
+      (file.size >= size / 8 && (disk_space_.free_bytes < size || recent_write_bytes_ > 4 * size));
   if (!has_useful_size || file.size < required_bytes_ || get_spare_bytes() >= get_spare_limit()) {
     file_bytes_ -= file.size;
     return remove_file(file);
