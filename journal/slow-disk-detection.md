@@ -41,3 +41,11 @@ Not built:
 On noisy hardware the peers set the limit: if the median node's worst sync in 2 s is above 60 ms, a
 tail of 300 ms is not an outlier. That is intended, since the node is then not much worse than the one
 that would replace it.
+
+## A thousand disks make rare events common
+
+With 1,000 nodes on one machine and one disk, 20 healthy nodes were demoted during a rack failure,
+which also cost 12 epochs. A rule such as "two late syncs in 10 s" has a fixed false-positive rate per
+disk, so its errors grow with the cluster. The required count now rises with the share `p` of other disks
+that had an outlier in the window: it is the smallest `k` with `nodes * p^k <= 0.1`. On a quiet cluster
+nothing changes.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "base/test_hooks.h"
 #include "monitor/node_lifecycle.h"
 
@@ -20,6 +22,10 @@ constexpr Duration kSampleOverlap = 1400ms;
 constexpr size_t kOutlierCount = 3;
 constexpr Duration kOutlierWindow = 20s;
 constexpr int kSevereFactor = 2;
+// Where many disks have outliers, it takes more of them, so that at most this many disks are
+// expected to reach the count by chance.
+constexpr double kMaxChanceCount = 0.1;
+constexpr size_t kMaxOutlierCount = 8;
 constexpr Duration kRecentOutlierAge = 4s;
 // The median of fewer operations varies like a maximum, so only the limit for maxima applies.
 constexpr uint32_t kMinMedianOperationCount = 16;
@@ -43,8 +49,9 @@ void SlowDiskDetector::update_nodes() {
   const size_t max_slow_count = std::max<size_t>(
       1, static_cast<size_t>(settings.slow_disk_max_fraction * static_cast<double>(node_count)));
   const Sample thresholds = compute_thresholds();
+  const size_t min_outlier_count = compute_min_outlier_count(node_count);
   for (const NodeId id : view_.get_node_ids()) {
-    const std::string reason = record_outliers(id, thresholds);
+    const std::string reason = record_outliers(id, thresholds, min_outlier_count);
     if (view_.get_map().get_node(id).slow) {
       restore_or_drain_node(id);
     } else if (!reason.empty() && settings.demote_slow_disks && slow_count < max_slow_count) {
@@ -105,7 +112,26 @@ SlowDiskDetector::Sample SlowDiskDetector::compute_thresholds() const {
   return thresholds;
 }
 
-std::string SlowDiskDetector::record_outliers(NodeId id, const Sample& thresholds) {
+// Each further outlier of a healthy disk is taken to be as likely as the first one of its peers.
+size_t SlowDiskDetector::compute_min_outlier_count(size_t node_count) const {
+  const auto affected_count = std::ranges::count_if(view_.get_node_ids(), [&](NodeId id) {
+    const std::deque<Outlier>& outliers = disks_[to_number(id)].outliers;
+    return !view_.get_map().get_node(id).slow && !outliers.empty() &&
+           view_.get_time() - outliers.back().time <= kOutlierWindow;
+  });
+  if (affected_count <= 1) return 1;
+  const double probability =
+      static_cast<double>(affected_count - 1) / static_cast<double>(node_count);
+  size_t count = 1;
+  while (count<kMaxOutlierCount&& static_cast<double>(node_count) * std::pow(probability, count)>
+             kMaxChanceCount) {
+    ++count;
+  }
+  return count;
+}
+
+std::string SlowDiskDetector::record_outliers(NodeId id, const Sample& thresholds,
+                                              size_t min_outlier_count) {
   Disk& disk = disks_[to_number(id)];
   const TimePoint now = view_.get_time();
   // The previous sample: by now, every peer has reported on the same period.
@@ -118,7 +144,7 @@ std::string SlowDiskDetector::record_outliers(NodeId id, const Sample& threshold
   if (!disk.is_outlier) return {};
   if (!was_outlier || now - disk.outliers.back().time >= kSampleOverlap + sample[metric]) {
     disk.outliers.push_back({now});
-    if (disk.outliers.size() > kOutlierCount) disk.outliers.pop_front();
+    if (disk.outliers.size() > kMaxOutlierCount) disk.outliers.pop_front();
   }
   disk.outliers.back().is_severe |= get_excess(metric) >= kSevereFactor;
   const size_t count = std::ranges::count_if(
@@ -126,7 +152,9 @@ std::string SlowDiskDetector::record_outliers(NodeId id, const Sample& threshold
   const size_t severe_count = std::ranges::count_if(disk.outliers, [&](const Outlier& outlier) {
     return outlier.is_severe && now - outlier.time <= kOutlierWindow / 2;
   });
-  if (count < kOutlierCount && severe_count < 2 && sample[metric] < kHangThreshold) return {};
+  const bool is_repeated =
+      (count >= kOutlierCount || severe_count >= 2) && count >= min_outlier_count;
+  if (!is_repeated && sample[metric] < kHangThreshold) return {};
   return fmt::format("its {} took {} ms, and the limit set by its peers is {} ms",
                      kMetricNames[metric], sample[metric] / 1ms, thresholds[metric] / 1ms);
 }

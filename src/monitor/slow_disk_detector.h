@@ -43,8 +43,9 @@ class SlowDiskDetector {
   void record_sample(NodeId node);
   [[nodiscard]] bool is_sampled(NodeId node) const;
   [[nodiscard]] Sample compute_thresholds() const;
+  [[nodiscard]] size_t compute_min_outlier_count(size_t node_count) const;
   // Returns why the disk should be demoted, or an empty string.
-  std::string record_outliers(NodeId node, const Sample& thresholds);
+  std::string record_outliers(NodeId node, const Sample& thresholds, size_t min_outlier_count);
   void demote_node(NodeId node, const std::string& reason);
   void restore_or_drain_node(NodeId node);
 

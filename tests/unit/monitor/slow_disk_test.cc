@@ -100,6 +100,15 @@ TEST_F(SlowDiskTest, DemotesNobodyForOverloadSharedStallsOrOneLateSync) {
   }
 }
 
+TEST_F(SlowDiskTest, DemotesOnlyTheOutlierWhileEveryDiskHasRareLateSyncs) {
+  start_cluster(make_racks(5, 20), 200);
+  for (uint32_t node = 0; node < 100; ++node) add_tail(node, 0.02);
+  world.run_for(1min);
+  EXPECT_EQ(count_slow_nodes(), 0);
+  add_tail(0, 1.26);
+  EXPECT_TRUE(wait_until([&] { return map.nodes[0].slow; }, 30s));
+}
+
 TEST_F(SlowDiskTest, CountsOneLongStallOnce) {
   start_cluster(make_racks(3, 2), 6);
   nodes[0].edit_report = [&, start_time = world.get_time()](proto::NodeReport& report) {
