@@ -116,6 +116,7 @@ void Replica::trim_history(uint64_t replicated_sequence, std::optional<uint64_t>
     sequence = std::min(sequence, std::max(*pinned_sequence, oldest_kept));
   }
   log_.trim(sequence);
+  if (requests_.size() == 0) return;
   const uint64_t expired_sequence = requests_.expire_records(applied, get_time());
   if (expired_sequence != 0) context_.store.trim_requests(group_, expired_sequence);
 }

@@ -52,8 +52,10 @@ void BodyRecovery::on_tick() {
     fetch->request_id = 0;
     continue_fetch(*fetch);
   }
+  if (!std::exchange(needs_count_, false) && missing_count_ == 0) return;
   missing_count_ = 0;
   for (const auto& [id, group] : groups_.get_groups()) {
+    needs_count_ = needs_count_ || group->get_replica().is_installing();
     if (needs_bodies(id)) missing_count_ += context_.store.get_missing_body_count(id);
   }
   if (missing_count_ != 0) start_passes();

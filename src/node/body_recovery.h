@@ -29,6 +29,8 @@ class BodyRecovery {
   void fetch_urgently(GroupId group, const proto::ObjectRecord& record);
   void on_reply(NodeId sender, const proto::BodyReply& reply, std::span<const Buffer> bodies);
   void on_tick();
+  // Call when a group's missing bodies, or this node's role in it, may have changed.
+  void request_count() { needs_count_ = true; }
 
   [[nodiscard]] uint64_t get_missing_count() const { return missing_count_; }
   [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
@@ -68,6 +70,7 @@ class BodyRecovery {
   BackgroundBudget& budget_;
   std::vector<std::unique_ptr<Fetch>> fetches_;
   std::map<GroupId, TimePoint> retry_times_;  // Of groups whose last pass restored nothing.
+  bool needs_count_ = true;
   uint64_t missing_count_ = 0;
   uint64_t recovered_count_ = 0;
   uint64_t recovered_bytes_ = 0;

@@ -24,6 +24,7 @@ class BootedNode {
   void on_map(const MapChange& change);
   void on_leader_change();
   void on_durable() { groups_.on_durable(); }
+  void on_missing_bodies_change() { recovery_.request_count(); }
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,
                        std::span<const Buffer> bodies) {
     peer_router_.on_message(sender, message, bodies);
