@@ -13,9 +13,13 @@ import signal
 import time
 from pathlib import Path
 
+from harness import TIMEOUT_S, wait_until
+
 from .workload import BUCKET
 
 RACK_COUNT = 3
+# The short timeout in client.toml is meant for the workload, not for administrative commands.
+LONG_TIMEOUT = ("--set", "client_request_timeout_ms=30000")
 REVERSE_ACTIONS = {"kill": "restart", "wipe_disk": "restart", "pause": "resume",
                    "partition": "heal", "slow_disk": "restore_disk", "fail_disk": "restore_disk"}
 SCENARIOS = {}
@@ -44,7 +48,7 @@ class Injector:
 
     def run_command(self, *arguments):
         self.record_event(command=arguments)
-        self.cluster.run(*arguments)
+        self.cluster.run(*arguments, *LONG_TIMEOUT)
 
     @contextlib.contextmanager
     def apply(self, action, *targets, **parameters):
@@ -61,9 +65,21 @@ class Injector:
         with self.apply(action, *targets, **parameters):
             self.sleep()
 
+    def hold_until_serving(self, action, *targets, **parameters):
+        """For a fault that every group must tolerate."""
+        with self.apply(action, *targets, **parameters):
+            self.sleep()
+            self.wait_until_serving()
+
+    def wait_until_serving(self):
+        """A listing succeeds only if every group answers."""
+        wait_until(lambda: self.cluster.run("list", f"{BUCKET}/hot/", expected_code=None)
+                   .returncode == 0, "every group serves during the fault")
+        self.wait_for_writes()
+
     def locate_hot_key(self):
         """Returns the members of the busiest key's group as targets, the primary first."""
-        location = self.cluster.run_json("locate", f"{BUCKET}/hot/00")
+        location = self.cluster.run_json("locate", f"{BUCKET}/hot/00", *LONG_TIMEOUT)
         members = sorted(location["members"], key=lambda node: node != location["primary"])
         return [f"node:{node}" for node in members]
 
@@ -76,6 +92,9 @@ class Injector:
     def get_data_directory(self, target):
         role, server_id = target.split(":")
         return Path(self.cluster.get_process(role, int(server_id))["data_dir"])
+
+    def scrub_cluster(self):
+        return self.cluster.run_json("scrub", "--wait", "--timeout", TIMEOUT_S, *LONG_TIMEOUT)
 
     def wait_for_writes(self):
         self.workload.wait_for_writes({"library": 30, "s3": 10})
@@ -102,8 +121,15 @@ class Injector:
                                      f"{target} has booted")
 
     def copy_disk(self, target):
+        def copy_directory():
+            shutil.rmtree(self.output_directory / "copy", ignore_errors=True)
+            # A file disappears if the server was deleting it as it was paused.
+            with contextlib.suppress(shutil.Error):
+                return shutil.copytree(directory, self.output_directory / "copy")
+
+        directory = self.get_data_directory(target)
         with self.apply("pause", target):
-            return shutil.copytree(self.get_data_directory(target), self.output_directory / "copy")
+            return wait_until(copy_directory, f"{directory} is copied")
 
     def restore_disk(self, target, copy):
         with self.apply("kill", target, power_loss=self.choose_flag()):
@@ -113,39 +139,42 @@ class Injector:
 
 @register_scenario
 def kill_primary(injector):
-    injector.hold("kill", injector.locate_hot_key()[0], power_loss=injector.choose_flag())
+    injector.hold_until_serving("kill", injector.locate_hot_key()[0],
+                                power_loss=injector.choose_flag())
 
 
 @register_scenario
 def pause_primary(injector):
-    injector.hold("pause", injector.locate_hot_key()[0])
+    injector.hold_until_serving("pause", injector.locate_hot_key()[0])
 
 
 @register_scenario
 def isolate_primary_from_servers(injector):
     """Clients still reach the deposed primary."""
-    injector.hold("partition", injector.locate_hot_key()[0], peers="servers")
+    injector.hold_until_serving("partition", injector.locate_hot_key()[0], peers="servers")
 
 
 @register_scenario
 def partition_one_way(injector):
     for direction in ("inbound", "outbound"):
-        injector.hold("partition", injector.locate_hot_key()[0], direction=direction,
-                      peers=injector.random.choice(["all", "servers"]))
+        injector.hold_until_serving("partition", injector.locate_hot_key()[0], direction=direction,
+                                    peers=injector.random.choice(["all", "servers"]))
 
 
 @register_scenario
 def isolate_primary_without_failover(injector):
-    """The primary keeps entries that no backup has, and commits them after their timeouts."""
+    """The primary keeps entries that no backup has, while the backups answer hedged reads."""
     primary = injector.locate_hot_key()[0]
     with injector.apply("pause", "monitor:0", "monitor:1"):
-        injector.hold("partition", primary, peers="servers")
+        with injector.apply("partition", primary, peers="servers"):
+            injector.sleep(0.3, 0.6)
+            injector.hold("pause", primary)
         injector.sleep(0.5, 1)
 
 
 @register_scenario
 def partition_rack_with_leader(injector):
-    injector.hold("partition", *injector.choose_racks(1), "monitor:leader")
+    injector.hold_until_serving("partition", *injector.choose_racks(1), "monitor:leader")
 
 
 @register_scenario
@@ -226,18 +255,18 @@ def restore_old_disk_while_backup_lags(injector):
 
 @register_scenario
 def corrupt_disk(injector):
-    """Inverts a few bytes of the largest files, then lets a scrub find what no read has met."""
+    """Inverts a few bytes of half of the files, then lets a scrub find what no read has met."""
     target = injector.locate_hot_key()[0]
     with injector.expect_new_boot(target), injector.apply("kill", target):
         for path in sorted(injector.get_data_directory(target).rglob("*")):
-            if path.is_file() and path.stat().st_size > 1 << 20:
+            if path.is_file() and path.stat().st_size and injector.choose_flag():
                 content = bytearray(path.read_bytes())
                 for _ in range(5):
                     content[injector.random.randrange(len(content))] ^= 0xff
                 path.write_bytes(content)
     injector.wait_for_writes()
     injector.wait_until_repaired()
-    injector.cluster.scrub()
+    injector.scrub_cluster()
 
 
 @register_scenario
@@ -258,8 +287,8 @@ def fail_syncs(injector):
 
 @register_scenario
 def kill_leader_and_primary(injector):
-    injector.hold("kill", "monitor:leader", injector.locate_hot_key()[0],
-                  power_loss=injector.choose_flag())
+    injector.hold_until_serving("kill", "monitor:leader", injector.locate_hot_key()[0],
+                                power_loss=injector.choose_flag())
 
 
 @register_scenario
@@ -273,7 +302,7 @@ def stop_monitor_majority(injector):
 
 @register_scenario
 def lose_monitor_disk(injector):
-    target = f"monitor:{injector.cluster.get_status()['monitor_leader']}"
+    target = f"monitor:{injector.cluster.wait_until_clean()['monitor_leader']}"
     if injector.choose_flag():
         injector.hold("wipe_disk", target)
     else:
@@ -319,12 +348,12 @@ def move_replicas_during_failure(injector):
 @register_scenario
 def add_and_remove_node(injector):
     cluster = injector.cluster
-    old_ids = {node["id"] for node in cluster.get_status()["nodes"]}
+    old_ids = {node["id"] for node in cluster.wait_until_clean()["nodes"]}
     injector.record_event(command="local up with one more node")
     cluster.start(nodes=len(old_ids) + 1)
     injector.hold("kill", injector.locate_hot_key()[0])
     injector.wait_until_repaired()
-    node_id, = {node["id"] for node in cluster.get_status()["nodes"]} - old_ids
+    node_id, = {node["id"] for node in cluster.wait_until_clean()["nodes"]} - old_ids
     injector.run_command("node", "drain", f"node:{node_id}", "--wait")
     injector.inject("remove", f"node:{node_id}")
     cluster.wait_until_down(node_id)
@@ -335,3 +364,51 @@ def add_and_remove_node(injector):
 def restart_gracefully(injector):
     for target in (*injector.choose_racks(1), "monitor:leader", "gateway:1"):
         injector.inject("restart", target, graceful=True)
+
+
+@register_scenario
+def crash_survivors_of_rack_failure(injector):
+    """A crash without a reboot must not make a group wait for its absent member."""
+    absent, *survivors = injector.choose_racks(3)
+    with injector.apply("kill", absent):
+        injector.sleep(0, 2)
+        with injector.apply("kill", *survivors):
+            injector.sleep(0, 1)
+        injector.wait_until_serving()
+
+
+@register_scenario
+def mark_out_and_restore_old_disk(injector):
+    """The disk returns with replicas that have since moved to other nodes."""
+    target = injector.locate_hot_key()[0]
+    injector.run_command("settings", "set", "mark_out_delay_ms=1000")
+    with injector.expect_new_boot(target):
+        copy = injector.copy_disk(target)
+        injector.sleep(0.5, 1)
+        injector.inject("kill", target)
+        injector.cluster.wait_for_status(
+            lambda status: any(f"node:{node['id']}" == target and not node["in"]
+                               for node in status["nodes"]), f"{target} is marked out")
+        injector.run_command("settings", "reset", "mark_out_delay_ms")
+        injector.cluster.wait_until_clean()
+        injector.restore_disk(target, copy)
+
+
+@register_scenario
+def overlap_random_faults(injector):
+    targets = [*injector.locate_hot_key() * 2, "monitor:0", "monitor:1", "monitor:2", "gateway:0"]
+    faults = [("kill", {}), ("kill", {"power_loss": True}), ("pause", {}), ("partition", {}),
+              ("partition", {"peers": "servers"}), ("partition", {"direction": "inbound"}),
+              ("partition", {"direction": "outbound", "peers": "servers"})]
+    active_actions = {}
+    for _ in range(20):
+        target = injector.random.choice(targets)
+        if active_actions and (target in active_actions or len(active_actions) == 3):
+            target = injector.random.choice(list(active_actions))
+            injector.inject(REVERSE_ACTIONS[active_actions.pop(target)], target)
+        else:
+            active_actions[target], parameters = injector.random.choice(faults)
+            injector.inject(active_actions[target], target, **parameters)
+        injector.sleep(0, 0.9)
+    for target, action in active_actions.items():
+        injector.inject(REVERSE_ACTIONS[action], target)

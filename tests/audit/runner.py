@@ -65,8 +65,6 @@ def list_bucket(api, output_directory):
 
 
 def inspect_final_state(cluster, driver, output_directory, check_reclamation):
-    scrub = cluster.scrub()
-    assert scrub["mismatch_count"] == 0, f"the replicas differ: {scrub}"
     library = LibraryApi(driver, cluster.config, {})
     apis = [S3Api(cluster.read_record()["s3"], gateway) for gateway in (0, 1)] + [library] * 6
     try:
@@ -109,6 +107,8 @@ def record_history(cluster, driver, output_directory, seed, scenario_names, outa
         has_stopped = workload.stop()
     assert has_stopped, "a recorder failed"
     injector.wait_until_repaired()
+    scrub = injector.scrub_cluster()
+    assert scrub["mismatch_count"] == 0, f"the replicas differ: {scrub}"
 
 
 def run_audit(output_directory, seed, scenario_names, check_reclamation=False):

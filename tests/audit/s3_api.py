@@ -14,8 +14,10 @@ ERROR_CODES = {
     "NoSuchKey": "not_found", "NoSuchBucket": "no_bucket", "BucketNotEmpty": "not_empty",
     "BucketAlreadyOwnedByYou": "already_exists", "PreconditionFailed": "condition_failed",
     "InvalidRange": "invalid_range", "ConditionalRequestConflict": "unavailable",
-    "NoSuchUpload": "not_found",
+    "NoSuchUpload": "not_found", "ServiceUnavailable": "unavailable", "SlowDown": "overloaded",
+    "InternalError": "unknown",
 }
+HEAD_ERROR_NAMES = {404: "NoSuchKey", 503: "ServiceUnavailable"}
 
 
 class RequestFailure(Exception):
@@ -112,9 +114,8 @@ class S3Api:
         # CompleteMultipartUpload may report an error after the status 200.
         if response.status < 300 and not (method == "POST" and b"<Error>" in body):
             return response, body, is_complete
-        name = find_text(body, "Code") if body else {404: "NoSuchKey"}.get(response.status)
-        is_server_error = response.status >= 500 or response.status == 200
-        code = ERROR_CODES.get(name, "no_answer" if is_server_error else f"http_{response.status}")
+        name = find_text(body, "Code") if body else HEAD_ERROR_NAMES.get(response.status)
+        code = ERROR_CODES.get(name, f"http_{response.status}")
         message = find_text(body, "Message") if body else ""
         raise RequestFailure(code, f"{response.status} {name} {message}")
 

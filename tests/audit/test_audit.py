@@ -1,0 +1,15 @@
+"""The short audit. It waits for conditions only, so a slow machine records fewer operations."""
+
+import shutil
+
+from .runner import run_audit
+
+SCENARIO_NAMES = ("isolate_primary_from_servers", "kill_leader_and_primary", "stop_two_racks",
+                  "fail_gateways", "restore_old_disk_while_backup_lags", "pause_primary",
+                  "cut_all_power_and_lose_disk")
+
+
+def test_promises_hold_under_faults(tmp_path):
+    checker = run_audit(tmp_path, seed=1, scenario_names=SCENARIO_NAMES)
+    assert not checker.violations, "\n".join(map(str, checker.violations[:10]))
+    shutil.rmtree(tmp_path)
