@@ -1,5 +1,5 @@
-// The IoEngine on io_uring. All requests of one loop iteration share one system call, and a small
-// read that hits the page cache completes within it.
+// The IoEngine on io_uring. All requests of one loop iteration share one system call, and a read
+// that hits the page cache completes within it.
 #include <liburing.h>
 #include <sys/uio.h>
 
@@ -16,9 +16,10 @@ namespace {
 constexpr unsigned kRingSize = 256;
 // Leaves room in the ring, so that slow reads never delay a write.
 constexpr unsigned kReadLimit = 192;
-// A read that hits the page cache is copied within io_uring_submit(), on the loop. kReadLimit
-// bodies of 4 MiB would delay a heartbeat, so reads from this size on go to a kernel worker.
-constexpr unsigned kLargeReadBytes = 512 << 10;
+// A read that hits the page cache is copied within io_uring_submit(), on the loop. This bounds that
+// work in one iteration, so that it delays no heartbeat. IOSQE_ASYNC would not do: a ring has few
+// kernel workers, and the writes need them.
+constexpr size_t kReadBytesPerIteration = size_t{8} << 20;
 constexpr Duration kSubmitRetryDelay = std::chrono::milliseconds(1);
 
 class UringEngine final : public IoEngine {
@@ -37,7 +38,7 @@ class UringEngine final : public IoEngine {
 
   void schedule_flush();
   void flush_requests();
-  void prepare_requests(RequestQueue& requests, unsigned in_flight_limit);
+  void prepare_request(RequestQueue& requests);
   void reap_completions();
   std::unique_ptr<IoRequest> take_request(io_uring_cqe* completion);
 
@@ -49,6 +50,8 @@ class UringEngine final : public IoEngine {
   RequestQueue reads_;
   RequestQueue writes_;
   unsigned in_flight_count_ = 0;
+  uint64_t iteration_ = 0;
+  size_t read_bytes_ = 0;  // Submitted in `iteration_`.
   bool is_flush_scheduled_ = false;
   Lifetime lifetime_;
 };
@@ -94,34 +97,40 @@ void UringEngine::schedule_flush() {
 
 void UringEngine::flush_requests() {
   is_flush_scheduled_ = false;
-  prepare_requests(writes_, kRingSize);
-  prepare_requests(reads_, kReadLimit);
+  if (std::exchange(iteration_, reactor_.get_iteration_count()) != reactor_.get_iteration_count()) {
+    read_bytes_ = 0;
+  }
+  while (!writes_.empty() && in_flight_count_ < kRingSize) prepare_request(writes_);
+  while (!reads_.empty() && in_flight_count_ < kReadLimit && read_bytes_ < kReadBytesPerIteration) {
+    prepare_request(reads_);
+  }
   io_uring_submit(&ring_);
   // The kernel leaves entries in the ring when it is short of memory.
   if (io_uring_sq_ready(&ring_) > 0) {
     retry_timer_.start(kSubmitRetryDelay, [this] { schedule_flush(); });
+  } else if (!reads_.empty() && read_bytes_ >= kReadBytesPerIteration) {
+    retry_timer_.start(Duration::zero(), [this] { schedule_flush(); });
   }
   reap_completions();
 }
 
-void UringEngine::prepare_requests(RequestQueue& requests, unsigned in_flight_limit) {
-  for (; !requests.empty() && in_flight_count_ < in_flight_limit; ++in_flight_count_) {
-    IoRequest* request = requests.front().release();
-    requests.pop_front();
-    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-    const auto size = static_cast<unsigned>(request->bytes.size());
-    if (request->is_write) {
-      io_uring_prep_write(entry, request->descriptor, request->bytes.data(), size, request->offset);
-      entry->rw_flags = RWF_DSYNC;
-      // A write updates the file's modification time, which can wait for the file system's journal.
-      // That must happen on a kernel worker, and not on the loop.
-      if (!inline_writes_) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
-    } else {
-      io_uring_prep_read(entry, request->descriptor, request->bytes.data(), size, request->offset);
-      if (size >= kLargeReadBytes) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
-    }
-    io_uring_sqe_set_data(entry, request);
+void UringEngine::prepare_request(RequestQueue& requests) {
+  IoRequest* request = requests.front().release();
+  requests.pop_front();
+  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+  const auto size = static_cast<unsigned>(request->bytes.size());
+  if (request->is_write) {
+    io_uring_prep_write(entry, request->descriptor, request->bytes.data(), size, request->offset);
+    entry->rw_flags = RWF_DSYNC;
+    // A write updates the file's modification time, which can wait for the file system's journal.
+    // That must happen on a kernel worker, and not on the loop.
+    if (!inline_writes_) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+  } else {
+    io_uring_prep_read(entry, request->descriptor, request->bytes.data(), size, request->offset);
+    read_bytes_ += size;
   }
+  io_uring_sqe_set_data(entry, request);
+  ++in_flight_count_;
 }
 
 void UringEngine::reap_completions() {

@@ -3,7 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include "disk/io_engine.h"
 #include "net/fault_control.h"
+#include "net/reactor.h"
 #include "unit/net/test_process.h"
 
 namespace picket {
@@ -110,6 +112,27 @@ TEST_P(FileDiskTest, AFileCreatedDuringLargeWritesAlsoReadsAsZeros) {
   ASSERT_TRUE(write_bytes("second", 0, make_pattern(kBlock)).ok());
   EXPECT_TRUE(read_bytes("second", 0, SIZE_MAX) ==
               make_pattern(kBlock) + std::string(kBlock + 1, '\0'));
+}
+
+TEST_P(FileDiskTest, ABurstOfLargeCachedReadsIsSpreadOverLoopIterations) {
+  constexpr size_t kBodyBytes = size_t{4} << 20;
+  constexpr size_t kReadCount = 16;
+  ASSERT_TRUE(create_file("log", kBodyBytes).ok());
+  ASSERT_EQ(read_bytes("log", 0, kBodyBytes).size(), kBodyBytes);
+  const uint64_t first_iteration = loop_->get_reactor().get_iteration_count();
+  size_t finished_count = 0;
+  for (size_t index = 0; index < kReadCount; ++index) {
+    disk_->read("log", 0, kBodyBytes, [&](const Result<Buffer>& bytes) {
+      EXPECT_EQ(bytes->size(), kBodyBytes);
+      if (++finished_count == kReadCount) loop_->stop("");
+    });
+  }
+  ASSERT_TRUE(loop_->run().ok());
+  // The thread pool copies nothing on the loop.
+  if (settings_.use_io_uring &&
+      create_uring_engine(loop_->get_reactor(), STDIN_FILENO, false).ok()) {
+    EXPECT_GE(loop_->get_reactor().get_iteration_count() - first_iteration, kReadCount / 2);
+  }
 }
 
 TEST_P(FileDiskTest, ANameNeverReadsItsPreviousFile) {
