@@ -28,6 +28,7 @@ Scrubber::Scrubber(ReplicaContext& context, const NodeSettings& settings, Hosted
 void Scrubber::on_tick() {
   if (phase_ == Phase::kComparing) poll_comparisons();
   if (phase_ == Phase::kRepairing) poll_repairs();
+  if (phase_ != Phase::kComparing) poll_rechecks();
   if (phase_ == Phase::kIdle &&
       (context_.map.scrub_id > current_.scrub_id() ||
        context_.runtime.get_time() - previous_scrub_time_ > settings_.scrub_interval)) {
@@ -103,6 +104,7 @@ bool Scrubber::poll_comparison(GroupId id, Comparison& comparison) {
       current_.set_object_count(current_.object_count() + result->object_count);
       current_.set_mismatch_count(current_.mismatch_count() + result->mismatch_count);
       current_.set_repaired_count(current_.repaired_count() + result->rebuild_count);
+      if (result->rebuild_count != 0) recheck_times_[id] = now + kComparisonTimeout;
       return true;
     }
   }
@@ -115,6 +117,28 @@ bool Scrubber::poll_comparison(GroupId id, Comparison& comparison) {
   comparison = {record.interval_epoch, now, comparison.attempt_count + 1};
   if (primary != nullptr) primary->start_comparison();
   return false;
+}
+
+// The request to rebuild a replica is not durable: a lost message or a restart drops it. So the
+// group is compared again until its replicas agree.
+void Scrubber::poll_rechecks() {
+  const TimePoint now = context_.runtime.get_time();
+  const auto is_up = [this](Member member) { return is_member_up(context_.map, member); };
+  for (auto position = recheck_times_.begin(); position != recheck_times_.end();) {
+    auto& [id, recheck_time] = *position;
+    Primary* primary = groups_.find_active_primary(id);
+    std::optional<ComparisonResult> result;
+    if (primary != nullptr) result = primary->poll_comparison();
+    if (primary == nullptr || !std::ranges::all_of(context_.map.get_group(id).members, is_up)) {
+      result.reset();
+    } else if (!result && now >= recheck_time) {
+      recheck_time = now + kComparisonTimeout;
+      primary->start_comparison();
+    }
+    const bool has_ended =
+        (result && result->rebuild_count == 0) || groups_.find_group(id) == nullptr;
+    position = has_ended ? recheck_times_.erase(position) : std::next(position);
+  }
 }
 
 void Scrubber::poll_repairs() {

@@ -36,6 +36,7 @@ class Scrubber {
   void poll_comparisons();
   // Returns true when the comparison has ended.
   bool poll_comparison(GroupId id, Comparison& comparison);
+  void poll_rechecks();
   void poll_repairs();
 
   ReplicaContext& context_;
@@ -47,6 +48,7 @@ class Scrubber {
   TimePoint repair_deadline_;
   std::vector<GroupId> unverified_groups_;
   std::map<GroupId, Comparison> comparisons_;
+  std::map<GroupId, TimePoint> recheck_times_;  // Of the groups with a replica to rebuild.
   std::map<GroupId, uint64_t> damaged_counts_;
   proto::ScrubReport current_;
   proto::ScrubReport finished_;

@@ -61,6 +61,44 @@ TEST_P(DamagedLog, IsRepairedAndNeverShortensTheOthers) {
   }
 }
 
+// The parameter chooses a restart of the replica during its rebuild instead of a lost request.
+using WrongIndex = ScenarioWith<bool>;
+INSTANTIATE_TEST_SUITE_P(Restart, WrongIndex, testing::Bool());
+
+TEST_P(WrongIndex, IsRebuiltAlthoughTheFirstRequestIsLost) {
+  start_cluster();
+  move_primary_to(*p);
+  const std::map<std::string, Value> values = put_objects("key", 5);
+  run_for(1s);
+  b->shut_down();
+  wait_until([&] { return !b->is_running(); });
+  ServerImage image = b->save_image();
+  ASSERT_EQ(std::erase_if(image.index.entries,
+                          [](const auto& row) { return row.first.ends_with("key3"); }),
+            1);
+  b->restore_image(std::move(image));
+  b->start();
+  wait_until_clean();
+
+  const MessagePattern lost{.kind = GetParam() ? GroupMessage::kSnapshotPage
+                                               : GroupMessage::kSnapshotOffer};
+  const size_t& lost_count = count_messages(lost);
+  drop_messages(lost);
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  ASSERT_TRUE(client->run_command(request).ok());
+  wait_until([&] { return lost_count > 0; });
+  if (GetParam()) {
+    b->kill();
+    b->start();
+  }
+  clear_message_rules();
+  wait_until([&] { return b->get_node().is_booted(); });
+  wait_until([&] { return b->get_metric("node_snapshots_installed_total") == 1; }, 1min);
+  move_primary_to(*b);
+  expect_values(values);
+}
+
 class FullDisk : public Scenario {
  protected:
   static constexpr size_t kObjectBytes = 50'000;
