@@ -1,6 +1,6 @@
 // Decides when an active primary may answer a read from its committed state (S9).
 //
-// Two things must hold. No later interval had activated at some instant after the read arrived,
+// Two conditions must hold. No later interval had activated at some instant after the read arrived,
 // which a quorum of grants shows. And every write to the key that was in the log when the read
 // arrived is committed, because a hedged read may already have returned it (S11).
 #pragma once

@@ -60,7 +60,7 @@ void ClusterView::grow_nodes() {
     node.backoff_end_time = time_ + get_backoff(id);
     node.maintenance_end_time =
         time_ + std::chrono::milliseconds(draft_.get_details(id).maintenance_remaining_ms());
-    // A report made before the tenure may predate changes that this leader never saw.
+    // A report made before the term may predate changes that this leader never saw.
     node.up_epoch = get_map().epoch;
   }
 }

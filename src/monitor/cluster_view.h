@@ -1,4 +1,4 @@
-// All that the leader knows: its draft of the map, and what the nodes have reported in its tenure.
+// All that the leader knows: its draft of the map, and what the nodes have reported in its term.
 // The policies read it and change the draft through it, which keeps its indexes and S1 intact.
 //
 // A report is evidence only for the boots, incarnations and interval that it names. That comparison
@@ -36,10 +36,10 @@ struct NodeObservation {
   std::vector<NodeId> suspects;  // Sorted.
   std::vector<NodeId> accusers;  // The nodes that list this one among their suspects.
 
-  TimePoint heard_time;        // Also set when the tenure starts, and after a stall.
+  TimePoint heard_time;        // Also set when the term starts, and after a stall.
   bool is_refusing = false;    // Its host refused a connection since then.
   TimePoint grace_end_time;    // Until then its links may still be cold.
-  TimePoint transition_time;   // When it last went up or down, or the tenure started.
+  TimePoint transition_time;   // When it last went up or down, or the term started.
   TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
   TimePoint maintenance_end_time;
   // Set when its connection breaks. A successor would have to wait for its lease until about then,
@@ -94,7 +94,7 @@ class ClusterView {
   [[nodiscard]] TimePoint get_time() const { return time_; }
   // Call first in each event. After a stall of this process, no node counts as silent.
   void advance_time();
-  // When a node last booted in this tenure.
+  // When a node last booted in this term.
   [[nodiscard]] std::optional<TimePoint> get_boot_time() const { return boot_time_; }
   // During a cold start, a node that has not reported yet is presumed to be starting.
   [[nodiscard]] bool is_starting(NodeId node) const {
@@ -165,7 +165,7 @@ class ClusterView {
   PlacementRequest& get_placement_request() { return placement_request_; }
   [[nodiscard]] const PlacementRequest& get_placement_request() const { return placement_request_; }
 
-  // Sums over all nodes and their boots since the tenure started.
+  // Sums over all nodes and their boots since the term started.
   [[nodiscard]] uint64_t get_recovered_body_count() const { return recovered_body_count_; }
   [[nodiscard]] uint64_t get_recovered_bytes() const { return recovered_bytes_; }
   [[nodiscard]] uint64_t get_primary_change_count() const { return primary_change_count_; }

@@ -1,6 +1,6 @@
-// One tenure of a monitor as the leader. It feeds reports and commands to the policies, proposes
+// One term of a monitor as the leader. It feeds reports and commands to the policies, proposes
 // their decisions in batches, and answers a request only after all that the answer reveals has
-// committed. The object is destroyed when the tenure ends, and its uncommitted decisions with it.
+// committed. The object is destroyed when the term ends, and its uncommitted decisions with it.
 #pragma once
 
 #include <deque>

@@ -139,7 +139,7 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
   }
 }
 
-// The log replicates this change itself. It may end the tenure, so the reply does not depend on it.
+// The log replicates this change itself. It may end the term, so the reply does not depend on it.
 void Leader::change_monitor(const Endpoint& sender, const proto::CommandRequest& command) {
   const uint64_t id = command.command_id();
   if (!running_monitor_changes_.insert(id).second) return;

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A joint interval needs more replicas than `members` does, so one that is stuck is given up.
+// A joint interval needs more replicas than `members` does, so one that stalls is aborted.
 constexpr Duration kJointTimeout = 10s;
 
 }  // namespace

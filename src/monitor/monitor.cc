@@ -213,7 +213,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
                    static_cast<double>(status.recovery().missing_body_count()), "");
     sink.add_gauge("cluster_recovery_bytes_per_second", "The rate of recovery.",
                    status.recovery().bytes_per_s(), "");
-    sink.add_counter("cluster_primary_changes_total", "Changes of primary in this leader's tenure.",
+    sink.add_counter("cluster_primary_changes_total", "Changes of primary in this leader's term.",
                      static_cast<double>(leader_->get_primary_change_count()), "");
   }
 

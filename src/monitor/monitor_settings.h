@@ -26,7 +26,7 @@ struct MonitorSettings {
   // 0: after a crash, reads wait for the lease instead of being hedged.
   Duration crash_failover_delay = std::chrono::milliseconds(650);
   Duration start_grace = std::chrono::seconds(10);  // 0: a cold start marks healthy nodes down.
-  bool discount_accusers = true;  // Off: two deaf nodes can take their healthy peers down.
+  bool discount_accusers = true;  // Off: two nodes that lose input get peers marked down.
   bool replace_unreachable_primaries = true;         // Off: a partial partition can stop a group.
   Duration flap_backoff = std::chrono::seconds(10);  // 0: every flap costs a failover.
   uint64_t primary_returns_per_s = 16;  // 0: all of a node's primaries move back at once.

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A node that stays up for this many times flap_backoff, after its backoff, is forgiven.
+// flap_count is reset once a node has stayed up for this many times flap_backoff after its backoff.
 constexpr int kFlapMemoryFactor = 60;
 constexpr double kMaxFillAfterMarkOut = 0.85;
 

@@ -1,4 +1,4 @@
-// Answers an operator's questions from the leader's view. It errs towards bad news: what no current
+// Answers an operator's questions from the leader's view. It is conservative: what no current
 // report confirms is neither active nor clean.
 #pragma once
 

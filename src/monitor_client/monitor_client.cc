@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 // How long a pushed delta, or the first snapshot, may take before the map is requested.
 constexpr Duration kDeltaTimeout = 20ms;
 constexpr Duration kSnapshotTimeout = 250ms;
-// The epoch may be a lie of a client. A true one is reported again by the next notice.
+// A client may report a false epoch. A true one is reported again by the next notice.
 constexpr unsigned kMaxFetchAttempts = 5;
 constexpr Duration kCommandRetryInterval = 500ms;
 constexpr size_t kMaxPendingCommandCount = 4096;

@@ -1,6 +1,6 @@
 // Reads a body from its segment, and decides whether a failure means that the body is lost.
 //
-// A body that is given up might be the last copy, and an error such as EMFILE can hit every replica
+// A body that is dropped might be the last copy, and an error such as EMFILE can hit every replica
 // at once. So an I/O error counts as damage only if it repeats while another block of the same file
 // is readable.
 #pragma once
