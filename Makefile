@@ -14,9 +14,9 @@ PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { jobs = int($$2 / 1572864); \
   print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 CLUSTER_JOBS ?= $(shell echo $$(( $(JOBS) / 4 + 2 )))
-# These two take about 80 CPU-minutes, so `make test` omits them with fewer than four jobs.
+# These would add most of an hour on two cores, so `make test` omits them with fewer than four jobs.
 # `make test OMITTED_CHECKS=` runs everything.
-OMITTED_CHECKS ?= $(if $(filter 1 2 3,$(JOBS)),test-tsan tidy)
+OMITTED_CHECKS ?= $(if $(filter 1 2 3,$(JOBS)),test-asan test-tsan test-model)
 # Debian's interpreter sees Debian's modules; another python3 on PATH may not.
 PYTHON ?= /usr/bin/python3
 PYTEST := $(PYTHON) -m pytest -n $(CLUSTER_JOBS) --basetemp build/pytest
