@@ -61,32 +61,57 @@ TEST_P(DamagedLog, IsRepairedAndNeverShortensTheOthers) {
   }
 }
 
+// B's index silently lacks one of `values_`.
+class WrongIndexScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    move_primary_to(*p);
+    values_ = put_objects("key", 5);
+    run_for(1s);
+    b->shut_down();
+    wait_until([&] { return !b->is_running(); });
+    ServerImage image = b->save_image();
+    ASSERT_EQ(std::erase_if(image.index.entries,
+                            [](const auto& row) { return row.first.ends_with("key3"); }),
+              1);
+    b->restore_image(std::move(image));
+    b->start();
+    wait_until_clean();
+  }
+
+  void start_scrub() {
+    proto::AdminRequest request;
+    request.mutable_start_scrub();
+    ASSERT_TRUE(client->run_command(request).ok());
+  }
+
+  void expect_rebuild() {
+    wait_until([&] { return b->get_metric("node_snapshots_installed_total") == 1; }, 1min);
+    move_primary_to(*b);
+    expect_values(values_);
+  }
+
+  std::map<std::string, Value> values_;
+};
+
+TEST_F(WrongIndexScenario, PrimaryIsOutvotedAndRebuilt) {
+  move_primary_to(*b);
+  wait_until_clean();
+  start_scrub();
+  expect_rebuild();
+}
+
 // The parameter chooses a restart of the replica during its rebuild instead of a lost request.
-using WrongIndex = ScenarioWith<bool>;
+class WrongIndex : public WrongIndexScenario, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Restart, WrongIndex, testing::Bool());
 
 TEST_P(WrongIndex, IsRebuiltAlthoughTheFirstRequestIsLost) {
-  start_cluster();
-  move_primary_to(*p);
-  const std::map<std::string, Value> values = put_objects("key", 5);
-  run_for(1s);
-  b->shut_down();
-  wait_until([&] { return !b->is_running(); });
-  ServerImage image = b->save_image();
-  ASSERT_EQ(std::erase_if(image.index.entries,
-                          [](const auto& row) { return row.first.ends_with("key3"); }),
-            1);
-  b->restore_image(std::move(image));
-  b->start();
-  wait_until_clean();
-
   const MessagePattern lost{.kind = GetParam() ? GroupMessage::kSnapshotPage
                                                : GroupMessage::kSnapshotOffer};
   const size_t& lost_count = count_messages(lost);
   drop_messages(lost);
-  proto::AdminRequest request;
-  request.mutable_start_scrub();
-  ASSERT_TRUE(client->run_command(request).ok());
+  start_scrub();
   wait_until([&] { return lost_count > 0; });
   if (GetParam()) {
     b->kill();
@@ -94,9 +119,7 @@ TEST_P(WrongIndex, IsRebuiltAlthoughTheFirstRequestIsLost) {
   }
   clear_message_rules();
   wait_until([&] { return b->get_node().is_booted(); });
-  wait_until([&] { return b->get_metric("node_snapshots_installed_total") == 1; }, 1min);
-  move_primary_to(*b);
-  expect_values(values);
+  expect_rebuild();
 }
 
 class FullDisk : public Scenario {
