@@ -16,7 +16,7 @@ void ClientSettings::register_settings(SettingRegistry& registry) {
       "Requests in progress above which new ones fail as overloaded.");
   add("retry_budget", retry_budget, "Limit retries to 10% of requests, plus 50 per second.");
   add("overload_backoff", overload_backoff,
-      "Back off from an overloaded node, and give up when the retry budget is spent.");
+      "Back off from an overloaded node, and fail when the retry budget is spent.");
   add("list_requests_per_s", list_requests_per_s, 100, 10'000'000,
       "Rate at which one listing asks the primaries.");
   add("hedged_reads", hedged_reads, "Ask both backups when the primary is late.");

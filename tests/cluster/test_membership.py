@@ -35,9 +35,9 @@ def test_lost_node_is_marked_out_and_copied_again(start_cluster):
 
 def test_nodes_crash_while_groups_move(cluster):
     load = cluster.start_load(objects=3000)
-    for node, victim in [(0, 3), (1, 1), (2, 0)]:
+    for node, restarted_node in [(0, 3), (1, 1), (2, 0)]:
         cluster.run("node", "out", node)
-        cluster.inject_fault("restart", f"node:{victim}", power_loss=True)
+        cluster.inject_fault("restart", f"node:{restarted_node}", power_loss=True)
         load.wait_for_writes()
         cluster.run("node", "in", node)
     load.finish()
