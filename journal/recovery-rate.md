@@ -44,3 +44,6 @@ Switching it off changed nothing measurable, so it was not paced.
 The steered run took 3.2 times the unthrottled time, with 1.9 ms of latency to spare. A sample is
 now late from 4 ms above the baseline instead of 3, and 3.5% of the windows may be late. The scenario
 now has 180,000 replicas per node, so that it lasts a minute. Neither was measured on a quiet machine.
+At a load average of 40 to 80, `636ab4b` with 100,000 replicas took 38.6 s against 11.6 s (3.3 times),
+with a PUT p99 of 13.1 against a steady 12.8. So the miss probably remains. Things to try next: a
+higher start rate, a lower `recovery_snapshot_cost_bytes`, and a look at the last nodes to finish.
