@@ -51,7 +51,7 @@ hides a defect known to this review. These changes touch a limit, timing, worklo
 | `212d8a1` | The lease scenario stops its second primary gracefully; a pause left no majority. | As strict: it fails under `no_lease_wait` and `read_without_lease`. |
 | `e30c200` | The late-report scenario waits until the wiped node is a learner again. | Stricter: it fails under `accept_stale_report`. |
 | `24199b6` | A regression scenario for a snapshot was removed. | Restored in `9b1d484`, after the system's fix in `68d9757`. |
-| `24199b6` | The small rack-failure test went from 2,000 groups to 500. | A smaller workload. It also passes with 2,000, in 57 s. |
+| `24199b6` | The small rack-failure test went from 2,000 groups to 500. | A smaller workload, since restored: it passes with 2,000, in 57 s. |
 | `24199b6`, `d61eec2` | Convergence waits for stopping servers and exact counts, and ends a slow index. | As strict: the timeout is the same. |
 | `d61eec2` | Replicas are compared again if the log grew meanwhile. | As strict: a difference in an unchanged log still fails. |
 | `d61eec2` | The final reads go 4 at a time, not 64. | A lighter load, but every key must still be answered. |

@@ -168,7 +168,7 @@ class RackFailure : public testing::TestWithParam<Scale> {
   size_t max_client_calls = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(Small, RackFailure, testing::Values(Scale{2, 500}));
+INSTANTIATE_TEST_SUITE_P(Small, RackFailure, testing::Values(Scale{2, 2000}));
 INSTANTIATE_TEST_SUITE_P(Full, RackFailure, testing::Values(Scale{40, 40'000}));
 
 TEST_P(RackFailure, RackGoesSilentAndReturns) {
