@@ -8,8 +8,8 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from .faults import SCENARIOS
 from .runner import run_audit
+from .scenarios import SCENARIOS
 
 PRINTED_COUNT_PER_KIND = 3
 

@@ -9,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import Cluster, wait_until
 
 from .checker import Violation, check_history
-from .faults import SCENARIOS, Injector
+from .injector import Injector
 from .native_api import LibraryApi, build_driver
 from .s3_api import S3Api
+from .scenarios import SCENARIOS
 from .workload import BUCKET, CHUNK_BYTES, Session, Workload
 
 # Small chunks make large objects cheap, and the short times reclaim chunks during the run.
@@ -41,11 +42,8 @@ def perform_until_answered(session, request):
     return wait_until(get_answer, f"{request} is answered")
 
 
-def apply_to_every_key(name, apis, output_directory):
-    """Performs the operation `name` once on each key that was ever written."""
-    keys = sorted({(operation["bucket"], operation["key"])
-                   for operation in read_history(output_directory) if operation["op"] == "put"})
-
+def apply_to_keys(name, keys, apis, output_directory):
+    """Performs the operation `name` once on each (bucket, key), with one thread for each API."""
     def apply_to_share(index):
         session = Session(apis[index], f"final-{index}", output_directory)
         for bucket, key in keys[index::len(apis)]:
@@ -65,14 +63,19 @@ def list_bucket(api, output_directory):
 
 
 def inspect_final_state(cluster, driver, output_directory, check_reclamation):
+    keys = sorted({(operation["bucket"], operation["key"])
+                   for operation in read_history(output_directory) if operation["op"] == "put"})
     library = LibraryApi(driver, cluster.config, {})
     apis = [S3Api(cluster.read_record()["s3"], gateway) for gateway in (0, 1)] + [library] * 6
     try:
-        apply_to_every_key("get", apis, output_directory)
+        print("reading every key", flush=True)
+        apply_to_keys("get", keys, apis, output_directory)
         for api in apis[1:3]:
             list_bucket(api, output_directory)
         if check_reclamation:
-            apply_to_every_key("delete", apis, output_directory)
+            print("deleting every key", flush=True)
+            apply_to_keys("delete", keys, apis, output_directory)
+            print("waiting until every chunk is reclaimed", flush=True)
             cluster.wait_for_status(
                 lambda status: not any(node["disk"]["object_count"] for node in status["nodes"]),
                 "every chunk is reclaimed")
@@ -126,6 +129,7 @@ def run_audit(output_directory, seed, scenario_names, check_reclamation=False):
         cluster.print_diagnostics()
     finally:
         cluster.close()
+    print("checking the history", flush=True)
     operations = read_history(output_directory)
     checker = check_history(operations, outages)
     checker.violations += failures
