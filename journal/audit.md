@@ -1,0 +1,50 @@
+# An audit from outside
+
+## The problem
+
+The simulator, `picket bench` and `picket check-history` were written together with the system, so
+they share its assumptions. They also say little about the gateway, the command and buckets in one
+history. The audit in `tests/audit` was written by a model that read the promises, the manual and the
+public headers, and none of the implementation.
+
+## Choices
+
+| Question | Options | Choice and reason |
+| --- | --- | --- |
+| How to check | Compare versions; search for a linearization | Both. Versions are cheap, but they trust the system's own numbers, and S3 does not show them. The search needs only unique values. |
+| Which search | Backtracking over orders; a set of configurations that advances with time | The set. A failure names the first impossible reply, and dominated configurations can be dropped. Unanswered puts that nobody saw are interchangeable, so they are one choice and not a subset each. |
+| Listings and buckets | A model of a whole bucket; reads of single keys | Reads of single keys, which is all that is promised. A page reads every key in its range, and the deletion of a bucket reads every key as absent. |
+| S3 client | An SDK; 190 lines with Signature Version 4 | The small client. An SDK retries, and a retry is a second write that the record would not show. |
+| Keys | A few hot ones; many | 12 hot, 480 cold and about 12,000 written once. On a hot key the next put hides a lost one within milliseconds, so P1 needs keys that nobody overwrites. |
+| Timeouts | The default | 300 ms, 1.5 s and 10 s in three clients. With the default alone, few writes end as unknown. |
+
+## Findings
+
+| Finding | Evidence | Result |
+| --- | --- | --- |
+| Versions of a key repeated and decreased after its bucket was deleted and created again. An old `if_version` then replaced an object that its writer had never seen. No fault was needed. | The first run, of 20 s: version 2-57 and then 2-44. With the command alone, two different objects both had version 3-2. | Fixed in the system. `test_version_from_a_deleted_bucket_matches_no_later_object` failed before the fix. |
+| `client.h` said that a write of unknown outcome never takes effect after its timeout, and `client-api.md` that a read settles it. `guarantees.md` said otherwise. | The texts contradicted each other. | The two texts were corrected. |
+| `s3.md` said that a write answered with 500 takes effect "not later than the answer". | With two monitors paused and the primary cut off, a put got 500. A hedged read 2 s later returned the old body, and a read after the healing returned the new one. | The text was corrected. The checker applies the rule of `guarantees.md` to both APIs. |
+
+The checker first tries the stricter reading, in which an unknown write happens before its timeout,
+and counts the keys that only the documented rule explains. The random workload has not produced
+one, although the scripted sequence above does.
+
+## Can it fail?
+
+`test_checker.py` plants 31 violations, and compares the search with trying every order on 3,000
+random histories. As a test of the recorder too, all nine disks were once rolled back by about 0.2 s
+of writes, which is outside the fault model: the audit reported 66 violations in 2,811 operations.
+
+## Wrong guesses
+
+- The first workload made a tenth of all puts large. It stored 800 MiB in 100 s, and moving one
+  node's replicas took 33 s at the steered recovery rate. Large objects now go mostly to the hot
+  keys, where they are replaced during reads, and the audit raises `recovery_floor_bytes`.
+- The checker first rejected the metadata name `:upload`, which a gateway adds to multipart objects.
+  Names that start with a colon belong to the gateway.
+- A deletion of a bucket that fails or is killed while nodes are paused was expected to block puts
+  for `bucket_mark_timeout_ms`. It did not. Under faults, puts to a bucket that was being deleted
+  did fail for some seconds, always as `kUnavailable` and without effect.
+- Inverting bytes in each kind of file of a node and of a monitor, the index's manifest included, was
+  expected to need an operator. Each server repaired itself.
