@@ -27,8 +27,8 @@ public headers, and none of the implementation.
 | `s3.md` said that a write answered with 500 takes effect "not later than the answer". | With two monitors paused and the primary cut off, a put got 500. A hedged read 2 s later returned the old body, and a read after the healing returned the new one. | The text was corrected. The checker applies the rule of `guarantees.md` to both APIs. |
 
 The checker first tries the stricter reading, in which an unknown write happens before its timeout,
-and counts the keys that only the documented rule explains. The random workload has not produced
-one, although the scripted sequence above does.
+and counts the keys that only the documented rule explains. That is rare: 2 keys in a run of
+309,030 operations, and none in the earlier runs.
 
 ## Can it fail?
 

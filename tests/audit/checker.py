@@ -32,6 +32,16 @@ class Violation:
         return "\n    ".join(lines)
 
 
+@dataclass
+class EndsBeforeOffset:
+    """The condition under which a range that starts at `offset` is invalid."""
+
+    offset: int
+
+    def accepts(self, value):
+        return value == UNSEEN or (value != ABSENT and get_size(value) <= self.offset)
+
+
 def get_expected_bytes(value, operation):
     body = make_cached_body(value)
     if "range" in operation:
@@ -61,10 +71,13 @@ class Checker:
         self.puts = defaultdict(dict)  # By (bucket, key), then by value.
         self.steps = defaultdict(list)  # By (bucket, key). The key "" is the bucket's existence.
         self.versions = defaultdict(list)  # (operation, value, version) by (bucket, key).
+        self.values_by_size = defaultdict(list)  # By (bucket, key, size).
         self.seen_values = set()
         for operation in operations:
             if operation["op"] == "put":
-                self.puts[operation["bucket"], operation["key"]][operation["value"]] = operation
+                bucket, key, value = operation["bucket"], operation["key"], operation["value"]
+                self.puts[bucket, key][value] = operation
+                self.values_by_size[bucket, key, get_size(value)].append(value)
         self.names = sorted(self.puts)
 
     def report(self, kind, description, *operations):
@@ -95,7 +108,7 @@ class Checker:
             is_known = value in puts and metadata == make_metadata(value)
             candidates = [value] if is_known else []
         else:
-            candidates = puts
+            candidates = self.values_by_size[operation["bucket"], key, info["size"]]
         # The command stores no etag, and a gateway then makes one up.
         values = [value for value in candidates if get_size(value) == info["size"]
                   and puts[value].get("etag", info["etag"]) == info["etag"]]
@@ -182,9 +195,7 @@ class Checker:
             self.add_read(operation, operation["key"], require_value(ABSENT))
         elif code == "invalid_range":
             offset = operation.get("range", [0])[0]
-            values = [value for value in self.puts.get((operation["bucket"], operation["key"]), ())
-                      if get_size(value) <= offset]
-            self.add_read(operation, operation["key"], Condition(frozenset([*values, UNSEEN])))
+            self.add_read(operation, operation["key"], EndsBeforeOffset(offset))
 
     def check_register(self, name, steps):
         for step in steps:
