@@ -33,7 +33,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   std::ranges::copy(consume_frame(input), host.get_disk().get_marker().begin());
   std::string log_file;
   for (size_t index = 0; index < kMaxRecordCount && input.remaining_bytes() > 0; ++index) {
-    log_file.resize(raft::round_up_to_block(log_file.size()));
+    log_file.resize(round_up_to_block(log_file.size()));
     log_file += consume_frame(input);
   }
   write_file(raft::make_log_file_name(kLogId), std::move(log_file));
