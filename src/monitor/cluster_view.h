@@ -41,6 +41,7 @@ struct NodeObservation {
   TimePoint grace_end_time;    // Until then its links may still be cold.
   TimePoint transition_time;   // When it last went up or down, or the term started.
   TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
+  TimePoint hold_end_time;     // It stays down until then, unless a group needs it.
   TimePoint maintenance_end_time;
   // Set when its connection breaks. A successor would have to wait for its lease until about then,
   // and only the old interval can serve hedged reads meanwhile.

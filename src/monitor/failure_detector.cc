@@ -99,12 +99,23 @@ void FailureDetector::update_nodes() {
     }
     if (view_.get_map().get_node(id).up) {
       if (view_.is_starting(id)) continue;
-      if (const auto reason = find_failure(id)) mark_node_down(view_, id, *reason);
+      if (const auto reason = find_failure(id)) {
+        const bool is_repeat = view_.get_draft().get_details(id).flap_count() > 0;
+        node.hold_end_time =
+            view_.get_time() + (is_repeat && view_.is_heard(id) ? settings.flap_backoff : 0s);
+        mark_node_down(view_, id, *reason);
+      }
     } else if (node.has_reported && node.heard_time > node.transition_time && view_.is_heard(id) &&
-               !find_failure(id)) {
+               !is_held_down(id) && !find_failure(id)) {
       mark_node_up(view_, id);
     }
   }
+}
+
+// A saturated host answers its peers again as soon as it is marked down and gets no requests.
+// Without a delay, it would go down and up every second.
+bool FailureDetector::is_held_down(NodeId id) const {
+  return view_.get_time() < view_.get_node(id).hold_end_time && !is_needed_for_quorum(id);
 }
 
 std::optional<std::string> FailureDetector::find_failure(NodeId id) const {

@@ -158,9 +158,10 @@ class Analysis:
         yield from list_p99_figures("worst second from 3 s on", seconds, self._steady, 2)
         statuses = self._list_statuses(event.start_s - 2, event.end_s)
         yield Figure("epochs", statuses[-1]["epoch"] - statuses[0]["epoch"], 5)
-        path = results.find_files(f"observer-{event.start_s}.histograms")[0]
-        change_count = run_json([results.program, "bench-merge", path])["max_primary_change_count"]
-        yield Figure("most changes of primary in a group", change_count, 1)
+        paths = results.find_files(f"observer-{event.start_s}.histograms")
+        observer = run_json([results.program, "bench-merge", *paths]) if paths else {}
+        change_count = observer.get("max_primary_change_count", math.nan)
+        yield Figure("most changes of primary in a group", change_count, 1 if paths else None)
         yield from self._list_return_figures(event)
 
     def _list_return_figures(self, event: Event) -> Figures:

@@ -21,7 +21,7 @@ from multi_host.clock import measure_offset
 from multi_host.timeline import Event, Stage, Timeline
 
 SAMPLE_INTERVAL_S = 5
-OBSERVER_LEAD_S = 10  # Time for an observer to connect before its event.
+OBSERVER_LEAD_S = 20  # Time for an observer to connect before its event.
 FINAL_TIMEOUT_S = 900
 HOT_KEY = "bench/object/0"
 

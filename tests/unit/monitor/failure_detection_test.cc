@@ -174,6 +174,22 @@ TEST_F(FailureDetectionTest, FlappingCausesAtMostThreeFailoversInFiveMinutes) {
   }
 }
 
+TEST_F(FailureDetectionTest, ANodeThatIsResponsiveOnlyWhileDownCostsFewEpochs) {
+  start_cluster(make_racks(5, 4), 200);
+  const Epoch epoch = map.epoch;
+  for (int step = 0; step < 600; ++step) {
+    world.get_network().heal();
+    for (size_t peer = 1; peer < nodes.size() && map.nodes[0].up; ++peer) {
+      world.get_network().block(nodes[0].host, nodes[peer].host);
+    }
+    world.run_for(100ms);
+  }
+  EXPECT_GE(to_number(map.epoch) - to_number(epoch), 4);
+  EXPECT_LE(to_number(map.epoch) - to_number(epoch), 20);
+  world.get_network().heal();
+  EXPECT_TRUE(wait_until([&] { return map.nodes[0].up; }, settings.flap_backoff + 1s));
+}
+
 TEST_F(FailureDetectionTest, WithoutBackoffEveryFlapCostsAFailover) {
   settings.flap_backoff = 0s;
   start_cluster(make_racks(4, 2), 40);
