@@ -42,6 +42,9 @@ The rule as first drafted had a feedback loop. A program that reads one key in a
 100%, and each delay lowers its rate, which lengthens the interval, up to the limit. Pacing therefore
 applies only while reads of the key overlap, which those of such a program never do.
 
+On 600 real hosts with 150 clients, both the 20 ms limit and the treatment of the top Zipf key were
+wrong. [scale.md](scale.md) has the failure and the present rules.
+
 ## Admission
 
 70% of reads pick among the last minute's 1.5 million uploads, and one client rarely reads any of

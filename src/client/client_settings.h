@@ -25,7 +25,7 @@ struct ClientSettings {
 
   uint64_t cache_bytes = uint64_t{64} << 20;
   bool share_validations = true;
-  Duration hot_key_interval = std::chrono::milliseconds(20);
+  Duration hot_key_interval = std::chrono::milliseconds(100);
   bool spread_hot_reads = true;
 
   // Off because a short-lived client would open connections that it never uses. Long-lived clients

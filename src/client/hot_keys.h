@@ -11,12 +11,19 @@ namespace picket {
 
 class HotKeys {
  public:
-  // Counts one read. A key is hot if it takes at least 1/16 of the reads, and more than a node's
-  // share. For a hot key, returns the mean interval between this client's reads of one node.
-  std::optional<Duration> add_read(uint64_t key_hash, TimePoint now, size_t node_count);
+  struct Popularity {
+    // The key is viral, or takes four times a node's share of the reads.
+    bool is_hot = false;
+    // The mean interval between this client's reads of one node. Set only for a viral key, which
+    // takes at least 1/16 of the reads and more than a node's share.
+    std::optional<Duration> node_read_interval;
+  };
+
+  // Counts one read.
+  Popularity add_read(uint64_t key_hash, TimePoint now, size_t node_count);
 
  private:
-  static constexpr double kColdReadGap = 64;
+  static constexpr double kColdReadGap = 512;
 
   // The gaps are moving averages over the key's consecutive reads.
   struct Slot {

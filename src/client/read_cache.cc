@@ -16,6 +16,8 @@ constexpr uint32_t kOverlapCredit = 64;
 constexpr Duration kShareInterval = std::chrono::milliseconds(1);
 // A hot key may put this multiple of a node's average load on its group.
 constexpr int kHotKeyLoadFactor = 4;
+// In flight for one hot key. A saturated group then has a bounded queue, and its batches grow.
+constexpr uint32_t kMaxHotValidationCount = 2;
 
 }  // namespace
 
@@ -25,11 +27,12 @@ ReadCache::ReadCache(Dispatcher& dispatcher)
 
 void ReadCache::read(ReadSpec spec, TimePoint deadline, Callback<Record> done) {
   const uint64_t key_hash = compute_checksum(spec.key);
-  const std::optional<Duration> node_read_interval =
+  const HotKeys::Popularity popularity =
       hot_keys_.add_read(key_hash, dispatcher_.get_time(), dispatcher_.get_map().nodes.size());
   const std::shared_ptr<Entry> entry = find_entry(spec, key_hash);
   if (!entry) {
-    spec.ask_backups_first = should_ask_backups(node_read_interval.has_value());
+    spec.is_hot = popularity.is_hot;
+    spec.ask_backups_first = should_ask_backups(popularity.is_hot);
     return read_record(dispatcher_, std::move(spec), deadline, std::move(done));
   }
   if (PICKET_WEAKENED("cache_without_validation") && entry->record && !spec.range) {
@@ -38,7 +41,7 @@ void ReadCache::read(ReadSpec spec, TimePoint deadline, Callback<Record> done) {
   if (Status status = dispatcher_.admit_request(); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
-  add_waiter(entry, {spec.range, std::move(done)}, deadline, node_read_interval);
+  add_waiter(entry, {spec.range, std::move(done)}, deadline, popularity);
 }
 
 bool ReadCache::should_ask_backups(bool is_hot) {
@@ -67,7 +70,7 @@ std::shared_ptr<ReadCache::Entry> ReadCache::find_entry(const ReadSpec& spec, ui
 }
 
 void ReadCache::add_waiter(const std::shared_ptr<Entry>& entry, Waiter waiter, TimePoint deadline,
-                           std::optional<Duration> node_read_interval) {
+                           HotKeys::Popularity popularity) {
   const ClientSettings& settings = dispatcher_.get_settings();
   if (PICKET_WEAKENED("share_earlier_validation") && entry->validation_count > 0) {
     if (const auto batch = entry->latest_batch.lock()) return batch->push_back(std::move(waiter));
@@ -78,7 +81,7 @@ void ReadCache::add_waiter(const std::shared_ptr<Entry>& entry, Waiter waiter, T
   } else if (entry->overlap_credit > 0) {
     --entry->overlap_credit;
   }
-  entry->is_hot = node_read_interval.has_value();
+  entry->is_hot = popularity.is_hot;
   entry->next_batch.push_back(std::move(waiter));
   if (entry->next_batch.size() > 1) {
     PICKET_COVER("client_validation_shared");
@@ -88,9 +91,9 @@ void ReadCache::add_waiter(const std::shared_ptr<Entry>& entry, Waiter waiter, T
   entry->next_deadline = deadline;
   Duration interval = entry->validation_count > 0 ? kShareInterval : Duration::zero();
   entry->is_paced = false;
-  if (node_read_interval && entry->overlap_credit > 0) {
+  if (popularity.node_read_interval && entry->overlap_credit > 0) {
     const Duration pace =
-        std::min(settings.hot_key_interval, *node_read_interval / kHotKeyLoadFactor);
+        std::min(settings.hot_key_interval, *popularity.node_read_interval / kHotKeyLoadFactor);
     entry->is_paced = pace > kShareInterval;
     if (entry->is_paced) interval = pace;
   }
@@ -104,6 +107,12 @@ void ReadCache::send_validation(const std::shared_ptr<Entry>& entry) {
   if (entry->timer != TimerId{}) {
     dispatcher_.get_runtime().cancel_timer(std::exchange(entry->timer, {}));
   }
+  if (entry->is_hot && entry->validation_count >= kMaxHotValidationCount &&
+      dispatcher_.get_settings().share_validations) {
+    PICKET_COVER("client_validation_waits_for_reply");
+    entry->is_paced = false;  // The next reply sends this batch.
+    return;
+  }
   auto batch = std::make_shared<Batch>(std::exchange(entry->next_batch, {}));
   entry->latest_batch = batch;
   entry->last_send_time = dispatcher_.get_time();
@@ -114,7 +123,8 @@ void ReadCache::send_validation(const std::shared_ptr<Entry>& entry) {
               {.key = entry->key,
                .include_body = true,
                .cached = entry->record,
-               .ask_backups_first = should_ask_backups(entry->is_hot)},
+               .ask_backups_first = should_ask_backups(entry->is_hot),
+               .is_hot = entry->is_hot},
               entry->next_deadline, [this, entry, batch](const Result<Record>& result) {
                 on_validated(entry, *batch, result);
               });

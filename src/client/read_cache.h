@@ -53,7 +53,7 @@ class ReadCache {
   // Returns null for a key that is not worth caching yet.
   std::shared_ptr<Entry> find_entry(const ReadSpec& spec, uint64_t key_hash);
   void add_waiter(const std::shared_ptr<Entry>& entry, Waiter waiter, TimePoint deadline,
-                  std::optional<Duration> node_read_interval);
+                  HotKeys::Popularity popularity);
   void send_validation(const std::shared_ptr<Entry>& entry);
   void on_validated(const std::shared_ptr<Entry>& entry, const Batch& batch,
                     const Result<Record>& result);

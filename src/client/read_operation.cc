@@ -18,6 +18,8 @@ namespace {
 
 // An attempt's context is its ReadKind, and above that the number of the body fetch.
 constexpr uint32_t kKindBits = 2;
+// A hot key's replicas are late because of its own reads, and hedging would double them.
+constexpr Duration kHotKeyHedgeDelay = std::chrono::milliseconds(40);
 
 class ReadOperation final : public KeyOperation {
  public:
@@ -70,8 +72,9 @@ class ReadOperation final : public KeyOperation {
   }
 
   Duration get_hedge_delay(size_t bytes) {
-    return std::max(dispatcher_.get_settings().hedge_min_delay,
-                    dispatcher_.get_read_latency().get_estimate()) +
+    return std::max({dispatcher_.get_settings().hedge_min_delay,
+                     dispatcher_.get_read_latency().get_estimate(),
+                     spec_.is_hot ? kHotKeyHedgeDelay : Duration::zero()}) +
            get_transfer_time(bytes);
   }
 

@@ -35,6 +35,7 @@ struct ReadSpec {
   std::shared_ptr<const Record> cached;
   size_t expected_bytes = 0;  // If known, it extends the delays before hedging and resending.
   bool ask_backups_first = false;
+  bool is_hot = false;
 };
 
 // Fails with kNotFound only if the key has no record.

@@ -95,6 +95,46 @@ TEST(HotKeyTest, BodiesAreSpreadOverTheReplicasWithoutTheCache) {
   }
 }
 
+// Reads "a" as 2% of 1,000 reads a second, for `duration`.
+void run_popular_workload(CacheFixture& fixture, Duration duration) {
+  for (int64_t index = 0; index < duration / 1ms; ++index) {
+    fixture.calls.start_get(index % 50 == 0 ? "a" : "absent" + std::to_string(index));
+    fixture.cluster.world.run_for(1ms);
+  }
+}
+
+bool is_read_of_popular_key(const FakeRequest& request) {
+  return request.message.read().key().ends_with("\1a");
+}
+
+TEST(HotKeyTest, APopularKeyOfALargeClusterIsSpread) {
+  CacheFixture fixture({.node_count = 600, .group_count = 600});
+  run_popular_workload(fixture, 20s);
+  const size_t primary_count = fixture.cluster.count_requests([](const FakeRequest& request) {
+    return is_read_of_popular_key(request) && request.message.read().kind() == proto::READ_PRIMARY;
+  });
+  EXPECT_GT(primary_count, 150);
+  EXPECT_LT(primary_count, 270);
+}
+
+TEST(HotKeyTest, ASaturatedGroupGetsFewerRequestsForAPopularKey) {
+  CacheFixture fixture({.node_count = 600, .group_count = 600});
+  run_popular_workload(fixture, 5s);
+  size_t request_count = 0;
+  fixture.cluster.handler = [&](const FakeRequest& request) {
+    FakeResponse response = fixture.cluster.serve(request);
+    if (is_read_of_popular_key(request)) {
+      ++request_count;
+      response.delay = 2s;
+    }
+    return response;
+  };
+  run_popular_workload(fixture, 10s);
+  fixture.cluster.world.run_for(5s);
+  EXPECT_EQ(fixture.cluster.client->get_in_flight_count(), 0);
+  EXPECT_LT(request_count, 200) << "for 200 reads";
+}
+
 TEST(HotKeyTest, SequentialReaderIsNotPaced) {
   CacheFixture fixture({.node_count = 600, .group_count = 600});
   const Duration start_time = fixture.cluster.world.get_time();
