@@ -140,12 +140,19 @@ Result<ScannedLog> scan_log(Disk& disk, const SegmentMap& segments,
   log.tail.set_generation(remove_stale_frames(frames, start.generation()) + 1);
   select_frames(frames, state, log);
 
+  std::optional<uint64_t> truncated_id;
   const auto last = segments.find(log.tail.segment());
   if (log.tail.offset() > (last == segments.end() ? 0 : last->second.size)) {
-    // The file was cut off or removed, with any frames that followed.
+    truncated_id = log.tail.segment();
+  }
+  for (auto item = segments.lower_bound(log.tail.segment()); item != segments.end(); ++item) {
+    if (item->second.size < item->second.name.size) truncated_id = item->first;
+  }
+  if (truncated_id) {
+    // A file was cut off or removed, with any frames that followed.
     PICKET_COVER("store_truncated_head");
     log.items.push_back({.damage = LogDamage{.affects_all_groups = true}});
-    log.tail.set_segment(log.tail.segment() + 1);
+    log.tail.set_segment(*truncated_id + 1);
     log.tail.set_offset(0);
   }
   return log;

@@ -34,16 +34,18 @@ uint64_t compute_seal_checksum(std::string_view sealed, uint64_t seed) {
 }  // namespace
 
 std::string format_segment_name(SegmentName name) {
-  return fmt::format("{}{:016x}-{:016x}", kSegmentPrefix, name.id, name.salt);
+  return fmt::format("{}{:016x}-{:016x}-{:016x}", kSegmentPrefix, name.id, name.salt, name.size);
 }
 
 std::optional<SegmentName> parse_segment_name(std::string_view file_name) {
-  if (file_name.size() != kSegmentPrefix.size() + (2 * kNameDigits) + 1) return std::nullopt;
+  if (file_name.size() != kSegmentPrefix.size() + (3 * kNameDigits) + 2) return std::nullopt;
   SegmentName name;
   const char* id = file_name.data() + kSegmentPrefix.size();
   const char* salt = id + kNameDigits + 1;
+  const char* size = salt + kNameDigits + 1;
   std::from_chars(id, id + kNameDigits, name.id, 16);
   std::from_chars(salt, salt + kNameDigits, name.salt, 16);
+  std::from_chars(size, size + kNameDigits, name.size, 16);
   if (name.id == 0 || format_segment_name(name) != file_name) return std::nullopt;
   return name;
 }

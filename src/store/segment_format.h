@@ -29,6 +29,7 @@ struct BodyLocation {
 struct SegmentName {
   uint64_t id = 0;
   uint64_t salt = 0;
+  uint64_t size = 0;  // A file that is shorter was truncated.
 };
 
 std::string format_segment_name(SegmentName name);

@@ -262,10 +262,10 @@ void SegmentPool::dispose_of_file(const FileInfo& file) {
   }
   PICKET_COVER("store_recycled_segment");
   is_busy_ = true;
-  const SegmentName name{next_id_, context_.runtime.get_random()};
+  const SegmentName name{next_id_, context_.runtime.get_random(), file.size};
   context_.disk.rename_file(file.name, format_segment_name(name),
-                            [this, name, size = file.size](const Status& status) {
-                              if (status.ok()) add_spare(name, size);
+                            [this, name](const Status& status) {
+                              if (status.ok()) add_spare(name);
                               finish_operation("rename a segment", status);
                             });
 }
@@ -289,7 +289,7 @@ void SegmentPool::create_spare() {
     return;
   }
   is_busy_ = true;
-  const SegmentName name{next_id_, context_.runtime.get_random()};
+  const SegmentName name{next_id_, context_.runtime.get_random(), size};
   context_.disk.create_file(format_segment_name(name), size, [=, this](const Status& status) {
     if (status.code() == StatusCode::kNoSpace) {
       PICKET_COVER("store_segment_creation_found_no_space");
@@ -300,7 +300,7 @@ void SegmentPool::create_spare() {
     if (status.ok()) {
       file_bytes_ += size;
       disk_space_.free_bytes = subtract_saturating(disk_space_.free_bytes, size);
-      add_spare(name, size);
+      add_spare(name);
     }
     finish_operation("create a segment", status);
   });
@@ -323,9 +323,9 @@ void SegmentPool::remove_file(const FileInfo& file) {
   });
 }
 
-void SegmentPool::add_spare(SegmentName name, uint64_t size) {
-  segments_[name.id] = {name, format_segment_name(name), size};
-  segment_bytes_ += size;
+void SegmentPool::add_spare(SegmentName name) {
+  segments_[name.id] = {name, format_segment_name(name), name.size};
+  segment_bytes_ += name.size;
   next_id_ = name.id + 1;
   required_bytes_ = 0;
   may_remove_spares_ = false;  // A frame may be waiting for this one.

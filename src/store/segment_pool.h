@@ -98,7 +98,7 @@ class SegmentPool {
   void create_spare();
   void remove_last_spare();
   void remove_file(const FileInfo& file);
-  void add_spare(SegmentName name, uint64_t size);
+  void add_spare(SegmentName name);
   void finish_operation(const char* operation, const Status& status);
 
   StoreContext& context_;

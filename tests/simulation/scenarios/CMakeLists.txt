@@ -13,3 +13,4 @@ add_weakened_scenario(accept_stale_report Membership.LateReportOfAFinishedBackfi
 add_weakened_scenario(install_outdated_snapshot Recovery.SnapshotThatEndsWithinTheLog*)
 add_weakened_scenario(hedge_across_intervals Reads.HedgedReadDoesNotCombineAnswers*)
 add_weakened_scenario(no_lease_at_boot Reads.LeaseSurvivesTheRestartOfItsGrantor)
+add_weakened_scenario(store_ignore_damage */DamagedLog.DoesNotExcuseALongDownMember/0)

@@ -31,7 +31,23 @@ TEST_P(CorruptUncommittedBody, DoesNotBlockActivation) {
 }
 
 // The parameter chooses truncation instead of a flipped bit.
-using DamagedLog = ScenarioWith<bool>;
+class DamagedLog : public ScenarioWith<bool> {
+ protected:
+  // Damages the entry that put `value`, and returns the number of files that held it.
+  static size_t damage_entry(NodeServer& node, Value value) {
+    SimulatedDisk& disk = node.get_disk();
+    const std::string token = make_etag(value);
+    size_t damaged_count = 0;
+    for (const auto& [name, file] : DiskImage(disk.get_image())) {
+      const size_t offset = disk.read_blocking(name, 0, file.size)->view().find(token);
+      if (offset != std::string_view::npos) {
+        GetParam() ? disk.truncate_file(name, offset) : disk.flip_bit(name, offset);
+        ++damaged_count;
+      }
+    }
+    return damaged_count;
+  }
+};
 INSTANTIATE_TEST_SUITE_P(Truncation, DamagedLog, testing::Bool());
 
 TEST_P(DamagedLog, IsRepairedAndNeverShortensTheOthers) {
@@ -41,17 +57,7 @@ TEST_P(DamagedLog, IsRepairedAndNeverShortensTheOthers) {
   const std::map<std::string, Value> values = put_objects("key", 20);
   const uint64_t last_sequence = get_replica(*p).last_version.sequence;
   p->kill();
-  SimulatedDisk& disk = p->get_disk();
-  const std::string token = make_etag(values.at("key10"));
-  size_t damaged_count = 0;
-  for (const auto& [name, file] : DiskImage(disk.get_image())) {
-    const size_t offset = disk.read_blocking(name, 0, file.size)->view().find(token);
-    if (offset != std::string_view::npos) {
-      GetParam() ? disk.truncate_file(name, offset) : disk.flip_bit(name, offset);
-      ++damaged_count;
-    }
-  }
-  ASSERT_GT(damaged_count, 0);
+  ASSERT_GT(damage_entry(*p, values.at("key10")), 0);
 
   p->start();
   wait_until([&] { return &get_primary() == p && cluster->is_active(kGroup); }, 2min);
@@ -59,6 +65,23 @@ TEST_P(DamagedLog, IsRepairedAndNeverShortensTheOthers) {
   for (const NodeServer* node : {p, b, c}) {
     EXPECT_GT(get_replica(*node).last_version.sequence, last_sequence);
   }
+}
+
+TEST_P(DamagedLog, DoesNotExcuseALongDownMember) {
+  start_cluster();
+  stop_replication_to(*c);
+  const std::map<std::string, Value> values = put_objects("key", 20);
+  p->cut_power();
+  b->cut_power();
+  ASSERT_GT(damage_entry(*b, values.at("key10")), 0);
+  clear_message_rules();
+  b->start();
+
+  wait_until([&] { return cluster->get_map().get_node(p->get_id()).long_down; }, 11min);
+  EXPECT_FALSE(cluster->wait_until([&] { return cluster->is_active(kGroup); }, 20s));
+  p->start();
+  wait_until_active();
+  expect_values(values);
 }
 
 // B's index silently lacks one of `values_`.
