@@ -29,5 +29,5 @@ class Figure:
         for relation, limit in (("<=", self.maximum), (">=", self.minimum)):
             if limit is not None:
                 verdict = "MISS" if self.is_missed() else "pass"
-                line += f"  {relation} {format_number(limit):<8}{verdict}"
+                line += f"  {relation} {format_number(limit):<7} {verdict}"
         return line
