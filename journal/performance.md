@@ -78,5 +78,5 @@ measured in these runs, and 600 nodes were not run.
 
 On the busy machine, T13's ratio of p99 with and without compaction was 0.82 to 1.46 for reads, which
 looked like a pass. The other load had raised both sides to 11 ms or more. On the quiet machine the
-read p99 goes from 2.0 to 4.7 ms without compaction to 4.1 to 6.3 ms with it, and three pairs of four
+read p99 is 2.0 to 4.7 ms without compaction and 4.1 to 6.3 ms with it, and three pairs of four
 miss 1.5×. Smaller reads and writes in compaction are the next thing to try.
