@@ -1,4 +1,4 @@
-# Bugs found in replication, peering, the node and its recovery
+# Bugs found in replication, membership and recovery
 
 | Found by | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
@@ -9,3 +9,4 @@
 | 40 real hosts | A scrub during rebalancing reported success after comparing half of the objects. | A group that changed primary was dropped by the old one and not known to the new one. | Nodes count the groups that they compared. `picket scrub --wait` repeats an incomplete scrub, and fails if it stays so. |
 | Audit | A stale `if_version` succeeded after a bucket was deleted and created again. | The new bucket id hashed the key to another group, whose versions repeated the old ones. | Placement uses a hash of the bucket name, which is part of the id. |
 | Scenario `DamagedLog.DoesNotExcuseALongDownMember` | P1: after a power loss, with the other copy down for 10 minutes, the writes of the last 500 ms were lost from a truncated segment. | Nothing recorded the size of a segment, so a cut through its newest frames looked like a torn write. | The size is part of the file name, and a shorter file is damage. |
+| Simulator | P5: the monitors never elected a leader again. | A working monitor was removed while its replacement was still an empty learner. One of the two remaining voters then lost its disk. | That removal is refused until the learner votes, and `picket monitor remove` waits for it (`Membership.ReplacesMonitorsIncludingLeader` in `raft_test`). |

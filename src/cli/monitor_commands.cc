@@ -24,7 +24,10 @@ void change_monitor(Session& session, const MonitorArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_change_monitor()->set_id(arguments.id);
   request.mutable_change_monitor()->set_address(arguments.address);
-  session.run_and_report(request);
+  // A change is refused while another is under way, or while an added monitor catches up.
+  constexpr double kTimeoutSeconds = 30;
+  session.print_result(session.wait_until(request, kTimeoutSeconds, "the monitors can change",
+                                          [](const proto::AdminResult&) { return true; }));
 }
 
 void add_monitor(Session& session, const MonitorArguments& arguments) {

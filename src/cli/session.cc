@@ -49,7 +49,11 @@ proto::AdminResult Session::run_command(const proto::AdminRequest& request) {
 }
 
 void Session::run_and_report(const proto::AdminRequest& request) {
-  const std::string message = run_command(request).message();
+  print_result(run_command(request));
+}
+
+void Session::print_result(const proto::AdminResult& result) const {
+  const std::string message = result.message();
   if (is_json_) {
     print_json({{"message", message}});
   } else if (!message.empty()) {

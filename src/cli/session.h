@@ -38,6 +38,7 @@ class Session {
   proto::AdminResult run_command(const proto::AdminRequest& request);
   // Runs a command whose only result is a message, and prints that.
   void run_and_report(const proto::AdminRequest& request);
+  void print_result(const proto::AdminResult& result) const;
   // Repeats `query` until its result satisfies `is_done`, also while the monitors have no leader.
   // A `timeout_s` of 0 waits without a limit. `goal` completes "timed out waiting until".
   proto::AdminResult wait_until(const proto::AdminRequest& query, double timeout_s,

@@ -108,6 +108,16 @@ Result<uint64_t> RaftCore::change_monitor(uint32_t id, const std::string& addres
   if (address.empty() && find_member(log_.get_configuration(), id) == nullptr) {
     return Status(StatusCode::kNotFound, fmt::format("monitor {} does not exist", id));
   }
+  // Removing a working voter before its replacement votes could leave no fault to spare.
+  const auto& members = log_.get_configuration().members();
+  const auto learner = std::ranges::find(members, false, &proto::RaftMember::is_voter);
+  if (address.empty() && learner != members.end() && is_voter(log_.get_configuration(), id) &&
+      is_responsive(id)) {
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("cannot remove monitor {} until monitor {} has caught up: start "
+                              "that monitor, or remove it first",
+                              id, learner->id()));
+  }
   proto::RaftConfiguration edited = edit_configuration(log_.get_configuration(), id, address);
   if (!has_majority(edited, [&](uint32_t voter) { return is_responsive(voter); })) {
     return Status(StatusCode::kInvalidArgument,

@@ -165,6 +165,7 @@ TEST(Membership, ReplacesMonitorsIncludingLeader) {
   ASSERT_TRUE(cluster.change_monitor(3, TestCluster::get_address(3)).ok());
   cluster.world.run_for(2s);
   EXPECT_FALSE(cluster.get_log(0).get_monitors().at(3).is_voter);
+  EXPECT_THAT(cluster.change_monitor(1, "").message(), testing::HasSubstr("until monitor 3"));
   cluster.start(3);
   ASSERT_TRUE(cluster.wait_until_converged());
   cluster.world.run_for(100ms);
