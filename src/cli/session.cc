@@ -53,7 +53,7 @@ void Session::run_and_report(const proto::AdminRequest& request) {
 }
 
 void Session::print_result(const proto::AdminResult& result) const {
-  const std::string message = result.message();
+  const std::string& message = result.message();
   if (is_json_) {
     print_json({{"message", message}});
   } else if (!message.empty()) {
