@@ -100,3 +100,12 @@ Not tried:
 - Leases in the clients. Only those remove the limit of one group's three cores.
 - Subtracting a node's own scheduling delay from its disk latencies. Nine nodes were demoted in run 2,
   for real stalls of their hosts.
+
+## Random faults on 15 nodes
+
+Nothing broke. A single load host was used on purpose: over 20 minutes, the clocks of several would
+have drifted about 20 ms apart, and widening 2 ms operations by that would hide short stale reads. It
+was on neither side of the rack partitions, so it reached deposed primaries as well as new ones.
+
+One host happened to be destroyed during a power loss of all nodes. Requests failed for 72 s, until
+its empty replacement had booted. That is the price of S15, and an operator should expect it.
