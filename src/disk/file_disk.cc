@@ -18,6 +18,9 @@ namespace {
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 constexpr size_t kNamespaceThreadCount = 4;
 constexpr uint64_t kMeanWriteWindow = 16;
+// The kernel queues all of a read at once, and other processes' writes to the device then wait
+// behind it. A replay therefore reads this much at a time (journal/disk-io.md).
+constexpr size_t kBlockingReadBytes = size_t{128} << 10;
 
 using ReadDone = std::function<void(Result<Buffer>)>;
 
@@ -154,8 +157,9 @@ Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t o
   const auto memory = std::make_shared_for_overwrite<char[]>(length);
   size_t size = 0;
   while (size < length) {
-    const ssize_t count = TEMP_FAILURE_RETRY(
-        pread(descriptor, memory.get() + size, length - size, static_cast<off_t>(offset + size)));
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor, memory.get() + size,
+                                                   std::min(length - size, kBlockingReadBytes),
+                                                   static_cast<off_t>(offset + size)));
     if (count < 0) return directory_->make_error("read", name);
     if (count == 0) break;
     size += static_cast<size_t>(count);
