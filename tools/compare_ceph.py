@@ -16,7 +16,6 @@ from pathlib import Path
 from harness import system
 from harness.ceph_cluster import CEPH_PACKAGES, CephCluster
 from harness.comparison import (
-    CLIENT_CACHE_OFF,
     PAUSE_S,
     WARMUP_S,
     Case,
@@ -27,9 +26,9 @@ from harness.comparison import (
     measure_cases,
     parse_common_options,
     print_summary,
+    start_picket,
 )
 from harness.figures import Figure
-from harness.picket_cluster import PicketCluster
 from harness.system import run_command
 
 REPLICA_COUNT = 3
@@ -106,7 +105,6 @@ def build_programs(options: argparse.Namespace) -> None:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--nodes", type=int, default=6, help="Picket's nodes (default: 6)")
     add("--without-ceph", action="store_true", help="measure only Picket")
     return parse_common_options(parser, CASES)
 
@@ -120,12 +118,8 @@ def main() -> int:
         flush=True,
     )
     with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(system.create_work_directory(options.work_directory))
-        program = options.program_directory / "picket"
-        picket = PicketCluster(program, directory / "picket", options.server_cpus)
-        settings = CLIENT_CACHE_OFF | dict(options.set)
-        stack.enter_context(picket.start({"nodes": options.nodes, "racks": 3}, settings))
-        systems = [System("picket", [program, "bench"], picket.config_path, picket.list_pids)]
+        directory, picket = start_picket(stack, options, gateway_count=0)
+        systems = [picket]
         if not options.without_ceph:
             ceph = CephCluster(directory / "ceph", options.server_cpus)
             stack.enter_context(ceph.start(options.osds, options.osd_size_mib))

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from harness import system
 from harness.comparison import (
-    CLIENT_CACHE_OFF,
     Case,
     CaseRuns,
     System,
@@ -21,9 +20,9 @@ from harness.comparison import (
     measure_cases,
     parse_common_options,
     print_summary,
+    start_picket,
 )
 from harness.figures import Figure
-from harness.picket_cluster import PicketCluster
 from harness.s3_peers import PEERS, S3Peer, install_peers
 
 CASES = {
@@ -52,7 +51,6 @@ def list_figures(case: Case, runs: CaseRuns) -> list[Figure]:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--nodes", type=int, default=6, help="Picket's nodes (default: 6)")
     add("--peers", nargs="*", choices=PEERS, default=list(PEERS), help="(default: all)")
     return parse_common_options(parser, CASES)
 
@@ -86,13 +84,8 @@ def main() -> int:
         flush=True,
     )
     with contextlib.ExitStack() as stack:
-        directory = stack.enter_context(system.create_work_directory(options.work_directory))
-        program = options.program_directory / "picket"
-        picket = PicketCluster(program, directory / "picket", options.server_cpus)
-        shape = {"nodes": options.nodes, "racks": 3, "gateways": 1}
-        stack.enter_context(picket.start(shape, CLIENT_CACHE_OFF | dict(options.set)))
-        command = [program, "bench", "--api", "s3"]
-        systems = [System("picket", command, picket.config_path, picket.list_pids)]
+        directory, picket = start_picket(stack, options, gateway_count=1)
+        systems = [picket]
         systems += start_peers(directory, picket.config_path, options, stack)
         results = measure_cases(CASES, systems, options)
     return 0 if print_summary(results, CASES, list_figures) else 1

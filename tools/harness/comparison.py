@@ -1,6 +1,7 @@
 """Interleaved runs of the load generator against several systems on the same cores."""
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -12,6 +13,7 @@ from pathlib import Path
 from harness import system
 from harness.figures import Figure, format_number
 from harness.load import count_wrong_results, start_load
+from harness.picket_cluster import PicketCluster
 from harness.system import HarnessError, run_command
 
 PAUSE_S = 2  # Lets one system's background work end before the other's run starts.
@@ -120,6 +122,19 @@ def measure_case(
     return runs
 
 
+def start_picket(
+    stack: contextlib.ExitStack, options: argparse.Namespace, gateway_count: int
+) -> tuple[Path, System]:
+    """Returns a new work directory, and a cluster in it whose load goes through any gateway."""
+    directory = stack.enter_context(system.create_work_directory(options.work_directory))
+    program = options.program_directory / "picket"
+    cluster = PicketCluster(program, directory / "picket", options.server_cpus)
+    shape = {"nodes": options.nodes, "racks": 3, "gateways": gateway_count}
+    stack.enter_context(cluster.start(shape, CLIENT_CACHE_OFF | dict(options.set)))
+    command = [program, "bench", *(["--api", "s3"] if gateway_count else [])]
+    return directory, System("picket", command, cluster.config_path, cluster.list_pids)
+
+
 def get_median(runs: Sequence[Run], field: str) -> float:
     return float(statistics.median(getattr(run, field) for run in runs))
 
@@ -175,6 +190,7 @@ def parse_common_options(
     add("--runs", type=int, default=3, help="of each system in each case (default: 3)")
     add("--duration", type=float, default=10, help="measured seconds of each run (default: 10)")
     add("--server-cpus", type=system.parse_cpu_list, help="such as 0-11 (default: the first 12)")
+    add("--nodes", type=int, default=6, help="Picket's nodes (default: 6)")
     add("--osds", type=int, default=6, help="Ceph's OSDs (default: 6)")
     add("--osd-size-mib", type=int, default=3072, help="(default: 3072)")
     add("--clients", type=int, default=8, help="of the load generator (default: 8)")
