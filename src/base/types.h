@@ -44,6 +44,7 @@ inline constexpr size_t kMaxStorageKeyBytes = kMaxKeyBytes + 64;
 inline constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
 inline constexpr size_t kMaxBodyBytes = size_t{4} << 20;  // Larger objects are chunked.
 inline constexpr uint32_t kMaxListLimit = 1000;
+inline constexpr size_t kMaxRelayCount = 16;  // For one key.
 inline constexpr Duration kMaxRequestTimeout = std::chrono::seconds(30);
 
 // Leases and deadlines are safe while the rates of any two monotonic clocks differ by at most 2%.

@@ -110,6 +110,7 @@ class NativeBackend final : public Backend {
             {"hedge_win_count", counters.hedge_win_count},
             {"cache_hit_count", counters.cache_hit_count},
             {"shared_read_count", counters.shared_read_count},
+            {"relayed_read_count", counters.relayed_read_count},
             {"checksum_failure_count", counters.checksum_failure_count}};
   }
 

@@ -173,6 +173,7 @@ class Core final : public ClientCore {
     add("hedge_wins", "Hedged reads that the backups answered first.", counters.hedge_win_count);
     add("cache_hits", "Validations that confirmed a cached body.", counters.cache_hit_count);
     add("shared_reads", "Reads that shared another's validation.", counters.shared_read_count);
+    add("relayed_reads", "Reads that a hot object's relay answered.", counters.relayed_read_count);
     add("checksum_failures", "Received bodies that failed their checksum.",
         counters.checksum_failure_count);
     sink.add_gauge("client_requests_in_flight", "Requests in progress.",

@@ -12,6 +12,7 @@
 #include "base/runtime.h"
 #include "client/budget.h"
 #include "client/client_core.h"
+#include "client/relay_table.h"
 #include "monitor_client/monitor_client.h"
 #include "proto/envelope.pb.h"
 
@@ -143,6 +144,7 @@ class Dispatcher {
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
   Budget& get_hedge_budget() { return hedge_budget_; }
   LatencyPercentile& get_read_latency() { return read_latency_; }
+  RelayTable& get_relay_table() { return relay_table_; }
   // Expires when the dispatcher's destruction begins.
   [[nodiscard]] std::weak_ptr<const void> get_lifetime() const { return lifetime_; }
   void end_lifetime() { lifetime_.reset(); }
@@ -165,6 +167,7 @@ class Dispatcher {
   Budget retry_budget_{200, 50};
   Budget hedge_budget_{200, 20};
   LatencyPercentile read_latency_;
+  RelayTable relay_table_;
   std::vector<NodeState> node_states_;
   proto::Envelope read_envelope_;
   proto::Envelope write_envelope_;

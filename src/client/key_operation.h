@@ -50,6 +50,7 @@ class KeyOperation : public Operation {
   proto::ReplyStatus last_refusal_ = proto::REPLY_OK;  // OK if the last attempt has no reply.
   // It waits out an overload: failing would waste the steps before it, and it adds no new load.
   bool is_step_of_stream_;
+  const uint64_t placement_hash_;
 
  private:
   // Each returns whether the route changed.
@@ -57,7 +58,6 @@ class KeyOperation : public Operation {
   bool update_route_from_record(const proto::GroupRecord& record);
   Status handle_overload();
 
-  const uint64_t placement_hash_;
   const BucketId bucket_;
   uint64_t latest_tag_ = 0;
   uint32_t retry_count_ = 0;

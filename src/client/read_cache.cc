@@ -14,7 +14,8 @@ constexpr size_t kEntryOverheadBytes = 384;
 constexpr uint32_t kOverlapCredit = 64;
 // The longest that a read waits for a validation in flight, unless its key is paced.
 constexpr Duration kShareInterval = std::chrono::milliseconds(1);
-// A hot key may put this multiple of a node's average load on its group.
+// A hot key may put this multiple of a node's average load on its group, or the average
+// itself on each of its relays.
 constexpr int kHotKeyLoadFactor = 4;
 // In flight for one hot key. A saturated group then has a bounded queue, and its batches grow.
 constexpr uint32_t kMaxHotValidationCount = 2;
@@ -92,8 +93,11 @@ void ReadCache::add_waiter(const std::shared_ptr<Entry>& entry, Waiter waiter, T
   Duration interval = entry->validation_count > 0 ? kShareInterval : Duration::zero();
   entry->is_paced = false;
   if (popularity.node_read_interval && entry->overlap_credit > 0) {
+    const RelayTable::Relays relays = dispatcher_.get_relay_table().get_relays(
+        get_placement_hash(entry->key), dispatcher_.get_time());
+    const int load_factor = std::max(kHotKeyLoadFactor, static_cast<int>(relays.size()));
     const Duration pace =
-        std::min(settings.hot_key_interval, *popularity.node_read_interval / kHotKeyLoadFactor);
+        std::min(settings.hot_key_interval, *popularity.node_read_interval / load_factor);
     entry->is_paced = pace > kShareInterval;
     if (entry->is_paced) interval = pace;
   }

@@ -2,13 +2,15 @@
 //
 // The version comes from the primary (S9), or from both backups of one interval if they report the
 // same one (S11): every committed write is on at least one of them, and a version on both is
-// committed. Every request is sent after the read began, so any such answer is current.
+// committed. A hot key's version may also come from one of its relays, which answers as the primary
+// would. Every request is sent after the read began, so any such answer is current.
 //
 // The body of that version is immutable, so it may come from the cache or from any holder. If no
 // holder has it, the version may have been replaced, and the read starts again.
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "client/key_operation.h"
 #include "client/record.h"
@@ -71,10 +73,10 @@ class ReadOperation final : public KeyOperation {
     return spec_.cached ? spec_.cached->version : Version{};
   }
 
-  Duration get_hedge_delay(size_t bytes) {
+  Duration get_hedge_delay(size_t bytes, bool loads_group = true) {
     return std::max({dispatcher_.get_settings().hedge_min_delay,
                      dispatcher_.get_read_latency().get_estimate(),
-                     spec_.is_hot ? kHotKeyHedgeDelay : Duration::zero()}) +
+                     spec_.is_hot && loads_group ? kHotKeyHedgeDelay : Duration::zero()}) +
            get_transfer_time(bytes);
   }
 
@@ -84,6 +86,11 @@ class ReadOperation final : public KeyOperation {
 
   void send_attempt() override {
     if (slow_path_) slow_path_->holders.clear();
+    if (std::exchange(is_first_attempt_, false) && ask_relay()) {
+      spec_.ask_backups_first = false;
+      hedge_time_ = dispatcher_.get_time() + get_hedge_delay(spec_.expected_bytes, false);
+      return;
+    }
     if (std::exchange(spec_.ask_backups_first, false) && can_ask_backups()) {
       ask_backups();
       hedge_time_ = dispatcher_.get_time() + get_hedge_delay(spec_.expected_bytes);
@@ -99,8 +106,32 @@ class ReadOperation final : public KeyOperation {
 
   void on_hedge_time() override {
     if (slow_path_ && !slow_path_->holders.empty()) return ask_next_holder();
-    if (!has_asked_primary_) return send_attempt();
-    start_hedge();
+    if (has_asked_primary_) return start_hedge();
+    if (!std::exchange(can_hedge_relay_, false)) return send_attempt();
+    // All relays are late while a write waits for them, so the primary is asked only much later.
+    const TimePoint now = dispatcher_.get_time();
+    if (dispatcher_.get_settings().hedged_reads &&
+        dispatcher_.get_hedge_budget().take_tokens(now, get_hedge_cost())) {
+      ask_relay();
+    }
+    hedge_time_ = now + kHotKeyHedgeDelay;
+  }
+
+  // Returns false if the key has no usable relay that was not asked yet.
+  bool ask_relay() {
+    RelayTable::Relays relays =
+        dispatcher_.get_relay_table().get_relays(placement_hash_, dispatcher_.get_time());
+    const ClusterMap& map = dispatcher_.get_map();
+    const auto unusable = std::ranges::remove_if(relays, [&](NodeId node) {
+      return to_number(node) >= map.nodes.size() || !map.get_node(node).up ||
+             std::ranges::count(attempts_, node, &Attempt::node) != 0;
+    });
+    relays.erase(unusable.begin(), unusable.end());
+    if (relays.empty() || get_key_space(spec_.key) != KeySpace::kObject) return false;
+    can_hedge_relay_ = attempts_.empty();
+    send(relays[dispatcher_.get_runtime().get_random() % relays.size()], map.epoch,
+         make_request(proto::READ_RELAY, true, get_cached_version()), proto::READ_RELAY);
+    return true;
   }
 
   [[nodiscard]] bool can_ask_backups() const {
@@ -200,6 +231,15 @@ class ReadOperation final : public KeyOperation {
                            reply.status() == proto::REPLY_BODY_MISSING;
     if (kind == proto::READ_BACKUP) {
       if (is_answer) return on_backup_answer(make_answer(attempt.node, reply, body));
+      if (!has_asked_primary_) begin_attempt();
+      return;
+    }
+    dispatcher_.get_relay_table().update_relays(placement_hash_, reply, dispatcher_.get_time());
+    if (kind == proto::READ_RELAY) {
+      if (reply.status() == proto::REPLY_OK) {
+        ++dispatcher_.get_counters().relayed_read_count;
+        return accept_answer(make_answer(attempt.node, reply, body));
+      }
       if (!has_asked_primary_) begin_attempt();
       return;
     }
@@ -311,6 +351,8 @@ class ReadOperation final : public KeyOperation {
 
   ReadSpec spec_;
   Callback<Record> done_;
+  bool is_first_attempt_ = true;
+  bool can_hedge_relay_ = false;
   bool has_asked_primary_ = false;
   std::unique_ptr<SlowPath> slow_path_;
 };

@@ -13,11 +13,7 @@ Backup::Backup(Replica& replica)
 void Backup::on_message(const proto::GroupMessage& message, std::span<const Buffer> bodies) {
   switch (message.kind_case()) {
     case proto::GroupMessage::kQuery:
-      // A wrong index must not become the chosen state.
-      if (replica_.needs_snapshot()) return;
-      *replica_.add_message(primary_, Delivery::kControl).mutable_query_reply() =
-          replica_.describe_state();
-      return;
+      return answer_query();
     case proto::GroupMessage::kCopyRequest:
       return on_copy_request(message.copy_request());
     case proto::GroupMessage::kSnapshotRequest:
@@ -33,6 +29,19 @@ void Backup::on_message(const proto::GroupMessage& message, std::span<const Buff
     default:
       return;
   }
+}
+
+void Backup::answer_query() {
+  // A wrong index must not become the chosen state.
+  if (replica_.needs_snapshot() || replica_.is_installing()) return;
+  const Duration delay = replica_.get_key_lease_remaining();
+  if (delay > Duration::zero()) {
+    replica_.get_context().runtime.start_timer(
+        delay, lifetime_.guard_callback([this] { answer_query(); }));
+    return;
+  }
+  *replica_.add_message(primary_, Delivery::kControl).mutable_query_reply() =
+      replica_.describe_state();
 }
 
 void Backup::on_copy_request(const proto::CopyRequest& request) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/lifetime.h"
 #include "group/log_receiver.h"
 #include "group/log_source.h"
 #include "group/replica.h"
@@ -26,6 +27,7 @@ class Backup {
   [[nodiscard]] bool are_others_complete() const { return others_complete_; }
 
  private:
+  void answer_query();
   void on_append(const proto::Append& append, std::span<const Buffer> bodies);
   void on_notice(const proto::Notice& notice);
   void on_snapshot_offer(const proto::SnapshotOffer& offer);
@@ -49,6 +51,7 @@ class Backup {
   bool caught_up_ = false;
   bool reported_complete_ = false;
   bool others_complete_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace picket

@@ -9,6 +9,9 @@
 
 namespace picket {
 
+// Not a setting, because a process that boots must know how long its predecessor's leases last.
+inline constexpr Duration kKeyLeaseDuration = std::chrono::milliseconds(150);
+
 struct GroupSettings {
   Duration lease_duration = std::chrono::milliseconds(700);
   // "quorum" makes reads independent of clocks, at one more round trip each, so it is off. Use it
@@ -20,6 +23,8 @@ struct GroupSettings {
   uint64_t append_batch_entries = 256;
   uint64_t write_queue_bytes = uint64_t{128} << 20;
   uint64_t snapshot_slots = 4;
+  uint64_t relay_reads_per_s = 250;
+  uint64_t relay_reads_per_write = 16;
 
   void register_settings(SettingRegistry& registry);
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace picket {
 namespace {
@@ -66,20 +67,26 @@ void Peering::advance_phase() {
   const ReplicaContext& context = replica_.get_context();
   // S15 (b) relies on a node appending nothing under a map that marks it down.
   if (replica_.is_installing() || !is_member_up(context.map, context.self)) return;
+  const Duration key_lease_remaining = replica_.get_key_lease_remaining();
+  if (key_lease_remaining > Duration::zero()) return advance_phase_after(key_lease_remaining);
   if (phase_ == proto::GROUP_QUERYING) choose_log();
   if (phase_ != proto::GROUP_WAITING_FOR_LEASE) return;
   const TimePoint now = replica_.get_time();
   if (now >= lease_expiry_ || have_all_members_replied() || PICKET_WEAKENED("no_lease_wait")) {
     phase_ = proto::GROUP_ACTIVATING;
     on_done_();
-  } else if (!has_lease_timer_) {
-    has_lease_timer_ = true;
-    context.runtime.start_timer(lease_expiry_ - now, lifetime_.guard_callback([this] {
-      PICKET_COVER("lease_waited_out");
-      has_lease_timer_ = false;
-      advance_phase();
-    }));
+  } else {
+    advance_phase_after(lease_expiry_ - now);
   }
+}
+
+void Peering::advance_phase_after(Duration delay) {
+  if (std::exchange(has_lease_timer_, true)) return;
+  replica_.get_context().runtime.start_timer(delay, lifetime_.guard_callback([this] {
+    PICKET_COVER("lease_waited_out");
+    has_lease_timer_ = false;
+    advance_phase();
+  }));
 }
 
 void Peering::choose_log() {

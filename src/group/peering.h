@@ -37,6 +37,7 @@ class Peering {
   void send_queries();
   void record_reply(Member sender, const proto::QueryReply& reply);
   void advance_phase();
+  void advance_phase_after(Duration delay);
   void choose_log();
   void request_copy();
   void restart_queries();

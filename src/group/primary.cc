@@ -7,7 +7,8 @@ namespace picket {
 Primary::Primary(Replica& replica)
     : replica_(replica),
       peering_(replica, [this] { replicator_ = std::make_unique<Replicator>(replica_); }),
-      reads_(replica) {}
+      reads_(replica),
+      key_leases_(replica, reads_) {}
 
 void Primary::on_map() {
   if (replicator_) {
@@ -38,7 +39,7 @@ void Primary::on_log_progress() {
   if (!writes_) {
     if (!replicator_->is_active()) return;
     ReplicaContext& context = replica_.get_context();
-    writes_ = std::make_unique<WriteHandler>(replica_, *replicator_);
+    writes_ = std::make_unique<WriteHandler>(replica_, *replicator_, key_leases_);
     log(LogLevel::kDebug, "group {}: active in interval {}", to_number(replica_.get_id()),
         to_number(replica_.get_record().interval_epoch));
     ++context.counters.activation_count;
@@ -51,6 +52,7 @@ void Primary::on_log_progress() {
 void Primary::on_tick() {
   if (replicator_) {
     replicator_->on_tick();
+    key_leases_.on_tick();
     reads_.release_reads();
   } else {
     peering_.on_tick();
@@ -59,6 +61,7 @@ void Primary::on_tick() {
 
 void Primary::abandon_requests() {
   if (writes_) writes_->abandon_writes();
+  key_leases_.abandon_waiters();
   reads_.abandon_reads();
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "group/index_comparison.h"
+#include "group/key_leases.h"
 #include "group/peering.h"
 #include "group/read_gate.h"
 #include "group/replicator.h"
@@ -30,6 +31,7 @@ class Primary {
   [[nodiscard]] bool is_active() const { return writes_ && !replica_.needs_snapshot(); }
   // These require is_active().
   [[nodiscard]] WriteHandler& get_writes() { return *writes_; }
+  [[nodiscard]] KeyLeases& get_key_leases() { return key_leases_; }
   void start_comparison();
   // Empty while the comparison runs, and if none was started in this interval.
   std::optional<ComparisonResult> poll_comparison();
@@ -43,6 +45,7 @@ class Primary {
   Replica& replica_;
   Peering peering_;
   ReadGate reads_;
+  KeyLeases key_leases_;
   std::unique_ptr<Replicator> replicator_;  // Set once peering is done.
   std::unique_ptr<WriteHandler> writes_;    // Set once the activation entry is committed.
   std::unique_ptr<IndexComparison> comparison_;

@@ -21,7 +21,8 @@ Replica::Replica(ReplicaContext& context, RecoveredGroup recovered, bool verifie
       group_(recovered.group),
       verified_(verified),
       rolled_back_(recovered.rolled_back),
-      lease_expiry_(context.boot_lease_expiry) {
+      lease_expiry_(context.boot_lease_expiry),
+      key_lease_expiry_(context.boot_key_lease_expiry) {
   const TimePoint now = get_time();
   log_.reset(recovered.base);
   requests_.reset(recovered.requests, now);
@@ -171,6 +172,11 @@ bool Replica::has_all_bodies(uint64_t sequence) const {
   return log_.get_applied_sequence() >= std::max(sequence, bodiless_sequence_) &&
          context_.store.is_missing_body_count_exact(group_) &&
          context_.store.get_missing_body_count(group_) == 0;
+}
+
+Duration Replica::get_key_lease_remaining() const {
+  if (PICKET_WEAKENED("peering_ignores_key_leases")) return {};
+  return std::max(key_lease_expiry_ - get_time(), Duration::zero());
 }
 
 proto::QueryReply Replica::describe_state() const {

@@ -67,6 +67,10 @@ class Replica {
   // Leases (S10).
 
   void extend_lease_expiry(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
+  void extend_key_lease_expiry(TimePoint expiry) { key_lease_expiry_ = expiry; }
+  // The time until every key lease that this replica granted has ended. Until then it takes no part
+  // in peering.
+  [[nodiscard]] Duration get_key_lease_remaining() const;
   // Returns this replica's state as a peering reply.
   [[nodiscard]] proto::QueryReply describe_state() const;
 
@@ -84,6 +88,7 @@ class Replica {
   bool is_installing_ = false;
   uint64_t bodiless_sequence_ = 0;  // The newest put that arrived without its body.
   TimePoint lease_expiry_;          // The latest over the grants to all former primaries.
+  TimePoint key_lease_expiry_;
   proto::IndexDigest digest_;
   Lifetime lifetime_;
 };

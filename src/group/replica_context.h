@@ -42,6 +42,7 @@ struct ReplicaCounters {
   uint64_t stale_message_count = 0;
   uint64_t duplicate_write_count = 0;
   uint64_t quorum_read_count = 0;
+  uint64_t revocation_count = 0;
 };
 
 struct ReplicaContext {
@@ -56,8 +57,9 @@ struct ReplicaContext {
   ClientOutbox& clients;
   ReplicaHost& host;
 
-  TimePoint boot_lease_expiry;     // S10: when all that an earlier process granted has ended.
-  uint64_t uncommitted_bytes = 0;  // Of the groups that this node is primary for.
+  TimePoint boot_lease_expiry;      // S10: when all that an earlier process granted has ended.
+  TimePoint boot_key_lease_expiry;  // The same for its key leases.
+  uint64_t uncommitted_bytes = 0;   // Of the groups that this node is primary for.
   uint64_t snapshot_transfer_count = 0;
   uint64_t last_transfer_id = 0;
   ReplicaCounters counters;

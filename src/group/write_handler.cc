@@ -12,10 +12,14 @@ constexpr uint64_t kUnappliedWindowFactor = 8;
 // A divisor of write_queue_bytes: the share that one group's log may hold.
 constexpr uint64_t kGroupShareDivisor = 2;
 
+bool needs_lookup(const proto::WriteRequest& request) {
+  return request.condition() != proto::CONDITION_NONE || !request.consumed_key().empty();
+}
+
 }  // namespace
 
-WriteHandler::WriteHandler(Replica& replica, Replicator& replicator)
-    : replica_(replica), replicator_(replicator) {
+WriteHandler::WriteHandler(Replica& replica, Replicator& replicator, KeyLeases& key_leases)
+    : replica_(replica), replicator_(replicator), key_leases_(key_leases) {
   replica_.get_requests().set_indexed(true);
 }
 
@@ -34,10 +38,12 @@ void WriteHandler::abandon_writes() {
 void WriteHandler::on_write(const ClientCall& call, const proto::WriteRequest& request,
                             const Buffer& body) {
   if (!admit_write(call, request)) return;
-  if (request.condition() == proto::CONDITION_NONE && request.consumed_key().empty()) {
-    append_write(call, request, body, true);
-  } else {
+  if (needs_lookup(request)) {
     start_lookup(std::make_shared<Lookup>(call, request, body));
+  } else if (key_leases_.is_leased(request.object().key())) {
+    wait_for_leases(std::make_shared<Lookup>(call, request, body));
+  } else {
+    append_write(call, request, body, true);
   }
 }
 
@@ -144,6 +150,24 @@ void WriteHandler::start_lookup(const std::shared_ptr<Lookup>& lookup) {
   read_version(lookup->request.object().key(), &Lookup::version);
 }
 
+// The write goes on in the event that ends the last lease, before any relay can get a new one.
+bool WriteHandler::wait_for_leases(const std::shared_ptr<Lookup>& lookup) {
+  const std::string& object_key = lookup->request.object().key();
+  const std::string& key =
+      key_leases_.is_leased(object_key) ? object_key : lookup->request.consumed_key();
+  if (!key_leases_.is_leased(key)) return false;
+  ++lookup_count_;
+  replica_.get_context().uncommitted_bytes += lookup->body.size();
+  key_leases_.revoke_leases(key, [this, lookup](bool is_current) {
+    ReplicaContext& context = replica_.get_context();
+    context.uncommitted_bytes -= lookup->body.size();
+    if (!is_current) return context.clients.send_stale_epoch(lookup->call, replica_.get_id());
+    lookup->failed = lookup->failed || replica_.needs_snapshot();
+    finish_lookup(lookup);
+  });
+  return true;
+}
+
 void WriteHandler::finish_lookup(const std::shared_ptr<Lookup>& lookup) {
   --lookup_count_;
   const GroupLog& log = replica_.get_log();
@@ -153,6 +177,8 @@ void WriteHandler::finish_lookup(const std::shared_ptr<Lookup>& lookup) {
     replica_.get_context().clients.send_status(lookup->call, proto::REPLY_UNAVAILABLE);
     return;
   }
+  if (wait_for_leases(lookup)) return;
+  if (!needs_lookup(request)) return append_write(lookup->call, request, lookup->body, true);
   if (lookup->applied_sequence < log.get_base_sequence()) {
     PICKET_COVER("condition_lookup_repeated");
     start_lookup(lookup);

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/lifetime.h"
+#include "group/key_leases.h"
 #include "group/replica.h"
 #include "group/replicator.h"
 
@@ -18,7 +19,7 @@ namespace picket {
 
 class WriteHandler {
  public:
-  WriteHandler(Replica& replica, Replicator& replicator);
+  WriteHandler(Replica& replica, Replicator& replicator, KeyLeases& key_leases);
   ~WriteHandler();
 
   // `request` is well-formed and `body` matches its checksum.
@@ -33,7 +34,7 @@ class WriteHandler {
     WriteResult result;
     uint64_t size_bytes = 0;
   };
-  // A conditional write while its keys are looked up in the index.
+  // A write while its keys are looked up in the index, or their leases are revoked.
   struct Lookup {
     ClientCall call;
     proto::WriteRequest request;
@@ -50,6 +51,8 @@ class WriteHandler {
   [[nodiscard]] proto::ReplyStatus check_write(const proto::WriteRequest& request) const;
   [[nodiscard]] bool has_space(uint64_t size_bytes) const;
   void start_lookup(const std::shared_ptr<Lookup>& lookup);
+  // Returns false if none of the write's keys is leased.
+  bool wait_for_leases(const std::shared_ptr<Lookup>& lookup);
   void finish_lookup(const std::shared_ptr<Lookup>& lookup);
   void append_write(const ClientCall& call, const proto::WriteRequest& request, const Buffer& body,
                     bool condition_holds);
@@ -57,6 +60,7 @@ class WriteHandler {
 
   Replica& replica_;
   Replicator& replicator_;
+  KeyLeases& key_leases_;
   std::deque<Waiter> waiters_;  // In the order of their sequences.
   size_t lookup_count_ = 0;
   Lifetime lifetime_;

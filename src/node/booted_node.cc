@@ -44,11 +44,15 @@ BootedNode::BootedNode(Runtime& runtime, Store& store, MonitorClient& monitors, 
                groups_,
                PICKET_WEAKENED("no_lease_at_boot")
                    ? runtime.get_time()
-                   : runtime.get_time() + settings.group.lease_duration},
+                   : runtime.get_time() + settings.group.lease_duration,
+               PICKET_WEAKENED("no_key_lease_at_boot") ? runtime.get_time()
+                                                       : runtime.get_time() + kKeyLeaseDuration},
       recovery_(context_, settings, groups_, budget_),
       scrubber_(context_, settings, groups_, budget_),
-      peer_router_(context_, groups_, watcher_, budget_, recovery_),
-      request_router_(context_, settings, groups_, recovery_) {
+      planner_(settings.group, runtime.get_time()),
+      relay_(context_),
+      peer_router_(context_, groups_, watcher_, budget_, recovery_, planner_, relay_),
+      request_router_(context_, settings, groups_, recovery_, planner_, relay_) {
   if (!check_identity()) return;
   groups_.load_groups(std::move(result.groups));
   watcher_.send_heartbeats();
@@ -107,6 +111,8 @@ void BootedNode::on_tick() {
     groups_.on_tick();
     recovery_.on_tick();
     scrubber_.on_tick();
+    planner_.update_relays(context_.runtime.get_time(), watcher_.list_responsive_peers());
+    relay_.on_tick();
     peer_router_.retry_messages();
     request_router_.schedule_retry();
     budget_.steer_rate();

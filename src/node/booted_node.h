@@ -58,6 +58,8 @@ class BootedNode {
   ReplicaContext context_;
   BodyRecovery recovery_;
   Scrubber scrubber_;
+  RelayPlanner planner_;
+  ReadRelay relay_;
   PeerRouter peer_router_;
   RequestRouter request_router_;
 

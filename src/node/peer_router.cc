@@ -1,6 +1,7 @@
 #include "node/peer_router.h"
 
 #include "node/body_server.h"
+#include "node/key_lease_server.h"
 
 namespace picket {
 namespace {
@@ -45,6 +46,7 @@ bool PeerRouter::deliver_message(const Origin& origin, const proto::GroupMessage
   }
   const Epoch interval_epoch = map.get_group(id).interval_epoch;
   if (Epoch{message.interval_epoch()} > interval_epoch) return has_sender_map;
+  if (deliver_key_lease_message(origin.node, message, bodies)) return true;
   Group* group = groups_.find_group(id);
   if (group == nullptr || (group->get_primary() == nullptr && group->get_backup() == nullptr)) {
     if (Epoch{message.interval_epoch()} == interval_epoch) return has_sender_map;
@@ -53,6 +55,26 @@ bool PeerRouter::deliver_message(const Origin& origin, const proto::GroupMessage
   }
   group->on_message({origin.node, node.incarnation}, message, bodies);
   return true;
+}
+
+bool PeerRouter::deliver_key_lease_message(NodeId sender, const proto::GroupMessage& message,
+                                           std::span<const Buffer> bodies) {
+  const GroupRecord& record = context_.map.get_group(GroupId{message.group()});
+  switch (message.kind_case()) {
+    case proto::GroupMessage::kKeyLeaseRequest:
+      serve_key_lease_request(context_, groups_, planner_, sender, message);
+      return true;
+    case proto::GroupMessage::kKeyLeaseReply:
+      if (Epoch{message.interval_epoch()} == record.interval_epoch) {
+        relay_.on_lease_reply(message.key_lease_reply(), bodies);
+      }
+      return true;
+    case proto::GroupMessage::kKeyLeaseRevocation:
+      relay_.on_revocation(message.key_lease_revocation());
+      return true;
+    default:
+      return false;
+  }
 }
 
 void PeerRouter::hold_message(const Origin& origin, const proto::GroupMessage& message,

@@ -11,18 +11,23 @@
 #include "node/body_recovery.h"
 #include "node/hosted_groups.h"
 #include "node/peer_watcher.h"
+#include "node/read_relay.h"
+#include "node/relay_planner.h"
 
 namespace picket {
 
 class PeerRouter {
  public:
   PeerRouter(ReplicaContext& context, HostedGroups& groups, PeerWatcher& watcher,
-             BackgroundBudget& budget, BodyRecovery& recovery)
+             BackgroundBudget& budget, BodyRecovery& recovery, RelayPlanner& planner,
+             ReadRelay& relay)
       : context_(context),
         groups_(groups),
         watcher_(watcher),
         budget_(budget),
-        recovery_(recovery) {}
+        recovery_(recovery),
+        planner_(planner),
+        relay_(relay) {}
 
   void on_message(NodeId sender, const proto::PeerMessage& message, std::span<const Buffer> bodies);
   // Call after every new map, and periodically.
@@ -45,6 +50,9 @@ class PeerRouter {
   // Returns false if the message must wait for the sender's map.
   bool deliver_message(const Origin& origin, const proto::GroupMessage& message,
                        std::span<const Buffer> bodies);
+  // Returns false if `message` is not about a key lease. Those involve nodes outside the group.
+  bool deliver_key_lease_message(NodeId sender, const proto::GroupMessage& message,
+                                 std::span<const Buffer> bodies);
   void hold_message(const Origin& origin, const proto::GroupMessage& message,
                     std::span<const Buffer> bodies);
 
@@ -53,6 +61,8 @@ class PeerRouter {
   PeerWatcher& watcher_;
   BackgroundBudget& budget_;
   BodyRecovery& recovery_;
+  RelayPlanner& planner_;
+  ReadRelay& relay_;
   std::deque<HeldMessage> held_;
   size_t held_bytes_ = 0;
 };

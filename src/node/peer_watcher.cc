@@ -32,6 +32,18 @@ void PeerWatcher::on_connection_refused(NodeId node) {
   if (found != peers_.end()) set_suspect(found->second, true);
 }
 
+std::vector<NodeId> PeerWatcher::list_responsive_peers() const {
+  const TimePoint oldest_time = runtime_.get_time() - 2 * settings_.heartbeat_interval;
+  std::vector<NodeId> nodes;
+  nodes.reserve(peers_.size());
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.is_suspect && peer.heard_time >= oldest_time && map_.get_node(node).up) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
 void PeerWatcher::send_heartbeats() {
   for (const auto& [node, peer] : peers_) outbox_.send_heartbeat(node);
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "group/peer_outbox.h"
 #include "node/node_settings.h"
@@ -23,6 +24,8 @@ class PeerWatcher {
   void on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now);
   void on_connection_refused(NodeId node);
   [[nodiscard]] bool is_peer(NodeId node) const { return peers_.contains(node); }
+  // The peers that are up and were heard within two heartbeats, in the order of their ids.
+  [[nodiscard]] std::vector<NodeId> list_responsive_peers() const;
 
   void send_heartbeats();
   // `tick_delay` is how late this call is. A node whose own loop stalled accuses no one for it.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/storage_key.h"
 
 namespace picket {
@@ -11,20 +10,19 @@ ReadHandler::Read ReadHandler::describe_read(const ClientCall& call,
                                              const proto::ReadRequest& request,
                                              const Group& group) const {
   const Replica& replica = group.get_replica();
-  Read read{call, replica.get_id(), replica.get_record().interval_epoch, get_version(request),
-            request.include_body()};
+  Read read{make_read_call(call, request, replica.get_record().interval_epoch), replica.get_id()};
   if (get_key_space(request.key()) == KeySpace::kObject) {
     const auto bucket = context_.map.buckets.find(get_bucket_id(request.key()));
     read.is_bucket_deleting = bucket == context_.map.buckets.end() || bucket->second.deleting;
   }
-  if (request.has_range()) read.range.emplace(request.range_offset(), request.range_length());
   return read;
 }
 
 void ReadHandler::read_as_primary(const ClientCall& call, const proto::ReadRequest& request,
-                                  Group& group) {
+                                  uint64_t key_hash, Group& group) {
   const Replica& replica = group.get_replica();
-  const Read read = describe_read(call, request, group);
+  Read read = describe_read(call, request, group);
+  if (get_key_space(request.key()) == KeySpace::kObject) read.key_hash = key_hash;
   ReadGate& gate = group.get_primary()->get_reads();
   if (gate.is_key_readable(request.key(), call.arrival_stamp)) {
     read_state(read, request.key(), replica, replica.get_log().get_commit_sequence());
@@ -54,74 +52,35 @@ void ReadHandler::read_as_backup(const ClientCall& call, const proto::ReadReques
 
 void ReadHandler::read_state(const Read& read, std::string_view key, const Replica& replica,
                              uint64_t last_sequence) {
-  const GroupLog& log = replica.get_log();
-  if (const LogSlot* slot = log.find_newest(key, log.get_applied_sequence(), last_sequence)) {
-    if (slot->stores_key(key)) {
-      send_object(read, slot->entry.object(), slot->body);
-    } else {
-      send_absence(read, get_version(slot->entry.object()));
-    }
-    return;
-  }
   ++pending_count_;
-  context_.store.read(
-      read.group, key, read.include_body, read.known_version,
-      [this, read, token = replica.get_lifetime().get_token()](const Result<ReadResult>& result) {
-        --pending_count_;
-        // An index that was erased meanwhile would report every key as absent.
-        if (token.expired() || !result.ok()) {
-          context_.clients.send_status(read.call, proto::REPLY_UNAVAILABLE,
-                                       result.status().message());
-        } else {
-          on_index_read(read, *result);
-        }
-      });
+  read_key_state(replica, {key, last_sequence, read.include_body, read.known_version},
+                 [this, read](const KeyState& state) {
+                   --pending_count_;
+                   send_state(read, state);
+                 });
 }
 
-void ReadHandler::on_index_read(const Read& read, const ReadResult& result) {
-  context_.host.record_foreground_latency(context_.runtime.get_time() - read.call.arrival_stamp);
-  if (result.record) {
-    send_object(read, *result.record, result.body);
-  } else {
-    send_absence(read, {});
+void ReadHandler::send_state(const Read& read, const KeyState& state) {
+  ClientOutbox& clients = context_.clients;
+  if (!state.status.ok()) {
+    return clients.send_status(read.call, proto::REPLY_UNAVAILABLE, state.status.message());
   }
-}
-
-void ReadHandler::send_object(const Read& read, const proto::ObjectRecord& record,
-                              const std::optional<Buffer>& body) {
-  const bool needs_body = read.include_body && get_version(record) != read.known_version;
-  const bool is_missing = needs_body && !body && record.size() != 0;
-  proto::ClientReply& reply = context_.clients.begin_reply(
-      is_missing ? proto::REPLY_BODY_MISSING : proto::REPLY_OK, read.interval_epoch);
-  proto::ObjectRecord& object = *reply.mutable_object();
-  set_version(object, get_version(record));
-  object.set_size(record.size());
-  object.set_checksum(record.checksum());
-  object.set_attributes(record.attributes());
-  object.set_needs_reclaim(record.needs_reclaim());
-  if (needs_body && !is_missing) return send_with_body(read, reply, body ? *body : Buffer());
-  context_.clients.send_reply(read.call);
-  if (is_missing) {
+  if (state.is_from_index) {
+    context_.host.record_foreground_latency(context_.runtime.get_time() - read.call.arrival_stamp);
+  }
+  if (state.record != nullptr) {
+    const auto relays = read.key_hash ? planner_.get_relays(*read.key_hash) : std::span<NodeId>();
+    if (send_object(clients, read, *state.record, state.body, relays)) return;
     PICKET_COVER("read_of_missing_body");
-    recovery_.fetch_urgently(read.group, record);
+    return recovery_.fetch_urgently(read.group, *state.record);
   }
-}
-
-// Every primary, and one of its backups, sees a bucket marked before the bucket is removed. From
-// then on, absence here proves nothing: the name may already belong to a new bucket.
-void ReadHandler::send_absence(const Read& read, Version delete_version) {
-  proto::ClientReply& reply = context_.clients.begin_reply(
+  // Every primary, and one of its backups, sees a bucket marked before the bucket is removed. From
+  // then on, absence here proves nothing: the name may already belong to a new bucket.
+  proto::ClientReply& reply = clients.begin_reply(
       read.is_bucket_deleting ? proto::REPLY_UNAVAILABLE : proto::REPLY_NOT_FOUND,
       read.interval_epoch);
-  if (delete_version != Version{}) set_version(*reply.mutable_object(), delete_version);
-  context_.clients.send_reply(read.call);
-}
-
-void ReadHandler::send_with_body(const Read& read, proto::ClientReply& reply, const Buffer& body) {
-  if (!read.range) return context_.clients.send_reply(read.call, &body);
-  const Buffer range = body.slice(read.range->first, read.range->second);
-  reply.set_range_checksum(compute_checksum(range.view()));
-  context_.clients.send_reply(read.call, &range);
+  if (state.delete_version != Version{}) set_version(*reply.mutable_object(), state.delete_version);
+  clients.send_reply(read.call);
 }
 
 void ReadHandler::read_body(const ClientCall& call, const proto::ReadRequest& request,
@@ -135,7 +94,7 @@ void ReadHandler::read_body(const ClientCall& call, const proto::ReadRequest& re
         if (!body) return context_.clients.send_status(read.call, proto::REPLY_BODY_MISSING);
         proto::ClientReply& reply = context_.clients.begin_reply(proto::REPLY_OK);
         set_version(*reply.mutable_object(), read.known_version);
-        send_with_body(read, reply, *body);
+        send_with_body(context_.clients, read, reply, *body);
       });
 }
 

@@ -8,16 +8,21 @@
 
 #include "node/body_recovery.h"
 #include "node/hosted_groups.h"
+#include "node/key_state.h"
+#include "node/read_reply.h"
+#include "node/relay_planner.h"
 
 namespace picket {
 
 class ReadHandler {
  public:
-  ReadHandler(ReplicaContext& context, HostedGroups& groups, BodyRecovery& recovery)
-      : context_(context), groups_(groups), recovery_(recovery) {}
+  ReadHandler(ReplicaContext& context, HostedGroups& groups, BodyRecovery& recovery,
+              const RelayPlanner& planner)
+      : context_(context), groups_(groups), recovery_(recovery), planner_(planner) {}
 
   // S9: `group` has an active primary here.
-  void read_as_primary(const ClientCall& call, const proto::ReadRequest& request, Group& group);
+  void read_as_primary(const ClientCall& call, const proto::ReadRequest& request, uint64_t key_hash,
+                       Group& group);
   // S11: reports the key's newest durable version, committed or not.
   void read_as_backup(const ClientCall& call, const proto::ReadRequest& request, Group& group);
   void read_body(const ClientCall& call, const proto::ReadRequest& request, Group* group);
@@ -28,15 +33,10 @@ class ReadHandler {
   [[nodiscard]] uint64_t get_pending_count() const { return pending_count_; }
 
  private:
-  // What a reply needs of its request.
-  struct Read {
-    ClientCall call;
+  struct Read : ReadCall {
     GroupId group{};
-    Epoch interval_epoch{};
-    Version known_version;
-    bool include_body = false;
     bool is_bucket_deleting = false;
-    std::optional<std::pair<uint32_t, uint32_t>> range;  // Offset and length.
+    std::optional<uint64_t> key_hash;  // Set if the reply may name relays.
   };
   struct Listing {
     ClientCall call;
@@ -51,17 +51,14 @@ class ReadHandler {
   // Answers from the entries up to `last_sequence`, and otherwise from the index.
   void read_state(const Read& read, std::string_view key, const Replica& replica,
                   uint64_t last_sequence);
-  void on_index_read(const Read& read, const ReadResult& result);
-  void send_object(const Read& read, const proto::ObjectRecord& record,
-                   const std::optional<Buffer>& body);
-  void send_absence(const Read& read, Version delete_version);
-  void send_with_body(const Read& read, proto::ClientReply& reply, const Buffer& body);
+  void send_state(const Read& read, const KeyState& state);
   void on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable);
   void on_scanned(const Listing& listing, Result<RecordPage> page);
 
   ReplicaContext& context_;
   HostedGroups& groups_;
   BodyRecovery& recovery_;
+  const RelayPlanner& planner_;
   uint64_t pending_count_ = 0;
 };
 

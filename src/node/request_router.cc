@@ -93,10 +93,16 @@ bool RequestRouter::route_keyed_request(const ClientCall& call, const proto::Cli
   const Epoch stamp{request.map_epoch()};
   const std::string& key =
       request.has_read() ? request.read().key() : request.write().object().key();
-  const GroupId id = context_.map.find_group(get_placement_hash(key));
+  const uint64_t key_hash = get_placement_hash(key);
+  const GroupId id = context_.map.find_group(key_hash);
   Group* group = groups_.find_group(id);
   if (request.read().kind() == proto::READ_BODY) {
     reads_.read_body(call, request.read(), group);
+    return true;
+  }
+  if (request.read().kind() == proto::READ_RELAY) {
+    if (is_stale(stamp, id)) return refuse_request(call, stamp, id);
+    relay_.read_object(call, request.read(), id);
     return true;
   }
   const bool is_hedged = request.read().kind() == proto::READ_BACKUP;
@@ -117,11 +123,13 @@ bool RequestRouter::route_keyed_request(const ClientCall& call, const proto::Cli
     }
   }
   if (request.has_write()) {
+    planner_.add_write(key_hash);
     group->get_primary()->get_writes().on_write(call, request.write(), body);
   } else if (is_hedged) {
     reads_.read_as_backup(call, request.read(), *group);
   } else {
-    reads_.read_as_primary(call, request.read(), *group);
+    planner_.add_reads(key_hash, 1);
+    reads_.read_as_primary(call, request.read(), key_hash, *group);
   }
   return true;
 }

@@ -12,17 +12,20 @@
 #include "node/hosted_groups.h"
 #include "node/node_settings.h"
 #include "node/read_handler.h"
+#include "node/read_relay.h"
 
 namespace picket {
 
 class RequestRouter {
  public:
   RequestRouter(ReplicaContext& context, const NodeSettings& settings, HostedGroups& groups,
-                BodyRecovery& recovery)
+                BodyRecovery& recovery, RelayPlanner& planner, ReadRelay& relay)
       : context_(context),
         settings_(settings),
         groups_(groups),
-        reads_(context, groups, recovery) {}
+        planner_(planner),
+        relay_(relay),
+        reads_(context, groups, recovery, planner) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
                   std::span<const Buffer> bodies);
@@ -57,6 +60,8 @@ class RequestRouter {
   ReplicaContext& context_;
   const NodeSettings& settings_;
   HostedGroups& groups_;
+  RelayPlanner& planner_;
+  ReadRelay& relay_;
   ReadHandler reads_;
   std::deque<HeldRequest> held_;
   uint64_t held_bytes_ = 0;

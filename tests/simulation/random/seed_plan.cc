@@ -113,6 +113,11 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   for (uint64_t count = random.draw_integer(2, 4); count > 0; --count) {
     plan.client_settings.push_back(draw_settings(random, get_client_choices()));
   }
+  // Half of the seeds give the hot keys relays, however often they are written.
+  if (random.draw_bool(0.5)) {
+    plan.cluster.settings["relay_reads_per_s"] = random.draw_choice({"1", "4"});
+    plan.cluster.settings["relay_reads_per_write"] = "0";
+  }
   return plan;
 }
 

@@ -1,0 +1,68 @@
+// The leases that an active primary grants to relays: nodes that answer reads of one hot key.
+//
+// While a lease lasts, no write to its key is assigned a version. A write therefore waits until
+// every holder has released its lease, or the lease has expired. A key lease ends before the
+// primary's own lease does (S10), so a later primary waits it out. Where that primary skips the
+// wait because every member has replied, this replica has delayed its reply instead.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "group/read_gate.h"
+#include "group/replica.h"
+
+namespace picket {
+
+class KeyLeases {
+ public:
+  // A relay's process, and the stamp of its request.
+  struct Holder {
+    NodeId node{};
+    BootId boot_id{};
+    TimePoint stamp;
+  };
+  // Receives false if the interval ended.
+  using Done = std::function<void(bool)>;
+
+  KeyLeases(Replica& replica, const ReadGate& reads) : replica_(replica), reads_(reads) {}
+
+  // Returns the lease's duration, or zero if none can be granted now. Call it before reading `key`.
+  Duration grant_lease(const std::string& key, const Holder& holder);
+  // `holder` has promised to use no lease that it requested before its stamp.
+  void release_lease(std::string_view key, const Holder& holder);
+  [[nodiscard]] bool is_leased(std::string_view key) const;
+
+  // Requires is_leased(). Calls `done` in a later event, in which `key` has no lease.
+  void revoke_leases(std::string_view key, Done done);
+  // Calls `done` after the writes that wait for the leases of `key`. May call back at once.
+  void wait_for_revocation(std::string_view key, Done done);
+
+  void on_tick();
+  void abandon_waiters();
+
+ private:
+  struct Lease {
+    Holder holder;
+    TimePoint expiry;
+  };
+  struct Key {
+    std::vector<Lease> leases;
+    std::vector<Done> writes;
+    std::vector<Done> reads;
+  };
+
+  void remove_expired_leases(std::string_view key);
+
+  Replica& replica_;
+  const ReadGate& reads_;
+  std::map<std::string, Key, std::less<>> keys_;  // Each has at least one lease.
+  Lifetime lifetime_;
+};
+
+}  // namespace picket

@@ -1,0 +1,84 @@
+#include "node/key_lease_server.h"
+
+#include <memory>
+
+#include "base/storage_key.h"
+#include "node/key_state.h"
+
+namespace picket {
+namespace {
+
+struct LeaseCall {
+  ReplicaContext& context;
+  const RelayPlanner& planner;
+  GroupId group{};
+  Epoch interval_epoch{};
+  KeyLeases::Holder holder;
+  TimePoint arrival_stamp;
+  proto::KeyLeaseRequest request;
+};
+
+// Without a record, the reply is a refusal.
+void send_reply(const LeaseCall& call, const KeyState& state, Duration lease) {
+  const bool needs_body = state.record != nullptr && state.record->size() != 0 &&
+                          get_version(*state.record) != get_version(call.request);
+  const bool is_answer = state.record != nullptr && (!needs_body || state.body != nullptr);
+  proto::KeyLeaseReply& reply =
+      *call.context.peers
+           .add_message(call.holder.node, Delivery::kData, call.group, call.interval_epoch,
+                        {state.body, is_answer && needs_body ? 1U : 0U}, kMaxAttributeBytes)
+           .mutable_key_lease_reply();
+  reply.set_key(call.request.key());
+  reply.set_boot_id(to_number(call.holder.boot_id));
+  reply.set_stamp_ns(call.request.stamp_ns());
+  if (!is_answer) return;
+  *reply.mutable_object() = *state.record;
+  reply.set_lease_ns(lease.count());
+  for (const NodeId relay : call.planner.get_relays(get_placement_hash(call.request.key()))) {
+    reply.add_relays(to_number(relay));
+  }
+}
+
+void grant_lease(const std::shared_ptr<LeaseCall>& call, const Group& group) {
+  const std::string& key = call->request.key();
+  if (!group.get_primary()->is_active()) return send_reply(*call, {}, {});
+  const bool is_hot = !call->planner.get_relays(get_placement_hash(key)).empty();
+  const Duration lease =
+      is_hot ? group.get_primary()->get_key_leases().grant_lease(key, call->holder) : Duration();
+  const Replica& replica = group.get_replica();
+  read_key_state(replica,
+                 {key, replica.get_log().get_commit_sequence(), true, get_version(call->request)},
+                 [call, lease](const KeyState& state) { send_reply(*call, state, lease); });
+}
+
+}  // namespace
+
+void serve_key_lease_request(ReplicaContext& context, HostedGroups& groups, RelayPlanner& planner,
+                             NodeId relay, const proto::GroupMessage& message) {
+  const proto::KeyLeaseRequest& request = message.key_lease_request();
+  const GroupId id{message.group()};
+  const std::string& key = request.key();
+  if (!is_valid_storage_key(key) || context.map.find_group(get_placement_hash(key)) != id) return;
+  const auto call =
+      std::make_shared<LeaseCall>(context, planner, id, Epoch{message.interval_epoch()},
+                                  KeyLeases::Holder{relay, context.map.get_node(relay).boot_id,
+                                                    TimePoint(Duration(request.stamp_ns()))},
+                                  context.leases.make_stamp(context.runtime.get_time()), request);
+  Primary* primary = groups.find_active_primary(id);
+  if (primary == nullptr || call->interval_epoch != context.map.get_group(id).interval_epoch) {
+    return send_reply(*call, {}, {});
+  }
+  planner.add_reads(get_placement_hash(key), request.read_count());
+  if (!request.holds_lease()) primary->get_key_leases().release_lease(key, call->holder);
+  const Group& group = *groups.find_group(id);
+  primary->get_key_leases().wait_for_revocation(key, [call, primary, &group](bool is_current) {
+    if (!is_current) return send_reply(*call, {}, {});
+    primary->get_reads().wait_for_key(call->request.key(), call->arrival_stamp,
+                                      [call, &group](bool is_ready) {
+                                        if (!is_ready) return send_reply(*call, {}, {});
+                                        grant_lease(call, group);
+                                      });
+  });
+}
+
+}  // namespace picket

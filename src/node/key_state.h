@@ -1,0 +1,54 @@
+// Reads the state of one key from a replica's log and index.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <utility>
+
+#include "group/replica.h"
+
+namespace picket {
+
+struct KeyQuery {
+  std::string_view key;
+  uint64_t last_sequence = 0;  // The newest entry of the log that counts.
+  bool include_body = false;
+  Version known_version;  // The body of this version is not read.
+};
+
+// Valid only during the callback.
+struct KeyState {
+  Status status;
+  const proto::ObjectRecord* record = nullptr;  // Null if the key is absent.
+  const Buffer* body = nullptr;
+  Version delete_version;  // Set if the key is absent because of a delete that is not applied yet.
+  bool is_from_index = false;
+};
+
+// Calls `done(const KeyState&)`, possibly at once.
+template <class Done>
+void read_key_state(const Replica& replica, const KeyQuery& query, Done done) {
+  const GroupLog& log = replica.get_log();
+  if (const LogSlot* slot =
+          log.find_newest(query.key, log.get_applied_sequence(), query.last_sequence)) {
+    const proto::ObjectRecord& record = slot->entry.object();
+    if (!slot->stores_key(query.key)) return done(KeyState{.delete_version = get_version(record)});
+    return done(KeyState{.record = &record, .body = slot->body ? &*slot->body : nullptr});
+  }
+  replica.get_context().store.read(
+      replica.get_id(), query.key, query.include_body, query.known_version,
+      [done = std::move(done),
+       token = replica.get_lifetime().get_token()](const Result<ReadResult>& result) {
+        if (!result.ok()) return done(KeyState{.status = result.status()});
+        // An index that was erased meanwhile would report every key as absent.
+        if (token.expired()) {
+          return done(KeyState{.status = {StatusCode::kUnavailable, "the replica was removed"}});
+        }
+        done(KeyState{.record = result->record ? &*result->record : nullptr,
+                      .body = result->body ? &*result->body : nullptr,
+                      .is_from_index = true});
+      });
+}
+
+}  // namespace picket

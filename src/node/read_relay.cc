@@ -1,0 +1,129 @@
+#include "node/read_relay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/storage_key.h"
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+// Each key holds one body of at most kMaxBodyBytes.
+constexpr size_t kMaxKeyCount = 16;
+constexpr size_t kMaxWaiterCount = 1024;
+// A read renews a lease that ends within this time.
+constexpr Duration kRenewalMargin = kKeyLeaseDuration / 3;
+constexpr Duration kIdleTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+void ReadRelay::read_object(const ClientCall& call, const proto::ReadRequest& request,
+                            GroupId group) {
+  const GroupRecord& record = context_.map.get_group(group);
+  auto found = entries_.find(request.key());
+  if (found == entries_.end() && entries_.size() < kMaxKeyCount &&
+      get_key_space(request.key()) == KeySpace::kObject) {
+    found = entries_.emplace(request.key(), Entry{.group = group}).first;
+  }
+  if (found == entries_.end() || found->second.waiters.size() >= kMaxWaiterCount ||
+      record.primary == context_.self.node) {
+    return context_.clients.send_status(call, proto::REPLY_UNAVAILABLE);
+  }
+  Entry& entry = found->second;
+  const TimePoint now = context_.runtime.get_time();
+  entry.read_time = now;
+  ++entry.unreported_count;
+  const ReadCall read = make_read_call(call, request, record.interval_epoch);
+  const bool has_expired = PICKET_WEAKENED("key_lease_never_expires")
+                               ? entry.lease_expiry == TimePoint::min()
+                               : entry.lease_expiry <= now;
+  if (has_expired) {
+    entry.waiters.push_back(read);
+  } else {
+    PICKET_COVER("read_under_key_lease");
+    send_answer(read, entry);
+  }
+  if (!entry.request_stamp && entry.lease_expiry <= now + kRenewalMargin) {
+    send_request(found->first, entry);
+  }
+}
+
+void ReadRelay::send_request(const std::string& key, Entry& entry) {
+  const GroupRecord& record = context_.map.get_group(entry.group);
+  const TimePoint now = context_.runtime.get_time();
+  entry.request_stamp = context_.leases.make_stamp(now);
+  if (record.primary == context_.self.node) return;
+  proto::KeyLeaseRequest& request =
+      *context_.peers
+           .add_message(record.primary, Delivery::kControl, entry.group, record.interval_epoch)
+           .mutable_key_lease_request();
+  request.set_key(key);
+  request.set_stamp_ns(entry.request_stamp->time_since_epoch().count());
+  request.set_holds_lease(entry.lease_expiry > now);
+  request.set_read_count(std::exchange(entry.unreported_count, 0));
+  set_version(request, get_version(entry.record));
+}
+
+void ReadRelay::on_lease_reply(const proto::KeyLeaseReply& reply, std::span<const Buffer> bodies) {
+  const auto found = entries_.find(reply.key());
+  if (found == entries_.end() || BootId{reply.boot_id()} != context_.boot_id) return;
+  Entry& entry = found->second;
+  const TimePoint stamp{Duration(reply.stamp_ns())};
+  if (entry.request_stamp != stamp && !PICKET_WEAKENED("accept_released_key_lease")) return;
+  entry.request_stamp.reset();
+  entry.lease_expiry = TimePoint::min();
+  if (!reply.has_object()) return refuse_waiters(entry);
+
+  if (get_version(reply.object()) != get_version(entry.record)) {
+    entry.record = reply.object();
+    // The received body may be a slice of a much larger receive buffer.
+    entry.body = bodies.empty() ? Buffer() : Buffer::copy_from(bodies.front().view());
+  }
+  entry.relays.clear();
+  for (const uint32_t relay : reply.relays()) entry.relays.push_back(NodeId{relay});
+  const Duration lease = std::min(Duration(reply.lease_ns()), kKeyLeaseDuration);
+  if (lease > Duration::zero()) entry.lease_expiry = stamp + (lease - get_drift_margin(lease));
+  const bool holds_lease = entry.lease_expiry > context_.runtime.get_time() ||
+                           PICKET_WEAKENED("relay_shares_earlier_request");
+  std::erase_if(entry.waiters, [&](const ReadCall& read) {
+    const bool is_answered = holds_lease || read.call.arrival_stamp < stamp;
+    if (is_answered) send_answer(read, entry);
+    return is_answered;
+  });
+  if (!entry.waiters.empty()) send_request(found->first, entry);
+}
+
+void ReadRelay::on_revocation(const proto::KeyLeaseRevocation& revocation) {
+  const auto found = entries_.find(revocation.key());
+  if (found == entries_.end()) return;
+  found->second.lease_expiry = TimePoint::min();
+  send_request(found->first, found->second);
+}
+
+void ReadRelay::send_answer(const ReadCall& read, const Entry& entry) {
+  ++answered_count_;
+  send_object(context_.clients, read, entry.record, &entry.body, entry.relays);
+}
+
+void ReadRelay::refuse_waiters(Entry& entry) {
+  for (const ReadCall& read : std::exchange(entry.waiters, {})) {
+    context_.clients.send_status(read.call, proto::REPLY_UNAVAILABLE);
+  }
+}
+
+void ReadRelay::on_tick() {
+  const TimePoint now = context_.runtime.get_time();
+  for (auto& [key, entry] : entries_) {
+    if (entry.request_stamp && now - *entry.request_stamp > kKeyLeaseDuration) {
+      PICKET_COVER("key_lease_request_timed_out");
+      entry.request_stamp.reset();
+      refuse_waiters(entry);
+    }
+  }
+  std::erase_if(entries_, [&](const auto& item) {
+    return item.second.waiters.empty() && now - item.second.read_time > kIdleTimeout;
+  });
+}
+
+}  // namespace picket
