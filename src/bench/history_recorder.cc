@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kBatchSize = 1024;
 constexpr size_t kMaxQueuedBatches = 8192;
-constexpr size_t kRecentReadCount = 4096;
+constexpr size_t kReadSequenceCount = 4096;
 
 void append_line(const HistoryRecord& record, std::string& output) {
   static constexpr std::array kOutcomeNames{"ok", "failed", "unknown", "condition_failed"};
@@ -89,34 +89,53 @@ HistorySampler::HistorySampler(HistoryRecorder* recorder, uint64_t sample_period
     : recorder_(recorder),
       sample_period_(sample_period),
       run_id_(run_id),
-      recent_reads_(kRecentReadCount) {}
+      read_sequences_(sample_period > 1 ? kReadSequenceCount : 0) {}
 
 // Omitting whole keys, or any reads, never makes a linearizable history look like a violation.
-// Omitting repeated reads keeps one hot key from filling a sample.
-bool HistorySampler::is_sampled(const Request& request, const history::Operation& operation) {
-  if (sample_period_ == 1) return true;
-  const uint64_t key_hash = compute_checksum(request.key);
-  if (key_hash % sample_period_ != 0 && !request.is_hot) return false;
-  if (operation.type == history::OperationType::kWrite) return true;
-  RecentRead& recent = recent_reads_[(key_hash >> 32) % kRecentReadCount];
-  if (recent.key_hash == key_hash && recent.value == operation.value &&
-      operation.start_ns - recent.start_ns < kNsPerSecond) {
-    return false;
-  }
-  recent = {key_hash, operation.value, operation.start_ns};
-  return true;
-}
-
+// Omitting repeated reads keeps one hot key from filling a sample. Of those, the first to end and
+// the last to start are kept: if any of them is early or stale, so is one of these two.
 void HistorySampler::record_operation(const Request& request, const history::Operation& operation) {
-  if (recorder_ == nullptr || !is_sampled(request, operation)) return;
-  batch_.reserve(kBatchSize);
-  batch_.push_back({request.key, operation, request.kind,
-                    operation.value != history::kAbsent && get_run_id(operation.value) != run_id_});
-  if (batch_.size() == kBatchSize) flush();
+  if (recorder_ == nullptr) return;
+  if (sample_period_ == 1) return add_record(make_record(request, operation));
+  const uint64_t key_hash = compute_checksum(request.key);
+  if (key_hash % sample_period_ != 0 && !request.is_hot) return;
+  if (operation.type == history::OperationType::kWrite) {
+    return add_record(make_record(request, operation));
+  }
+  if (operation.outcome != history::Outcome::kOk) return;
+  ReadSequence& sequence = read_sequences_[(key_hash >> 32) % kReadSequenceCount];
+  if (sequence.key_hash != key_hash || sequence.value != operation.value ||
+      operation.start_ns - sequence.start_ns >= kNsPerSecond) {
+    end_sequence(sequence);
+    sequence = {key_hash, operation.value, operation.start_ns};
+    add_record(make_record(request, operation));
+  } else if (!sequence.latest_read) {
+    sequence.latest_read = make_record(request, operation);
+  } else if (operation.start_ns > sequence.latest_read->operation.start_ns) {
+    sequence.latest_read->operation = operation;
+    sequence.latest_read->kind = request.kind;
+  }
 }
 
 void HistorySampler::flush() {
+  for (ReadSequence& sequence : read_sequences_) end_sequence(sequence);
   if (!batch_.empty()) recorder_->add_batch(std::exchange(batch_, {}));
+}
+
+HistoryRecord HistorySampler::make_record(const Request& request,
+                                          const history::Operation& operation) const {
+  return {request.key, operation, request.kind,
+          operation.value != history::kAbsent && get_run_id(operation.value) != run_id_};
+}
+
+void HistorySampler::add_record(HistoryRecord record) {
+  batch_.reserve(kBatchSize);
+  batch_.push_back(std::move(record));
+  if (batch_.size() == kBatchSize) recorder_->add_batch(std::exchange(batch_, {}));
+}
+
+void HistorySampler::end_sequence(ReadSequence& sequence) {
+  if (auto read = std::exchange(sequence.latest_read, std::nullopt)) add_record(*std::move(read));
 }
 
 }  // namespace picket::bench

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -62,18 +63,23 @@ class HistorySampler {
   void flush();
 
  private:
-  struct RecentRead {
+  // Consecutive reads of one key that returned one value.
+  struct ReadSequence {
     uint64_t key_hash = 0;
     history::Value value = history::kAbsent;
     int64_t start_ns = 0;
+    std::optional<HistoryRecord> latest_read;  // Not yet recorded.
   };
 
-  bool is_sampled(const Request& request, const history::Operation& operation);
+  [[nodiscard]] HistoryRecord make_record(const Request& request,
+                                          const history::Operation& operation) const;
+  void add_record(HistoryRecord record);
+  void end_sequence(ReadSequence& sequence);
 
   HistoryRecorder* recorder_;
   uint64_t sample_period_;
   uint32_t run_id_;
-  std::vector<RecentRead> recent_reads_;
+  std::vector<ReadSequence> read_sequences_;
   std::vector<HistoryRecord> batch_;
 };
 

@@ -92,6 +92,8 @@ Result<std::optional<history::Value>> verify_read(const Request& request,
     if (response.tag != make_tag(request.key, size, value)) {
       return make_wrong_result(fmt::format("no put of {} bytes stored this metadata", size));
     }
+  } else if (size < kMinUntaggedBytes) {
+    return make_wrong_result(fmt::format("no put stored {} bytes without metadata", size));
   } else if (request.offset == 0 && expected_length >= kMinUntaggedBytes) {
     std::memcpy(&value, response.body.data(), kWordBytes);
     value ^= object_hash;

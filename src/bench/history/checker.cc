@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "bench/history/search_check.h"
 #include "bench/history/step.h"
@@ -43,15 +44,17 @@ std::vector<Step> make_steps(std::span<const Operation> operations, int64_t unce
   return steps;
 }
 
-using WriteCounts = std::unordered_map<Value, size_t>;
-
 // Returns the initial values that could make a difference, the likeliest first.
-std::vector<Value> list_initial_values(std::span<const Step> steps, const WriteCounts& write_counts,
-                                       bool has_conditions) {
+std::vector<Value> list_initial_values(std::span<const Operation> operations,
+                                       std::span<const Step> steps, bool has_conditions) {
+  std::unordered_set<Value> written_values;  // Also by writes that failed.
+  for (const Operation& operation : operations) {
+    if (operation.type == OperationType::kWrite) written_values.insert(operation.value);
+  }
   std::set<Value> values{kAbsent};
   for (const Step& step : steps) {
     if (step.guard == Guard::kNone || step.guard_value == kAbsent ||
-        write_counts.contains(step.guard_value)) {
+        written_values.contains(step.guard_value)) {
       continue;
     }
     if (is_observation(step)) return {step.guard_value};
@@ -85,7 +88,7 @@ std::string describe_operation(const Operation& operation,
 
 CheckResult check_register(std::span<const Operation> operations, const CheckOptions& options) {
   const std::vector<Step> steps = make_steps(operations, options.clock_uncertainty_ns);
-  WriteCounts write_counts;
+  std::unordered_map<Value, size_t> write_counts;
   bool has_conditions = false;
   bool has_unique_values = true;
   for (const Step& step : steps) {
@@ -95,7 +98,7 @@ CheckResult check_register(std::span<const Operation> operations, const CheckOpt
     }
   }
   const std::vector<Value> initial_values =
-      options.unknown_initial_state ? list_initial_values(steps, write_counts, has_conditions)
+      options.unknown_initial_state ? list_initial_values(operations, steps, has_conditions)
                                     : std::vector<Value>{kAbsent};
   CheckResult first_result;
   for (const Value initial_value : initial_values) {

@@ -70,8 +70,7 @@ bool check_by_brute_force(const History& history, bool unknown_initial_state) {
       initial_values.insert({operation.value, operation.expected_value.value_or(kAbsent)});
     }
     for (const Operation& operation : history) {
-      if (operation.type == OperationType::kWrite && operation.value != kAbsent &&
-          (operation.outcome == Outcome::kOk || operation.outcome == Outcome::kUnknown)) {
+      if (operation.type == OperationType::kWrite && operation.value != kAbsent) {
         initial_values.erase(operation.value);
       }
     }
@@ -186,6 +185,11 @@ TEST(CheckerTest, RejectsADeletedObjectThatReappears) {
   const History history{make_write(1, 0, 1), make_write(kAbsent, 2, 3), make_get(1, 4, 5)};
   EXPECT_THAT(explain_result(check_register(history), history),
               testing::HasSubstr("[2, 3] client 0: delete\n  [4, 5] client 0: get -> 1"));
+}
+
+TEST(CheckerTest, TheValueOfAFailedPutIsNoInitialState) {
+  EXPECT_FALSE(is_linearizable({make_write(1, 0, 1, Outcome::kFailed), make_get(1, 2, 3)},
+                               {.unknown_initial_state = true}));
 }
 
 TEST(CheckerTest, OneDeleteExplainsOnlyOneAbsence) {

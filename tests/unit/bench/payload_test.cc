@@ -30,7 +30,9 @@ TEST(PayloadTest, DetectsAnyChangedByteTruncationAndTheWrongKey) {
     changed[index] ^= 1;
     EXPECT_FALSE(verify_read({.key = "a"}, make_get_response(changed)).ok()) << index;
   }
-  EXPECT_FALSE(verify_read({.key = "a"}, make_get_response(body.substr(0, 4096))).ok());
+  for (const size_t size : {0, 15, 16, 4096}) {
+    EXPECT_FALSE(verify_read({.key = "a"}, make_get_response(body.substr(0, size))).ok()) << size;
+  }
   EXPECT_FALSE(verify_read({.key = "b"}, make_get_response(body)).ok());
 }
 
