@@ -31,6 +31,15 @@ void propose_to_leaders(TestCluster& cluster, const std::vector<uint32_t>& ids) 
   }
 }
 
+// Returns the cluster's violation, which includes that monitor `id` never applies the command x.
+std::string heal_and_find_violation(TestCluster& cluster, uint32_t id) {
+  cluster.get_network().heal();
+  if (!cluster.wait_until_converged() || !cluster.has_applied(id, "x")) {
+    cluster.report_violation("x is lost");
+  }
+  return cluster.violation;
+}
+
 TEST(Bootstrap, NeedsTheFlagOnEveryMonitor) {
   TestCluster cluster(3);
   cluster.start(0);
@@ -71,11 +80,7 @@ std::string forget_vote(bool is_wiped, bool keeps_marker) {
   cluster.partition({0});
   restart_with_image(cluster, 1, is_wiped ? sim::DiskImage() : old_image, keeps_marker);
   propose_to_leaders(cluster, {1, 2});
-  cluster.get_network().heal();
-  if (!cluster.wait_until_converged() || !cluster.has_applied(2, "x")) {
-    cluster.report_violation("x is lost");
-  }
-  return cluster.violation;
+  return heal_and_find_violation(cluster, 2);
 }
 
 TEST(Trust, EmptyOrOldMonitorElectsNoSecondLeader) {
@@ -101,11 +106,7 @@ std::string commit_with_forgotten_acknowledgement() {
   cluster.partition({0, 2});
   EXPECT_TRUE(cluster.world.run_until([&] { return cluster.has_applied(0, "x"); }, 300ms));
   propose_to_leaders(cluster, {1, 3, 4});
-  cluster.get_network().heal();
-  if (!cluster.wait_until_converged() || !cluster.has_applied(3, "x")) {
-    cluster.report_violation("x is lost");
-  }
-  return cluster.violation;
+  return heal_and_find_violation(cluster, 3);
 }
 
 TEST(Trust, EntrySurvivesRollbackOfEarlierAcknowledger) {
@@ -128,11 +129,7 @@ std::string wipe_after_unseen_promotion() {
   cluster.partition({2});
   restart_with_image(cluster, 0, {}, true);
   propose_to_leaders(cluster, {0, 1});
-  cluster.get_network().heal();
-  if (!cluster.wait_until_converged() || !cluster.has_applied(1, "x")) {
-    cluster.report_violation("x is lost");
-  }
-  return cluster.violation;
+  return heal_and_find_violation(cluster, 1);
 }
 
 TEST(Trust, UnanimityIncludesLearners) {
