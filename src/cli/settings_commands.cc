@@ -76,7 +76,7 @@ void add_settings_commands(Command& program, Session& session) {
   session.add_command(settings, "list", "Show the cluster's overrides").set_action([&session] {
     list_overrides(session);
   });
-  session.add_command(settings, "set", "Override settings of running monitors and nodes")
+  session.add_command(settings, "set", "Override settings of running servers")
       .add("ASSIGNMENT", arguments->assignments, "KEY=VALUE")
       .set_action(bind(set_overrides));
   session.add_command(settings, "reset", "Return a setting to each server's configured value")

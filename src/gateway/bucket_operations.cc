@@ -48,6 +48,9 @@ Task<> list_buckets(Exchange& exchange) {
   std::ranges::sort(buckets, {}, &BucketInfo::name);
   XmlWriter document("ListAllMyBucketsResult");
   add_owner_element(document, "Owner");
+  if (const auto prefix = query.find_value("prefix"); prefix && is_header_name(*prefix)) {
+    document.add_element("Prefix", *prefix);
+  }
   if (buckets.size() > limit) {
     buckets.resize(limit);
     document.add_element("ContinuationToken", buckets.back().name);
@@ -66,9 +69,6 @@ Task<> list_buckets(Exchange& exchange) {
 // As in S3's us-east-1, creating an existing bucket succeeds. rclone does so before each upload.
 Task<> create_bucket(Exchange& exchange) {
   const std::string& bucket = exchange.request.bucket;
-  if (const Status status = check_bucket_name(bucket); !status.ok()) {
-    throw S3Error(kInvalidBucketName, status.message());
-  }
   const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
   const std::string text = co_await read_document(exchange, expected, kMaxConfigurationBytes);
   if (!text.empty()) {

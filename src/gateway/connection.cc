@@ -51,7 +51,10 @@ Connection::Connection(Reactor& reactor, Descriptor socket, HttpsContext https)
                  [this](uint32_t events) { on_events(events); });
 }
 
-Connection::~Connection() { SSL_free(tls_); }
+Connection::~Connection() {
+  close_tls();
+  SSL_free(tls_);
+}
 
 void Connection::set_timeout(Duration timeout) {
   timeout_ = remaining_time_ = timeout;
@@ -113,16 +116,29 @@ void Connection::detect_tls() {
   SSL_set_accept_state(tls_);
 }
 
-Connection::Transfer Connection::get_tls_outcome(int result, size_t byte_count) const {
+Connection::Transfer Connection::finish_tls_call(int result, size_t byte_count) {
   if (result == 1) return {byte_count};
   const int error = SSL_get_error(tls_, result);
   ERR_clear_error();
   if (error == SSL_ERROR_WANT_READ) return {0, EPOLLIN};
   if (error == SSL_ERROR_WANT_WRITE) return {0, EPOLLOUT};
+  has_tls_failed_ = error != SSL_ERROR_ZERO_RETURN;
   return {};
 }
 
+// Sends close_notify, without which a client cannot tell the end from a truncation.
+void Connection::close_tls() {
+  if (tls_ == nullptr || has_tls_failed_ || SSL_is_init_finished(tls_) != 1 ||
+      (SSL_get_shutdown(tls_) & SSL_SENT_SHUTDOWN) != 0) {
+    return;
+  }
+  ERR_clear_error();
+  const int result = SSL_shutdown(tls_);
+  if (result < 0) finish_tls_call(result, 0);
+}
+
 Connection::Transfer Connection::read_socket() {
+  if (has_tls_failed_) return {};
   if (https_) detect_tls();
   if (https_) return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
   char* space = input_.get() + input_end_;
@@ -138,19 +154,21 @@ Connection::Transfer Connection::read_socket() {
     size_t count = 0;
     ERR_clear_error();
     const int result = SSL_read_ex(tls_, space + total_bytes, size - total_bytes, &count);
-    if (total_bytes == 0 && result != 1) return get_tls_outcome(result, 0);
+    const Transfer transfer = finish_tls_call(result, count);
+    if (result != 1) return total_bytes == 0 ? transfer : Transfer{total_bytes};
     total_bytes += count;
     if (count < SSL3_RT_MAX_PLAIN_LENGTH || total_bytes == size) return {total_bytes};
   }
 }
 
 Connection::Transfer Connection::write_socket(std::string_view first, std::string_view second) {
+  if (has_tls_failed_) return {};
   if (tls_ != nullptr) {
     const std::string_view bytes = first.empty() ? second : first;
     size_t count = 0;
     ERR_clear_error();
     const int result = SSL_write_ex(tls_, bytes.data(), bytes.size(), &count);
-    return get_tls_outcome(result, count);
+    return finish_tls_call(result, count);
   }
   std::array<iovec, 2> ranges{{{const_cast<char*>(first.data()), first.size()},
                                {const_cast<char*>(second.data()), second.size()}}};
@@ -163,7 +181,8 @@ Connection::Transfer Connection::write_socket(std::string_view first, std::strin
 // Waiting before each read saves a read that would block, and lets other connections take turns.
 Task<Connection::Reception> Connection::receive_bytes(uint64_t expected_bytes) {
   prepare_buffer(expected_bytes);
-  Transfer transfer{0, tls_ != nullptr && SSL_pending(tls_) > 0 ? 0 : uint32_t{EPOLLIN}};
+  const bool is_ready_now = has_tls_failed_ || (tls_ != nullptr && SSL_pending(tls_) > 0);
+  Transfer transfer{0, is_ready_now ? 0 : uint32_t{EPOLLIN}};
   do {
     if (transfer.awaited_events != 0) {
       const bool is_ready = co_await wait_for_events(transfer.awaited_events);
@@ -199,7 +218,7 @@ Task<> Connection::send_bytes(std::string_view first, std::string_view second) {
 }
 
 Task<> Connection::drain_input(Duration timeout) {
-  if (tls_ != nullptr) SSL_shutdown(tls_);
+  close_tls();
   shutdown(socket_.get(), SHUT_WR);
   set_timeout(timeout);
   while (watch_ && remaining_time_ > Duration::zero()) {

@@ -73,7 +73,8 @@ class Connection {
   void detect_tls();
   Transfer read_socket();
   Transfer write_socket(std::string_view first, std::string_view second);
-  [[nodiscard]] Transfer get_tls_outcome(int result, size_t byte_count) const;
+  Transfer finish_tls_call(int result, size_t byte_count);
+  void close_tls();
   void count_progress(size_t byte_count);
 
   Descriptor socket_;
@@ -82,6 +83,7 @@ class Connection {
   Completion<bool>* waiter_ = nullptr;
   HttpsContext https_;  // Empty once the protocol is known.
   ssl_st* tls_ = nullptr;
+  bool has_tls_failed_ = false;  // OpenSSL then allows neither I/O nor SSL_shutdown().
 
   std::unique_ptr<char[]> input_;
   size_t input_capacity_ = 0;

@@ -48,12 +48,17 @@ class ThreadedGateway final : public Gateway {
     for (const std::string_view domain : gateway::split_items(options.settings.domains, ',')) {
       shared_.domains.push_back(gateway::to_lower_case(domain));
     }
-    const auto on_failure = [&loop](const Status& status) {
+    Worker::Callbacks callbacks;
+    callbacks.on_failure = [&loop](const Status& status) {
       loop.post([&loop, status] { loop.stop(status.message()); });
+    };
+    callbacks.on_overrides = [&loop, on_overrides = options.on_overrides](const auto& overrides) {
+      loop.post([on_overrides, overrides] { on_overrides(overrides); });
     };
     while (workers_.size() < thread_count) {
       workers_.push_back(std::make_unique<Worker>(shared_, options.create_loop(),
-                                                  options.monitor_addresses, on_failure));
+                                                  options.monitor_addresses, callbacks));
+      callbacks.on_overrides = nullptr;  // One worker's map is enough.
     }
     listener_.emplace(loop.get_reactor(), std::move(socket), Lane::kData,
                       [this](Descriptor accepted, const SocketAddress& peer) {

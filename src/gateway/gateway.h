@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@ struct GatewayOptions {
   ClientSettings client_settings;
   // Returns a client's loop with the administrator's credential.
   std::function<std::unique_ptr<EventLoop>()> create_loop;
+  // Receives the cluster's overrides of settings on the main loop, after each change.
+  std::function<void(const std::map<std::string, std::string>&)> on_overrides;
 };
 
 // Call it only on the thread of `main_loop`, which must outlive it.

@@ -91,7 +91,7 @@ void report_completion(Exchange& exchange, const PayloadDigests& digests) {
 }
 
 // For an upload that has ended: an earlier attempt, whose response was lost, may have completed it.
-Task<> report_earlier_completion(Exchange& exchange) {
+Task<> report_earlier_completion(Exchange& exchange, const XmlElement& root) {
   const UploadRef upload = get_upload(exchange.request);
   Completion<Result<ObjectInfo>> lookup;
   exchange.client.stat(upload.bucket, upload.key, lookup.get_callback());
@@ -99,6 +99,9 @@ Task<> report_earlier_completion(Exchange& exchange) {
   if (info.status().code() != StatusCode::kNotFound) check_status(info.status());
   if (!info.ok() || upload.upload_id.empty() || info->metadata[kUploadIdName] != upload.upload_id) {
     throw_s3_error(kNoSuchUpload, "the upload does not exist, or has ended");
+  }
+  if (info->etag != compute_multipart_etag(root)) {
+    throw_s3_error(kNoSuchUpload, "the upload was completed with other parts");
   }
   report_completion(exchange, {info->etag, load_checksum(info->metadata)});
 }
@@ -128,6 +131,7 @@ Task<> create_multipart_upload(Exchange& exchange) {
 }
 
 Task<> upload_part(Exchange& exchange) {
+  require_content_length(exchange.request);
   const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
   Payload payload(exchange);
   const PayloadDigests digests = co_await store_part(exchange, payload, expected);
@@ -207,11 +211,12 @@ Task<> complete_multipart_upload(Exchange& exchange) {
     const Result<Version> version = co_await completion;
     if (version.ok()) co_return report_completion(exchange, selection.digests);
     status = version.status();
-    if (status.code() == StatusCode::kInvalidArgument)
+    if (status.code() == StatusCode::kInvalidArgument) {
       throw S3Error(kInvalidPart, status.message());
+    }
   }
   if (status.code() == StatusCode::kNotFound) {
-    co_await report_earlier_completion(exchange);
+    co_await report_earlier_completion(exchange, root);
   } else {
     co_await check_write(exchange, upload.key, condition, status, kNoSuchUpload);
   }

@@ -98,9 +98,10 @@ std::string get_etag(const ObjectInfo& info) {
                      info.version.sequence);
 }
 
-bool matches_etag(std::string_view condition, const ObjectInfo& info) {
+bool matches_etag(std::string_view condition, const ObjectInfo& info, Comparison comparison) {
   const std::string etag = get_etag(info);
   return std::ranges::any_of(split_items(condition, ','), [&](std::string_view item) {
+    if (comparison == Comparison::kWeak && item.starts_with("W/\"")) item.remove_prefix(2);
     return item == "*" || remove_quotes(item) == remove_quotes(etag);
   });
 }
@@ -144,7 +145,7 @@ Precondition evaluate_preconditions(const FieldList& headers, std::string_view p
     if (!full_name.starts_with(prefix)) continue;
     const std::string_view name = std::string_view(full_name).substr(prefix.size());
     if (name == "if-match") is_match = matches_etag(value, info);
-    if (name == "if-none-match") is_cached = matches_etag(value, info);
+    if (name == "if-none-match") is_cached = matches_etag(value, info, Comparison::kWeak);
     if (name == "if-unmodified-since") unmodified_since = parse_http_time(value);
     if (name == "if-modified-since") modified_since = parse_http_time(value);
   }

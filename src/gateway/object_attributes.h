@@ -33,8 +33,10 @@ void add_checksum_elements(XmlWriter& document, const Checksum& checksum);
 // With quotes. An object that the native API stored without an etag gets one from its version.
 std::string get_etag(const ObjectInfo& info);
 std::string quote_etag(std::string_view etag);
-// `condition` is "*" or a list of ETags.
-bool matches_etag(std::string_view condition, const ObjectInfo& info);
+// `condition` is "*" or a list of ETags. Only a weak comparison ignores the prefix "W/".
+enum class Comparison : uint8_t { kStrong, kWeak };
+bool matches_etag(std::string_view condition, const ObjectInfo& info,
+                  Comparison comparison = Comparison::kStrong);
 
 // Adds the content headers, with the request's `response-` overrides, and the user metadata.
 void add_metadata_headers(Exchange& exchange, const Metadata& metadata);

@@ -14,11 +14,15 @@ uint32_t get_part_number(const XmlElement& part) {
   return *number;
 }
 
+std::string_view get_part_etag(const XmlElement& part) {
+  return remove_quotes(trim_whitespace(part.get_text("ETag")));
+}
+
 const PartInfo& find_part(const XmlElement& element, const std::vector<PartInfo>& uploaded_parts) {
   const uint32_t number = get_part_number(element);
   const auto part = std::ranges::lower_bound(uploaded_parts, number, {}, &PartInfo::number);
   if (part == uploaded_parts.end() || part->number != number ||
-      remove_quotes(trim_whitespace(element.get_text("ETag"))) != part->etag) {
+      get_part_etag(element) != part->etag) {
     throw_s3_error(kInvalidPart, "part {} was not uploaded, or has another ETag", number);
   }
   const Checksum checksum = load_checksum(part->metadata);
@@ -66,6 +70,15 @@ ChecksumPlan ChecksumPlan::create(const ChecksumKind* kind, std::string_view typ
   return plan;
 }
 
+std::string compute_multipart_etag(const XmlElement& request) {
+  Digest md5(Algorithm::kMd5);
+  for (const XmlElement& part : request.children) {
+    const std::string_view etag = get_part_etag(part);
+    md5.add_bytes(decode_hex(etag).value_or(std::string(etag)));
+  }
+  return fmt::format("{}-{}", encode_hex(md5.finish_digest()), request.children.size());
+}
+
 PartSelection select_parts(const XmlElement& request, const std::vector<PartInfo>& uploaded_parts,
                            const ChecksumPlan& plan) {
   request.check_children({"Part"});
@@ -80,7 +93,6 @@ PartSelection select_parts(const XmlElement& request, const std::vector<PartInfo
     parts.push_back(&find_part(element, uploaded_parts));
   }
   PartSelection selection;
-  Digest md5(Algorithm::kMd5);
   for (const PartInfo* part : parts) {
     if (part != parts.back() && part->size < kMinPartBytes) {
       throw_s3_error(kEntityTooSmall, "part {} has {} bytes; each but the last needs {}",
@@ -88,10 +100,8 @@ PartSelection select_parts(const XmlElement& request, const std::vector<PartInfo
     }
     selection.parts.push_back({part->number, part->version});
     selection.size += part->size;
-    md5.add_bytes(decode_hex(part->etag).value_or(part->etag));
   }
-  selection.digests = {fmt::format("{}-{}", encode_hex(md5.finish_digest()), parts.size()),
-                       derive_checksum(parts, plan)};
+  selection.digests = {compute_multipart_etag(request), derive_checksum(parts, plan)};
   return selection;
 }
 

@@ -29,6 +29,9 @@ struct PartSelection {
   PayloadDigests digests;
 };
 
+// Returns the ETag of the object that `request` describes, without quotes. Throws S3Error.
+std::string compute_multipart_etag(const XmlElement& request);
+
 // `uploaded_parts` is ordered by number. Throws S3Error.
 PartSelection select_parts(const XmlElement& request, const std::vector<PartInfo>& uploaded_parts,
                            const ChecksumPlan& plan);

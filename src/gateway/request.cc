@@ -146,6 +146,11 @@ void check_key_length(std::string_view key) {
   }
 }
 
+void require_content_length(const Request& request) {
+  if (request.content_length || request.is_chunked) return;
+  throw_s3_error(kMissingContentLength, "the request needs Content-Length");
+}
+
 std::string_view get_reason_phrase(unsigned status) {
   return http::obsolete_reason(http::int_to_status(status));
 }

@@ -62,6 +62,8 @@ struct Request {
 Request parse_request(std::string_view header, std::span<const std::string> domains);
 
 void check_key_length(std::string_view key);
+// HTTP gives a request without a length an empty body, which an upload must not store.
+void require_content_length(const Request& request);
 
 std::string_view get_reason_phrase(unsigned status);
 

@@ -117,6 +117,9 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
   copy_query_to_headers(exchange.request);
   route = &find_route(request);
   if (is_signed && route->target != kService) {
+    if (const Status status = check_bucket_name(request.bucket); !status.ok()) {
+      throw S3Error(kInvalidBucketName, status.message());
+    }
     exchange.access_key->require_access(request.bucket, route->access);
   }
   co_await route->handler(exchange);

@@ -52,8 +52,17 @@ void check_clock_skew(std::optional<WallSeconds> time, WallSeconds now) {
 
 [[noreturn]] void refuse_expired_url() { throw_s3_error(kAccessDenied, "Request has expired"); }
 
+std::optional<WallSeconds> find_v4_time(const FieldList& headers) {
+  if (const auto text = headers.find_value("x-amz-date")) return parse_compact_time(*text);
+  const std::string_view text = headers.get_value("date");
+  const std::optional<WallSeconds> time = parse_http_time(text);
+  return time ? time : parse_compact_time(text);
+}
+
 SignatureClaim parse_v4_header(const Request& request, std::string_view fields, WallSeconds now) {
-  SignatureClaim claim{.time = request.headers.get_value("x-amz-date")};
+  const std::optional<WallSeconds> time = find_v4_time(request.headers);
+  check_clock_skew(time, now);
+  SignatureClaim claim{.time = format_compact_time(time.value_or(now))};
   std::string_view credential;
   while (!fields.empty()) {
     std::string_view value = trim_whitespace(take_until(fields, ','));
@@ -62,7 +71,6 @@ SignatureClaim parse_v4_header(const Request& request, std::string_view fields, 
     if (name == "SignedHeaders") claim.signed_headers = value;
     if (name == "Signature") claim.signature = value;
   }
-  check_clock_skew(parse_compact_time(claim.time), now);
   parse_credential(credential, claim);
   if (!request.headers.contains("x-amz-content-sha256")) {
     throw_s3_error(kInvalidRequest, "the header x-amz-content-sha256 is required");
@@ -73,7 +81,7 @@ SignatureClaim parse_v4_header(const Request& request, std::string_view fields, 
 SignatureClaim parse_v4_query(const FieldList& query, WallSeconds now) {
   SignatureClaim claim{.is_presigned = true,
                        .signature = query.get_value("X-Amz-Signature"),
-                       .time = query.get_value("X-Amz-Date"),
+                       .time = std::string(query.get_value("X-Amz-Date")),
                        .signed_headers = query.get_value("X-Amz-SignedHeaders")};
   const std::optional<WallSeconds> time = parse_compact_time(claim.time);
   const auto lifetime_s = parse_unsigned<uint64_t>(query.get_value("X-Amz-Expires"));
@@ -94,7 +102,10 @@ SignatureClaim parse_v2_header(const FieldList& headers, std::string_view text, 
   const std::string_view time = headers.get_value("date");
   check_clock_skew(parse_http_time(amazon_time.value_or(time)), now);
   const std::string_view id = take_until(text, ':');
-  return {.is_v4 = false, .access_key_id = id, .signature = text, .time = amazon_time ? "" : time};
+  return {.is_v4 = false,
+          .access_key_id = id,
+          .signature = text,
+          .time = std::string(amazon_time ? "" : time)};
 }
 
 SignatureClaim parse_v2_query(const FieldList& query, WallSeconds now) {
@@ -105,7 +116,7 @@ SignatureClaim parse_v2_query(const FieldList& query, WallSeconds now) {
           .is_presigned = true,
           .access_key_id = query.get_value("AWSAccessKeyId"),
           .signature = query.get_value("Signature"),
-          .time = query.get_value("Expires")};
+          .time = std::string(query.get_value("Expires"))};
 }
 
 void append_canonical_query(std::string& text, const FieldList& query) {
@@ -251,7 +262,7 @@ void parse_credential(std::string_view credential, SignatureClaim& claim) {
   if (date != claim.time.substr(0, claim.time.find('T')) || credential != "s3/aws4_request") {
     throw_s3_error(claim.is_presigned ? kMalformedQueryAuthorization : kMalformedAuthorization,
                    "the credential must be ID/DATE/REGION/s3/aws4_request, with the date of "
-                   "x-amz-date");
+                   "the request");
   }
 }
 

@@ -25,7 +25,7 @@ struct SignatureClaim {
   bool is_presigned = false;
   std::string_view access_key_id;
   std::string_view signature;
-  std::string_view time;  // Or the expiry of a presigned URL of version 2.
+  std::string time;  // As it is signed. For a presigned URL of version 2, the expiry.
   std::string_view scope;
   std::string_view signed_headers;
 };

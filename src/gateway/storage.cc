@@ -117,10 +117,15 @@ Task<PayloadDigests> store_payload(Exchange& exchange, ByteSource& source, Store
 
 Task<CopySource> CopySource::open(Exchange& exchange) {
   const Request& request = exchange.request;
+  const std::string_view body = co_await exchange.read_body_bytes();
+  if (!body.empty())
+    throw_s3_error(kInvalidRequest, "a request with x-amz-copy-source has no body");
   std::string_view query = request.headers.get_value("x-amz-copy-source");
   const std::string decoded_path = decode_uri(take_until(query, '?'), UriPart::kPath);
   if (!query.empty()) {
-    take_until(query, '=');
+    if (take_until(query, '=') != "versionId") {
+      throw_s3_error(kInvalidArgument, "in x-amz-copy-source, a key's \"?\" must be written %3F");
+    }
     check_version_id(query);
   }
   std::string_view key = decoded_path;

@@ -33,10 +33,10 @@ std::optional<WallSeconds> take_time(std::string_view& text, const char* format)
   std::tm fields{};
   const char* end = strptime(terminated.c_str(), format, &fields);
   if (end == nullptr) return std::nullopt;
-  text.remove_prefix(end - terminated.c_str());
   const chrono::year_month_day date(chrono::year(fields.tm_year + 1900),
                                     chrono::month(fields.tm_mon + 1), chrono::day(fields.tm_mday));
   if (!date.ok()) return std::nullopt;
+  text.remove_prefix(end - terminated.c_str());
   return chrono::sys_days(date) + chrono::hours(fields.tm_hour) + chrono::minutes(fields.tm_min) +
          chrono::seconds(fields.tm_sec);
 }
@@ -59,10 +59,10 @@ void write_digits(std::string& text, size_t offset, size_t digit_count, uint64_t
   }
 }
 
-void write_clock(std::string& text, size_t offset, const CivilTime& time) {
+void write_clock(std::string& text, size_t offset, const CivilTime& time, size_t stride = 3) {
   write_digits(text, offset, 2, time.clock.hours().count());
-  write_digits(text, offset + 3, 2, time.clock.minutes().count());
-  write_digits(text, offset + 6, 2, time.clock.seconds().count());
+  write_digits(text, offset + stride, 2, time.clock.minutes().count());
+  write_digits(text, offset + (2 * stride), 2, time.clock.seconds().count());
 }
 
 }  // namespace
@@ -206,8 +206,22 @@ std::string format_iso_time(WallTime time) {
   return text;
 }
 
+std::string format_compact_time(WallTime time) {
+  const CivilTime civil(time);
+  std::string text = "00000000T000000Z";
+  write_digits(text, 0, 4, int{civil.date.year()});
+  write_digits(text, 4, 2, unsigned{civil.date.month()});
+  write_digits(text, 6, 2, unsigned{civil.date.day()});
+  write_clock(text, 9, civil, 2);
+  return text;
+}
+
 std::optional<WallSeconds> parse_http_time(std::string_view text) {
-  const std::optional<WallSeconds> time = take_time(text, "%a, %d %b %Y %H:%M:%S ");
+  if (const auto time = take_time(text, "%a %b %d %H:%M:%S %Y")) {
+    return text.empty() ? time : std::nullopt;
+  }
+  std::optional<WallSeconds> time = take_time(text, "%a, %d %b %Y %H:%M:%S ");
+  if (!time) time = take_time(text, "%a, %d-%b-%y %H:%M:%S ");
   return text == "GMT" || text == "UTC" || text == "+0000" || text == "-0000" ? time : std::nullopt;
 }
 

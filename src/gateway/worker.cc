@@ -35,17 +35,18 @@ void MetricTotals::copy_to(MetricSink& sink) const {
 }
 
 Worker::Worker(SharedState& shared, std::unique_ptr<EventLoop> loop,
-               std::vector<std::string> monitor_addresses, std::function<void(Status)> on_failure)
-    : loop_(std::move(loop)),
+               std::vector<std::string> monitor_addresses, Callbacks callbacks)
+    : callbacks_(std::move(callbacks)),
+      loop_(std::move(loop)),
       client_(ClientCore::create(*loop_, shared.client_settings, std::move(monitor_addresses))),
       access_keys_(*loop_, *client_),
       cors_(*loop_, *client_),
       services_{shared, *loop_, *client_, access_keys_, cors_} {
   client_->warm_up({});
   run_periodic_work();
-  thread_ = std::thread([this, on_failure = std::move(on_failure)] {
+  thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "s3");
-    if (const Status status = loop_->run(); !status.ok()) on_failure(status);
+    if (const Status status = loop_->run(); !status.ok()) callbacks_.on_failure(status);
   });
 }
 
@@ -78,6 +79,9 @@ void Worker::run_periodic_work() {
   for (auto& [number, session] : sessions_) session.check_timeout(now);
   has_access_keys_ = access_keys_.is_loaded();
   access_key_age_ = access_keys_.get_age();
+  if (callbacks_.on_overrides && overrides_ != client_->get_map().settings) {
+    callbacks_.on_overrides(overrides_ = client_->get_map().settings);
+  }
   if (now >= next_publish_time_) {
     next_publish_time_ = now + kPublishInterval;
     publish_metrics();

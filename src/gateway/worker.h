@@ -39,9 +39,15 @@ class MetricTotals final : public MetricSink {
 // The public methods are for the gateway's main thread.
 class Worker {
  public:
-  // `on_failure` runs on the worker's thread if its loop stops with an error.
+  // These run on the worker's thread.
+  struct Callbacks {
+    std::function<void(Status)> on_failure;  // Its loop has stopped with an error.
+    // The cluster's overrides of settings have changed. May be empty.
+    std::function<void(const std::map<std::string, std::string>&)> on_overrides;
+  };
+
   Worker(SharedState& shared, std::unique_ptr<EventLoop> loop,
-         std::vector<std::string> monitor_addresses, std::function<void(Status)> on_failure);
+         std::vector<std::string> monitor_addresses, Callbacks callbacks);
   // Drops the open connections.
   ~Worker();
 
@@ -58,6 +64,7 @@ class Worker {
   void run_periodic_work();
   void publish_metrics();
 
+  Callbacks callbacks_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<ClientCore> client_;
   AccessKeyCache access_keys_;
@@ -67,6 +74,7 @@ class Worker {
   uint64_t session_count_ = 0;
   std::map<uint64_t, Session> sessions_;
   TimePoint next_publish_time_;
+  std::map<std::string, std::string> overrides_;
 
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<bool> has_access_keys_ = false;

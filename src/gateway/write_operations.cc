@@ -102,9 +102,7 @@ StoreRequest make_copy_request(const FieldList& headers, const CopySource& sourc
 
 Task<> put_object(Exchange& exchange) {
   const FieldList& headers = exchange.request.headers;
-  if (!exchange.request.content_length && !exchange.request.is_chunked) {
-    throw_s3_error(kMissingContentLength, "the request needs Content-Length");
-  }
+  require_content_length(exchange.request);
   StoreRequest request;
   request.expected = ExpectedDigests::from_request(exchange.request);
   request.metadata = make_metadata(headers);

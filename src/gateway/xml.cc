@@ -1,5 +1,7 @@
 #include "gateway/xml.h"
 
+#include <google/protobuf/stubs/common.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -18,10 +20,14 @@ constexpr auto kIsSpecial = [] {
   return table;
 }();
 
-// pugixml ends a text at a NUL character, which would turn one key into another.
+// pugixml ends a text at a NUL character, which would turn one key into another. It also accepts
+// bytes that are not UTF-8, which a response must not repeat.
 void check_characters(std::string_view document) {
+  constexpr uint32_t kFirstSurrogate = 0xd800;
+  constexpr uint32_t kLastSurrogate = 0xdfff;
   constexpr uint32_t kMaxCodePoint = 0x10ffff;
-  bool is_valid = document.find('\0') == std::string_view::npos;
+  bool is_valid = document.find('\0') == std::string_view::npos &&
+                  google::protobuf::internal::IsStructurallyValidUTF8(document);
   for (size_t offset = document.find("&#"); is_valid && offset != std::string_view::npos;
        offset = document.find("&#", offset + 1)) {
     std::string_view digits = document.substr(offset + 2);
@@ -29,7 +35,8 @@ void check_characters(std::string_view document) {
     if (is_hexadecimal) digits.remove_prefix(1);
     uint32_t code_point = 0;
     std::from_chars(digits.begin(), digits.end(), code_point, is_hexadecimal ? 16 : 10);
-    is_valid = code_point != 0 && code_point <= kMaxCodePoint;
+    is_valid = code_point != 0 && code_point <= kMaxCodePoint &&
+               (code_point < kFirstSurrogate || code_point > kLastSurrogate);
   }
   if (!is_valid) throw_s3_error(kMalformedXml, "the XML has a NUL or an invalid character");
 }

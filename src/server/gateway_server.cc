@@ -9,8 +9,13 @@ namespace picket {
 void run_gateway(ServerConfig& config) {
   config.require_keys({"listen_address"});
   const ServerProcess process(config, CredentialRole::kAdmin);
-  GatewayOptions options{config.listen_address, process.get_monitor_addresses(), config.gateway,
-                         config.client, [&] { return process.create_loop(""); }};
+  GatewayOptions options{
+      config.listen_address,
+      process.get_monitor_addresses(),
+      config.gateway,
+      config.client,
+      [&] { return process.create_loop(""); },
+      [&](const SettingValues& overrides) { config.apply_overrides(overrides); }};
   if (options.settings.tls_certificate_file.empty()) {
     options.settings.tls_certificate_file = config.net.tls_certificate_file;
     options.settings.tls_key_file = config.net.tls_key_file;

@@ -38,6 +38,7 @@ def test_bucket_life_cycle(s3, other_s3):
     s3.create_bucket(Bucket="life.cycle")
     s3.create_bucket(Bucket="life.cycle", CreateBucketConfiguration={"LocationConstraint": "EU"})
     assert "life.cycle" in [entry["Name"] for entry in other_s3.list_buckets()["Buckets"]]
+    assert s3.list_buckets(Prefix="life.")["Prefix"] == "life."
     assert other_s3.head_bucket(Bucket="life.cycle")["BucketRegion"] == "us-east-1"
     assert s3.get_bucket_location(Bucket="life.cycle")["LocationConstraint"] is None
     assert "Status" not in s3.get_bucket_versioning(Bucket="life.cycle")
@@ -144,7 +145,9 @@ def test_conditional_reads(s3, bucket):
     for code, options in [("PreconditionFailed", {"IfMatch": '"other"'}),
                           ("PreconditionFailed", {"IfMatch": '"other"', "Range": "bytes=9-"}),
                           ("PreconditionFailed", {"IfUnmodifiedSince": earlier}),
-                          ("304", {"IfNoneMatch": etag}), ("304", {"IfModifiedSince": time})]:
+                          ("304", {"IfNoneMatch": etag}), ("304", {"IfModifiedSince": time}),
+                          ("304", {"IfNoneMatch": f"W/{etag}"}),
+                          ("PreconditionFailed", {"IfMatch": f"W/{etag}"})]:
         with expect_error(code):
             s3.get_object(Bucket=bucket, Key="key", **options)
 
@@ -237,6 +240,8 @@ def test_multipart_upload(s3, other_s3, bucket):
     for client in (other_s3, s3):  # The second call stands for a retry.
         etag = client.complete_multipart_upload(**upload)["ETag"]
         assert etag == f'"{hashlib.md5(digests).hexdigest()}-3"'
+    with expect_error("NoSuchUpload"):
+        s3.complete_multipart_upload(**name, MultipartUpload={"Parts": parts[:2]})
     result = s3.get_object(Bucket=bucket, Key="video", PartNumber=2)
     assert (result["PartsCount"], result["ContentType"], result["Metadata"]) == (
         3, "video/mp4", {"a": "b"})
@@ -297,6 +302,14 @@ def test_signature_version_2_in_a_header(clients, gateway, bucket):
     s3.put_object(Bucket=bucket, Key="a b", Body=b"body", Metadata={"a": "b"})
     assert read_object(s3, bucket, "a b") == b"body"
     assert s3.list_objects(Bucket=bucket, Prefix="a")["Contents"][0]["Key"] == "a b"
+
+
+def test_signature_version_4_with_a_date_header(s3, bucket):
+    # botocore then signs Date and omits x-amz-date.
+    s3.meta.events.register("before-sign.s3", lambda request, **_: request.headers.add_header(
+        "Date", "replaced by botocore"))
+    s3.put_object(Bucket=bucket, Key="key", Body=b"body")
+    assert read_object(s3, bucket, "key") == b"body"
 
 
 def test_native_and_s3_objects_are_the_same(s3_cluster, s3, bucket):

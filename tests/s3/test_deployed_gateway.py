@@ -22,7 +22,7 @@ def test_gateway_serves_https_and_is_not_ready_without_monitors(tmp_path):
                   if entry["role"] == "gateway")
     host = tmp_path / "output/hosts/host0"
     command = ["gateway", "--config", host / "gateway.toml", "--set=gateway_tls=on",
-               "--set=client_request_timeout_ms=500"]
+               "--set=client_request_timeout_ms=500", "--set=gateway_idle_timeout_ms=200"]
     refusal = run_picket(*command, "--set=tls_certificate_file=", expected_code=EXIT_USAGE)
     assert "gateway_tls_certificate_file" in refusal.stderr
 
@@ -33,9 +33,12 @@ def test_gateway_serves_https_and_is_not_ready_without_monitors(tmp_path):
             assert readiness.status == 503
             gateway = Gateway(f"https://{server['address']}", "key", "secret")
             context = ssl.create_default_context(cafile=host / "ca.pem")
-            with context.wrap_socket(gateway.connect(), server_hostname="host0") as connection:
+            context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+            with context.wrap_socket(gateway.connect(), server_hostname="host0",
+                                     suppress_ragged_eofs=False) as connection:
                 connection.sendall(gateway.sign_header("GET", "/"))
                 assert read_response(connection).code == "ServiceUnavailable"
+                assert connection.recv(1) == b""  # The idle connection ends with close_notify.
             process.terminate()
             assert process.wait(TIMEOUT_S) == 0
         finally:

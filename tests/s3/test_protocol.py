@@ -5,6 +5,7 @@ import dataclasses
 import hashlib
 import socket
 import zlib
+from pathlib import Path
 
 import pytest
 
@@ -136,6 +137,8 @@ def test_user_text_cannot_split_a_response(gateway, path):
 @pytest.mark.parametrize("code, document", [
     ("MalformedXML", b"<Delete><Object><Key>key</Key></Object>"),
     ("MalformedXML", b"<Delete><Object><Key>key&#0;2</Key></Object></Delete>"),
+    *(("MalformedXML", b"<Delete><Object><Key>key</Key></Object><Object><Key>%b</Key></Object>"
+                       b"</Delete>" % key) for key in (b"\xff", b"&#xd800;")),
     ("MalformedXML", b'<!DOCTYPE d [<!ENTITY e "key">]><Delete><Object><Key>&e;</Key></Object>'
                      b"</Delete>"),
     ("MalformedXML", b"<a>" * 40_000 + b"</a>" * 40_000),
@@ -157,6 +160,23 @@ def test_bad_xml_is_refused(gateway, bucket, path, code, document):
 def test_malformed_http_closes_the_connection(gateway, code, request_bytes):
     response = gateway.send_bytes(request_bytes)
     assert (response.code, response.headers["Connection"]) == (code, "close")
+
+
+def test_upload_needs_a_length(gateway, path):
+    for target in (path, f"{path}?partNumber=1&uploadId=1"):
+        assert gateway.send_bytes(gateway.sign_header("PUT", target)).code == "MissingContentLength"
+
+
+def test_ambiguous_copy_is_refused(gateway, bucket, path):
+    source = f"/{bucket}/source"
+    assert gateway.send_request("PUT", source, b"other").status == 200
+    for code, body, query in [("InvalidRequest", b"new", ""), ("InvalidArgument", b"", "?a=null")]:
+        response = gateway.send_request("PUT", path, body, {"x-amz-copy-source": source + query})
+        assert response.code == code
+
+
+def test_invalid_bucket_name_is_reported(gateway):
+    assert gateway.send_request("GET", "/Upper_Case/key").code == "InvalidBucketName"
 
 
 def test_refusal_comes_before_the_body(gateway, path):
@@ -212,6 +232,14 @@ def test_idle_and_slow_connections_are_closed(start_cluster):
     assert len(not_reading.makefile("rb").read()) < 40 * MIB
     assert read_metrics(process)["picket_gateway_reserved_bytes"] == 0
     assert gateway.send_request("GET", "/bucket/key").code == "NoSuchKey"
+
+
+def test_log_level_changes_without_a_restart(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster)
+    log = Path(cluster.get_process("gateway", 0)["log"])
+    cluster.run("settings", "set", "log_level=debug")
+    wait_until(lambda: gateway.send_request("GET", "/bucket/key").status == 404
+               and '"GET" "/bucket/key": 404' in log.read_text(), "the gateway logs requests")
 
 
 def test_overload_gets_slow_down(start_cluster):

@@ -46,6 +46,9 @@ TEST(TextTest, FormatsAndParsesTimes) {
   EXPECT_EQ(format_http_time(time), "Sun, 06 Nov 1994 08:49:37 GMT");
   EXPECT_EQ(format_iso_time(time), "1994-11-06T08:49:37.000Z");
   EXPECT_EQ(parse_http_time("Sun, 06 Nov 1994 08:49:37 GMT"), time);
+  EXPECT_EQ(parse_http_time("Sunday, 06-Nov-94 08:49:37 GMT"), time);
+  EXPECT_EQ(parse_http_time("Sun Nov  6 08:49:37 1994"), time);
+  EXPECT_EQ(format_compact_time(time), "19941106T084937Z");
   EXPECT_EQ(parse_iso_time("1994-11-06T08:49:37.123Z"), time);
   EXPECT_EQ(parse_compact_time("19941106T084937Z"), time);
   EXPECT_EQ(parse_compact_time("19940231T084937Z"), std::nullopt);
