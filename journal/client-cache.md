@@ -43,7 +43,7 @@ The rule as first drafted had a feedback loop. A program that reads one key in a
 applies only while reads of the key overlap, which those of such a program never do.
 
 On 600 real hosts with 150 clients, both the 20 ms limit and the treatment of the top Zipf key were
-wrong. [scale.md](scale.md) has the failure and the present rules.
+wrong. [scale.md](scale.md) has the failure, and [relays.md](relays.md) the solution.
 
 ## Admission
 
