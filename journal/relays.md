@@ -56,6 +56,9 @@ A first draft held a conditional write before its index lookup. Relays would get
 lookup, and the write would never finish. It now waits after the lookup
 (`Relays.DoNotStarveAConditionalWrite`).
 
+The review found a stale read. `read_mode` is set for each host, so a host whose clock can stop could
+become the relay of a primary that uses leases. A relay in `quorum` mode now ignores its lease.
+
 Replacing one photo 22 times a second is not realistic, and a simpler design that leases only keys
 without recent writes would have passed a workload without those writes. The workload was left as it is.
 

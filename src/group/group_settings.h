@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "base/settings.h"
 
@@ -26,6 +27,8 @@ struct GroupSettings {
   uint64_t relay_reads_per_s = 250;
   uint64_t relay_reads_per_write = 16;
 
+  // Whether this host's monotonic clock may decide what a read returns.
+  [[nodiscard]] bool uses_leases() const { return read_mode == std::string_view("lease"); }
   void register_settings(SettingRegistry& registry);
 };
 

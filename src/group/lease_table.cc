@@ -57,8 +57,7 @@ bool LeaseTable::has_grant(Member grantor, Epoch interval_epoch, TimePoint arriv
       peer.newest.epoch <= map_.epoch || PICKET_WEAKENED("count_grant_of_newer_map");
   const Grant& grant = is_newest_usable ? peer.newest : peer.previous;
   if (grant.epoch < interval_epoch) return false;
-  return grant.stamp > arrival_stamp ||
-         (grant.expiry > arrival_stamp && settings_.read_mode == std::string_view("lease"));
+  return grant.stamp > arrival_stamp || (grant.expiry > arrival_stamp && settings_.uses_leases());
 }
 
 TimePoint LeaseTable::get_granted_expiry(NodeId node) const {

@@ -83,7 +83,10 @@ void ReadRelay::on_lease_reply(const proto::KeyLeaseReply& reply, std::span<cons
   entry.relays.clear();
   for (const uint32_t relay : reply.relays()) entry.relays.push_back(NodeId{relay});
   const Duration lease = std::min(Duration(reply.lease_ns()), kKeyLeaseDuration);
-  if (lease > Duration::zero()) entry.lease_expiry = stamp + (lease - get_drift_margin(lease));
+  // The primary's read_mode may differ from this host's.
+  if (lease > Duration::zero() && context_.settings.uses_leases()) {
+    entry.lease_expiry = stamp + (lease - get_drift_margin(lease));
+  }
   const bool holds_lease = entry.lease_expiry > context_.runtime.get_time() ||
                            PICKET_WEAKENED("relay_shares_earlier_request");
   std::erase_if(entry.waiters, [&](const ReadCall& read) {

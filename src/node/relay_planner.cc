@@ -40,8 +40,7 @@ void RelayPlanner::add_write(uint64_t key_hash) {
 
 // Every write costs the primary three messages for each relay, so the writes limit their number.
 size_t RelayPlanner::compute_relay_count(const Slot& slot) const {
-  if (settings_.relay_reads_per_s == 0 || settings_.read_mode != std::string_view("lease"))
-    return 0;
+  if (settings_.relay_reads_per_s == 0 || !settings_.uses_leases()) return 0;
   const double read_rate = slot.reads.average;
   const auto relay_rate = static_cast<double>(settings_.relay_reads_per_s);
   const double threshold =

@@ -71,6 +71,17 @@ TEST_F(Relays, AreNotUsedInQuorumMode) {
   EXPECT_EQ(reader->get_core().get_counters().relayed_read_count, 0);
 }
 
+TEST_F(Relays, InQuorumModeUseNoLeaseThatTheyWereGranted) {
+  start_cluster_with_hot_key();
+  hold_messages({.condition = grants_lease});
+  const std::vector<const Call*> reads = start_reads();
+  cluster->get_settings().apply_values({{"read_mode", "quorum"}});
+  get_network().release_held_messages();
+  expect_results(reads, old_value);
+  drop_messages({.kind = GroupMessage::kKeyLeaseRequest});
+  for (const Call* read : start_reads()) EXPECT_FALSE(read->is_finished());
+}
+
 TEST_F(Relays, DelayAWriteByOneRoundTrip) {
   start_cluster_with_hot_key();
   expect_results(start_reads(), old_value);
