@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdint>
 
 #include "base/types.h"
 
@@ -32,12 +33,15 @@ class Budget {
   TimePoint refill_time_{};
 };
 
-// Tracks the 98th percentile of a latency in constant space: the estimate rests where 1 step up
-// balances 49 steps down. One outlier moves it by one step, however large the outlier is.
+// Tracks a percentile of a latency in constant space: for the 98th, the estimate rests where 1 step
+// up balances 49 steps down. One outlier moves it by one step, however large the outlier is.
 class LatencyPercentile {
  public:
+  explicit LatencyPercentile(uint64_t percentile) : percentile_(static_cast<int>(percentile)) {}
+
   void add_sample(Duration latency) {
-    estimate_ += latency > estimate_ ? estimate_ * 49 / 400 : -estimate_ / 400;
+    const Duration step = estimate_ / 400;
+    estimate_ += latency > estimate_ ? step * percentile_ / (100 - percentile_) : -step;
     estimate_ = std::clamp<Duration>(estimate_, kMinimum, kMaximum);
   }
   [[nodiscard]] Duration get_estimate() const { return estimate_; }
@@ -46,6 +50,7 @@ class LatencyPercentile {
   static constexpr std::chrono::microseconds kMinimum{200};
   static constexpr std::chrono::milliseconds kMaximum{500};
 
+  int percentile_;
   Duration estimate_ = std::chrono::milliseconds(2);
 };
 

@@ -22,6 +22,8 @@ void ClientSettings::register_settings(SettingRegistry& registry) {
   add("hedged_reads", hedged_reads, "Ask both backups when the primary is late.");
   add("hedge_min_delay_ms", hedge_min_delay, 0, kMaxTimeoutMs,
       "Lower bound of the adaptive delay before a hedged read.");
+  add("hedge_percentile", hedge_percentile, 50, 99,
+      "A read is hedged once it is later than this percentage of recent reads.");
   add("hedge_budget", hedge_budget, 0.0, 1.0,
       "Fraction of reads that may be hedged without the hedge winning.");
   add("cache_bytes", cache_bytes, 0, uint64_t{1} << 40,

@@ -166,7 +166,7 @@ class Dispatcher {
   ClientCounters counters_;
   Budget retry_budget_{200, 50};
   Budget hedge_budget_{200, 20};
-  LatencyPercentile read_latency_;
+  LatencyPercentile read_latency_{settings_.hedge_percentile};
   RelayTable relay_table_;
   std::vector<NodeState> node_states_;
   proto::Envelope read_envelope_;
