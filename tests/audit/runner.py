@@ -19,13 +19,14 @@ from .workload import BUCKET, CHUNK_BYTES, Session, Workload
 SETTINGS = {"client_chunk_bytes": CHUNK_BYTES, "client_reclaim_interval_ms": 1000,
             "client_request_timeout_ms": 3000, "gateway_threads": 2,
             "client_stream_expiry_ms": 15000, "client_upload_expiry_ms": 15000,
-            "recovery_floor_bytes": 32 << 20}
-# Each is drawn from the seed. The small values cause snapshots, checkpoints and compaction.
+            "recovery_floor_bytes": 32 << 20, "relay_reads_per_write": 0}
+# Each is drawn from the seed. The small values cause snapshots, checkpoints, compaction and relays.
 SETTING_CHOICES = {
     "log_retention_entries": (32, 4096), "flap_backoff_ms": (0, 0, 10000),
     "read_mode": ("lease", "lease", "lease", "quorum"),
     "store_checkpoint_entries": (2000, 200000), "store_burst_garbage_bytes": (0, 536870912),
     "store_cache_bytes": (1 << 20, 64 << 20), "raft_log_file_bytes": (65536, 8388608),
+    "relay_reads_per_s": (250, 1, 4),
 }
 
 
