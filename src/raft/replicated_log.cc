@@ -182,6 +182,11 @@ class RaftLog final : public ReplicatedLog {
 
   void on_written(const Status& status) {
     if (status.ok()) {
+      if (const auto start_time = std::exchange(checkpoint_start_time_, std::nullopt)) {
+        log(LogLevel::kInfo, "monitor {} wrote a checkpoint with {} bytes of state in {} ms",
+            options_.id, core_.get_log().get_snapshot().data.size(),
+            (runtime_.get_time() - *start_time) / std::chrono::milliseconds(1));
+      }
       run_event([this] { core_.on_write_finished(); });
     } else {
       stop("cannot write the monitor's log", status);
@@ -269,6 +274,7 @@ class RaftLog final : public ReplicatedLog {
         (!core_.is_checkpoint_due() && writer_.append_record(core_.begin_write(false)))) {
       return;
     }
+    checkpoint_start_time_ = runtime_.get_time();
     if (applied_index_ > core_.get_log().get_snapshot().header.index()) {
       PICKET_COVER("raft_compact_log");
       core_.compact(applied_index_, Buffer::from_string(state_machine_.save_snapshot()));
@@ -310,6 +316,7 @@ class RaftLog final : public ReplicatedLog {
   std::map<uint32_t, std::string> addresses_;
   TimerId timer_{};
   TimePoint timer_deadline_;
+  std::optional<TimePoint> checkpoint_start_time_;
   bool is_output_deferred_ = false;
   bool is_stopped_ = false;
   Lifetime lifetime_;
