@@ -29,8 +29,9 @@ void create_key(Session& session, const AccessKeyArguments& arguments) {
     *key.add_permissions() = permission;
   }
   session.run_command(request);
-  if (session.is_json())
+  if (session.is_json()) {
     return print_json({{"access_key", key.id()}, {"secret_key", key.secret()}});
+  }
   fmt::print("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n", key.id(), key.secret());
 }
 

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include "config/config_file.h"
 #include "config/small_file.h"
 #include "config/status_error.h"
 
@@ -44,9 +45,30 @@ CLI::Option* add_argument(CLI::App& app, const std::string& name, Field& field,
   return app.add_option(name, field, description)->required(!name.starts_with("--"));
 }
 
+// CLI11 would read "010" as 8, and so select the wrong group or monitor.
+CLI::Validator make_decimal_transform() {
+  const auto convert = [](std::string& text) {
+    const std::optional<uint32_t> number = parse_unsigned<uint32_t>(text);
+    if (!number) return fmt::format("expected an integer from 0 to {}, not {:?}", UINT32_MAX, text);
+    text = fmt::to_string(*number);
+    return std::string();
+  };
+  return {convert, ""};
+}
+
+// CLI::Range would accept NaN.
+std::string check_real_number(const std::string& text) {
+  constexpr double kMaximum = 1e9;
+  double number = 0;
+  const bool is_valid =
+      CLI::detail::lexical_cast(text, number) && number >= 0 && number <= kMaximum;
+  return is_valid ? "" : fmt::format("expected a number from 0 to {}, not {:?}", kMaximum, text);
+}
+
 ExitCode report_failure(const std::exception& error, ExitCode code) {
   std::fflush(stdout);
-  fmt::print(stderr, "picket: {}\n", error.what());
+  // Unlike fmt::print(), this does not throw if standard error is closed or full.
+  std::fputs(fmt::format("picket: {}\n", error.what()).c_str(), stderr);
   return code;
 }
 
@@ -101,6 +123,7 @@ Command& Command::add(const std::string& name, std::vector<std::string>& field,
 
 Command& Command::add(const std::string& name, uint32_t& field, const std::string& description) {
   CLI::Option* option = add_argument(*app_, name, field, description);
+  option->transform(make_decimal_transform());
   if (field != 0) option->capture_default_str();
   return *this;
 }
@@ -108,13 +131,14 @@ Command& Command::add(const std::string& name, uint32_t& field, const std::strin
 Command& Command::add(const std::string& name, std::optional<uint32_t>& field,
                       const std::string& description) {
   app_->add_option_function<uint32_t>(
-      name, [&field](uint32_t value) { field = value; }, description);
+          name, [&field](uint32_t value) { field = value; }, description)
+      ->transform(make_decimal_transform());
   return *this;
 }
 
 Command& Command::add(const std::string& name, double& field, const std::string& description) {
   CLI::Option* option = add_argument(*app_, name, field, description);
-  option->check(CLI::Range(0.0, 1e9).description(""));
+  option->check(check_real_number);
   if (field != 0) option->capture_default_str();
   return *this;
 }

@@ -1,11 +1,31 @@
 // The `picket` program.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
 #include "bench/commands.h"
 #include "cli/commands.h"
 #include "net/event_loop.h"
 #include "server/logging.h"
 
+namespace {
+
+// A file or socket that took the number of a closed standard descriptor would receive the output
+// and the log. /dev/null is opened for the other direction, so that using it still fails.
+bool reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    const int flags = descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY;
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", flags) != descriptor) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
 int main(int argument_count, char** arguments) {
   using namespace picket;
+  if (!reserve_standard_descriptors()) return EXIT_FAILURE;
   raise_descriptor_limit();
   configure_command_logging();
   Session session;

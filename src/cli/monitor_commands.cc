@@ -39,6 +39,9 @@ void add_monitor(Session& session, const MonitorArguments& arguments) {
 }
 
 void save_backup(Session& session, const MonitorArguments& arguments) {
+  if (arguments.backup_path == "-") {
+    throw_error(StatusCode::kInvalidArgument, "a backup holds secrets, so FILE cannot be -");
+  }
   proto::AdminRequest request;
   request.mutable_get_backup();
   const std::string backup = session.run_command(request).backup();

@@ -3,10 +3,11 @@
 import json
 import os
 import re
+import subprocess
 
 import pytest
 
-from harness import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, REPOSITORY, run_picket
+from harness import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, PICKET, REPOSITORY, run_picket
 from update_settings_table import MANUAL_PATH, render_manual
 
 
@@ -40,6 +41,10 @@ def test_manual_lists_every_setting_as_the_program_describes_it():
     (("stat", "photos/key"), "PICKET_CONFIG"),
     (("node",), "--config"),
     (("ok-to-stop", "host:1"), "node:N or rack:N"),
+    (("accept-loss", "010"), "the writes to group 10 "),
+    (("group", "0x10"), "expected an integer from 0"),
+    (("maintenance", "start", "node:0", "--duration", "nan"), "expected a number from 0"),
+    (("monitor", "backup", "-"), "FILE cannot be -"),
     (("local", "up"), "--dir"),
     (("local", "up", "--dir", "cluster", "--nodes", 2), "--nodes must be from 3"),
     (("local", "up", "--dir", "cluster", "--nodes", -1), "--nodes"),
@@ -73,6 +78,21 @@ def test_missing_files_are_named(tmp_path):
                                        expected_code=EXIT_FAILED).stderr
     assert "cluster.json" in run_picket("local", "down", "--dir", tmp_path,
                                         expected_code=EXIT_NOT_FOUND).stderr
+
+
+@pytest.mark.parametrize("redirection", ["2>&-", "2>/dev/full"])
+def test_exit_code_does_not_depend_on_standard_error(redirection):
+    run_picket("-c", f'"$0" stat photos {redirection}', PICKET, binary="sh",
+               expected_code=EXIT_USAGE)
+
+
+def test_no_file_takes_the_number_of_a_closed_standard_descriptor(tmp_path):
+    config = tmp_path / "client.toml"
+    os.mkfifo(config)
+    command = ["sh", "-c", 'exec "$0" status --config "$1" <&- >&- 2>&-', PICKET, config]
+    with subprocess.Popen(command) as process, config.open("w"):
+        assert [os.readlink(f"/proc/{process.pid}/fd/{number}") for number in range(3)] == [
+            os.devnull] * 3
 
 
 def test_settings_are_described():
