@@ -1,6 +1,7 @@
 #include "store/latency_window.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace picket {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kWindow = std::chrono::seconds(1);
 constexpr Duration kInterval = std::chrono::milliseconds(100);
 constexpr size_t kSamplesPerInterval = 32;
+// A healthy disk finishes within the first delay, so the timer rarely wakes the process.
+constexpr Duration kFirstStallTimerDelay = std::chrono::milliseconds(5);
+constexpr Duration kStallTimerInterval = std::chrono::milliseconds(2);
+constexpr Duration kNormalTimerLateness = std::chrono::microseconds(500);
 
 uint32_t convert_to_microseconds(Duration duration) {
   return static_cast<uint32_t>(std::clamp<int64_t>(duration.count() / 1000, 0, UINT32_MAX));
@@ -15,9 +20,15 @@ uint32_t convert_to_microseconds(Duration duration) {
 
 }  // namespace
 
+LatencyWindow::Operation LatencyWindow::begin_operation(TimePoint now) {
+  if (unfinished_.empty()) start_stall_timer(kFirstStallTimerDelay, now);
+  return unfinished_.insert(unfinished_.end(), subtract_stalls(now));
+}
+
 void LatencyWindow::end_operation(Operation operation, TimePoint now) {
-  const Duration latency = now - *operation;
+  const Duration latency = subtract_stalls(now) - *operation;
   unfinished_.erase(operation);
+  if (unfinished_.empty()) runtime_.cancel_timer(stall_timer_);
   if (intervals_.empty() || now - intervals_.back().start >= kInterval) {
     remove_old_intervals(now);
     intervals_.push_back({.start = now});
@@ -35,8 +46,8 @@ LatencyWindow::Summary LatencyWindow::summarize(TimePoint now) {
   Duration maximum{};
   auto count = static_cast<uint32_t>(unfinished_.size());
   for (const TimePoint start : unfinished_) {
-    samples.push_back(now - start);
-    maximum = std::max(maximum, now - start);
+    samples.push_back(subtract_stalls(now) - start);
+    maximum = std::max(maximum, samples.back());
   }
   for (const Interval& interval : intervals_) {
     samples.insert(samples.end(), interval.samples.begin(), interval.samples.end());
@@ -47,6 +58,20 @@ LatencyWindow::Summary LatencyWindow::summarize(TimePoint now) {
   const auto median = samples.begin() + (std::ssize(samples) / 2);
   std::ranges::nth_element(samples, median);
   return {count, convert_to_microseconds(*median), convert_to_microseconds(maximum)};
+}
+
+void LatencyWindow::start_stall_timer(Duration delay, TimePoint now) {
+  stall_start_time_ = now + delay + kNormalTimerLateness;
+  stall_timer_ = runtime_.start_timer(delay, [this] {
+    const TimePoint time = runtime_.get_time();
+    subtract_stalls(time);
+    start_stall_timer(kStallTimerInterval, time);
+  });
+}
+
+TimePoint LatencyWindow::subtract_stalls(TimePoint now) {
+  if (now > stall_start_time_) stall_duration_ += now - std::exchange(stall_start_time_, now);
+  return now - stall_duration_;
 }
 
 void LatencyWindow::remove_old_intervals(TimePoint now) {

@@ -26,8 +26,8 @@ struct StoreContext {
   std::shared_ptr<KeyValueIndex> index;
   const StoreSettings& settings;
   std::function<void(const Status&)> on_index_corruption;
-  LatencyWindow sync_latency;
-  LatencyWindow read_latency;
+  LatencyWindow sync_latency{runtime};
+  LatencyWindow read_latency{runtime};
   bool is_started = false;  // Until then, nothing asynchronous begins.
   bool has_failed = false;  // From then on, nothing is confirmed.
 
