@@ -15,7 +15,7 @@ using std::chrono::nanoseconds;
 
 // Beyond this, an open-loop request fails without being sent.
 constexpr size_t kMaxCallCount = 50'000;
-// A stream that is behind its schedule lets the loop read responses after this many requests.
+// A worker that is behind its schedule lets the loop read responses after this many requests.
 constexpr size_t kMaxBurstSize = 128;
 constexpr nanoseconds kMaxSleep = 100ms;  // Bounds the time to notice an interrupt.
 constexpr nanoseconds kDelayAfterFailure = 10ms;
@@ -99,8 +99,9 @@ void Worker::wait_for_start() {
   }
   start_cpu_ns_ = get_cpu_time_ns(CLOCK_THREAD_CPUTIME_ID);
   backend_->record_placement();
-  activity_count_ = 1 + streams_.size() + concurrency_;
-  for (OpenLoopStream& stream : streams_) send_due_requests(stream);
+  activity_count_ = 2 + concurrency_;
+  for (OpenLoopStream& stream : streams_) stream.generate_request();
+  send_due_requests();
   for (uint32_t slot = 0; slot < concurrency_; ++slot) send_closed_loop_request();
   end_activity();
 }
@@ -109,16 +110,29 @@ void Worker::end_activity() {
   if (--activity_count_ == 0) backend_->stop();
 }
 
-void Worker::send_due_requests(OpenLoopStream& stream) {
-  const int64_t now_ns = get_phase_time_ns();
-  for (size_t sent_count = 0;; ++sent_count) {
-    if (is_stopping() || (!stream.next_request && !stream.source(stream.next_request.emplace()))) {
-      end_activity();
-      return;
+Worker::OpenLoopStream* Worker::find_earliest_stream() {
+  if (is_stopping()) return nullptr;
+  OpenLoopStream* earliest = nullptr;
+  for (OpenLoopStream& stream : streams_) {
+    if (stream.next_request &&
+        (earliest == nullptr || stream.next_request->time_ns < earliest->next_request->time_ns)) {
+      earliest = &stream;
     }
-    if (stream.next_request->time_ns > now_ns || sent_count == kMaxBurstSize) break;
-    max_send_delay_ns_ = std::max(max_send_delay_ns_, now_ns - stream.next_request->time_ns);
-    WorkerCall& call = prepare_call(*std::exchange(stream.next_request, {}), false);
+  }
+  return earliest;
+}
+
+// Requests go out in the order of their times, across streams. Otherwise a client that is at its
+// limit would admit more of whichever stream sends first, and overload would change the mix.
+void Worker::send_due_requests() {
+  const int64_t now_ns = get_phase_time_ns();
+  OpenLoopStream* stream = find_earliest_stream();
+  for (size_t sent_count = 0;
+       stream != nullptr && stream->next_request->time_ns <= now_ns && sent_count < kMaxBurstSize;
+       ++sent_count, stream = find_earliest_stream()) {
+    max_send_delay_ns_ = std::max(max_send_delay_ns_, now_ns - stream->next_request->time_ns);
+    WorkerCall& call = prepare_call(std::move(*stream->next_request), false);
+    stream->generate_request();
     if (calls_.size() - free_calls_.size() <= kMaxCallCount) {
       ++activity_count_;
       send_call(call);
@@ -128,9 +142,9 @@ void Worker::send_due_requests(OpenLoopStream& stream) {
       free_calls_.push_back(&call);
     }
   }
-  const nanoseconds delay(stream.next_request->time_ns - get_phase_time_ns());
-  backend_->start_timer(std::clamp(delay, 0ns, kMaxSleep),
-                        [this, &stream] { send_due_requests(stream); });
+  if (stream == nullptr) return end_activity();
+  const nanoseconds delay(stream->next_request->time_ns - get_phase_time_ns());
+  backend_->start_timer(std::clamp(delay, 0ns, kMaxSleep), [this] { send_due_requests(); });
 }
 
 void Worker::send_closed_loop_request() {

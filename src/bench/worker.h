@@ -52,7 +52,11 @@ class Worker {
   class WorkerCall;
   struct OpenLoopStream {
     RequestSource source;
-    std::optional<Request> next_request;
+    std::optional<Request> next_request;  // Empty once the source has ended.
+
+    void generate_request() {
+      if (!source(next_request.emplace())) next_request.reset();
+    }
   };
   struct GroupWrites {
     uint32_t pending_count = 0;
@@ -62,7 +66,8 @@ class Worker {
   [[nodiscard]] int64_t get_phase_time_ns() const { return get_time_ns() - phase_.start_ns; }
   [[nodiscard]] bool is_stopping() const { return is_aborted_ || *options_.is_interrupted; }
   void wait_for_start();
-  void send_due_requests(OpenLoopStream& stream);
+  OpenLoopStream* find_earliest_stream();
+  void send_due_requests();
   void send_closed_loop_request();
   void end_activity();
   WorkerCall& prepare_call(Request request, bool is_closed_loop);
@@ -84,7 +89,7 @@ class Worker {
   RequestSource closed_loop_source_;
   uint32_t concurrency_ = 0;
   std::vector<OpenLoopStream> streams_;
-  size_t activity_count_ = 0;  // Open-loop streams and calls, and closed-loop slots, not yet ended.
+  size_t activity_count_ = 0;  // The schedule, open-loop calls and closed-loop slots still running.
   bool is_aborted_ = false;
   Measurements measurements_;
   std::unordered_map<uint32_t, GroupWrites> group_writes_;

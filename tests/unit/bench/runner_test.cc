@@ -33,6 +33,7 @@ struct MemoryStore {
   Defect defect = Defect::kNone;
   std::mutex mutex;
   std::map<std::string, Buffer> objects;
+  std::vector<int64_t> request_times_ns;  // In the order of sending.
 };
 
 class MemoryBackend final : public AsioBackend {
@@ -45,6 +46,8 @@ class MemoryBackend final : public AsioBackend {
     return KeyPlacement{group, group + 10};
   }
   void start_call(Call& call) override {
+    const std::scoped_lock lock(store_.mutex);
+    store_.request_times_ns.push_back(call.request.time_ns);
     const bool is_slow =
         store_.defect == Defect::kDelaysGroupOne && locate_key(call.request.key)->group == 1;
     start_timer(is_slow ? 150ms : 100us, [this, &call] { call.finish(execute_call(call)); });
@@ -164,6 +167,17 @@ TEST_F(RunnerTest, AnOpenLoopKeepsSendingToASlowGroupAndReportsItSeparately) {
   EXPECT_TRUE(std::ranges::any_of(report["write_outages"], [](const auto& outage) {
     return outage["group"] == 1 && outage["duration_ms"] >= 150;
   }));
+}
+
+TEST_F(RunnerTest, UploadsAndOtherRequestsAreSentInTheOrderOfTheSchedule) {
+  options.workload = "cinderlane";
+  options.phase = "run";
+  options.client_count = 1;
+  options.rate = 100'000;
+  options.read_back = false;
+  ASSERT_TRUE(run_benchmark_in_memory().ok());
+  EXPECT_GT(store.request_times_ns.size(), 25'000);
+  EXPECT_TRUE(std::ranges::is_sorted(store.request_times_ns));
 }
 
 TEST_F(RunnerTest, RejectsAStartTimeInThePast) {
