@@ -79,6 +79,14 @@ void ClusterView::advance_time() {
   }
 }
 
+void ClusterView::delay_failover(NodeId id) {
+  NodeObservation& node = get_node(id);
+  if (get_map().get_node(id).up && is_heard(id) && node.has_reported && !node.is_stopping &&
+      !node.failover_time) {
+    node.failover_time = time_ + get_settings().crash_failover_delay;
+  }
+}
+
 bool ClusterView::accept_report(const proto::NodeReport& report) {
   const NodeId id{report.node()};
   if (!has_node(report.node())) return false;
@@ -99,7 +107,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.report_sequence = report.report_sequence();
   node.heard_time = time_;
   node.is_refusing = false;
-  node.failover_time.reset();
+  if (std::exchange(node.failover_time, std::nullopt)) mark_groups_dirty(id);
   node.peer_count = report.peer_count();
   node.store_position = std::max(node.store_position, report.store_position());
   node.missing_body_count = report.missing_body_count();
@@ -116,6 +124,10 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
     if (has_node(suspect.node()) && suspect.node() != report.node() &&
         get_map().nodes[suspect.node()].boot_id == BootId{suspect.boot_id()}) {
       suspects.push_back(NodeId{suspect.node()});
+      // A dying process may close its peers' connections before the one to the leader.
+      if (suspect.has_crashed() && !std::ranges::binary_search(node.suspects, suspects.back())) {
+        delay_failover(suspects.back());
+      }
     }
   }
   const bool has_new_suspects = replace_suspects(id, std::move(suspects));

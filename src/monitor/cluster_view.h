@@ -43,7 +43,7 @@ struct NodeObservation {
   TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
   TimePoint hold_end_time;     // It stays down until then, unless a group needs it.
   TimePoint maintenance_end_time;
-  // Set when its connection breaks. A successor would have to wait for its lease until about then,
+  // Set when it seems to crash. A successor would have to wait for its lease until about then,
   // and only the old interval can serve hedged reads meanwhile.
   std::optional<TimePoint> failover_time;
   Epoch up_epoch{};  // Reports made before this map say nothing of the node's replicas.
@@ -121,6 +121,8 @@ class ClusterView {
 
   // Returns whether the report gave the policies something to act on.
   bool accept_report(const proto::NodeReport& report);
+  // Sets the failover_time of a node that has probably just crashed.
+  void delay_failover(NodeId id);
   // Forgets what the previous process of `node` reported, and what was reported about it.
   void reset_node(NodeId node);
   // Call after Draft::restore().

@@ -175,12 +175,9 @@ void Leader::on_connection_lost(const Endpoint& peer, bool refused) {
   view_.advance_time();
   const NodeId id{static_cast<uint32_t>(peer.id)};
   if (!view_.get_map().get_node(id).up) return;
-  NodeObservation& node = view_.get_node(id);
-  if (view_.is_heard(id) && node.has_reported && !node.is_stopping && !node.failover_time) {
-    node.failover_time = view_.get_time() + context_.settings.crash_failover_delay;
-  }
+  view_.delay_failover(id);
   if (refused) {
-    node.is_refusing = true;
+    view_.get_node(id).is_refusing = true;
     schedule_step(kBatchDelay);
   } else if (view_.is_heard(id)) {
     context_.publisher.send_notice(peer);

@@ -29,7 +29,9 @@ void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, T
 
 void PeerWatcher::on_connection_refused(NodeId node) {
   const auto found = peers_.find(node);
-  if (found != peers_.end()) set_suspect(found->second, true);
+  if (found == peers_.end() || found->second.is_suspect) return;
+  set_suspect(found->second, true);
+  found->second.has_crashed = true;
 }
 
 std::vector<NodeId> PeerWatcher::list_responsive_peers() const {
@@ -62,8 +64,9 @@ void PeerWatcher::check_timeouts(Duration tick_delay) {
 }
 
 void PeerWatcher::set_suspect(Peer& peer, bool is_suspect) {
-  if (peer.is_suspect != is_suspect) has_suspect_change_ = true;
-  peer.is_suspect = is_suspect;
+  if (std::exchange(peer.is_suspect, is_suspect) == is_suspect) return;
+  has_suspect_change_ = true;
+  peer.has_crashed = false;
 }
 
 uint64_t PeerWatcher::get_available_bytes(NodeId node) const {
@@ -78,6 +81,7 @@ void PeerWatcher::fill_report(proto::NodeReport& report) const {
     proto::Suspect& suspect = *report.add_suspects();
     suspect.set_node(to_number(node));
     suspect.set_boot_id(to_number(peer.boot_id));
+    suspect.set_has_crashed(peer.has_crashed);
   }
 }
 

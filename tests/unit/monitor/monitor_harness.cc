@@ -147,6 +147,7 @@ void ScriptedNode::run_tick() {
     proto::Suspect& suspect = *report.add_suspects();
     suspect.set_node(to_number(peer));
     suspect.set_boot_id(to_number(map.get_node(peer).boot_id));
+    suspect.set_has_crashed(is_refused);
   }
   const size_t suspect_count = report.suspects_size();
   const bool has_news =
