@@ -111,6 +111,9 @@ void add_run_options(CLI::App& command, BenchOptions& options) {
       ->type_name("FILE");
   add_number(command, "--history-sample", options.history_sample, 1, 1e9,
              "Records one key in this many, the same on every host, and thins repeated reads");
+  command.add_flag(
+      "--preloaded", options.is_preloaded,
+      "An earlier --phase preload wrote the objects, so an absent one is a wrong result");
   command.add_flag("--check", options.check, "Checks the history in memory at the end");
   command.add_flag("--read-back", options.read_back, "Reads every acknowledged put at the end");
   command

@@ -40,6 +40,7 @@ struct BenchOptions {
   std::string key_prefix;
   std::string trace_directory;
   std::string phase = "all";
+  bool is_preloaded = false;
 
   uint32_t client_count = 4;
   uint32_t host_index = 0;

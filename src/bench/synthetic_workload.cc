@@ -62,8 +62,9 @@ class SyntheticWorkload final : public Workload {
         upload_fraction_(is_cinderlane_ ? kCinderlaneUploadFraction : 0),
         read_fraction_(is_cinderlane_ ? kCinderlaneReadFraction : options.read_fraction),
         delete_fraction_(is_cinderlane_ ? kCinderlaneDeleteFraction : options.delete_fraction),
-        objects_must_exist_(options.phase == "all" && options.host_count == 1 &&
-                            (is_cinderlane_ || delete_fraction_ == 0)),
+        objects_must_exist_(
+            (options.is_preloaded || (options.phase == "all" && options.host_count == 1)) &&
+            (is_cinderlane_ || delete_fraction_ == 0)),
         zipf_(options.object_count, options.zipf_exponent),
         schedule_(options) {
     for (uint32_t index = 0; index < options.client_count; ++index) {

@@ -20,8 +20,10 @@ class Figure:
     minimum: float | None = None
 
     def is_missed(self) -> bool:
-        return (self.maximum is not None and self.value > self.maximum) or (
-            self.minimum is not None and self.value < self.minimum
+        """NaN misses every limit."""
+        return not (
+            (self.maximum is None or self.value <= self.maximum)
+            and (self.minimum is None or self.value >= self.minimum)
         )
 
     def format_line(self) -> str:

@@ -10,7 +10,7 @@ from pathlib import Path
 from harness.figures import Figure
 from harness.load import Load, count_wrong_results, start_load
 from harness.picket_cluster import PicketCluster, StatusWatcher
-from harness.system import Json, create_work_directory, run_json
+from harness.system import HarnessError, Json, create_work_directory, run_json
 
 REQUESTS_PER_NODE = 342  # Each second: 300 reads and 42 writes.
 WARMUP_S = 3
@@ -101,7 +101,7 @@ class ScenarioRun:
         """Yields at STEADY_S. Afterwards, `report` is set and the promises are checked."""
         command = [*self._get_bench_command(), "--rate", self.get_peak_rate(), *extra_options]
         command += ["--duration", duration_s, "--clients", int(self.parameters["clients"])]
-        command += ["--read-back", "--histograms", self.get_path(".histograms")]
+        command += ["--preloaded", "--read-back", "--histograms", self.get_path(".histograms")]
         if affected_nodes:
             command += ["--affected-nodes", ",".join(map(str, affected_nodes))]
         connect_s = 2 + self.node_count / 100
@@ -147,6 +147,8 @@ class ScenarioRun:
         steady = self.get_window(0, STEADY_S, key_class)
         reports = [self.get_window(start_s, end_s, key_class) for start_s, end_s in windows]
         for kind in KINDS:
+            if any(report[kind]["count"] == 0 for report in [steady, *reports]):
+                raise HarnessError(f"a window of the figure {label!r} has no {kind} request")
             self.add_figure(
                 f"{key_class} {kind.upper()} p99, {label} (ms)".strip(),
                 max(report[kind]["p99_ms"] for report in reports),

@@ -134,6 +134,14 @@ TEST_F(RunnerTest, FindsStaleReadsAlsoInASample) {
   EXPECT_LT(report["checked_operation_count"], 1000);
 }
 
+TEST_F(RunnerTest, AnAbsentPreloadedObjectIsAWrongResult) {
+  options.phase = "run";
+  EXPECT_EQ(get_report(Defect::kNone)["wrong_result_count"], 0);
+  store.objects.clear();
+  options.is_preloaded = true;
+  EXPECT_GT(get_report(Defect::kNone)["wrong_result_count"], 0);
+}
+
 TEST_F(RunnerTest, TheReadBackFindsLostUploads) {
   options.workload = "cinderlane";
   options.rate = 5000;
