@@ -26,6 +26,10 @@ constexpr uint64_t kOpenBallastBytes = uint64_t{1} << 20;
 constexpr uint64_t kBallastStepBytes = uint64_t{128} << 10;
 constexpr std::chrono::milliseconds kRetryDelay{200};
 constexpr int kMaxRetryCount = 300;
+// How many level-0 files start a compaction, and how many while their mean size is small.
+constexpr int kCompactionTrigger = 4;
+constexpr int kSmallFileCompactionTrigger = 16;
+constexpr uint64_t kSmallFileBytes = uint64_t{2} << 20;
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
@@ -80,6 +84,7 @@ rocksdb::Options make_options(uint64_t cache_bytes) {
   // A batch is sorted within each kind of row, so an insertion continues from the previous one.
   options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
   // Each snapshot install flushes a small file, and recovery installs hundreds.
+  options.level0_file_num_compaction_trigger = kCompactionTrigger;
   options.level0_slowdown_writes_trigger = 48;
   options.level0_stop_writes_trigger = 64;
   options.level_compaction_dynamic_level_bytes = true;
@@ -195,7 +200,9 @@ class RocksDbIndex final : public KeyValueIndex {
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     Status status = retry_without_space([&] { return database_->Flush(options); });
-    if (status.ok()) update_disk_usage();
+    if (!status.ok()) return status;
+    update_disk_usage();
+    update_compaction_trigger();
     return status;
   }
 
@@ -224,6 +231,24 @@ class RocksDbIndex final : public KeyValueIndex {
       status = operation();
     }
     return convert_status(status);
+  }
+
+  // A compaction of level 0 rewrites the whole next level, however little it adds, and each
+  // snapshot install flushes a small file (journal/recovery-rate.md).
+  void update_compaction_trigger() {
+    rocksdb::ColumnFamilyMetaData metadata;
+    database_->GetColumnFamilyMetaData(&metadata);
+    const rocksdb::LevelMetaData& level = metadata.levels.front();
+    const int trigger = level.size < level.files.size() * kSmallFileBytes
+                            ? kSmallFileCompactionTrigger
+                            : kCompactionTrigger;
+    if (level.files.empty() ||
+        database_->GetOptions().level0_file_num_compaction_trigger == trigger) {
+      return;
+    }
+    // After a failure, the previous trigger still works.
+    database_->SetOptions({{"level0_file_num_compaction_trigger", std::to_string(trigger)}})
+        .PermitUncheckedError();
   }
 
   // Returns whether it freed any space.

@@ -140,5 +140,20 @@ TEST_P(DamagedIndexFileTest, OverwrittenBytesAreReportedAsDamage) {
 INSTANTIATE_TEST_SUITE_P(Files, DamagedIndexFileTest,
                          testing::Values(".sst", "MANIFEST", "CURRENT"));
 
+TEST_F(RocksDbStoreTest, AFewSmallFlushesStartNoCompaction) {
+  constexpr int kFlushCount = 12;
+  std::filesystem::create_directories(directory);
+  const auto index = create_rocksdb_index(directory, settings);
+  ASSERT_TRUE(index->open().ok());
+  for (int count = 0; count < kFlushCount; ++count) {
+    const IndexChange change{.key = "key", .value = std::to_string(count)};
+    ASSERT_TRUE(index->write({&change, 1}).ok());
+    ASSERT_TRUE(index->flush().ok());
+  }
+  EXPECT_EQ(std::ranges::count(std::filesystem::directory_iterator(directory / "index"), ".sst",
+                               [](const auto& entry) { return entry.path().extension(); }),
+            kFlushCount);
+}
+
 }  // namespace
 }  // namespace picket::test
