@@ -49,7 +49,8 @@ int write_fully(int descriptor, std::string_view bytes) {
   return 0;
 }
 
-int allocate_zeros(int descriptor, uint64_t size, bool fill_with_zeros) {
+int allocate_zeros(int descriptor, uint64_t size, bool fill_with_zeros,
+                   const Directory::Pacer& pace_fill) {
   if (size == 0) return 0;
   const bool is_allocated = fallocate(descriptor, 0, 0, static_cast<off_t>(size)) == 0;
   if (!is_allocated && errno != EOPNOTSUPP) return errno;
@@ -62,6 +63,7 @@ int allocate_zeros(int descriptor, uint64_t size, bool fill_with_zeros) {
     const int error =
         write_fully(descriptor, {zeros.get(), std::min(chunk_bytes, padded_size - offset)});
     if (error != 0) return error;
+    pace_fill(offset + chunk_bytes);
   }
   return padded_size == size || ftruncate(descriptor, static_cast<off_t>(size)) == 0 ? 0 : errno;
 }
@@ -155,9 +157,10 @@ Result<OpenFile> Directory::open_file(const std::string& name, FileAccess access
   return OpenFile{std::move(file), static_cast<uint64_t>(attributes.st_size)};
 }
 
-Status Directory::create_file(const std::string& name, uint64_t size, bool fill_with_zeros) {
-  return write_new_file(name, O_DIRECT, [=](int descriptor) {
-    return allocate_zeros(descriptor, size, fill_with_zeros);
+Status Directory::create_file(const std::string& name, uint64_t size, bool fill_with_zeros,
+                              const Pacer& pace_fill) {
+  return write_new_file(name, O_DIRECT, [&](int descriptor) {
+    return allocate_zeros(descriptor, size, fill_with_zeros, pace_fill);
   });
 }
 

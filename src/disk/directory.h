@@ -36,7 +36,10 @@ class Directory {
   [[nodiscard]] Result<OpenFile> open_file(const std::string& name, FileAccess access) const;
   // The file reads as zeros either way. Without `fill_with_zeros`, the first write to each block
   // also needs a commit of the file system's journal (journal/disk-io.md).
-  Status create_file(const std::string& name, uint64_t size, bool fill_with_zeros);
+  // `pace_fill` runs after each write of zeros, with the bytes written so far, and may block.
+  using Pacer = std::function<void(uint64_t filled_bytes)>;
+  Status create_file(const std::string& name, uint64_t size, bool fill_with_zeros,
+                     const Pacer& pace_fill);
   Status replace_file(const std::string& name, std::string_view content);
   Status rename_file(const std::string& from, const std::string& to) const;
   Status remove_file(const std::string& name) const;

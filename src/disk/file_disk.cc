@@ -1,6 +1,8 @@
 #include "disk/file_disk.h"
 
+#include <atomic>
 #include <filesystem>
+#include <thread>
 #include <unordered_set>
 
 #include "base/checksum.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 constexpr size_t kNamespaceThreadCount = 4;
 constexpr uint64_t kMeanWriteWindow = 16;
+constexpr uint64_t kFillLeadFactor = 4;
+constexpr Duration kFillPause = std::chrono::milliseconds(8);
 // The kernel queues all of a read at once, and other processes' writes to the device then wait
 // behind it. A replay therefore reads this much at a time (journal/disk-io.md).
 constexpr size_t kBlockingReadBytes = size_t{128} << 10;
@@ -44,7 +48,12 @@ class DirectFileDisk final : public FileDisk {
     // Writing zeros halves the latency of later small writes, and also the bandwidth of large ones.
     const bool fill_with_zeros = mean_write_bytes_ < large_write_bytes_;
     change_namespace(
-        {name}, [=, this] { return directory_->create_file(name, size, fill_with_zeros); },
+        {name},
+        [=, this, start_bytes = submitted_bytes_.load()] {
+          return directory_->create_file(
+              name, size, fill_with_zeros,
+              [=, this](uint64_t filled_bytes) { pace_fill(start_bytes, filled_bytes); });
+        },
         std::move(done));
   }
   void replace_file(const std::string& name, Buffer content, Done done) override {
@@ -94,6 +103,7 @@ class DirectFileDisk final : public FileDisk {
   };
   using TransferPointer = std::unique_ptr<Transfer>;
 
+  void pace_fill(uint64_t start_bytes, uint64_t filled_bytes) const;
   TransferPointer create_transfer(const std::string& name, uint64_t offset, size_t length);
   void open_and_start(TransferPointer transfer);
   void start_transfer(TransferPointer transfer);
@@ -106,7 +116,8 @@ class DirectFileDisk final : public FileDisk {
   Reactor& reactor_;
   FileAccess read_access_;
   uint64_t large_write_bytes_;
-  uint64_t mean_write_bytes_ = 0;  // A moving average.
+  uint64_t mean_write_bytes_ = 0;              // A moving average.
+  std::atomic<uint64_t> submitted_bytes_ = 0;  // Of all writes. The namespace workers read it.
   std::unique_ptr<Directory> directory_;
   std::unique_ptr<MappedFile> marker_;
   std::unordered_set<std::string> synced_names_;
@@ -141,6 +152,15 @@ DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
     }
   }
   if (!engine_) engine_ = create_thread_engine(reactor_);
+}
+
+// Zeros at the device's full speed delay the synced writes beside them. A fill pauses after each
+// chunk while it is well ahead of those writes. One that precedes all writes does not pause,
+// because the store may be waiting for it. See journal/recovery-rate.md.
+void DirectFileDisk::pace_fill(uint64_t start_bytes, uint64_t filled_bytes) const {
+  if (start_bytes != 0 && filled_bytes > kFillLeadFactor * (submitted_bytes_ - start_bytes)) {
+    std::this_thread::sleep_for(kFillPause);
+  }
 }
 
 Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t offset,
@@ -184,6 +204,7 @@ void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
     return;
   }
   mean_write_bytes_ = ((kMeanWriteWindow - 1) * mean_write_bytes_ + length) / kMeanWriteWindow;
+  submitted_bytes_ += length;
   transfer->memory = write_buffers_.acquire_buffer(length);
   transfer->bytes = {transfer->memory.get(), length};
   char* position = transfer->memory.get();
