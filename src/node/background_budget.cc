@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace picket {
 namespace {
@@ -10,11 +11,11 @@ constexpr double kMaxRate = 4e9;
 constexpr double kInitialBaselineNs = 2e6;
 // A sample is late above the larger of baseline * factor and baseline + slack.
 constexpr double kLateFactor = 1.3;
-constexpr double kLateSlackNs = 4e6;
+constexpr double kLateSlackNs = 3.25e6;
 constexpr double kLateFraction = 0.01;
 constexpr double kBaselineStep = 0.05;
 // With 4 writes in a window, this share of late windows is about 1% of the writes.
-constexpr double kAllowedLateWindowShare = 0.035;
+constexpr double kAllowedLateWindowShare = 0.03;
 constexpr double kMaxLateWindowShare = 0.5;
 constexpr double kUsualWindowCount = 300;
 // A window with fewer samples has only those of the node's own timer, or hardly more.
@@ -24,6 +25,13 @@ constexpr double kStartRateIncrease = 1.04;
 constexpr double kIdleRateIncrease = 1.2;
 constexpr uint32_t kRestartWindowCount = 100;
 constexpr double kRateDecrease = 0.7;
+// In each window, the rate moves this share of the way to the peers' geometric mean, but by no more
+// than kMaxPeerCorrection, so that the node's own latency prevails.
+constexpr double kPeerWeight = 0.05;
+constexpr double kMaxPeerCorrection = 1.03;
+// A rate rises only while at least this share of it is used.
+constexpr double kMinUsedShare = 0.5;
+constexpr double kUsageWindowCount = 5;
 // Unused time that may be made up for at once.
 constexpr Duration kMaxBurst = std::chrono::milliseconds(2);
 constexpr Duration kMaxSnapshotBurst = std::chrono::milliseconds(100);
@@ -36,7 +44,8 @@ BackgroundBudget::BackgroundBudget(Runtime& runtime, const NodeSettings& setting
       next_start_time_(runtime.get_time()),
       next_snapshot_time_(next_start_time_),
       steered_rate_(kStartRate),
-      baseline_ns_(kInitialBaselineNs) {}
+      baseline_ns_(kInitialBaselineNs),
+      window_start_time_(next_start_time_) {}
 
 double BackgroundBudget::get_rate() const {
   if (settings_.recovery_mode == "unlimited") return kMaxRate;
@@ -53,7 +62,7 @@ bool BackgroundBudget::admit_snapshot() {
   const TimePoint now = runtime_.get_time();
   idle_window_count_ = 0;
   if (next_snapshot_time_ > now) {
-    was_limited_ = true;
+    has_refused_snapshot_ = true;
     return false;
   }
   next_snapshot_time_ = std::max(next_snapshot_time_, now - kMaxSnapshotBurst) +
@@ -68,7 +77,6 @@ Duration BackgroundBudget::get_cost(uint64_t size_bytes) const {
 
 void BackgroundBudget::schedule_waiter() {
   const Duration delay = std::max(next_start_time_ - runtime_.get_time(), Duration(0));
-  if (delay > Duration(0)) was_limited_ = true;
   is_scheduled_ = true;
   runtime_.start_timer(delay, [this] { start_waiters(); });
 }
@@ -81,6 +89,7 @@ void BackgroundBudget::start_waiters() {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     next_start_time_ += get_cost(waiter.size_bytes);
+    window_bytes_ += waiter.size_bytes;
     waiter.start();
   }
   is_scheduled_ = false;
@@ -100,16 +109,38 @@ void BackgroundBudget::record_latency(Duration latency) {
   }
 }
 
+void BackgroundBudget::record_peer_rate(uint64_t rate) {
+  if (rate == 0) return;
+  peer_log_rate_sum_ += std::log(static_cast<double>(rate));
+  ++peer_rate_count_;
+}
+
+double BackgroundBudget::get_peer_correction() const {
+  if (peer_rate_count_ == 0) return 1;
+  const double peer_rate = std::exp(peer_log_rate_sum_ / static_cast<double>(peer_rate_count_));
+  return std::clamp(std::pow(peer_rate / steered_rate_, kPeerWeight), 1 / kMaxPeerCorrection,
+                    kMaxPeerCorrection);
+}
+
+void BackgroundBudget::update_used_rate() {
+  const TimePoint now = runtime_.get_time();
+  const std::chrono::duration<double> length = now - std::exchange(window_start_time_, now);
+  if (length.count() <= 0) return;
+  const double rate = static_cast<double>(std::exchange(window_bytes_, 0)) / length.count();
+  used_rate_ += (rate - used_rate_) / kUsageWindowCount;
+}
+
 // The increases and decreases cancel out where the allowed share of the windows is late.
 double BackgroundBudget::get_rate_increase() const {
   if (sample_count_ < kMinLoadedSampleCount) return kIdleRateIncrease;
   const double allowed_share =
-      std::min(kAllowedLateWindowShare + (2 * usual_late_window_share_), kMaxLateWindowShare);
+      std::min(kAllowedLateWindowShare + usual_late_window_share_, kMaxLateWindowShare);
   const double increase = std::pow(kRateDecrease, -allowed_share / (1 - allowed_share));
   return is_starting_ ? std::max(increase, kStartRateIncrease) : increase;
 }
 
 void BackgroundBudget::steer_rate() {
+  update_used_rate();
   const bool is_late =
       static_cast<double>(late_sample_count_) > static_cast<double>(sample_count_) * kLateFraction;
   if (!is_busy()) {
@@ -121,13 +152,15 @@ void BackgroundBudget::steer_rate() {
   } else if (is_late) {
     steered_rate_ *= kRateDecrease;
     is_starting_ = false;
-  } else if (was_limited_) {
+  } else if (has_refused_snapshot_ || used_rate_ >= steered_rate_ * kMinUsedShare) {
     steered_rate_ *= get_rate_increase();
   }
+  steered_rate_ *= get_peer_correction();
   steered_rate_ = std::max(std::min(steered_rate_, kMaxRate),
                            static_cast<double>(settings_.recovery_floor_bytes));
-  sample_count_ = late_sample_count_ = 0;
-  was_limited_ = false;
+  sample_count_ = late_sample_count_ = peer_rate_count_ = 0;
+  peer_log_rate_sum_ = 0;
+  has_refused_snapshot_ = false;
   if (waiters_.empty() && idle_window_count_ < kRestartWindowCount) ++idle_window_count_;
 }
 

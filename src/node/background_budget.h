@@ -5,7 +5,11 @@
 // often a window is late anyway. While some runs, the rate falls after each late window, and
 // otherwise rises just fast enough to make a few more windows late than usual. It starts low, rises
 // faster until the first late window or without clients, and never falls below a floor, so recovery
-// always ends. See journal/recovery-rate.md.
+// always ends.
+//
+// Nodes that share a bottleneck see the same latency at any division of it, so their rates would
+// drift apart, and the lowest would decide when recovery ends. Each therefore also moves slowly
+// toward the rates of the nodes that it serves. See journal/recovery-rate.md.
 #pragma once
 
 #include <cstdint>
@@ -29,6 +33,8 @@ class BackgroundBudget {
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
 
   void record_latency(Duration latency);
+  // Ignores a `rate` of 0.
+  void record_peer_rate(uint64_t rate);
   // Ends one window.
   void steer_rate();
 
@@ -46,7 +52,9 @@ class BackgroundBudget {
   [[nodiscard]] Duration get_cost(uint64_t size_bytes) const;
   void schedule_waiter();
   void start_waiters();
+  void update_used_rate();
   [[nodiscard]] double get_rate_increase() const;
+  [[nodiscard]] double get_peer_correction() const;
 
   Runtime& runtime_;
   const NodeSettings& settings_;
@@ -60,7 +68,12 @@ class BackgroundBudget {
   bool is_starting_ = true;  // No window was late since the work began.
   uint64_t sample_count_ = 0;
   uint64_t late_sample_count_ = 0;
-  bool was_limited_ = false;
+  double peer_log_rate_sum_ = 0;
+  uint64_t peer_rate_count_ = 0;
+  uint64_t window_bytes_ = 0;
+  double used_rate_ = 0;  // A moving average.
+  TimePoint window_start_time_;
+  bool has_refused_snapshot_ = false;
   uint32_t idle_window_count_ = kIdleWindowCount;
 };
 

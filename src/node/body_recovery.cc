@@ -9,6 +9,8 @@ namespace picket {
 namespace {
 
 constexpr uint64_t kBatchBytes = uint64_t{256} << 10;
+// A receiver appends a batch in one write, where its source needs a read for each body.
+constexpr uint64_t kReceiverCostDivisor = 2;
 constexpr size_t kMaxUrgentFetchCount = 32;
 constexpr Duration kReplyTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
@@ -35,6 +37,12 @@ bool BodyRecovery::needs_bodies(GroupId group) const {
 size_t BodyRecovery::count_fetches(bool is_urgent) const {
   return std::ranges::count(fetches_, is_urgent,
                             [](const auto& fetch) { return fetch->is_urgent; });
+}
+
+size_t BodyRecovery::count_requests(NodeId source) const {
+  return std::ranges::count_if(fetches_, [source](const auto& fetch) {
+    return fetch->request_id != 0 && fetch->source == source;
+  });
 }
 
 void BodyRecovery::on_tick() {
@@ -134,7 +142,8 @@ void BodyRecovery::on_batch_listed(Fetch& fetch, RecordPage page) {
   page.records.resize(count);
   fetch.records = std::move(page.records);
   fetch.attempt_count = 0;
-  budget_.acquire(cost, fetch.lifetime.guard_callback([this, &fetch] { send_request(fetch); }));
+  budget_.acquire(cost / kReceiverCostDivisor,
+                  fetch.lifetime.guard_callback([this, &fetch] { send_request(fetch); }));
 }
 
 void BodyRecovery::send_request(Fetch& fetch) {
@@ -143,6 +152,12 @@ void BodyRecovery::send_request(Fetch& fetch) {
     PICKET_COVER("body_unavailable");
     list_batch(fetch);
     return;
+  }
+  // Otherwise every slot would end up waiting for the slowest source.
+  if (!fetch.has_missed_bodies && sources.size() >= 2 &&
+      count_requests(sources[1 - fetch.source_index]) <
+          count_requests(sources[fetch.source_index])) {
+    fetch.source_index = 1 - fetch.source_index;
   }
   ++fetch.attempt_count;
   fetch.source = sources[fetch.source_index % sources.size()];
@@ -153,6 +168,7 @@ void BodyRecovery::send_request(Fetch& fetch) {
            .mutable_body_request();
   request.set_request_id(fetch.request_id);
   request.set_is_urgent(fetch.is_urgent);
+  request.set_background_rate(static_cast<uint64_t>(budget_.get_rate()));
   for (const proto::ObjectRecord& record : fetch.records) {
     proto::ObjectRecord& requested = *request.add_records();
     requested.set_key(record.key());
@@ -199,6 +215,7 @@ void BodyRecovery::continue_fetch(Fetch& fetch) {
     list_batch(fetch);
   } else {
     ++fetch.source_index;
+    fetch.has_missed_bodies = true;
     send_request(fetch);
   }
 }

@@ -43,8 +43,9 @@ class BodyRecovery {
     bool is_urgent = false;
     std::optional<std::string> cursor;         // Where the next batch starts; empty at the end.
     std::vector<proto::ObjectRecord> records;  // What the current batch still lacks.
-    size_t source_index = 0;
-    size_t attempt_count = 0;  // Sources asked for the current batch.
+    size_t source_index = 0;                   // 0 or 1, until has_missed_bodies.
+    bool has_missed_bodies = false;            // Some source did not supply a whole batch.
+    size_t attempt_count = 0;                  // Sources asked for the current batch.
     NodeId source{};
     uint64_t request_id = 0;  // Set while a reply is awaited.
     TimePoint request_time;
@@ -56,6 +57,7 @@ class BodyRecovery {
   [[nodiscard]] std::vector<NodeId> list_sources(GroupId group) const;
   [[nodiscard]] bool needs_bodies(GroupId group) const;
   [[nodiscard]] size_t count_fetches(bool is_urgent) const;
+  [[nodiscard]] size_t count_requests(NodeId source) const;
   void start_passes();
   Fetch& add_fetch(GroupId group, bool is_urgent);
   void list_batch(Fetch& fetch);

@@ -9,7 +9,10 @@
 namespace picket {
 namespace {
 
-constexpr size_t kMaxQueuedRequestCount = 1024;
+// A request is read in slices of about this cost. All of its reads at once would fill the disk's
+// queue, and occupy the loop, ahead of clients' requests (journal/recovery-rate.md).
+constexpr uint64_t kSliceBytes = uint64_t{32} << 10;
+constexpr size_t kMaxQueuedSliceCount = 8192;
 
 // The answer to one BodyRequest. It is sent when the last read has finished.
 struct PendingReply {
@@ -18,7 +21,7 @@ struct PendingReply {
   proto::BodyRequest request;
   proto::BodyReply reply;
   std::vector<Buffer> bodies;
-  int pending_count = 1;
+  int pending_count = 0;  // Slices and reads.
 };
 
 void finish_read(ReplicaContext& context, PendingReply& pending) {
@@ -29,9 +32,10 @@ void finish_read(ReplicaContext& context, PendingReply& pending) {
        .mutable_body_reply() = pending.reply;
 }
 
-void read_bodies(ReplicaContext& context, Group* group,
-                 const std::shared_ptr<PendingReply>& pending) {
-  for (int index = 0; group != nullptr && index < pending->request.records_size(); ++index) {
+void read_slice(ReplicaContext& context, HostedGroups& groups,
+                const std::shared_ptr<PendingReply>& pending, int begin_index, int end_index) {
+  Group* group = groups.find_group(pending->group);
+  for (int index = begin_index; group != nullptr && index < end_index; ++index) {
     const proto::ObjectRecord& record = pending->request.records(index);
     ++pending->pending_count;
     group->read_body(record.key(), get_version(record),
@@ -57,17 +61,25 @@ void serve_body_request(ReplicaContext& context, HostedGroups& groups, Backgroun
   }
   if (cost > 2 * kMaxBodyBytes ||
       std::cmp_greater(request.records_size(), kMaxBodyRequestRecords) ||
-      budget.get_waiter_count() > kMaxQueuedRequestCount) {
+      budget.get_waiter_count() > kMaxQueuedSliceCount) {
     return;
   }
   const auto pending = std::make_shared<PendingReply>(requester, group, request);
-  const auto start = [&context, &groups, pending] {
-    read_bodies(context, groups.find_group(pending->group), pending);
-  };
   if (request.is_urgent()) {
-    start();
-  } else {
-    budget.acquire(cost, start);
+    ++pending->pending_count;
+    return read_slice(context, groups, pending, 0, request.records_size());
+  }
+  budget.record_peer_rate(request.background_rate());
+  for (int end_index = 0; end_index < request.records_size();) {
+    const int begin_index = end_index;
+    uint64_t slice_cost = 0;
+    while (end_index < request.records_size() && slice_cost < kSliceBytes) {
+      slice_cost += get_body_cost(request.records(end_index++));
+    }
+    ++pending->pending_count;
+    budget.acquire(slice_cost, [&context, &groups, pending, begin_index, end_index] {
+      read_slice(context, groups, pending, begin_index, end_index);
+    });
   }
 }
 

@@ -18,7 +18,7 @@ void NodeSettings::register_settings(SettingRegistry& registry) {
   registry.add("recovery_mode", recovery_mode, {"steered", "fixed", "unlimited"},
                "Whether recovery and scrub adapt their rate to clients' latency.");
   registry.add("recovery_rate_bytes", recovery_rate_bytes, 1024, kMaxRate,
-               "Bytes per second and node, if recovery_mode is fixed.");
+               "Bytes per second and node, if recovery_mode is fixed. Received bytes count half.");
   registry.add("recovery_floor_bytes", recovery_floor_bytes, 1024, kMaxRate,
                "Bytes per second and node that steering never goes below.");
   registry.add("recovery_snapshot_cost_bytes", recovery_snapshot_cost_bytes, 0, uint64_t{1} << 30,

@@ -84,6 +84,30 @@ TEST_F(Budget, FewWindowsAreLateOnADiskThatSaturates) {
   EXPECT_GT(copied_bytes_, 0.7 * kDiskRate * 60);
 }
 
+TEST_F(Budget, ARateThatIsNotUsedDoesNotRise) {
+  for (int window = 0; window < 100; ++window) {
+    for (int batch = 0; batch < 4; ++batch) budget_.acquire(kBatchBytes, [] {});
+    run_windows(1, milliseconds(1));
+  }
+  EXPECT_LT(budget_.get_rate(), 2.5 * 40 * kBatchBytes);
+}
+
+TEST_F(Budget, RateFollowsThePeersUnlessClientsAreLate) {
+  constexpr uint64_t kPeerRate = 64 << 20;
+  const auto serve_peer = [this](int window_count, Duration latency) {
+    for (int window = 0; window < window_count; ++window) {
+      budget_.acquire(1, [] {});
+      budget_.record_peer_rate(kPeerRate);
+      budget_.record_peer_rate(0);
+      run_windows(1, latency);
+    }
+  };
+  serve_peer(150, milliseconds(1));
+  EXPECT_NEAR(budget_.get_rate(), kPeerRate, 0.1 * kPeerRate);
+  serve_peer(30, milliseconds(20));
+  EXPECT_EQ(budget_.get_rate(), settings_.recovery_floor_bytes);
+}
+
 TEST_F(Budget, UsualSpikesDoNotHoldTheRateAtTheFloor) {
   for (int round = 0; round < 120; ++round) {
     if (round == 90) start_work();
