@@ -1,13 +1,16 @@
 # Review of the code
 
-A model that wrote none of the code reviewed it. No person has.
+Two reviews were made, each by a model that wrote none of the code under review. No person has
+reviewed it.
+
+## First review
 
 It read all of `src/` except `bench`, placement in `map`, and part of `cli`. It checked durability
 and I/O assumptions against open(2), fsync(2), io_uring_register(2) and RocksDB's `options.h`. The
 use of OpenSSL and the S3 semantics were only read, not compared with their documents. Reading the
 gateway's signatures, forms and permissions found no defect.
 
-## Defects, all fixed
+### Defects, all fixed
 
 Each named test was seen to fail without its fix.
 
@@ -32,7 +35,7 @@ under ASan and UBSan. At under 10 inputs a second, that guided run is shallow.
 Style: helpers for numbers, members and lifetimes that were written twice are merged, and everyday
 words in comments are replaced. The remaining duplicates are nearly all alike only in shape.
 
-## Open
+### Open
 
 - If the primary's own index is wrong and it restarts before the rebuild, repair waits for the next
   scrub. Scrub counts a replica as repaired when it has asked for the rebuild.
@@ -40,7 +43,7 @@ words in comments are replaced. The remaining duplicates are nearly all alike on
   The other copies are then erased.
 - `make_monitor_endpoint` is written twice.
 
-## Changes to the fault tests
+### Changes to the fault tests
 
 The history of `tests/cluster` and `tests/simulation` shows no changed seed, and no change that
 hides a defect known to this review. These changes touch a limit, timing, workload or script.
@@ -57,3 +60,66 @@ hides a defect known to this review. These changes touch a limit, timing, worklo
 | `d61eec2` | The final reads go 4 at a time, not 64. | A lighter load, but every key must still be answered. |
 | `04a696b` | The final scrub gets three attempts. | Stricter overall: one must now cover every node. |
 | `fe39e82` | The simulated network does not duplicate a client's write. | A narrower fault model. |
+
+## Second review
+
+It covered what the first had left: the gateway against the S3 API, the use of OpenSSL, `src/bench`,
+placement, `src/cli` and the analysis in `tools/`. It also used the product as a new user, and read
+the changes after `e72db33`.
+
+| Subject | Compared with | Method |
+| --- | --- | --- |
+| S3 | The API's descriptions in botocore 1.43's service model, and botocore's signers | About 100 odd requests; 12 calls signed in headers and in URLs, versions 2 and 4; 1,200 random paged listings of four kinds against a model |
+| OpenSSL | SSL_get_error(3), and other projects' fixes around SSL_shutdown(3) | Reading. Verification, channel binding, random numbers and constant-time comparison had no defect. |
+| History checker | The definition of linearizability | Reading. Its search already agrees with brute force; the gaps were in what reaches it. |
+| Configuration files | 59 variants of an inventory, a client.toml and a credential (BOM, CRLF, tabs) | None was misread. Each rejection names its cause. |
+
+No request was sent to Amazon's S3, so its undocumented behaviour is not compared.
+
+### Defects, all fixed
+
+| Effect | Cause | Test |
+| --- | --- | --- |
+| A wrong success | A repeated CompleteMultipartUpload with other parts was answered 200. | `test_multipart_upload` |
+| A wrong success | A copy ignored a body, and a query in its source. A part without a length was stored empty. | `test_ambiguous_copy_is_refused`, `test_upload_needs_a_length` |
+| A stale read | A relay on a host in quorum mode used a lease, and so its clock. Found by reading. | `Relays.InQuorumModeUseNoLeaseThatTheyWereGranted` |
+| The wrong group | `picket accept-loss 010` meant group 8: CLI11 reads octal. | `test_usage_errors` |
+| A missed violation | A sampled history dropped a client's repeated reads of a value for a second, and a stale read is such a repetition. It now keeps the last one too. | `HistorySamplerTest` |
+| A missed violation | An empty body passed as unverifiable. A failed put's value passed as the initial state, in the brute-force oracle too. | `PayloadTest`, `CheckerTest.TheValueOfAFailedPutIsNoInitialState` |
+| A missed loss | After a separate preload, nothing required the objects to exist. | `RunnerTest.AnAbsentPreloadedObjectIsAWrongResult` |
+| A figure passed unmeasured | NaN met every limit, and a window without requests had a p99 of 0. | None |
+| Valid requests refused | Version 4 with `Date` in place of `x-amz-date`. | `test_signature_version_4_with_a_date_header` |
+| A condition ignored | Weak ETags in `If-None-Match`, and HTTP's two obsolete date formats. | `test_conditional_reads`, `TextTest` |
+| A malformed response | DeleteObjects repeated bytes that are not UTF-8. | `test_bad_xml_is_refused` |
+| TLS misused | An idle connection ended without close_notify. OpenSSL was called again after a fatal error (no test). | `test_deployed_gateway.py` |
+| A crash | A closed or full standard error aborted the command. A closed descriptor's number went to the next one opened. | `test_command_line.py` |
+| An override ignored | `log_level`, the only live setting of a gateway, did not reach it. | `test_log_level_changes_without_a_restart` |
+
+Every sampled history from before `2a713d3`, those of the 600-host runs included, says little about
+stale reads that lasted under a second. Full histories, the audit and the simulator were not affected.
+
+### Checks that found nothing
+
+| Check | Result |
+| --- | --- |
+| Relays on real processes, at `ea1e790` | 116 pauses, partitions and kills in 150 s; 461,000 operations, 273,000 of them relayed; linearizable |
+| A hot key through planned changes | The slowest GET took 136 ms in a rolling restart and 149 ms in growth, because a handover waits for the key leases. One run on a busy machine. |
+| A monitor's checkpoint, 120,000 groups | 31 to 36 ms, 11 ms of it on the event loop, in three starts. The election timeout is 500 ms, so it stays synchronous. An attempt to fill the log with commands reached no checkpoint in 50 s. |
+| systemd units | `systemd-analyze verify` passes. On a bare Debian 12 their command lines ran as `picket`, with the units' mounts, umask and capabilities rebuilt by hand: io_uring, the markers across a restart and port 443 work. They did not run under systemd itself. |
+| Placement in `src/map` | Read only |
+
+### Replaced tests and metrics
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `28ecba2` | `store_ignore_damage` moved from random seeds to a scenario. | As strict for that rule: without it, the scenario loses 10 acknowledged writes. Seeds still inject damage, but nothing shows that they would notice this defect. |
+| `474481e` | An assertion that a working monitor cannot be removed early. | Stricter: nothing was removed, and the seeds' workload is the same. |
+| `332aff9` | Open-loop requests are sent in the order of the schedule. | As strict. T6 now compares rates of the same mix. It turned a miss into a pass, at a lower goodput. |
+
+### Open
+
+- A monitor cannot start on a full disk. In a local cluster, the nodes can fill the disk that it shares.
+- `picket check-history` accepts an empty history, and says that it had 0 operations.
+- The checker lets a write of unknown outcome take effect at any later time. The audit and the
+  simulator check the stronger promise.
+- A credential file with a byte order mark is refused, with a message about its prefix.
