@@ -12,13 +12,19 @@ namespace {
 constexpr uint64_t kMinWindowBytes = uint64_t{128} << 10;
 constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20;
 constexpr double kStepsPerSecond = 250;
+// Bounds the time that a step takes on the loop.
+constexpr size_t kMaxCachedBodiesPerStep = 256;
+
+uint64_t get_step_bytes(double rate) {
+  return round_up_to_block(
+      std::clamp(static_cast<uint64_t>(rate / kStepsPerSecond), kMinWindowBytes, kMaxWindowBytes));
+}
 
 }  // namespace
 
 void CompactionPass::start(uint64_t segment_id, bool scans_index) {
   PICKET_COVER("store_compacted_segment");
   segment_id_ = segment_id;
-  scans_index_ = scans_index;
   // A table that is being installed or removed holds bodies that the pass does not look for.
   table_change_count_ = groups_.get_table_change_count();
   is_conclusive_ = !groups_.is_installing() && !writer_.has_tables_to_drop();
@@ -29,30 +35,77 @@ void CompactionPass::start(uint64_t segment_id, bool scans_index) {
       [&](GroupId group, const proto::ObjectRecord& object, BodyLocation location) {
         if (location.segment == segment_id) bodies.push_back({{group, object, location}});
       });
-  writer_.wait_until_written([this, bodies = std::move(bodies)] { move_bodies(bodies); });
+  writer_.wait_until_written([this, scans_index, bodies = std::move(bodies)] {
+    source_ = scans_index ? Source::kIndex : select_source();
+    move_bodies(bodies);
+  });
+}
+
+// The cache forgets a replaced row before the index does, so it may list somewhat fewer bytes.
+CompactionPass::Source CompactionPass::select_source() const {
+  const auto found = pool_.get_segments().find(segment_id_);
+  const bool is_listed =
+      found != pool_.get_segments().end() &&
+      cache_.get_listed_bytes(segment_id_) >= found->second.get_live_bytes() / 4 * 3;
+  return is_listed ? Source::kCache : Source::kFrames;
 }
 
 void CompactionPass::start_step() {
   const auto found = pool_.get_segments().find(segment_id_);
-  if (is_complete_ || found == pool_.get_segments().end() || found->second.get_live_bytes() == 0) {
-    return writer_.wait_until_written([this, on_finished = listener_.on_finished] {
-      on_finished(is_conclusive_ && table_change_count_ == groups_.get_table_change_count());
-    });
+  if (found == pool_.get_segments().end() || found->second.get_live_bytes() == 0) {
+    return context_.runtime.defer([this] { finish_pass(); });
   }
-  if (scans_index_) return scan_index();
+  if (is_complete_) return writer_.wait_until_written([this] { finish_pass(); });
+  if (source_ == Source::kCache) return take_cached_bodies();
+  if (source_ == Source::kIndex) return scan_index();
   read_window(found->second);
+}
+
+void CompactionPass::finish_pass() {
+  const auto on_finished = listener_.on_finished;  // Copied, because it may destroy the pass.
+  on_finished(is_conclusive_ && table_change_count_ == groups_.get_table_change_count());
+}
+
+void CompactionPass::schedule_step(TimePoint start_time, uint64_t bytes, double rate) {
+  const std::chrono::duration<double> step_time(static_cast<double>(bytes) / rate);
+  next_step_time_ = start_time + std::chrono::duration_cast<Duration>(step_time);
+}
+
+void CompactionPass::take_cached_bodies() {
+  if (cache_.get_listed_bytes(segment_id_) == 0) {
+    // The frames are read only if live bytes remain once the index has the copies.
+    source_ = Source::kFrames;
+    return writer_.wait_until_written([this] { start_step(); });
+  }
+  PICKET_COVER("store_compaction_used_cache");
+  const double rate = listener_.get_rate();
+  std::vector<LiveBody> bodies;
+  uint64_t bytes = 0;
+  for (size_t count = 0; count < kMaxCachedBodiesPerStep && bytes < get_step_bytes(rate); ++count) {
+    const CacheEntry* entry = cache_.take_listed_entry(segment_id_);
+    if (entry == nullptr) break;
+    const auto group = groups_.get_table_groups().find(get_row_owner(entry->row_key));
+    if (group == groups_.get_table_groups().end()) continue;
+    const disk_format::ObjectRow& row = entry->row;
+    const bool is_intact = is_body_intact(entry->body.view(), row.size(), row.checksum());
+    bodies.push_back({{group->second, make_object_record(entry->row_key, row), get_location(row)},
+                      is_intact ? entry->body : Buffer()});
+    bytes += get_live_bytes(entry->row_key, row);
+  }
+  schedule_step(context_.runtime.get_time(), bytes, rate);
+  if (bodies.empty()) return context_.runtime.defer([this] { start_step(); });
+  move_bodies(std::move(bodies));
 }
 
 void CompactionPass::read_window(const Segment& segment) {
   const double rate = listener_.get_rate();
-  const uint64_t preferred_length = round_up_to_block(
-      std::clamp(static_cast<uint64_t>(rate / kStepsPerSecond), kMinWindowBytes, kMaxWindowBytes));
   const uint64_t end_offset = segment.size - segment.unused_bytes;
-  const uint64_t length = std::max(std::min(preferred_length, end_offset - offset_), min_length_);
+  const uint64_t length =
+      std::max(std::min(get_step_bytes(rate), end_offset - offset_), min_length_);
   const auto on_read = [=, this, name = segment.name, size = segment.size,
                         start_time = context_.runtime.get_time()](Result<Buffer> bytes) {
     if (!bytes.ok() || bytes->size() != length) {
-      scans_index_ = true;
+      source_ = Source::kIndex;
       return start_step();
     }
     context_.run_index_job(
@@ -63,9 +116,7 @@ void CompactionPass::read_window(const Segment& segment) {
         },
         [=, this](Result<WindowBodies> found) {
           if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
-          const std::chrono::duration<double> step_time(
-              static_cast<double>(found->next_offset - offset_) / rate);
-          next_step_time_ = start_time + std::chrono::duration_cast<Duration>(step_time);
+          schedule_step(start_time, found->next_offset - offset_, rate);
           offset_ = found->next_offset;
           min_length_ = found->next_length;
           is_complete_ = offset_ >= end_offset;

@@ -3,6 +3,9 @@
 // It frees nothing itself. A copy takes effect only for a row or an entry that still has the same
 // version, and a segment is recycled only when no live byte is left in it. So a body that a pass
 // overlooks costs another pass, and never data.
+//
+// It looks for the live bodies in the cheapest source that may know them all: the object cache,
+// then the segment's frames, and last a scan of the index.
 #pragma once
 
 #include <cstdint>
@@ -18,27 +21,34 @@ namespace picket {
 class CompactionPass {
  public:
   struct Listener {
-    // Called before each step. Returns the bytes per second that the pass may read.
+    // Called before each step. Returns the bytes per second that the pass may read or copy.
     std::function<double()> get_rate;
     // `is_conclusive`: the pass could be expected to move every body. It may destroy the pass.
     std::function<void(bool is_conclusive)> on_finished;
   };
 
   CompactionPass(StoreContext& context, SegmentPool& pool, SegmentLog& log, IndexWriter& writer,
-                 GroupTable& groups, Listener listener)
+                 GroupTable& groups, ObjectCache& cache, Listener listener)
       : context_(context),
         pool_(pool),
         log_(log),
         writer_(writer),
         groups_(groups),
+        cache_(cache),
         listener_(std::move(listener)) {}
 
-  // With `scans_index`, it finds the bodies by a scan of the index, and not in the segment's
-  // frames.
+  // With `scans_index`, it finds the bodies by a scan of the index, and not in the cache or the
+  // segment's frames.
   void start(uint64_t segment_id, bool scans_index);
 
  private:
+  enum class Source : uint8_t { kCache, kFrames, kIndex };
+
+  [[nodiscard]] Source select_source() const;
   void start_step();
+  void finish_pass();
+  void schedule_step(TimePoint start_time, uint64_t bytes, double rate);
+  void take_cached_bodies();
   void read_window(const Segment& segment);
   void scan_index();
   void move_bodies(std::vector<LiveBody> bodies);
@@ -49,6 +59,7 @@ class CompactionPass {
   SegmentLog& log_;
   IndexWriter& writer_;
   GroupTable& groups_;
+  ObjectCache& cache_;
   Listener listener_;
   uint64_t segment_id_ = 0;
   uint64_t table_change_count_ = 0;
@@ -58,7 +69,7 @@ class CompactionPass {
   TimePoint next_step_time_;
   size_t running_move_count_ = 0;
   bool is_conclusive_ = false;
-  bool scans_index_ = false;
+  Source source_ = Source::kFrames;
   bool is_complete_ = false;
 };
 

@@ -147,7 +147,7 @@ void Compactor::start_pass(uint64_t id) {
       [this] { return get_rate() / static_cast<double>(passes_.size()); },
       [this, id](bool is_conclusive) { finish_pass(id, is_conclusive); }};
   const Segment& segment = pool_.get_segments().at(id);
-  passes_.try_emplace(id, context_, pool_, log_, writer_, groups_, std::move(listener))
+  passes_.try_emplace(id, context_, pool_, log_, writer_, groups_, cache_, std::move(listener))
       .first->second.start(id, segment.file_name.empty() || segment.compaction_count != 0);
 }
 

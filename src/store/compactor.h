@@ -12,8 +12,13 @@ namespace picket {
 class Compactor {
  public:
   Compactor(StoreContext& context, SegmentPool& pool, SegmentLog& log, IndexWriter& writer,
-            GroupTable& groups)
-      : context_(context), pool_(pool), log_(log), writer_(writer), groups_(groups) {}
+            GroupTable& groups, ObjectCache& cache)
+      : context_(context),
+        pool_(pool),
+        log_(log),
+        writer_(writer),
+        groups_(groups),
+        cache_(cache) {}
 
   void set_rate(uint64_t bytes_per_s) { rate_bytes_per_s_ = bytes_per_s; }
   void on_tick();
@@ -36,6 +41,7 @@ class Compactor {
   SegmentLog& log_;
   IndexWriter& writer_;
   GroupTable& groups_;
+  ObjectCache& cache_;
   std::map<uint64_t, CompactionPass> passes_;  // By segment.
   uint64_t rate_bytes_per_s_ = uint64_t{32} << 20;
   double client_bytes_per_s_ =

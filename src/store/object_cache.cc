@@ -49,6 +49,7 @@ void ObjectCache::set_row(CacheEntry& entry, const disk_format::ObjectRow* row) 
   entry.row = row == nullptr ? disk_format::ObjectRow() : *row;
   entry.body = {};
   update_charge(entry);
+  list_entry(entry);
 }
 
 void ObjectCache::set_body(CacheEntry& entry, const Buffer& body) {
@@ -66,10 +67,43 @@ void ObjectCache::update_location(std::string_view row_key, const disk_format::O
   entry->needs_reload = entry->state == CacheEntry::State::kLoading;
   if (entry->state != CacheEntry::State::kPresent || !is_same_body(entry->row, row)) return;
   set_location(entry->row, location);
+  list_entry(*entry);
   if (location.segment == 0) {
     entry->body = {};
     update_charge(*entry);
   }
+}
+
+uint64_t ObjectCache::get_listed_bytes(uint64_t segment) const {
+  const auto found = segment_lists_.find(segment);
+  return found == segment_lists_.end() ? 0 : found->second.live_bytes;
+}
+
+const CacheEntry* ObjectCache::take_listed_entry(uint64_t segment) {
+  const auto found = segment_lists_.find(segment);
+  if (found == segment_lists_.end()) return nullptr;
+  CacheEntry& entry = found->second.entries.front();
+  unlist_entry(entry);
+  return &entry;
+}
+
+void ObjectCache::list_entry(CacheEntry& entry) {
+  unlist_entry(entry);
+  if (entry.row.segment() == 0) return;
+  entry.listed_segment = entry.row.segment();
+  entry.listed_bytes = get_live_bytes(entry.row_key, entry.row);
+  SegmentList& list = segment_lists_[entry.listed_segment];
+  list.entries.push_back(entry);
+  list.live_bytes += entry.listed_bytes;
+}
+
+void ObjectCache::unlist_entry(CacheEntry& entry) {
+  if (entry.listed_segment == 0) return;
+  const auto found = segment_lists_.find(std::exchange(entry.listed_segment, 0));
+  SegmentList& list = found->second;
+  list.entries.erase(list.entries.iterator_to(entry));
+  list.live_bytes -= entry.listed_bytes;
+  if (list.entries.empty()) segment_lists_.erase(found);
 }
 
 void ObjectCache::update_charge(CacheEntry& entry) {
@@ -81,6 +115,7 @@ void ObjectCache::update_charge(CacheEntry& entry) {
 }
 
 void ObjectCache::erase_entry(CacheEntry& entry) {
+  unlist_entry(entry);
   bytes_ -= entry.charged_bytes;
   entries_.erase(entries_.find(entry.row_key));
 }

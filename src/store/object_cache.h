@@ -2,6 +2,9 @@
 //
 // It also holds each applied entry, pinned, until the index has it. So a key that is not here has
 // no write in flight, and a lookup in the index returns its current row.
+//
+// Rows are also listed by the segment of their body. That is only a hint, which lets compaction
+// find the live bodies of a recent segment without reading it.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -24,8 +27,9 @@ struct ReadRequest {
   Store::Done<ReadResult> done;
 };
 
-struct CacheEntry
-    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
+using CacheLinkMode = boost::intrusive::link_mode<boost::intrusive::normal_link>;
+
+struct CacheEntry : boost::intrusive::list_base_hook<CacheLinkMode> {
   enum class State : uint8_t { kLoading, kAbsent, kPresent };
 
   std::string row_key;
@@ -37,6 +41,9 @@ struct CacheEntry
   Buffer body;  // Empty unless it is cached.
   uint64_t charged_bytes = 0;
   std::vector<ReadRequest> waiting_reads;
+  boost::intrusive::list_member_hook<CacheLinkMode> segment_hook;
+  uint64_t listed_segment = 0;  // 0: the entry is in no segment's list.
+  uint64_t listed_bytes = 0;
 };
 
 class ObjectCache {
@@ -58,6 +65,11 @@ class ObjectCache {
                        BodyLocation location);
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
 
+  // The live bytes of the rows in the segment's list.
+  [[nodiscard]] uint64_t get_listed_bytes(uint64_t segment) const;
+  // Removes the first entry from the segment's list, and returns it or null. It stays in the cache.
+  const CacheEntry* take_listed_entry(uint64_t segment);
+
  private:
   struct KeyHash {
     using is_avalanching = void;
@@ -65,6 +77,17 @@ class ObjectCache {
     size_t operator()(std::string_view key) const;
   };
 
+  struct SegmentList {
+    boost::intrusive::list<
+        CacheEntry,
+        boost::intrusive::member_hook<CacheEntry, boost::intrusive::list_member_hook<CacheLinkMode>,
+                                      &CacheEntry::segment_hook>>
+        entries;
+    uint64_t live_bytes = 0;
+  };
+
+  void list_entry(CacheEntry& entry);
+  void unlist_entry(CacheEntry& entry);
   void update_charge(CacheEntry& entry);
   void erase_entry(CacheEntry& entry);
   void evict_entries(uint64_t extra_bytes);
@@ -74,6 +97,7 @@ class ObjectCache {
   boost::unordered_flat_map<std::string_view, std::unique_ptr<CacheEntry>, KeyHash> entries_;
   // The unpinned entries. Eviction starts at the front, and moves a used entry to the back.
   boost::intrusive::list<CacheEntry> eviction_queue_;
+  boost::unordered_flat_map<uint64_t, SegmentList> segment_lists_;  // None is empty.
   uint64_t bytes_ = 0;
 };
 

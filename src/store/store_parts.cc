@@ -44,7 +44,7 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
       scanner(context, pool, writer, groups),
       snapshots(context, log, writer, groups,
                 [this](GroupId group) { report_missing_bodies(group); }),
-      compactor(context, pool, log, writer, groups) {}
+      compactor(context, pool, log, writer, groups, cache) {}
 
 void StoreParts::start(Store::Listener store_listener) {
   listener = std::move(store_listener);

@@ -289,6 +289,41 @@ TEST_F(StoreTest, CompactionBoundsSpaceAndKeepsAnUnappliedEntry) {
   for (const auto& [name, entry] : entries) expect_body(entry);
 }
 
+// The parameter is store_cache_bytes.
+class CompactionSourceTest : public StoreTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(CompactionSourceTest, ReadsSegmentsOnlyForBodiesThatAreNotCached) {
+  constexpr uint64_t kObjectCount = 200;
+  constexpr uint32_t kBodyBytes = 6000;
+  settings.cache_bytes = GetParam();
+  sim::Random random(1);
+  std::map<std::string, proto::LogEntry> entries;
+  for (int count = 0; count < 2000; ++count) {
+    const std::string name = std::to_string(random.draw_index(kObjectCount));
+    entries[name] = append_entry(kGroup, proto::ENTRY_PUT, name, kBodyBytes);
+    store->apply(kGroup, entries[name], make_body(entries[name].object()));
+  }
+  const uint64_t start_read_bytes = disk.get_read_bytes();
+  const uint64_t start_moved_bytes = get_metric("store_compacted_bytes_total");
+  for (uint64_t index = 0; index < kObjectCount; index += 2) {
+    delete_object(std::to_string(index));
+    entries.erase(std::to_string(index));
+  }
+  world.run_for(10s);
+  const uint64_t moved_bytes = get_metric("store_compacted_bytes_total") - start_moved_bytes;
+  const uint64_t probe_bytes = 21 * kDiskBlockBytes;
+  EXPECT_GT(moved_bytes, 2 * probe_bytes);
+  EXPECT_EQ(disk.get_read_bytes() - start_read_bytes <= probe_bytes,
+            settings.cache_bytes > kObjectCount * kBodyBytes);
+  world.run_for(60s);
+  EXPECT_LE(disk.get_used_bytes(), entries.size() * kBodyBytes * 2);
+  restart();
+  apply_recovered_entries();
+  for (const auto& [name, entry] : entries) expect_body(entry);
+}
+
+INSTANTIATE_TEST_SUITE_P(CacheSizes, CompactionSourceTest, testing::Values(0, 500'000, 10'000'000));
+
 TEST_F(StoreTest, CompactionStopsWhenOnlyPaddingIsLeft) {
   settings.max_write_bytes = 1;  // One body in each frame.
   for (int index = 0; index < 200; ++index) put_object(kGroup, std::to_string(index), 1000);
