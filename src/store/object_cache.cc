@@ -8,8 +8,6 @@ namespace {
 // The hash table's slot and the allocator's headers.
 constexpr uint64_t kEntryOverheadBytes = sizeof(CacheEntry) + 96;
 constexpr uint64_t kAllocationOverheadBytes = 56;
-// A smaller body is usually a slice of a much larger buffer, which it must not keep alive.
-constexpr size_t kMinSharedBodyBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -56,7 +54,7 @@ void ObjectCache::set_body(CacheEntry& entry, const Buffer& body) {
   if (body.size() > settings_.cache_bytes / 32) return;
   evict_entries(body.size());
   if (bytes_ + body.size() > settings_.cache_bytes) return;
-  entry.body = body.size() < kMinSharedBodyBytes ? Buffer::copy_from(body.view()) : body;
+  entry.body = body;
   update_charge(entry);
 }
 

@@ -267,7 +267,7 @@ class Benchmark final : public MetricSink {
     object.set_key(key);
     set_version(object, {Epoch{1}, sequence});
     if (!is_delete) {
-      write.body = make_body(sequence);
+      write.body = Buffer::copy_from(make_body(sequence).view());  // As the transport does.
       object.set_size(workload_.size);
       object.set_checksum(compute_checksum(write.body.view()));
     }
