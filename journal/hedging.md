@@ -54,6 +54,25 @@ Hedging did not help when the node was killed instead (one run each: p99 344 ms 
 without). The refused connections brought a new map at once, and while the new primary waited out
 the old lease, its interval had no backups that could answer.
 
+## An earlier hedge on real hosts
+
+On one-core hosts the p98 is about 7.5 ms, so a hedge ends after 10 ms, which is T1's limit for the p99.
+40 nodes at their normal load (`9afd924`); three kinds of client ran side by side for 40 s, so they met
+the same noise:
+
+| Percentile | GET p99, p99.9 (ms) | Reads above 10 ms | Hedged | Won |
+| --- | --- | --- | --- | --- |
+| 98 | 9.5, 15.9 | 0.69% | 3.7% | 1.2% |
+| 95 | 8.7, 14.3 | 0.47% | 7.2% | 1.7% |
+| 90 | 8.4, 14.3 | 0.43% | 12.8% | 2.5% |
+
+With all clients alike, in two alternating runs of 20 s, the p99 was 10.2 and 8.4 for 98, and 7.9 and 8.4
+for 90. The median node went from 39.5% to 41% busy.
+
+A plain default of 90 was not taken. At saturation it would add a fifth to the reads, and with objects of
+mixed sizes it would fetch the largest tenth twice. So the client keeps both percentiles, and uses the
+early one only for small bodies and few requests in flight. Those two costs were not measured.
+
 ## Wrong first versions
 
 Both were found by reading the code, not by a test.

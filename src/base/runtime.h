@@ -33,6 +33,7 @@ struct Endpoint {
 };
 
 inline Endpoint make_endpoint(NodeId node) { return {Role::kNode, to_number(node)}; }
+inline Endpoint make_monitor_endpoint(uint32_t id) { return {Role::kMonitor, id}; }
 
 // Messages of one lane never queue behind those of a later lane.
 enum class Lane : uint8_t { kControl, kData, kBackground };

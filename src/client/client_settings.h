@@ -21,7 +21,7 @@ struct ClientSettings {
 
   bool hedged_reads = true;
   Duration hedge_min_delay = std::chrono::milliseconds(2);
-  uint64_t hedge_percentile = 98;
+  uint64_t hedge_percentile = 90;
   double hedge_budget = 0.05;
 
   uint64_t cache_bytes = uint64_t{64} << 20;

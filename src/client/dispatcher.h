@@ -12,6 +12,7 @@
 #include "base/runtime.h"
 #include "client/budget.h"
 #include "client/client_core.h"
+#include "client/hedge_delay.h"
 #include "client/relay_table.h"
 #include "monitor_client/monitor_client.h"
 #include "proto/envelope.pb.h"
@@ -143,7 +144,10 @@ class Dispatcher {
   ClientCounters& get_counters() { return counters_; }
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
   Budget& get_hedge_budget() { return hedge_budget_; }
-  LatencyPercentile& get_read_latency() { return read_latency_; }
+  HedgeDelay& get_hedge_delay() { return hedge_delay_; }
+  [[nodiscard]] HedgeDelay::Load get_load() const {
+    return {request_count_, get_map().nodes.size()};
+  }
   RelayTable& get_relay_table() { return relay_table_; }
   // Expires when the dispatcher's destruction begins.
   [[nodiscard]] std::weak_ptr<const void> get_lifetime() const { return lifetime_; }
@@ -166,7 +170,7 @@ class Dispatcher {
   ClientCounters counters_;
   Budget retry_budget_{200, 50};
   Budget hedge_budget_{200, 20};
-  LatencyPercentile read_latency_{settings_.hedge_percentile};
+  HedgeDelay hedge_delay_{settings_.hedge_percentile};
   RelayTable relay_table_;
   std::vector<NodeState> node_states_;
   proto::Envelope read_envelope_;

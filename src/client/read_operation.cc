@@ -75,7 +75,7 @@ class ReadOperation final : public KeyOperation {
 
   Duration get_hedge_delay(size_t bytes, bool loads_group = true) {
     return std::max({dispatcher_.get_settings().hedge_min_delay,
-                     dispatcher_.get_read_latency().get_estimate(),
+                     dispatcher_.get_hedge_delay().get_delay(dispatcher_.get_load()),
                      spec_.is_hot && loads_group ? kHotKeyHedgeDelay : Duration::zero()}) +
            get_transfer_time(bytes);
   }
@@ -250,7 +250,8 @@ class ReadOperation final : public KeyOperation {
     }
     dispatcher_.get_node_state(attempt.node).late_read_count = 0;
     if (spec_.expected_bytes == 0) {
-      dispatcher_.get_read_latency().add_sample(dispatcher_.get_time() - attempt.send_time);
+      dispatcher_.get_hedge_delay().add_sample(dispatcher_.get_time() - attempt.send_time,
+                                               body.size());
     }
     accept_answer(make_answer(attempt.node, reply, body));
   }
@@ -361,7 +362,9 @@ class ReadOperation final : public KeyOperation {
 
 void read_record(Dispatcher& dispatcher, ReadSpec spec, TimePoint deadline, Callback<Record> done) {
   ++dispatcher.get_counters().read_count;
-  dispatcher.get_hedge_budget().deposit(dispatcher.get_settings().hedge_budget);
+  dispatcher.get_hedge_budget().deposit(
+      dispatcher.get_settings().hedge_budget +
+      dispatcher.get_hedge_delay().get_early_fraction(dispatcher.get_load()));
   dispatcher.start_operation<ReadOperation>(std::move(done), std::move(spec), deadline);
 }
 

@@ -16,8 +16,6 @@
 
 namespace picket {
 
-inline Endpoint make_monitor_endpoint(uint32_t id) { return {Role::kMonitor, id}; }
-
 class MonitorTracker {
  public:
   MonitorTracker(Runtime& runtime, const ClusterMap& map, const std::vector<std::string>& addresses,

@@ -17,8 +17,6 @@
 namespace picket {
 namespace {
 
-Endpoint make_monitor_endpoint(uint32_t id) { return {Role::kMonitor, id}; }
-
 bool is_monitor(const Endpoint& endpoint) {
   return endpoint.role == Role::kMonitor && endpoint.id <= kMaxMonitorId;
 }
