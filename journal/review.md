@@ -69,7 +69,7 @@ the changes after `e72db33`.
 
 | Subject | Compared with | Method |
 | --- | --- | --- |
-| S3 | The API's descriptions in botocore 1.43's service model, and botocore's signers | About 100 odd requests; 12 calls signed in headers and in URLs, versions 2 and 4; 1,200 random paged listings of four kinds against a model |
+| S3 | The API's descriptions in botocore 1.43's service model, and botocore's signers | About 70 unusual requests; 12 calls signed in headers and in URLs, versions 2 and 4; 1,200 random paged listings of four kinds against a model; Debian's s3cmd and restic |
 | OpenSSL | SSL_get_error(3), and other projects' fixes around SSL_shutdown(3) | Reading. Verification, channel binding, random numbers and constant-time comparison had no defect. |
 | History checker | The definition of linearizability | Reading. Its search already agrees with brute force; the gaps were in what reaches it. |
 | Configuration files | 59 variants of an inventory, a client.toml and a credential (BOM, CRLF, tabs) | None was misread. Each rejection names its cause. |
@@ -95,7 +95,7 @@ No request was sent to Amazon's S3, so its undocumented behaviour is not compare
 | A crash | A closed or full standard error aborted the command. A closed descriptor's number went to the next one opened. | `test_command_line.py` |
 | An override ignored | `log_level`, the only live setting of a gateway, did not reach it. | `test_log_level_changes_without_a_restart` |
 
-Every sampled history from before `2a713d3`, those of the 600-host runs included, says little about
+Every sampled history from before `2a713d3`, those of the first two 600-host runs included, says little about
 stale reads that lasted under a second. Full histories, the audit and the simulator were not affected.
 
 ### Checks that found nothing
