@@ -15,6 +15,7 @@ from multi_host.timeline import Event, Stage
 
 REPLICA_COUNT = 3
 RETURN_WINDOW_S = 25  # How long after a rack's return its effect is measured.
+FAILURE_DETECTION_S = 0.8  # The default of peer_timeout_ms.
 Figures = Iterator[Figure]
 
 
@@ -32,6 +33,13 @@ def list_p99_figures(label: str, reports: list[Json], steady: Json, factor: floa
         yield Figure(f"{kind.upper()} p99, {label} (ms)", worst_ms, limit_ms)
 
 
+def find_outage_end(report: Json, fault_s: float, window_s: float) -> float:
+    """Returns when the write outages that began within `window_s` ended, from the fault."""
+    outages = [o for o in report["write_outages"] if o["start_s"] < fault_s + window_s]
+    ends_s = [outage["start_s"] + outage["duration_ms"] / 1000 for outage in outages]
+    return float(max([fault_s, *ends_s]) - fault_s)
+
+
 class Analysis:
     def __init__(self, results: Results) -> None:
         self._results = results
@@ -39,15 +47,15 @@ class Analysis:
         self._statuses = results.load_all_records("status")
         self._start_status = results.load_all_records("start")[0]
         self._samples = {role: results.load_records(role) for role in ("node", "monitor", "load")}
-        steady = self._timeline.list_events("steady")[0]
+        steady = self._timeline.list_events("steady")[-1]  # The baseline of the faults.
         self._steady = results.get_window(steady.start_s, steady.end_s)
 
     def list_sections(self) -> Iterator[tuple[str, Figures]]:
         for stage in self._timeline.stages:
             if stage.list_rate:
-                yield "Listings beside the peak", self._list_listing_figures(stage)
+                yield f"Listings, from {stage.start_s} s", self._list_listing_figures(stage)
             if stage.hot_fraction:
-                yield "T7, viral object", self._list_hot_figures(stage)
+                yield f"T7, viral object, from {stage.start_s} s", self._list_hot_figures(stage)
         sections = {
             "steady": ("T1, steady", self._list_steady_figures),
             "rate": ("T6, higher load", self._list_rate_figures),
@@ -92,8 +100,11 @@ class Analysis:
         yield from self._list_health_figures(start_s, end_s, set())
 
     def _list_steady_figures(self, event: Event) -> Figures:
-        yield from list_t1_figures("", self._steady)
-        yield from self._list_common_figures(event.start_s, event.end_s, self._steady)
+        report = self._results.get_window(event.start_s, event.end_s)
+        yield from list_t1_figures("", report)
+        for kind in KINDS:
+            yield Figure(f"top key's {kind.upper()} p99 (ms)", report["hot"][kind]["p99_ms"])
+        yield from self._list_common_figures(event.start_s, event.end_s, report)
 
     def _list_listing_figures(self, stage: Stage) -> Figures:
         report = self._results.get_window(stage.start_s, stage.end_s)
@@ -146,12 +157,13 @@ class Analysis:
         yield Figure("spread of the pauses (ms)", 1000 * (max(times_s) - min(times_s)))
         report = results.get_window(event.start_s, event.end_s)
         limit_s = 3 if event.with_leader else 1.5
-        # Later outages are not part of the failover. They show in the slowest PUT.
-        outages = [o for o in report["write_outages"] if o["start_s"] < event.start_s + limit_s]
-        outage_ends_s = [outage["start_s"] + outage["duration_ms"] / 1000 for outage in outages]
-        outage_s = max([event.start_s, *outage_ends_s]) - event.start_s
+        # Later outages are not part of the failover. They show in the slowest PUT, as does an
+        # outage that the report omits because its group had a longer one.
+        outage_s = find_outage_end(report, event.start_s, limit_s)
         yield Figure("worst group takes writes again after (s)", outage_s, limit_s)
-        yield Figure("slowest PUT (ms)", report["put"]["max_ms"])
+        outage_s = find_outage_end(report, event.start_s, FAILURE_DETECTION_S)
+        yield Figure("  of the writes sent before the detection", outage_s)
+        yield Figure("slowest PUT (ms)", report["put"]["max_ms"], 1000 * limit_s)
         first_seconds = results.get_window(event.start_s, event.start_s + 10)
         yield Figure("GET p99.9, first 10 s (ms)", first_seconds["get"]["p999_ms"], 100)
         seconds = report["seconds"][3:]
@@ -218,7 +230,9 @@ class Analysis:
         yield Figure("wrong or unreadable objects", sum(map(count_wrong_results, reports)), 0)
         summaries = results.check_histories()
         yield Figure("clock uncertainty (ms)", results.get_clock_uncertainty_ms())
-        yield Figure("operations checked", sum(s["operation_count"] for s in summaries))
+        operation_counts = [summary["operation_count"] for summary in summaries]
+        yield Figure("operations checked", sum(operation_counts))
+        yield Figure("  in the stage with the fewest", min(operation_counts), minimum=1)
         violation_count = sum(s["violation_count"] + s["undecided_count"] for s in summaries)
         yield Figure("keys that are not linearizable", violation_count, 0)
         statuses = results.load_all_records("final-status")

@@ -16,6 +16,7 @@ REPLY = struct.Struct("!qq")  # That time, and the reference host's.
 class ClockSample:
     offset_ns: int  # The reference clock minus this host's, to within half of the round trip.
     round_trip_ns: int
+    local_time_ns: int
 
 
 def parse_address(text: str) -> tuple[str, int]:
@@ -46,7 +47,8 @@ def sample_clock(address: tuple[str, int], count: int, interval_s: float) -> lis
             except OSError:
                 continue
             round_trip_ns = time.time_ns() - sent_ns
-            samples.append(ClockSample(reference_ns - sent_ns - round_trip_ns // 2, round_trip_ns))
+            offset_ns = reference_ns - sent_ns - round_trip_ns // 2
+            samples.append(ClockSample(offset_ns, round_trip_ns, sent_ns))
     if not samples:
         raise HarnessError(f"the reference clock at {address[0]}:{address[1]} does not answer")
     return samples

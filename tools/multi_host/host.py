@@ -21,9 +21,12 @@ from multi_host.clock import measure_offset
 from multi_host.timeline import Event, Stage, Timeline
 
 SAMPLE_INTERVAL_S = 5
+CLOCK_INTERVAL_S = 20
 OBSERVER_LEAD_S = 20  # Time for an observer to connect before its event.
 FINAL_TIMEOUT_S = 900
 HOT_KEY = "bench/object/0"
+# Adds no reads, but makes the load generator report the top Zipf key, and record its history.
+MIN_HOT_FRACTION = 1e-12
 
 
 def read_cpu_ticks() -> list[int]:
@@ -142,11 +145,11 @@ class Host:
     def _list_stage_options(self, stage: Stage) -> list[object]:
         rate = self.timeline.get_peak_rate()
         prefix = self.output_directory / stage.name
-        options: list[object] = ["--phase", "run", "--rate", rate, "--read-back"]
+        options: list[object] = ["--phase", "run", "--rate", rate, "--read-back", "--preloaded"]
         options += ["--start-time", self.start_time + stage.start_s, "--warmup", stage.warmup_s]
         options += ["--duration", stage.end_s - stage.start_s, "--list-rate", stage.list_rate]
-        options += ["--hot-fraction", stage.hot_fraction, "--histograms", f"{prefix}.histograms"]
-        options += ["--history", f"{prefix}.history"]
+        options += ["--hot-fraction", max(stage.hot_fraction, MIN_HOT_FRACTION)]
+        options += ["--histograms", f"{prefix}.histograms", "--history", f"{prefix}.history"]
         options += ["--history-sample", self.timeline.history_sample]
         if stage.hot_fraction:
             location = run_json(self.make_client_command("locate", HOT_KEY))
@@ -166,6 +169,11 @@ class Host:
     def run_load_part(self, host_index: int) -> None:
         self.start_sampling("load", SAMPLE_INTERVAL_S, lambda: {"cpu_ticks": read_cpu_ticks()})
         self.synchronize_clock()
+        self.start_sampling(
+            "clock",
+            CLOCK_INTERVAL_S,
+            lambda: dataclasses.asdict(measure_offset(self.reference_address)),
+        )
         for stage in self.timeline.stages:
             command = self._make_bench_command(host_index) + self._list_stage_options(stage)
             exit_code = self._start_logged(stage.name, command).wait()

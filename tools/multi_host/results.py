@@ -1,8 +1,9 @@
 """Loads and merges the result directories of all hosts."""
 
+import bisect
+import itertools
 import json
 import lzma
-import statistics
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,11 @@ def read_text(path: Path) -> str:
 
 def read_records(path: Path) -> list[Json]:
     return [json.loads(line) for line in read_text(path).splitlines()]
+
+
+def read_clock_samples(directory: Path) -> list[Json]:
+    samples = read_records(directory / "clock.jsonl")
+    return sorted(samples, key=lambda sample: int(sample["local_time_ns"]))
 
 
 @dataclass(frozen=True)
@@ -56,13 +62,17 @@ class Results:
     def load_all_records(self, name: str) -> list[Json]:
         return [record for records in self.load_records(name) for record in records]
 
-    def merge_histograms(self, stage: Stage) -> None:
-        sources = self.find_files(f"{stage.name}.histograms")
-        if len(sources) != self.timeline.load_host_count:
+    def _find_load_files(self, name: str) -> list[Path]:
+        """Returns each load host's file of this name."""
+        paths = self.find_files(name)
+        if len(paths) != self.timeline.load_host_count:
             raise HarnessError(
-                f"{len(sources)} of {self.timeline.load_host_count} load hosts have the "
-                f"histograms of stage {stage.name}"
+                f"{len(paths)} of {self.timeline.load_host_count} load hosts have the file {name}"
             )
+        return paths
+
+    def merge_histograms(self, stage: Stage) -> None:
+        sources = self._find_load_files(f"{stage.name}.histograms")
         paths = [self.output_directory / f"{index}.histograms" for index in range(len(sources))]
         for source, path in zip(sources, paths):
             path.write_text(read_text(source))
@@ -86,26 +96,28 @@ class Results:
     def get_clock_uncertainty_ms(self) -> float:
         """Bounds the error of a load host's timestamps after `_read_history` has shifted them."""
         bounds_ns = []
-        for path in self.find_files("stages.jsonl"):
-            samples = read_records(path.with_name("clock.jsonl"))
-            mean_ns = statistics.mean(sample["offset_ns"] for sample in samples)
-            bounds_ns += [abs(s["offset_ns"] - mean_ns) + s["round_trip_ns"] / 2 for s in samples]
+        for path in self._find_load_files("stages.jsonl"):
+            for first, second in itertools.pairwise(read_clock_samples(path.parent)):
+                round_trip_ns = max(first["round_trip_ns"], second["round_trip_ns"])
+                bounds_ns.append(abs(second["offset_ns"] - first["offset_ns"]) + round_trip_ns / 2)
         return float(max(bounds_ns)) / 1e6
 
     @staticmethod
     def _read_history(path: Path) -> Iterator[str]:
-        samples = read_records(path.with_name("clock.jsonl"))
-        offset_ns = round(statistics.mean(sample["offset_ns"] for sample in samples))
+        """Shifts each timestamp by the clock offset that was measured next after it."""
+        samples = read_clock_samples(path.parent)
+        times_ns = [sample["local_time_ns"] for sample in samples[:-1]]
         for operation in read_records(path):
             for name in ("start_ns", "end_ns"):
                 if operation.get(name) is not None:
-                    operation[name] += offset_ns
+                    sample = samples[bisect.bisect(times_ns, operation[name])]
+                    operation[name] += sample["offset_ns"]
             yield json.dumps(operation) + "\n"
 
     def _check_history(self, stage: Stage) -> Json:
         path = self.output_directory / f"{stage.name}.history"
         with path.open("w") as file:
-            for source in self.find_files(f"{stage.name}.history"):
+            for source in self._find_load_files(f"{stage.name}.history"):
                 file.writelines(self._read_history(source))
         command = [str(self.program), "check-history", str(path), "--json"]
         command += ["--clock-uncertainty-ms", f"{self.get_clock_uncertainty_ms():.3f}"]
