@@ -53,6 +53,11 @@ class Disk {
                               Done done) = 0;
   virtual void read(const std::string& name, uint64_t offset, size_t length,
                     std::function<void(Result<Buffer>)> done) = 0;
+  // The same, for bytes that are not worth caching.
+  virtual void read_once(const std::string& name, uint64_t offset, size_t length,
+                         std::function<void(Result<Buffer>)> done) {
+    read(name, offset, length, std::move(done));
+  }
   virtual void query_space(std::function<void(Result<DiskSpace>)> done) = 0;
 
   // Memory that outlives the process but not the host, and is zero after a power loss.

@@ -72,7 +72,12 @@ class DirectFileDisk final : public FileDisk {
   }
   void write_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
                       Done done) override;
-  void read(const std::string& name, uint64_t offset, size_t length, ReadDone done) override;
+  void read(const std::string& name, uint64_t offset, size_t length, ReadDone done) override {
+    start_read(name, offset, length, read_access_, std::move(done));
+  }
+  void read_once(const std::string& name, uint64_t offset, size_t length, ReadDone done) override {
+    start_read(name, offset, length, FileAccess::kDirectRead, std::move(done));
+  }
   void query_space(std::function<void(Result<DiskSpace>)> done) override;
   std::span<char> get_marker() override { return marker_->get_bytes(); }
   void collect_metrics(MetricSink& sink) const override;
@@ -92,6 +97,7 @@ class DirectFileDisk final : public FileDisk {
     DirectFileDisk* disk = nullptr;
     std::string name;
     TimePoint start_time;
+    FileAccess access = FileAccess::kWrite;
     SharedFile file;
     // A direct read is padded to whole blocks: the caller's bytes are at `padding_bytes`.
     std::shared_ptr<char> memory;
@@ -105,9 +111,11 @@ class DirectFileDisk final : public FileDisk {
 
   void pace_fill(uint64_t start_bytes, uint64_t filled_bytes) const;
   TransferPointer create_transfer(const std::string& name, uint64_t offset, size_t length);
+  void start_read(const std::string& name, uint64_t offset, size_t length, FileAccess access,
+                  ReadDone done);
   void open_and_start(TransferPointer transfer);
   void start_transfer(TransferPointer transfer);
-  void allocate_read_memory(Transfer& transfer) const;
+  static void allocate_read_memory(Transfer& transfer);
   void fail_later(TransferPointer transfer, Status status);
   void finish_transfer(Transfer& transfer, Status status);
   void change_namespace(const std::vector<std::string>& names, std::function<Status()> change,
@@ -223,8 +231,10 @@ void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
       });
 }
 
-void DirectFileDisk::read(const std::string& name, uint64_t offset, size_t length, ReadDone done) {
+void DirectFileDisk::start_read(const std::string& name, uint64_t offset, size_t length,
+                                FileAccess access, ReadDone done) {
   TransferPointer transfer = create_transfer(name, offset, length);
+  transfer->access = access;
   transfer->read_done = std::move(done);
   if (!faults_) {
     open_and_start(std::move(transfer));
@@ -247,7 +257,7 @@ DirectFileDisk::TransferPointer DirectFileDisk::create_transfer(const std::strin
 }
 
 void DirectFileDisk::open_and_start(TransferPointer transfer) {
-  const FileAccess access = transfer->is_write ? FileAccess::kWrite : read_access_;
+  const FileAccess access = transfer->access;
   transfer->file = files_.find_file(transfer->name, access);
   if (transfer->file) {
     start_transfer(std::move(transfer));
@@ -283,8 +293,8 @@ void DirectFileDisk::start_transfer(TransferPointer transfer) {
   engine_->submit_request(std::move(transfer));
 }
 
-void DirectFileDisk::allocate_read_memory(Transfer& transfer) const {
-  if (read_access_ == FileAccess::kBufferedRead) {
+void DirectFileDisk::allocate_read_memory(Transfer& transfer) {
+  if (transfer.access == FileAccess::kBufferedRead) {
     const auto memory = std::make_shared_for_overwrite<char[]>(transfer.length);
     transfer.memory = {memory, memory.get()};
     transfer.bytes = {memory.get(), transfer.length};

@@ -90,7 +90,7 @@ void Group::on_tick() {
   }
 }
 
-void Group::read_body(std::string_view key, Version version,
+void Group::read_body(std::string_view key, Version version, Caching caching,
                       std::function<void(std::optional<Buffer>)> done) {
   const GroupLog& log = replica_.get_log();
   if (version.sequence > log.get_applied_sequence() && log.contains(version)) {
@@ -98,13 +98,14 @@ void Group::read_body(std::string_view key, Version version,
     done(slot.stores_key(key) ? slot.body : std::nullopt);
     return;
   }
-  replica_.get_context().store.read(
-      replica_.get_id(), key, true, {},
-      [version, done = std::move(done)](Result<ReadResult> result) {
-        if (!result.ok()) return done(std::nullopt);
-        const std::optional<proto::ObjectRecord>& record = result->record;
-        done(record && get_version(*record) == version ? result->body : std::nullopt);
-      });
+  auto on_read = [version, done = std::move(done)](Result<ReadResult> result) {
+    if (!result.ok()) return done(std::nullopt);
+    const std::optional<proto::ObjectRecord>& record = result->record;
+    done(record && get_version(*record) == version ? result->body : std::nullopt);
+  };
+  Store& store = replica_.get_context().store;
+  if (caching == Caching::kOff) return store.read_once(replica_.get_id(), key, std::move(on_read));
+  store.read(replica_.get_id(), key, true, {}, std::move(on_read));
 }
 
 }  // namespace picket

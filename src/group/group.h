@@ -30,7 +30,7 @@ class Group {
   void on_tick();
 
   // Reads the body of exactly `version`; empty if it is not here. May call back at once.
-  void read_body(std::string_view key, Version version,
+  void read_body(std::string_view key, Version version, Caching caching,
                  std::function<void(std::optional<Buffer>)> done);
 
   [[nodiscard]] const Replica& get_replica() const { return replica_; }

@@ -38,7 +38,7 @@ void read_slice(ReplicaContext& context, HostedGroups& groups,
   for (int index = begin_index; group != nullptr && index < end_index; ++index) {
     const proto::ObjectRecord& record = pending->request.records(index);
     ++pending->pending_count;
-    group->read_body(record.key(), get_version(record),
+    group->read_body(record.key(), get_version(record), Caching::kOff,
                      [&context, pending, index, size = record.size()](std::optional<Buffer> body) {
                        if (body && body->size() == size) {
                          pending->reply.add_record_indexes(index);

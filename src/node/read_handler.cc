@@ -88,7 +88,7 @@ void ReadHandler::read_body(const ClientCall& call, const proto::ReadRequest& re
   if (group == nullptr) return context_.clients.send_status(call, proto::REPLY_BODY_MISSING);
   ++pending_count_;
   group->read_body(
-      request.key(), get_version(request),
+      request.key(), get_version(request), Caching::kOn,
       [this, read = describe_read(call, request, *group)](const std::optional<Buffer>& body) {
         --pending_count_;
         if (!body) return context_.clients.send_status(read.call, proto::REPLY_BODY_MISSING);

@@ -37,21 +37,23 @@ void repeat_read(Disk& disk, const BodyRead& read) {
 }  // namespace
 
 void read_stored_body(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
-                      std::function<void(Result<Buffer>)> done) {
+                      std::function<void(Result<Buffer>)> done, Caching caching) {
   const uint64_t offset = body.location.offset;
   const uint32_t size = body.object.size();
   const Segment* segment = pool.find_readable(body.location, size);
   if (segment == nullptr || segment->file_name.empty()) return done(make_damage_status());
   const uint64_t control_offset = offset < segment->size / 2 ? segment->size - 1 : 0;
   const auto operation = context.read_latency.begin_operation(context.runtime.get_time());
-  context.disk.read(segment->file_name, offset, size,
-                    [&context, operation,
-                     read = BodyRead{segment->file_name, offset, size, body.object.checksum(),
-                                     control_offset, std::move(done)}](Result<Buffer> bytes) {
-                      context.read_latency.end_operation(operation, context.runtime.get_time());
-                      if (read.has_succeeded(bytes)) return read.done(std::move(bytes));
-                      repeat_read(context.disk, read);
-                    });
+  const auto start_read = caching == Caching::kOn ? &Disk::read : &Disk::read_once;
+  (context.disk.*start_read)(
+      segment->file_name, offset, size,
+      [&context, operation,
+       read = BodyRead{segment->file_name, offset, size, body.object.checksum(), control_offset,
+                       std::move(done)}](Result<Buffer> bytes) {
+        context.read_latency.end_operation(operation, context.runtime.get_time());
+        if (read.has_succeeded(bytes)) return read.done(std::move(bytes));
+        repeat_read(context.disk, read);
+      });
 }
 
 }  // namespace picket

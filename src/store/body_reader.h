@@ -13,6 +13,6 @@ namespace picket {
 
 // Fails with kCorruption if the location does not hold the body. `done` may run at once.
 void read_stored_body(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
-                      std::function<void(Result<Buffer>)> done);
+                      std::function<void(Result<Buffer>)> done, Caching caching = Caching::kOn);
 
 }  // namespace picket

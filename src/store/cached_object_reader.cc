@@ -27,7 +27,7 @@ void CachedObjectReader::read_object(std::string_view key, ReadRequest request) 
   if (entry->state == CacheEntry::State::kLoading) {
     return entry->waiting_reads.push_back(std::move(request));
   }
-  entry->was_used = true;
+  if (request.caching == Caching::kOn) entry->was_used = true;
   answer_read(*entry, std::move(request));
 }
 
@@ -125,7 +125,7 @@ void CachedObjectReader::read_body(const CacheEntry& entry, proto::ObjectRecord 
       BodyRead{{request.group, std::move(record), get_location(entry.row)},
                get_row_owner(entry.row_key),
                std::move(request)});
-  read_stored_body(context_, pool_, read->reference, [this, read](Result<Buffer> body) {
+  auto on_read = [this, read](Result<Buffer> body) {
     proto::ObjectRecord& object = read->reference.object;
     if (body.status().code() == StatusCode::kCorruption) {
       // The body is damaged, or has moved and its segment was recycled. The index knows which.
@@ -137,13 +137,15 @@ void CachedObjectReader::read_body(const CacheEntry& entry, proto::ObjectRecord 
     if (!body.ok()) return read->request.done(ReadResult{std::move(object)});
     assign_row_key(row_key_, RowKind::kObject, read->table, object.key());
     const CacheEntry* found = cache_.find_entry(row_key_);
-    if (found != nullptr && found->row.segment() != 0 && is_same_body(found->row, object)) {
+    if (read->request.caching == Caching::kOn && found != nullptr && found->row.segment() != 0 &&
+        is_same_body(found->row, object)) {
       CacheEntry& cached = cache_.pin_entry(row_key_);
       cache_.set_body(cached, *body);
       cache_.unpin_entry(cached);
     }
     read->request.done(ReadResult{std::move(object), std::move(*body)});
-  });
+  };
+  read_stored_body(context_, pool_, read->reference, std::move(on_read), read->request.caching);
 }
 
 }  // namespace picket

@@ -25,6 +25,7 @@ struct ReadRequest {
   bool include_body = false;
   Version known_version;
   Store::Done<ReadResult> done;
+  Caching caching = Caching::kOn;
 };
 
 using CacheLinkMode = boost::intrusive::link_mode<boost::intrusive::normal_link>;

@@ -80,6 +80,10 @@ class SegmentStore final : public Store {
     parts_->reader.read_object(key, {group, include_body, known_version, std::move(done)});
   }
 
+  void read_once(GroupId group, std::string_view key, Done<ReadResult> done) override {
+    parts_->reader.read_object(key, {group, true, {}, std::move(done), Caching::kOff});
+  }
+
   void scan(ScanRequest request, Done<RecordPage> done) override {
     parts_->scanner.scan_groups(RowKind::kObject, std::move(request), std::move(done));
   }

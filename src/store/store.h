@@ -62,6 +62,8 @@ struct RecoveredState {
   std::vector<RecoveredGroup> groups;
 };
 
+enum class Caching : uint8_t { kOn, kOff };
+
 struct ReadResult {
   std::optional<proto::ObjectRecord> record;  // Empty if the key does not exist.
   // Empty if it was not requested, is missing, failed its checksum (it is then missing), or is in a
@@ -140,6 +142,8 @@ class Store {
   // If the record's version equals `known_version`, the body is not read.
   virtual void read(GroupId group, std::string_view key, bool include_body, Version known_version,
                     Done<ReadResult> done) = 0;
+  // Reads the record and its body, and adds the body to no cache.
+  virtual void read_once(GroupId group, std::string_view key, Done<ReadResult> done) = 0;
   // Merges the groups. Each key reflects one instant between the call and its callback.
   virtual void scan(ScanRequest request, Done<RecordPage> done) = 0;
 

@@ -84,6 +84,8 @@ TEST_P(FileDiskTest, ReadsAnyRangeOfWhatWasWritten) {
     for (const size_t length : {0UL, 1UL, kBlock, kBlock + 3, SIZE_MAX}) {
       EXPECT_TRUE(read_bytes("log", offset, length) == expected.substr(offset, length))
           << offset << "+" << length;
+      EXPECT_TRUE(call_disk<Result<Buffer>>(&Disk::read_once, "log", offset, length)->view() ==
+                  expected.substr(offset, length));
       EXPECT_TRUE(disk_->read_blocking("log", offset, length)->view() ==
                   expected.substr(offset, length));
     }
