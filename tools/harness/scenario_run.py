@@ -10,7 +10,7 @@ from pathlib import Path
 from harness.figures import Figure
 from harness.load import Load, count_wrong_results, start_load
 from harness.picket_cluster import PicketCluster, StatusWatcher
-from harness.system import HarnessError, Json, create_work_directory, run_json
+from harness.system import HarnessError, Json, create_work_directory, get_steal_seconds, run_json
 
 REQUESTS_PER_NODE = 342  # Each second: 300 reads and 42 writes.
 WARMUP_S = 3
@@ -111,8 +111,14 @@ class ScenarioRun:
             self.watcher = StatusWatcher(self.cluster, max(0.25, self.node_count / 500))
             try:
                 self.load.sleep_until(STEADY_S)
+                start_steal_s = get_steal_seconds()
                 yield self.load
                 self.report = self.load.wait_for_report()
+                steal_s = get_steal_seconds() - start_steal_s
+                self.add_figure(
+                    "steal time of the machine (cores)",
+                    steal_s / (self.load.get_time_s() - STEADY_S),
+                )
             finally:
                 self.watcher.stop()
         self.add_figure("wrong results and history violations", count_wrong_results(self.report), 0)

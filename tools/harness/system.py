@@ -100,6 +100,11 @@ def get_cpu_seconds(pids: Iterable[int]) -> float:
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
+def get_steal_seconds() -> float:
+    """Returns how long the CPUs of this virtual machine have waited for its host's."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def wait_until(is_done: Callable[[], bool], timeout_s: float, description: str) -> None:
     deadline = time.monotonic() + timeout_s
     while not is_done():
