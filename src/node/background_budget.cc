@@ -11,7 +11,7 @@ constexpr double kMaxRate = 4e9;
 constexpr double kInitialBaselineNs = 2e6;
 // A sample is late above the larger of baseline * factor and baseline + slack.
 constexpr double kLateFactor = 1.3;
-constexpr double kLateSlackNs = 3.25e6;
+constexpr double kLateSlackNs = 3.5e6;
 constexpr double kLateFraction = 0.01;
 constexpr double kBaselineStep = 0.05;
 // With 4 writes in a window, this share of late windows is about 1% of the writes.
