@@ -44,6 +44,10 @@ class Disk {
 
   // Durably creates a file of `size` zero bytes, with its space allocated. Fails with kNoSpace.
   virtual void create_file(const std::string& name, uint64_t size, Done done) = 0;
+  // The same, for a file that no write waits for: it may take longer, to delay the writes less.
+  virtual void create_spare_file(const std::string& name, uint64_t size, Done done) {
+    create_file(name, size, std::move(done));
+  }
   // Atomically and durably replaces the whole content of a small file, or creates it.
   virtual void replace_file(const std::string& name, Buffer content, Done done) = 0;
   virtual void rename_file(const std::string& from, const std::string& to, Done done) = 0;

@@ -45,17 +45,9 @@ class DirectFileDisk final : public FileDisk {
   Result<Buffer> read_blocking(const std::string& name, uint64_t offset, size_t length) override;
 
   void create_file(const std::string& name, uint64_t size, Done done) override {
-    // Writing zeros halves the latency of later small writes, and also the bandwidth of large ones.
-    const bool fill_with_zeros = mean_write_bytes_ < large_write_bytes_;
-    change_namespace(
-        {name},
-        [=, this, start_bytes = submitted_bytes_.load()] {
-          return directory_->create_file(
-              name, size, fill_with_zeros,
-              [=, this](uint64_t filled_bytes) { pace_fill(start_bytes, filled_bytes); });
-        },
-        std::move(done));
+    start_creation(name, size, [](uint64_t) {}, std::move(done));
   }
+  void create_spare_file(const std::string& name, uint64_t size, Done done) override;
   void replace_file(const std::string& name, Buffer content, Done done) override {
     change_namespace(
         {name}, [this, name, content] { return directory_->replace_file(name, content.view()); },
@@ -109,7 +101,8 @@ class DirectFileDisk final : public FileDisk {
   };
   using TransferPointer = std::unique_ptr<Transfer>;
 
-  void pace_fill(uint64_t start_bytes, uint64_t filled_bytes) const;
+  void start_creation(const std::string& name, uint64_t size, const Directory::Pacer& pace_fill,
+                      Done done);
   TransferPointer create_transfer(const std::string& name, uint64_t offset, size_t length);
   void start_read(const std::string& name, uint64_t offset, size_t length, FileAccess access,
                   ReadDone done);
@@ -163,12 +156,23 @@ DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
 }
 
 // Zeros at the device's full speed delay the synced writes beside them. A fill pauses after each
-// chunk while it is well ahead of those writes. One that precedes all writes does not pause,
-// because the store may be waiting for it. See journal/recovery-rate.md.
-void DirectFileDisk::pace_fill(uint64_t start_bytes, uint64_t filled_bytes) const {
-  if (start_bytes != 0 && filled_bytes > kFillLeadFactor * (submitted_bytes_ - start_bytes)) {
-    std::this_thread::sleep_for(kFillPause);
-  }
+// chunk while it is well ahead of those writes. See journal/recovery-rate.md.
+void DirectFileDisk::create_spare_file(const std::string& name, uint64_t size, Done done) {
+  const auto pace_fill = [this, start_bytes = submitted_bytes_.load()](uint64_t filled_bytes) {
+    if (filled_bytes > kFillLeadFactor * (submitted_bytes_ - start_bytes)) {
+      std::this_thread::sleep_for(kFillPause);
+    }
+  };
+  start_creation(name, size, pace_fill, std::move(done));
+}
+
+void DirectFileDisk::start_creation(const std::string& name, uint64_t size,
+                                    const Directory::Pacer& pace_fill, Done done) {
+  // Writing zeros halves the latency of later small writes, and also the bandwidth of large ones.
+  const bool fill_with_zeros = mean_write_bytes_ < large_write_bytes_;
+  change_namespace(
+      {name}, [=, this] { return directory_->create_file(name, size, fill_with_zeros, pace_fill); },
+      std::move(done));
 }
 
 Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t offset,

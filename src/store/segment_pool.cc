@@ -290,7 +290,9 @@ void SegmentPool::create_spare() {
   }
   is_busy_ = true;
   const SegmentName name{next_id_, context_.runtime.get_random(), size};
-  context_.disk.create_file(format_segment_name(name), size, [=, this](const Status& status) {
+  const bool is_urgent = required_bytes_ != 0 || get_spare_bytes() == 0;
+  const auto create_file = is_urgent ? &Disk::create_file : &Disk::create_spare_file;
+  (context_.disk.*create_file)(format_segment_name(name), size, [=, this](const Status& status) {
     if (status.code() == StatusCode::kNoSpace) {
       PICKET_COVER("store_segment_creation_found_no_space");
       disk_space_.free_bytes = 0;

@@ -116,6 +116,12 @@ TEST_P(FileDiskTest, AFileCreatedDuringLargeWritesAlsoReadsAsZeros) {
               make_pattern(kBlock) + std::string(kBlock + 1, '\0'));
 }
 
+TEST_P(FileDiskTest, ASpareFileReadsAsZeros) {
+  constexpr size_t kSize = (size_t{1} << 20) + 1;
+  ASSERT_TRUE(call_disk<Status>(&Disk::create_spare_file, "spare", kSize).ok());
+  EXPECT_TRUE(read_bytes("spare", 0, SIZE_MAX) == std::string(kSize, '\0'));
+}
+
 TEST_P(FileDiskTest, ABurstOfLargeCachedReadsIsSpreadOverLoopIterations) {
   constexpr size_t kBodyBytes = size_t{4} << 20;
   constexpr size_t kReadCount = 16;
