@@ -14,6 +14,8 @@ constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20;
 constexpr double kStepsPerSecond = 250;
 // Bounds the time that a step takes on the loop.
 constexpr size_t kMaxCachedBodiesPerStep = 256;
+// A disk takes about as long for one more request as for this many more bytes.
+constexpr uint64_t kReadOverheadBytes = uint64_t{16} << 10;
 
 uint64_t get_step_bytes(double rate) {
   return round_up_to_block(
@@ -44,10 +46,13 @@ void CompactionPass::start(uint64_t segment_id, bool scans_index) {
 // The cache forgets a replaced row before the index does, so it may list somewhat fewer bytes.
 CompactionPass::Source CompactionPass::select_source() const {
   const auto found = pool_.get_segments().find(segment_id_);
-  const bool is_listed =
-      found != pool_.get_segments().end() &&
-      cache_.get_listed_bytes(segment_id_) >= found->second.get_live_bytes() / 4 * 3;
-  return is_listed ? Source::kCache : Source::kFrames;
+  if (found == pool_.get_segments().end()) return Source::kFrames;
+  const ObjectCache::ListTotals listed = cache_.get_list_totals(segment_id_);
+  const uint64_t read_cost = listed.uncached_bytes + (listed.uncached_count * kReadOverheadBytes);
+  return listed.live_bytes >= found->second.get_live_bytes() / 4 * 3 &&
+                 read_cost < found->second.size
+             ? Source::kCache
+             : Source::kFrames;
 }
 
 void CompactionPass::start_step() {
@@ -72,7 +77,7 @@ void CompactionPass::schedule_step(TimePoint start_time, uint64_t bytes, double 
 }
 
 void CompactionPass::take_cached_bodies() {
-  if (cache_.get_listed_bytes(segment_id_) == 0) {
+  if (cache_.get_list_totals(segment_id_).live_bytes == 0) {
     // The frames are read only if live bytes remain once the index has the copies.
     source_ = Source::kFrames;
     return writer_.wait_until_written([this] { start_step(); });
@@ -147,8 +152,7 @@ void CompactionPass::scan_index() {
 void CompactionPass::move_bodies(std::vector<LiveBody> bodies) {
   running_move_count_ = bodies.size() + 1;
   const auto copy_body = [this](const BodyReference& reference, Buffer bytes) {
-    log_.append_body(SegmentLog::kCompaction, to_number(reference.group), reference.object,
-                     std::move(bytes), [this] { finish_move(); });
+    copies_.write_copy(reference, std::move(bytes), [this] { finish_move(); });
   };
   for (LiveBody& body : bodies) {
     const BodyReference& reference = body.reference;

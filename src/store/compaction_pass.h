@@ -1,4 +1,4 @@
-// Copies the live bodies of one closed segment to the head of the log, one step at a time.
+// Copies the live bodies of one closed segment to other segments, one step at a time.
 //
 // It frees nothing itself. A copy takes effect only for a row or an entry that still has the same
 // version, and a segment is recycled only when no live byte is left in it. So a body that a pass
@@ -13,8 +13,8 @@
 #include <string>
 #include <vector>
 
+#include "store/copy_writer.h"
 #include "store/live_body_finder.h"
-#include "store/segment_log.h"
 
 namespace picket {
 
@@ -27,11 +27,11 @@ class CompactionPass {
     std::function<void(bool is_conclusive)> on_finished;
   };
 
-  CompactionPass(StoreContext& context, SegmentPool& pool, SegmentLog& log, IndexWriter& writer,
+  CompactionPass(StoreContext& context, SegmentPool& pool, CopyWriter& copies, IndexWriter& writer,
                  GroupTable& groups, ObjectCache& cache, Listener listener)
       : context_(context),
         pool_(pool),
-        log_(log),
+        copies_(copies),
         writer_(writer),
         groups_(groups),
         cache_(cache),
@@ -56,7 +56,7 @@ class CompactionPass {
 
   StoreContext& context_;
   SegmentPool& pool_;
-  SegmentLog& log_;
+  CopyWriter& copies_;
   IndexWriter& writer_;
   GroupTable& groups_;
   ObjectCache& cache_;

@@ -86,7 +86,7 @@ bool Compactor::is_urgent() const {
   return pool_.is_space_short() || !pool_.get_lost_ids().empty();
 }
 
-// Space then matters more than latency: several passes run, and their copies go ahead of entries.
+// Space then matters more than latency: several passes run, and in the log their copies go first.
 bool Compactor::is_behind() const {
   return is_urgent() || (get_garbage_ratio() > kBehindRatio && get_rate() > kSinglePassRate);
 }
@@ -117,11 +117,15 @@ bool Compactor::needs_another_pass() const {
   return passes_.size() < kMaxRunningPasses && !is_urgent() && is_behind();
 }
 
+// It weighs the bytes freed for each byte moved by the segment's age, because a young segment's
+// bodies are likely to die soon without being moved. While space is short, only the gain counts.
 std::optional<uint64_t> Compactor::select_segment() const {
   const uint64_t writable_bytes = pool_.get_writable_bytes();
   const uint64_t reserved_bytes = get_reserved_bytes();
   std::optional<uint64_t> best_id;
-  double best_gain = pool_.get_available_bytes() == 0 ? 1.0 / 64 : 1.0 / 16;
+  double best_score = 0;
+  const double min_gain = pool_.get_available_bytes() == 0 ? 1.0 / 64 : 1.0 / 16;
+  const bool ignores_age = is_urgent();
   for (const auto& [id, segment] : pool_.get_segments()) {
     if (segment.get_live_bytes() == 0 || segment.compaction_count >= kMaxAttemptCount ||
         passes_.contains(id)) {
@@ -134,8 +138,10 @@ std::optional<uint64_t> Compactor::select_segment() const {
       continue;
     }
     const double gain = 1 - (static_cast<double>(kept_bytes) / static_cast<double>(segment.size));
-    if (gain > best_gain) {
-      best_gain = gain;
+    const uint64_t age = ignores_age ? 1 : log_.get_tail().segment() - id;
+    const double score = gain / (1 - gain) * std::sqrt(static_cast<double>(age));
+    if (gain > min_gain && score > best_score) {
+      best_score = score;
       best_id = id;
     }
   }
@@ -147,7 +153,7 @@ void Compactor::start_pass(uint64_t id) {
       [this] { return get_rate() / static_cast<double>(passes_.size()); },
       [this, id](bool is_conclusive) { finish_pass(id, is_conclusive); }};
   const Segment& segment = pool_.get_segments().at(id);
-  passes_.try_emplace(id, context_, pool_, log_, writer_, groups_, cache_, std::move(listener))
+  passes_.try_emplace(id, context_, pool_, copies_, writer_, groups_, cache_, std::move(listener))
       .first->second.start(id, segment.file_name.empty() || segment.compaction_count != 0);
 }
 

@@ -11,11 +11,12 @@ namespace picket {
 
 class Compactor {
  public:
-  Compactor(StoreContext& context, SegmentPool& pool, SegmentLog& log, IndexWriter& writer,
-            GroupTable& groups, ObjectCache& cache)
+  Compactor(StoreContext& context, SegmentPool& pool, SegmentLog& log, CopyWriter& copies,
+            IndexWriter& writer, GroupTable& groups, ObjectCache& cache)
       : context_(context),
         pool_(pool),
         log_(log),
+        copies_(copies),
         writer_(writer),
         groups_(groups),
         cache_(cache) {}
@@ -39,6 +40,7 @@ class Compactor {
   StoreContext& context_;
   SegmentPool& pool_;
   SegmentLog& log_;
+  CopyWriter& copies_;
   IndexWriter& writer_;
   GroupTable& groups_;
   ObjectCache& cache_;

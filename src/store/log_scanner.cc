@@ -52,7 +52,8 @@ Status find_frames(Disk& disk, const Segment& segment, uint64_t first_offset,
         // A later process may have written frames over the bodies of a torn one.
         const bool is_whole = verify_bodies(*located, bytes, offset);
         if (is_whole) next_offset = located->end_offset;
-        frames.push_back({std::move(*located), is_whole});
+        // The frames of a copy segment are not part of the log.
+        if (located->frame.number() != 0) frames.push_back({std::move(*located), is_whole});
       }
     }
     offset = next_offset;

@@ -56,6 +56,7 @@ void ObjectCache::set_body(CacheEntry& entry, const Buffer& body) {
   if (bytes_ + body.size() > settings_.cache_bytes) return;
   entry.body = body;
   update_charge(entry);
+  if (entry.listed_segment != 0) list_entry(entry);
 }
 
 void ObjectCache::update_location(std::string_view row_key, const disk_format::ObjectRow& row,
@@ -72,9 +73,9 @@ void ObjectCache::update_location(std::string_view row_key, const disk_format::O
   }
 }
 
-uint64_t ObjectCache::get_listed_bytes(uint64_t segment) const {
+ObjectCache::ListTotals ObjectCache::get_list_totals(uint64_t segment) const {
   const auto found = segment_lists_.find(segment);
-  return found == segment_lists_.end() ? 0 : found->second.live_bytes;
+  return found == segment_lists_.end() ? ListTotals{} : found->second.totals;
 }
 
 const CacheEntry* ObjectCache::take_listed_entry(uint64_t segment) {
@@ -89,10 +90,15 @@ void ObjectCache::list_entry(CacheEntry& entry) {
   unlist_entry(entry);
   if (entry.row.segment() == 0) return;
   entry.listed_segment = entry.row.segment();
-  entry.listed_bytes = get_live_bytes(entry.row_key, entry.row);
+  entry.listed_bytes = static_cast<uint32_t>(get_live_bytes(entry.row_key, entry.row));
+  entry.is_listed_as_uncached = entry.body.empty();
   SegmentList& list = segment_lists_[entry.listed_segment];
   list.entries.push_back(entry);
-  list.live_bytes += entry.listed_bytes;
+  list.totals.live_bytes += entry.listed_bytes;
+  if (entry.is_listed_as_uncached) {
+    list.totals.uncached_bytes += entry.listed_bytes;
+    ++list.totals.uncached_count;
+  }
 }
 
 void ObjectCache::unlist_entry(CacheEntry& entry) {
@@ -100,7 +106,11 @@ void ObjectCache::unlist_entry(CacheEntry& entry) {
   const auto found = segment_lists_.find(std::exchange(entry.listed_segment, 0));
   SegmentList& list = found->second;
   list.entries.erase(list.entries.iterator_to(entry));
-  list.live_bytes -= entry.listed_bytes;
+  list.totals.live_bytes -= entry.listed_bytes;
+  if (entry.is_listed_as_uncached) {
+    list.totals.uncached_bytes -= entry.listed_bytes;
+    --list.totals.uncached_count;
+  }
   if (list.entries.empty()) segment_lists_.erase(found);
 }
 

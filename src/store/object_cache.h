@@ -44,11 +44,19 @@ struct CacheEntry : boost::intrusive::list_base_hook<CacheLinkMode> {
   std::vector<ReadRequest> waiting_reads;
   boost::intrusive::list_member_hook<CacheLinkMode> segment_hook;
   uint64_t listed_segment = 0;  // 0: the entry is in no segment's list.
-  uint64_t listed_bytes = 0;
+  uint32_t listed_bytes = 0;
+  bool is_listed_as_uncached = false;
 };
 
 class ObjectCache {
  public:
+  // Of the rows in one segment's list.
+  struct ListTotals {
+    uint64_t live_bytes = 0;
+    uint64_t uncached_bytes = 0;  // Of the rows whose body is not cached.
+    uint64_t uncached_count = 0;
+  };
+
   // `hash_seed` is random, so that users cannot choose keys that collide.
   ObjectCache(const StoreSettings& settings, uint64_t hash_seed)
       : settings_(settings), entries_(0, KeyHash{hash_seed}) {}
@@ -66,8 +74,7 @@ class ObjectCache {
                        BodyLocation location);
   [[nodiscard]] uint64_t get_bytes() const { return bytes_; }
 
-  // The live bytes of the rows in the segment's list.
-  [[nodiscard]] uint64_t get_listed_bytes(uint64_t segment) const;
+  [[nodiscard]] ListTotals get_list_totals(uint64_t segment) const;
   // Removes the first entry from the segment's list, and returns it or null. It stays in the cache.
   const CacheEntry* take_listed_entry(uint64_t segment);
 
@@ -84,7 +91,7 @@ class ObjectCache {
         boost::intrusive::member_hook<CacheEntry, boost::intrusive::list_member_hook<CacheLinkMode>,
                                       &CacheEntry::segment_hook>>
         entries;
-    uint64_t live_bytes = 0;
+    ListTotals totals;
   };
 
   void list_entry(CacheEntry& entry);

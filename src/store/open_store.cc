@@ -189,9 +189,9 @@ class SegmentStore final : public Store {
     add_gauge("store_available_bytes", "Bytes that new bodies may take", get_available_bytes());
     add_gauge("store_cache_bytes", "Memory of the object cache", parts.cache.get_bytes());
     add_counter("store_written_bytes_total", "Bytes written to segments",
-                parts.log.get_written_bytes());
+                parts.log.get_written_bytes() + parts.copies.get_written_bytes());
     add_counter("store_compacted_bytes_total", "Bytes of bodies that compaction moved",
-                parts.log.get_moved_bytes());
+                parts.copies.get_moved_bytes());
     add_counter("store_syncs_total", "Synced writes, probes included",
                 parts.context.sync_latency.get_total_count());
     add_counter("store_disk_reads_total", "Reads of bodies from the disk, probes included",

@@ -4,11 +4,13 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
 #include "base/checksum.h"
 #include "base/test_hooks.h"
+#include "base/types.h"
 
 namespace picket {
 namespace {
@@ -22,6 +24,7 @@ constexpr std::string_view kSegmentPrefix = "segment-";
 constexpr size_t kNameDigits = 16;
 // Keeps a summary within one slot of the state file.
 constexpr size_t kMaxSummaryGroups = 512;
+constexpr uint64_t kRecordOverheadBytes = 4;
 
 const unsigned char* get_bytes(std::string_view bytes, size_t offset) {
   return reinterpret_cast<const unsigned char*>(bytes.data()) + offset;
@@ -29,6 +32,19 @@ const unsigned char* get_bytes(std::string_view bytes, size_t offset) {
 
 uint64_t compute_seal_checksum(std::string_view sealed, uint64_t seed) {
   return XXH3_64bits_withSeed(get_bytes(sealed, kMagicOffset), sealed.size() - kMagicOffset, seed);
+}
+
+// Sets the other fields of a frame whose sealed metadata ends at `body_offset`.
+void locate_bodies(LocatedFrame& located, uint64_t segment, uint64_t body_offset) {
+  located.segment = segment;
+  located.locations.reserve(static_cast<size_t>(located.frame.records_size()));
+  for (const disk_format::Record& record : located.frame.records()) {
+    located.locations.push_back(record.body_bytes() == 0
+                                    ? BodyLocation{}
+                                    : BodyLocation{segment, static_cast<uint32_t>(body_offset)});
+    body_offset += record.body_bytes();
+  }
+  located.end_offset = round_up_to_block(body_offset);
 }
 
 }  // namespace
@@ -89,16 +105,33 @@ Status unseal_message(std::string_view bytes, uint64_t seed,
   return {};
 }
 
-void locate_bodies(LocatedFrame& located, uint64_t segment, uint64_t body_offset) {
-  located.segment = segment;
-  located.locations.reserve(static_cast<size_t>(located.frame.records_size()));
-  for (const disk_format::Record& record : located.frame.records()) {
-    located.locations.push_back(record.body_bytes() == 0
-                                    ? BodyLocation{}
-                                    : BodyLocation{segment, static_cast<uint32_t>(body_offset)});
-    body_offset += record.body_bytes();
-  }
-  located.end_offset = round_up_to_block(body_offset);
+disk_format::Record make_body_record(uint32_t group, const proto::ObjectRecord& object) {
+  disk_format::Record record;
+  record.set_type(disk_format::RECORD_BODY);
+  record.set_group(group);
+  proto::ObjectRecord& identity = *record.mutable_entry()->mutable_object();
+  identity.set_key(object.key());
+  set_version(identity, get_version(object));
+  identity.set_size(object.size());
+  identity.set_checksum(object.checksum());
+  return record;
+}
+
+uint64_t get_record_bytes(const disk_format::Record& record) {
+  return record.ByteSizeLong() + kRecordOverheadBytes + record.body_bytes();
+}
+
+std::vector<Buffer> encode_frame(LocatedFrame& located, SegmentName name, uint64_t offset,
+                                 std::vector<Buffer> bodies) {
+  static constexpr std::array<char, kDiskBlockBytes> kZeros{};
+  std::vector<Buffer> parts = std::move(bodies);
+  parts.insert(parts.begin(), Buffer::from_string(seal_message(located.frame, name.salt + offset)));
+  locate_bodies(located, name.id, offset + parts.front().size());
+  uint64_t padding_bytes = located.end_offset - offset;
+  for (const Buffer& part : parts) padding_bytes -= part.size();
+  if (padding_bytes != 0)
+    parts.emplace_back(nullptr, std::string_view(kZeros.data(), padding_bytes));
+  return parts;
 }
 
 Result<LocatedFrame> decode_frame(std::string_view bytes, SegmentName name, uint64_t offset) {

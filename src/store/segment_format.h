@@ -16,6 +16,8 @@ namespace picket {
 
 inline constexpr uint32_t kStoreFormatVersion = 1;
 inline constexpr size_t kSealBytes = 20;
+// An upper bound of a frame's size without its records and its summary.
+inline constexpr uint64_t kFrameOverheadBytes = kSealBytes + 64;
 
 struct BodyLocation {
   uint64_t segment = 0;  // 0: there is no body.
@@ -55,8 +57,14 @@ struct LocatedFrame {
   std::vector<BodyLocation> locations;  // One for each record.
 };
 
-// Sets the other fields of a frame whose sealed metadata ends at `body_offset`.
-void locate_bodies(LocatedFrame& located, uint64_t segment, uint64_t body_offset);
+// Returns a RECORD_BODY without its body_bytes.
+disk_format::Record make_body_record(uint32_t group, const proto::ObjectRecord& object);
+// An upper bound of what the record and its body add to a frame.
+uint64_t get_record_bytes(const disk_format::Record& record);
+// Returns the parts to write at `offset` of a segment, and sets the fields of `located` other than
+// its frame. `bodies` omits the empty ones.
+std::vector<Buffer> encode_frame(LocatedFrame& located, SegmentName name, uint64_t offset,
+                                 std::vector<Buffer> bodies);
 // Decodes the frame at `offset` of a segment; `bytes` start there. It does not read the bodies,
 // which may end beyond `bytes`. Fails as unseal_message() does.
 Result<LocatedFrame> decode_frame(std::string_view bytes, SegmentName name, uint64_t offset);

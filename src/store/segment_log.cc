@@ -5,18 +5,10 @@
 namespace picket {
 namespace {
 
-// Upper bounds of what the encoding adds.
-constexpr uint64_t kFrameOverheadBytes = kSealBytes + 64;
-constexpr uint64_t kRecordOverheadBytes = 4;
 // Each write costs tens of microseconds of CPU, and frames become durable in order. So records wait
 // for the write in flight, unless they are many or it is slow.
 constexpr Duration kSlowWriteTime = std::chrono::milliseconds(1);
 constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
-
-Buffer get_padding(size_t bytes) {
-  static constexpr std::array<char, kDiskBlockBytes> kZeros{};
-  return {nullptr, {kZeros.data(), bytes}};
-}
 
 }  // namespace
 
@@ -33,21 +25,14 @@ uint64_t SegmentLog::append_record(disk_format::Record record, Buffer body) {
 
 void SegmentLog::append_body(Queue queue, uint32_t group, const proto::ObjectRecord& object,
                              Buffer body, std::function<void()> done) {
-  if (queue == kCompaction) moved_bytes_ += body.size();
-  QueuedRecord queued{.body = std::move(body), .done = std::move(done)};
-  queued.record.set_type(disk_format::RECORD_BODY);
-  queued.record.set_group(group);
-  proto::ObjectRecord& identity = *queued.record.mutable_entry()->mutable_object();
-  identity.set_key(object.key());
-  set_version(identity, get_version(object));
-  identity.set_size(object.size());
-  identity.set_checksum(object.checksum());
-  enqueue_record(queue, std::move(queued));
+  enqueue_record(queue, {.record = make_body_record(group, object),
+                         .body = std::move(body),
+                         .done = std::move(done)});
 }
 
 void SegmentLog::enqueue_record(Queue queue, QueuedRecord queued) {
   queued.record.set_body_bytes(static_cast<uint32_t>(queued.body.size()));
-  queued.bytes = queued.record.ByteSizeLong() + kRecordOverheadBytes + queued.body.size();
+  queued.bytes = get_record_bytes(queued.record);
   queued_bytes_ += queued.bytes;
   if (queue == kOrdered) entry_bytes_ += queued.bytes;
   queues_.at(queue).push_back(std::move(queued));
@@ -99,7 +84,7 @@ bool SegmentLog::start_write() {
   uint64_t position = writes_.empty() ? tail_.position() : writes_.back().located.frame.position();
   uint64_t frame_bytes = kFrameOverheadBytes + frame.ByteSizeLong();
   const uint64_t writable_bytes = pool_.get_writable_bytes();
-  std::vector<Buffer> parts(1);
+  std::vector<Buffer> bodies;
   std::array order{kOrdered, kCompaction, kRestore};
   // Entries keep a third of the frames, so they never starve.
   if (is_compaction_first_ && (tail_.frame_number() + writes_.size()) % 3 != 0)
@@ -125,7 +110,7 @@ bool SegmentLog::start_write() {
       queued_bytes_ -= queued.bytes;
       position += queue == kOrdered ? 1 : 0;
       *frame.add_records() = std::move(queued.record);
-      if (!queued.body.empty()) parts.push_back(std::move(queued.body));
+      if (!queued.body.empty()) bodies.push_back(std::move(queued.body));
       if (queued.done) write.callbacks.push_back(std::move(queued.done));
       records.pop_front();
     }
@@ -137,19 +122,15 @@ bool SegmentLog::start_write() {
   frame.set_durable_number(tail_.frame_number());
   frame.set_position(position);
   write.summary = summarize_frame(frame);
-  submit_write(writes_.emplace_back(std::move(write)), std::move(parts));
+  submit_write(writes_.emplace_back(std::move(write)), std::move(bodies));
   return true;
 }
 
-void SegmentLog::submit_write(Write& write, std::vector<Buffer> parts) {
+void SegmentLog::submit_write(Write& write, std::vector<Buffer> bodies) {
   const Segment& head = pool_.get_head();
   const uint64_t offset = pool_.get_head_offset();
-  parts.front() = Buffer::from_string(seal_message(write.located.frame, head.name.salt + offset));
-  locate_bodies(write.located, head.name.id, offset + parts.front().size());
+  std::vector<Buffer> parts = encode_frame(write.located, head.name, offset, std::move(bodies));
   const uint64_t length = write.located.end_offset - offset;
-  uint64_t padding_bytes = length;
-  for (const Buffer& part : parts) padding_bytes -= part.size();
-  if (padding_bytes != 0) parts.push_back(get_padding(padding_bytes));
 
   const bool confirms_early = PICKET_WEAKENED("store_confirm_before_sync");
   const auto confirm = [this, &write] {

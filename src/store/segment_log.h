@@ -50,7 +50,6 @@ class SegmentLog {
     return durable_summary_;
   }
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
-  [[nodiscard]] uint64_t get_moved_bytes() const { return moved_bytes_; }
   [[nodiscard]] uint64_t get_entry_bytes() const { return entry_bytes_; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
 
@@ -72,7 +71,7 @@ class SegmentLog {
   [[nodiscard]] bool should_start_write() const;
   [[nodiscard]] uint64_t get_reserved_bytes(Queue queue, const QueuedRecord& queued) const;
   bool start_write();
-  void submit_write(Write& write, std::vector<Buffer> parts);
+  void submit_write(Write& write, std::vector<Buffer> bodies);
   void report_durable_writes();
 
   StoreContext& context_;
@@ -89,7 +88,6 @@ class SegmentLog {
   uint64_t queued_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t entry_bytes_ = 0;
-  uint64_t moved_bytes_ = 0;
   uint64_t compaction_bytes_ = 0;
   bool is_compaction_blocked_ = false;
   bool is_compaction_first_ = false;

@@ -62,15 +62,25 @@ uint64_t SegmentPool::get_head_space() const {
   return subtract_saturating(round_down_to_block(head->second.size), head_offset_);
 }
 
+SegmentMap::const_iterator SegmentPool::find_spare(uint64_t previous_id, uint64_t bytes) const {
+  return std::find_if(segments_.upper_bound(previous_id), segments_.end(),
+                      [bytes](const auto& item) { return item.second.size >= bytes; });
+}
+
 bool SegmentPool::ensure_head_space(uint64_t bytes) {
   if (get_head_space() >= bytes) return true;
-  const auto spare = std::find_if(segments_.upper_bound(head_id_), segments_.end(),
-                                  [bytes](const auto& item) { return item.second.size >= bytes; });
+  auto spare = find_spare(head_id_, bytes);
   if (spare == segments_.end()) {
     PICKET_COVER("store_waited_for_segment");
     required_bytes_ = std::max(required_bytes_, bytes);
     maintain_files();
     return false;
+  }
+  if (is_copy_segment_needed_ && copy_id_ == 0 && !is_space_short()) {
+    if (const auto next = find_spare(spare->first, bytes); next != segments_.end()) {
+      copy_id_ = std::exchange(spare, next)->first;
+      copy_offset_ = 0;
+    }
   }
   if (segments_.contains(head_id_)) segments_[head_id_].unused_bytes = get_head_space();
   head_id_ = spare->first;
@@ -80,6 +90,31 @@ bool SegmentPool::ensure_head_space(uint64_t bytes) {
 
 void SegmentPool::advance_head(uint64_t bytes) {
   head_offset_ += bytes;
+  count_write(bytes);
+}
+
+const Segment* SegmentPool::find_copy_segment() const {
+  return copy_id_ != 0 && copy_id_ < first_open_id_ ? &segments_.at(copy_id_) : nullptr;
+}
+
+uint64_t SegmentPool::get_copy_space() const {
+  return copy_id_ == 0 ? 0 : round_down_to_block(segments_.at(copy_id_).size) - copy_offset_;
+}
+
+void SegmentPool::advance_copy_offset(uint64_t bytes) {
+  copy_offset_ += bytes;
+  count_write(bytes);
+}
+
+void SegmentPool::close_copy_segment(bool is_full) {
+  if (copy_id_ == 0) return;
+  Segment& segment = segments_.at(copy_id_);
+  if (is_full) segment.unused_bytes = get_copy_space();
+  copy_id_ = 0;
+  update_liveness(segment);
+}
+
+void SegmentPool::count_write(uint64_t bytes) {
   tick_write_bytes_ += bytes;
   recent_write_bytes_ += bytes;
   maintain_files();
@@ -221,8 +256,8 @@ bool SegmentPool::is_space_short() const {
 }
 
 uint64_t SegmentPool::get_garbage_bytes() const {
-  return subtract_saturating(segment_bytes_,
-                             get_spare_bytes() + get_head_space() + dead_bytes_ + live_bytes_);
+  return subtract_saturating(segment_bytes_, get_spare_bytes() + get_head_space() +
+                                                 get_copy_space() + dead_bytes_ + live_bytes_);
 }
 
 void SegmentPool::query_space() {

@@ -4,6 +4,9 @@
 // which are prepared ahead of them. A closed segment is dead once neither the index nor a pin
 // refers to a body in it. It is recycled or removed only after a checkpoint that began later, so
 // no recovery can need it.
+//
+// The head may skip one spare, which then takes compaction's copies. It is written only once the
+// durable log has passed it, so no index that refers to it can recover with it as a spare.
 #pragma once
 
 #include <cstdint>
@@ -54,7 +57,17 @@ class SegmentPool {
   void advance_head(uint64_t bytes);
   // Every frame in the segments before `id` is durable, and its bodies are pinned or indexed.
   void close_segments_before(uint64_t id);
-  [[nodiscard]] bool is_closed(uint64_t id) const { return id < first_open_id_; }
+  [[nodiscard]] bool is_closed(uint64_t id) const { return id < first_open_id_ && id != copy_id_; }
+
+  // While this is set and there is no copy segment, the head's next move sets a spare aside.
+  void set_copy_segment_needed(bool is_needed) { is_copy_segment_needed_ = is_needed; }
+  // Returns null unless there is one that may be written.
+  [[nodiscard]] const Segment* find_copy_segment() const;
+  [[nodiscard]] uint64_t get_copy_offset() const { return copy_offset_; }
+  [[nodiscard]] uint64_t get_copy_space() const;
+  void advance_copy_offset(uint64_t bytes);
+  // No write to it may be in flight. Unless it `is_full`, compaction may regain its free space.
+  void close_copy_segment(bool is_full);
 
   void pin_body(BodyLocation location, uint64_t live_bytes);
   void unpin_body(BodyLocation location, uint64_t live_bytes);
@@ -85,6 +98,8 @@ class SegmentPool {
 
  private:
   Segment& get_segment(uint64_t id);
+  [[nodiscard]] SegmentMap::const_iterator find_spare(uint64_t previous_id, uint64_t bytes) const;
+  void count_write(uint64_t bytes);
   void update_liveness(const Segment& segment);
   [[nodiscard]] uint64_t get_spare_bytes() const;
   [[nodiscard]] uint64_t get_spare_target() const;
@@ -110,6 +125,8 @@ class SegmentPool {
   std::deque<FileInfo> orphaned_files_;
   uint64_t head_id_ = 1;
   uint64_t head_offset_ = 0;
+  uint64_t copy_id_ = 0;  // 0: there is no copy segment.
+  uint64_t copy_offset_ = 0;
   uint64_t first_open_id_ = 0;
   uint64_t next_id_ = 1;
   uint64_t required_bytes_ = 0;  // A frame of this size waits for a spare.
@@ -124,6 +141,7 @@ class SegmentPool {
   uint64_t recent_write_bytes_ = 0;
   // An assumption until the first query returns. A creation that fails corrects it too.
   DiskSpace disk_space_{uint64_t{1} << 30, uint64_t{1} << 30};
+  bool is_copy_segment_needed_ = false;
   bool is_busy_ = false;
   bool may_remove_spares_ = false;
   bool is_querying_ = false;

@@ -44,7 +44,9 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
       scanner(context, pool, writer, groups),
       snapshots(context, log, writer, groups,
                 [this](GroupId group) { report_missing_bodies(group); }),
-      compactor(context, pool, log, writer, groups, cache) {}
+      copies(context, pool, log, writer,
+             [this](LocatedFrame& located) { on_frame_durable(located); }),
+      compactor(context, pool, log, copies, writer, groups, cache) {}
 
 void StoreParts::start(Store::Listener store_listener) {
   listener = std::move(store_listener);
@@ -68,6 +70,7 @@ void StoreParts::on_tick() {
   if (context.has_failed) return;
   update_state_file().probe_disk();
   pool.on_tick();
+  copies.on_tick();
   compactor.on_tick();
   context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });
 }

@@ -36,6 +36,7 @@ struct StoreParts {
   CachedObjectReader reader;
   TableScanner scanner;
   SnapshotManager snapshots;
+  CopyWriter copies;
   Compactor compactor;
 
  private:

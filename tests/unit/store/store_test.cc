@@ -324,6 +324,54 @@ TEST_P(CompactionSourceTest, ReadsSegmentsOnlyForBodiesThatAreNotCached) {
 
 INSTANTIATE_TEST_SUITE_P(CacheSizes, CompactionSourceTest, testing::Values(0, 500'000, 10'000'000));
 
+class HotAndColdTest : public StoreTest {
+ protected:
+  static constexpr uint32_t kBodyBytes = 8000;
+
+  HotAndColdTest() {
+    settings.min_segment_bytes = settings.max_segment_bytes = 256 << 10;
+    settings.index_batch_delay = 1ms;
+    settings.max_space_amplification = 1.8;
+  }
+
+  // Of the puts, 9 in 10 replace one of 20 objects, and the others one of 1,000.
+  void put_objects(int count) {
+    for (int index = 0; index < count; ++index) {
+      const bool is_hot = random_.draw_index(10) != 0;
+      const std::string name = std::to_string(random_.draw_index(is_hot ? 20 : 1000));
+      entries[name] = put_object(kGroup, name, kBodyBytes);
+      world.run_for(2ms);
+    }
+  }
+
+  std::map<std::string, proto::LogEntry> entries;
+
+ private:
+  sim::Random random_{1};
+};
+
+TEST_F(HotAndColdTest, ColdBodiesAreNotMovedWithEachSegmentOfHotOnes) {
+  put_objects(20'000);
+  const uint64_t moved_bytes = get_metric("store_compacted_bytes_total");
+  put_objects(10'000);
+  EXPECT_LT(get_metric("store_compacted_bytes_total") - moved_bytes, 4000 * kBodyBytes);
+}
+
+TEST_F(HotAndColdTest, PowerLossDuringCopiesLosesNoBody) {
+  put_objects(3000);
+  for (int round = 0; round < 40; ++round) {
+    // Some of the indexes that are recovered then refer to the open copy segment.
+    if (round % 2 == 0) store->write_checkpoint([] {});
+    put_objects(1 + (round % 7));
+    ASSERT_FALSE(restart().groups.at(0).rolled_back);
+    apply_recovered_entries();
+    put_objects(200 + round);
+    for (const auto& [name, entry] : entries) expect_body(entry);
+    put_objects(100);
+  }
+  EXPECT_EQ(verify_bodies(kGroup), 0);
+}
+
 TEST_F(StoreTest, CompactionStopsWhenOnlyPaddingIsLeft) {
   settings.max_write_bytes = 1;  // One body in each frame.
   for (int index = 0; index < 200; ++index) put_object(kGroup, std::to_string(index), 1000);
