@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/lifetime.h"
 #include "base/log.h"
+#include "base/thread_scheduling.h"
 #include "disk/aligned_buffer.h"
 #include "disk/fault_injector.h"
 #include "disk/file_cache.h"
@@ -142,6 +143,7 @@ DirectFileDisk::DirectFileDisk(EventLoop& loop, const DiskSettings& settings,
       marker_(std::move(marker)),
       files_(reactor_, *directory_, settings.max_open_files),
       namespace_workers_(reactor_, "picket-files", kNamespaceThreadCount) {
+  request_time_slice(std::chrono::microseconds(settings.time_slice_us));
   if (loop.get_fault_control() != nullptr) faults_.emplace(loop);
   if (settings.use_io_uring) {
     auto engine =
@@ -423,6 +425,10 @@ void DiskSettings::register_settings(SettingRegistry& registry) {
   registry
       .add("disk_large_write_bytes", large_write_bytes, 0, kMaxTransferBytes,
            "Mean write size from which new files are allocated without writing zeros.")
+      .is_tunable = false;
+  registry
+      .add("disk_time_slice_us", time_slice_us, 0, 100'000,
+           "Scheduler slice of the event loop and its I/O threads; 0 is the kernel's default.")
       .is_tunable = false;
   registry.add("disk_max_open_files", max_open_files, 1, 1'000'000, "Descriptors to keep open.")
       .is_tunable = false;

@@ -27,6 +27,8 @@ struct DiskSettings {
   bool inline_writes = false;
   // While writes average at least this size, a new file is only allocated, not filled with zeros.
   uint64_t large_write_bytes = uint64_t{64} << 10;
+  // Of the thread that opens the disk, and so of the I/O threads that it starts. 0: the kernel's.
+  uint64_t time_slice_us = 100;
   uint64_t max_open_files = 4096;
 
   void register_settings(SettingRegistry& registry);

@@ -37,8 +37,9 @@ class EpollEventLoop final : public EventLoop {
                  std::unique_ptr<Transport> transport)
       : reactor_(std::move(reactor)), faults_(std::move(faults)), transport_(std::move(transport)) {
     for (uint32_t queue = 0; queue < kWorkQueueCount; ++queue) {
+      const bool is_ordered = queue != kUnorderedQueue;  // Requests wait for the unordered one.
       pools_.emplace_back(*reactor_, "picket-work-" + std::to_string(queue),
-                          queue == kUnorderedQueue ? kUnorderedThreadCount : 1);
+                          is_ordered ? 1 : kUnorderedThreadCount, is_ordered);
     }
   }
 

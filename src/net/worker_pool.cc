@@ -4,14 +4,17 @@
 
 #include <algorithm>
 
+#include "base/thread_scheduling.h"
 #include "net/reactor.h"
 
 namespace picket {
 
-WorkerPool::WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count)
+WorkerPool::WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count,
+                       bool is_batch)
     : reactor_(reactor),
       thread_name_(std::move(thread_name)),
-      max_thread_count_(max_thread_count) {}
+      max_thread_count_(max_thread_count),
+      is_batch_(is_batch) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -42,6 +45,7 @@ void WorkerPool::wait_until_idle() {
 
 void WorkerPool::run_worker() {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
+  if (is_batch_) mark_batch_thread();
   std::unique_lock lock(mutex_);
   while (true) {
     work_available_.wait(lock, [this] { return is_stopping_ || !queued_.empty(); });

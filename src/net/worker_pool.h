@@ -19,7 +19,9 @@ class Reactor;
 
 class WorkerPool {
  public:
-  WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count);
+  // With `is_batch`, a worker that wakes does not preempt the loop.
+  WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count,
+             bool is_batch = false);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   // Waits for the work that is running, and discards the rest and all `done` callbacks.
@@ -43,6 +45,7 @@ class WorkerPool {
   Reactor& reactor_;
   std::string thread_name_;
   size_t max_thread_count_;
+  bool is_batch_;
   std::vector<std::thread> threads_;
   std::deque<Task> delivering_;
   Lifetime lifetime_;

@@ -16,6 +16,8 @@
 #include <filesystem>
 #include <thread>
 
+#include "base/thread_scheduling.h"
+
 namespace picket {
 namespace {
 
@@ -61,6 +63,18 @@ class ManualRecovery final : public rocksdb::EventListener {
   }
 };
 
+// RocksDB calls these on the background thread that does the work.
+class BatchScheduling final : public rocksdb::EventListener {
+ public:
+  void OnFlushBegin(rocksdb::DB* /*database*/, const rocksdb::FlushJobInfo& /*job*/) override {
+    mark_batch_thread();
+  }
+  void OnCompactionBegin(rocksdb::DB* /*database*/,
+                         const rocksdb::CompactionJobInfo& /*job*/) override {
+    mark_batch_thread();
+  }
+};
+
 rocksdb::Options make_options(uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   // Filters and block indexes stay in memory, outside the cache, so a lookup reads one block.
@@ -73,6 +87,7 @@ rocksdb::Options make_options(uint64_t cache_bytes) {
   options.create_if_missing = true;
   options.db_host_id.clear();
   options.listeners.push_back(std::make_shared<ManualRecovery>());
+  options.listeners.push_back(std::make_shared<BatchScheduling>());
   options.info_log = std::make_shared<SilentLogger>();
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kMemtableBytes;

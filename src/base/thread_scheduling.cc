@@ -1,0 +1,42 @@
+#include "base/thread_scheduling.h"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+namespace picket {
+namespace {
+
+// The first version of struct sched_attr, which glibc declares only from 2.41 on.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+// A `slice` of 0 is the kernel's default.
+void set_scheduling(uint32_t policy, Duration slice) {
+  SchedulingAttributes attributes;
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
+      attributes.policy != SCHED_OTHER) {
+    return;
+  }
+  attributes.policy = policy;
+  attributes.runtime_ns = static_cast<uint64_t>(slice.count());
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
+
+void request_time_slice(Duration slice) { set_scheduling(SCHED_OTHER, slice); }
+
+void mark_batch_thread() { set_scheduling(SCHED_BATCH, Duration::zero()); }
+
+}  // namespace picket

@@ -1,0 +1,18 @@
+// Hints to the kernel's scheduler for the calling thread. Threads that it starts inherit them.
+//
+// A woken thread often lands on its waker's core, even if others are idle. Without these hints, one
+// of the two then waits for the next scheduler tick, up to 4 ms (journal/performance.md). Neither
+// changes a thread's share of the CPU, or a policy that an operator chose, and a kernel may ignore
+// them.
+#pragma once
+
+#include "base/types.h"
+
+namespace picket {
+
+// From Linux 6.12 on, a thread with a short `slice` preempts others when it wakes.
+void request_time_slice(Duration slice);
+// The thread then preempts no other one when it wakes.
+void mark_batch_thread();
+
+}  // namespace picket
