@@ -7,17 +7,14 @@ same load generator, which verifies every answer. Picket's client cache is off.
 
 import argparse
 import contextlib
-import functools
 import itertools
-import json
+import statistics
 import time
-from pathlib import Path
 
 from harness import system
 from harness.ceph_cluster import CEPH_PACKAGES, CephCluster
 from harness.comparison import (
     PAUSE_S,
-    WARMUP_S,
     Case,
     CaseRuns,
     System,
@@ -42,23 +39,7 @@ CASES = {
 }
 
 
-def measure_disk_limit(directory: Path, options: argparse.Namespace) -> float:
-    """Returns the bytes per second of synced 1 MiB writes from 12 jobs, over a whole run's time."""
-    directory.mkdir(exist_ok=True)
-    report_path = directory / "fio.json"
-    run_command(
-        [
-            *("fio", "--name=limit", f"--directory={directory}", "--size=256m", "--numjobs=12"),
-            *("--rw=write", "--bs=1m", "--direct=1", "--sync=dsync", "--refill_buffers"),
-            *("--time_based", f"--runtime={options.duration:.0f}", f"--ramp_time={WARMUP_S}"),
-            *("--group_reporting", "--unlink=1", "--output-format=json", f"--output={report_path}"),
-        ],
-        options.server_cpus,
-    )
-    return float(json.loads(report_path.read_text())["jobs"][0]["write"]["bw_bytes"])
-
-
-def list_figures(case: Case, runs: CaseRuns, disk_limit: float) -> list[Figure]:
+def list_figures(case: Case, runs: CaseRuns) -> list[Figure]:
     figures = [count_failures(itertools.chain(*runs.values()))]
     picket = runs["picket"]
     if case.rate:
@@ -66,9 +47,13 @@ def list_figures(case: Case, runs: CaseRuns, disk_limit: float) -> list[Figure]:
         figures.append(Figure("p99 of gets or puts, worst run (ms)", p99_ms, maximum=10))
     minimum_speedup = case.minimum_speedup
     if case.minimum_disk_percent:
-        put_rate = get_median(picket, "ops_per_s") * (1 - case.read_fraction)
-        disk_percent = 100 * put_rate * case.object_bytes * REPLICA_COUNT / disk_limit
-        figures.append(Figure("three copies of the puts, % of the disk's limit", disk_percent))
+        mib_per_op = (1 - case.read_fraction) * case.object_bytes * REPLICA_COUNT / 2**20
+        percents = [100 * run.ops_per_s * mib_per_op / run.disk_limit_mib_s for run in picket]
+        disk_percent = statistics.median(percents)
+        figures += [
+            Figure("three copies of the puts, % of the disk's limit", disk_percent),
+            Figure("the same, worst run", min(percents)),
+        ]
         if disk_percent >= case.minimum_disk_percent:
             minimum_speedup = None
     if "ceph" in runs:
@@ -127,10 +112,7 @@ def main() -> int:
             systems.append(System("ceph", [driver], ceph.config_path, ceph.list_pids))
         time.sleep(PAUSE_S)
         results = measure_cases(CASES, systems, options)
-        disk_limit = measure_disk_limit(directory / "fio", options)
-    print(f"\nThe disk takes {disk_limit / 2**20:.0f} MiB/s of synced writes")
-    is_met = print_summary(results, CASES, functools.partial(list_figures, disk_limit=disk_limit))
-    return 0 if is_met else 1
+    return 0 if print_summary(results, CASES, list_figures) else 1
 
 
 if __name__ == "__main__":

@@ -6,8 +6,10 @@ import json
 import os
 import random
 import statistics
+import tempfile
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from harness import system
@@ -61,6 +63,11 @@ class Run:
     generator_thread_percent: float
     error_count: int
     wrong_result_count: int
+    disk_limit_mib_s: float = 0  # Measured after the round, if the case has a target for it.
+
+    def format_fields(self) -> str:
+        fields = {key: value for key, value in asdict(self).items() if key != "disk_limit_mib_s"}
+        return " ".join(f"{key}={format_number(value)}" for key, value in fields.items())
 
 
 CaseRuns = dict[str, list[Run]]  # By the name of the system.
@@ -70,7 +77,7 @@ def measure_run(target: System, case: Case, seed: int, options: argparse.Namespa
     command = [*target.command, *case.get_object_options(), "--seed", seed]
     command += ["--read-fraction", case.read_fraction, "--zipf", case.zipf]
     command += ["--duration", options.duration, "--clients", options.clients]
-    command += ["--history-sample", 16]
+    command += ["--history-sample", 16, "--preloaded"]
     if case.rate:
         command += ["--rate", case.rate, "--list-rate", case.list_rate]
     else:
@@ -97,6 +104,19 @@ def measure_run(target: System, case: Case, seed: int, options: argparse.Namespa
     )
 
 
+def measure_disk_limit(options: argparse.Namespace) -> float:
+    """Returns the MiB per second of synced 1 MiB writes from 12 jobs, over a whole run's time."""
+    time.sleep(PAUSE_S)
+    with tempfile.TemporaryDirectory(dir=options.work_directory) as directory:
+        report_path = Path(directory) / "fio.json"
+        command = ["fio", "--name=limit", f"--directory={directory}", f"--output={report_path}"]
+        command += ["--size=256m", "--numjobs=12", "--rw=write", "--bs=1m", "--refill_buffers"]
+        command += ["--direct=1", "--sync=dsync", "--group_reporting", "--output-format=json"]
+        command += ["--time_based", f"--runtime={options.duration:.0f}", f"--ramp_time={WARMUP_S}"]
+        run_command(command, options.server_cpus)
+        return float(json.loads(report_path.read_text())["jobs"][0]["write"]["bw_bytes"]) / 2**20
+
+
 def measure_case(
     name: str,
     case: Case,
@@ -117,8 +137,12 @@ def measure_case(
         for target in systems:
             run = measure_run(target, case, seed, options)
             runs[target.name].append(run)
-            fields = " ".join(f"{key}={format_number(value)}" for key, value in asdict(run).items())
-            print(f"{name} {target.name}: {fields}", flush=True)
+            print(f"{name} {target.name}: {run.format_fields()}", flush=True)
+        if case.minimum_disk_percent:
+            # A virtual disk's speed varies from minute to minute, so each round has its own limit.
+            limit_mib_s = measure_disk_limit(options)
+            print(f"The disk takes {limit_mib_s:.0f} MiB/s of synced writes", flush=True)
+            runs["picket"][-1] = replace(runs["picket"][-1], disk_limit_mib_s=limit_mib_s)
     return runs
 
 
