@@ -26,7 +26,7 @@ struct StoreSettings {
   uint64_t index_cache_bytes = uint64_t{128} << 20;
   uint64_t page_bytes = uint64_t{1} << 20;
   double max_space_amplification = 1.35;
-  uint64_t burst_garbage_bytes = uint64_t{512} << 20;
+  uint64_t burst_garbage_bytes = uint64_t{1} << 30;
   Duration probe_interval = std::chrono::milliseconds(500);
 
   void register_settings(SettingRegistry& registry);
