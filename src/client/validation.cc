@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/locale/utf.hpp>
 
 #include "base/types.h"
+#include "base/utf8.h"
 
 namespace picket {
 namespace {
@@ -20,13 +20,9 @@ Status validate_text(std::string_view parameter, std::string_view text) {
   if (text.size() > kMaxKeyBytes) {
     return reject("the {} has {} bytes; the limit is {}", parameter, text.size(), kMaxKeyBytes);
   }
-  namespace utf = boost::locale::utf;
-  for (const auto* position = text.begin(); position != text.end();) {
-    const utf::code_point code_point = utf::utf_traits<char>::decode(position, text.end());
-    if (code_point == utf::illegal || code_point == utf::incomplete) {
-      return reject("the {} is not valid UTF-8", parameter);
-    }
-    if (code_point == 0) return reject("the {} contains a NUL character", parameter);
+  if (!is_valid_utf8(text)) return reject("the {} is not valid UTF-8", parameter);
+  if (text.find('\0') != std::string_view::npos) {
+    return reject("the {} contains a NUL character", parameter);
   }
   return {};
 }

@@ -1,4 +1,5 @@
 // The listings of a bucket: objects in three formats, and multipart uploads.
+#include "base/utf8.h"
 #include "gateway/object_attributes.h"
 #include "gateway/operations.h"
 
@@ -91,6 +92,10 @@ Task<> list_objects_v2(Exchange& exchange) {
   const std::optional<std::string_view> token = query.find_value("continuation-token");
   const std::optional<std::string> token_key = decode_hex(token.value_or(""));
   if (!token_key) throw_s3_error(kInvalidArgument, "continuation-token is not from a listing");
+  // The response repeats it, also where the token takes precedence.
+  if (!is_valid_utf8(query.get_value("start-after"))) {
+    throw_s3_error(kInvalidArgument, "start-after is not valid UTF-8");
+  }
   const std::string_view start_after =
       token_key->empty() ? query.get_value("start-after") : *token_key;
   const ListPage page = co_await read_page(exchange, start_after);

@@ -5,6 +5,7 @@
 #include <boost/beast/http/status.hpp>
 
 #include "base/types.h"
+#include "base/utf8.h"
 #include "config/config_file.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
@@ -66,7 +67,9 @@ void resolve_resource(Request& request, std::span<const std::string> domains) {
   std::string_view path = request.encoded_path;
   if (!path.starts_with('/')) throw_s3_error(kInvalidUri, "the path must start with \"/\"");
   path.remove_prefix(1);
-  request.bucket = find_host_bucket(request.headers.get_value("host"), domains);
+  const std::string_view host = request.headers.get_value("host");
+  if (!is_valid_utf8(host)) throw_s3_error(kBadRequest, "Host {:?} is not valid UTF-8", host);
+  request.bucket = find_host_bucket(host, domains);
   request.is_virtual_host = !request.bucket.empty();
   if (!request.is_virtual_host) request.bucket = decode_uri(take_until(path, '/'), UriPart::kPath);
   request.key = decode_uri(path, UriPart::kPath);

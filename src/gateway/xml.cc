@@ -1,12 +1,11 @@
 #include "gateway/xml.h"
 
-#include <google/protobuf/stubs/common.h>
-
 #include <algorithm>
 #include <array>
 #include <charconv>
 #include <pugixml.hpp>
 
+#include "base/utf8.h"
 #include "gateway/s3_error.h"
 
 namespace picket::gateway {
@@ -26,8 +25,7 @@ void check_characters(std::string_view document) {
   constexpr uint32_t kFirstSurrogate = 0xd800;
   constexpr uint32_t kLastSurrogate = 0xdfff;
   constexpr uint32_t kMaxCodePoint = 0x10ffff;
-  bool is_valid = document.find('\0') == std::string_view::npos &&
-                  google::protobuf::internal::IsStructurallyValidUTF8(document);
+  bool is_valid = document.find('\0') == std::string_view::npos && is_valid_utf8(document);
   for (size_t offset = document.find("&#"); is_valid && offset != std::string_view::npos;
        offset = document.find("&#", offset + 1)) {
     std::string_view digits = document.substr(offset + 2);

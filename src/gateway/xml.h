@@ -29,7 +29,7 @@ struct XmlElement {
 // the root `root_name`.
 XmlElement parse_xml(std::string_view document, std::string_view root_name);
 
-// Escapes all text. Each name must outlive the writer.
+// Escapes all text, which must be UTF-8. Each name must outlive the writer.
 class XmlWriter {
  public:
   explicit XmlWriter(std::string_view root_name);

@@ -1,5 +1,6 @@
 // Any XML body is either accepted or refused with an S3Error, and escaped text stays text.
 #include "base/check.h"
+#include "base/utf8.h"
 #include "gateway/cors.h"
 #include "gateway/part_selection.h"
 #include "gateway/s3_error.h"
@@ -16,6 +17,14 @@ void check_document(const std::function<void()>& parse_document) {
   }
 }
 
+// UTF-8 returns unchanged, and any other text is refused.
+void check_round_trip(const std::string& text) {
+  std::optional<std::string> parsed_text;
+  check_document(
+      [&] { parsed_text = parse_xml(XmlWriter("a").add_text(text).finish_document(), "a").text; });
+  PICKET_CHECK(is_valid_utf8(text) ? parsed_text == text : !parsed_text);
+}
+
 void check_bytes(std::string bytes) {
   check_document([&] { parse_xml(bytes, "a"); });
   check_document([&] {
@@ -30,7 +39,10 @@ void check_bytes(std::string bytes) {
     select_parts(root, {{.number = 1, .etag = "e"}}, {});
   });
   std::erase(bytes, '\0');
-  PICKET_CHECK(parse_xml(XmlWriter("a").add_text(bytes).finish_document(), "a").text == bytes);
+  check_round_trip(bytes);
+  // Random bytes are seldom UTF-8, so this is what exercises the escaping.
+  std::erase_if(bytes, [](unsigned char byte) { return byte >= 0x80; });
+  check_round_trip(bytes);
 }
 
 }  // namespace

@@ -154,6 +154,7 @@ def test_bad_xml_is_refused(gateway, bucket, path, code, document):
     ("BadRequest", b"\x16\x03\x01"), ("BadRequest", b"GET /\r\n\r\n"),
     ("BadRequest", b"PUT /a/b HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n"),
     ("BadRequest", b"PUT /a/b HTTP/1.1\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n"),
+    ("BadRequest", b"GET / HTTP/1.1\r\nHost: \xff\r\n\r\n"),
     ("InvalidURI", b"GET /a/%zz HTTP/1.1\r\n\r\n"),
     ("RequestHeaderSectionTooLarge", b"GET / HTTP/1.1\r\na: " + b"b" * 20_000)],
     ids=lambda value: value if isinstance(value, str) else len(value))
@@ -177,6 +178,11 @@ def test_ambiguous_copy_is_refused(gateway, bucket, path):
 
 def test_invalid_bucket_name_is_reported(gateway):
     assert gateway.send_request("GET", "/Upper_Case/key").code == "InvalidBucketName"
+
+
+def test_listing_repeats_only_utf8(gateway, bucket):
+    target = f"/{bucket}?continuation-token=61&list-type=2&start-after=%FF"
+    assert gateway.send_request("GET", target).code == "InvalidArgument"
 
 
 def test_refusal_comes_before_the_body(gateway, path):
