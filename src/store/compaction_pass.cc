@@ -8,7 +8,8 @@
 namespace picket {
 namespace {
 
-// A client's write may wait for the copies of one step, so steps are as small as the rate allows.
+// A client's read or write may wait for the I/O of one step, so steps are as small as the rate
+// allows.
 constexpr uint64_t kMinWindowBytes = uint64_t{128} << 10;
 constexpr uint64_t kMaxWindowBytes = uint64_t{4} << 20;
 constexpr double kStepsPerSecond = 250;
@@ -20,6 +21,16 @@ constexpr uint64_t kReadOverheadBytes = uint64_t{16} << 10;
 uint64_t get_step_bytes(double rate) {
   return round_up_to_block(
       std::clamp(static_cast<uint64_t>(rate / kStepsPerSecond), kMinWindowBytes, kMaxWindowBytes));
+}
+
+Buffer join_parts(const std::vector<Buffer>& parts) {
+  if (parts.size() == 1) return parts.front();
+  size_t length = 0;
+  for (const Buffer& part : parts) length += part.size();
+  std::string bytes;
+  bytes.reserve(length);
+  for (const Buffer& part : parts) bytes += part.view();
+  return Buffer::from_string(std::move(bytes));
 }
 
 }  // namespace
@@ -60,6 +71,7 @@ void CompactionPass::start_step() {
   if (found == pool_.get_segments().end() || found->second.get_live_bytes() == 0) {
     return context_.runtime.defer([this] { finish_pass(); });
   }
+  if (!queued_bodies_.empty()) return move_queued_bodies();
   if (is_complete_) return writer_.wait_until_written([this] { finish_pass(); });
   if (source_ == Source::kCache) return take_cached_bodies();
   if (source_ == Source::kIndex) return scan_index();
@@ -102,33 +114,44 @@ void CompactionPass::take_cached_bodies() {
   move_bodies(std::move(bodies));
 }
 
+// A frame that is longer than one step is read in several.
 void CompactionPass::read_window(const Segment& segment) {
   const double rate = listener_.get_rate();
   const uint64_t end_offset = segment.size - segment.unused_bytes;
+  const uint64_t read_offset = offset_ + window_length_;
   const uint64_t length =
-      std::max(std::min(get_step_bytes(rate), end_offset - offset_), min_length_);
-  const auto on_read = [=, this, name = segment.name, size = segment.size,
-                        start_time = context_.runtime.get_time()](Result<Buffer> bytes) {
+      std::min(get_step_bytes(rate), std::max(end_offset, offset_ + min_length_) - read_offset);
+  schedule_step(context_.runtime.get_time(), length, rate);
+  const auto on_read = [=, this, name = segment.name, size = segment.size](Result<Buffer> bytes) {
     if (!bytes.ok() || bytes->size() != length) {
       source_ = Source::kIndex;
       return start_step();
     }
-    context_.run_index_job(
-        kMaintenanceQueue,
-        [this, window = SegmentWindow{name, size, offset_, std::move(*bytes)},
-         table_groups = groups_.get_table_groups()] {
-          return find_bodies_in_window(*context_.index, window, table_groups);
-        },
-        [=, this](Result<WindowBodies> found) {
-          if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
-          schedule_step(start_time, found->next_offset - offset_, rate);
-          offset_ = found->next_offset;
-          min_length_ = found->next_length;
-          is_complete_ = offset_ >= end_offset;
-          move_bodies(std::move(found->bodies));
-        });
+    window_parts_.push_back(std::move(*bytes));
+    window_length_ += length;
+    if (window_length_ < min_length_) return move_bodies({});
+    search_window(name, size, end_offset);
   };
-  context_.disk.read(segment.file_name, offset_, length, on_read);
+  context_.disk.read(segment.file_name, read_offset, length, on_read);
+}
+
+void CompactionPass::search_window(SegmentName name, uint64_t segment_size, uint64_t end_offset) {
+  context_.run_index_job(
+      kMaintenanceQueue,
+      [=, this, offset = offset_, parts = std::exchange(window_parts_, {}),
+       table_groups = groups_.get_table_groups()] {
+        return find_bodies_in_window(*context_.index,
+                                     {name, segment_size, offset, join_parts(parts)}, table_groups);
+      },
+      [this, end_offset](Result<WindowBodies> found) {
+        if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
+        offset_ = found->next_offset;
+        min_length_ = found->next_length;
+        window_length_ = found->remainder.size();
+        if (window_length_ != 0) window_parts_.push_back(std::move(found->remainder));
+        is_complete_ = offset_ >= end_offset;
+        move_bodies(std::move(found->bodies));
+      });
 }
 
 void CompactionPass::scan_index() {
@@ -150,12 +173,22 @@ void CompactionPass::scan_index() {
 }
 
 void CompactionPass::move_bodies(std::vector<LiveBody> bodies) {
-  running_move_count_ = bodies.size() + 1;
+  std::ranges::move(bodies, std::back_inserter(queued_bodies_));
+  move_queued_bodies();
+}
+
+void CompactionPass::move_queued_bodies() {
+  const uint64_t step_bytes = get_step_bytes(listener_.get_rate());
+  running_move_count_ = 1;
   const auto copy_body = [this](const BodyReference& reference, Buffer bytes) {
     copies_.write_copy(reference, std::move(bytes), [this] { finish_move(); });
   };
-  for (LiveBody& body : bodies) {
+  for (uint64_t byte_count = 0; !queued_bodies_.empty() && byte_count < step_bytes;
+       queued_bodies_.pop_front()) {
+    LiveBody& body = queued_bodies_.front();
     const BodyReference& reference = body.reference;
+    byte_count += reference.object.size();
+    ++running_move_count_;
     if (!body.bytes.empty()) {
       copy_body(reference, std::move(body.bytes));
       continue;
@@ -175,7 +208,7 @@ void CompactionPass::move_bodies(std::vector<LiveBody> bodies) {
 void CompactionPass::finish_move() {
   if (--running_move_count_ != 0) return;
   const Duration delay = next_step_time_ - context_.runtime.get_time();
-  if (delay <= Duration::zero()) return start_step();
+  if (delay <= Duration::zero() || !queued_bodies_.empty()) return start_step();
   context_.runtime.start_timer(delay, [this] { start_step(); });
 }
 

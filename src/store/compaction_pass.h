@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <string>
 #include <vector>
@@ -50,8 +51,10 @@ class CompactionPass {
   void schedule_step(TimePoint start_time, uint64_t bytes, double rate);
   void take_cached_bodies();
   void read_window(const Segment& segment);
+  void search_window(SegmentName name, uint64_t segment_size, uint64_t end_offset);
   void scan_index();
   void move_bodies(std::vector<LiveBody> bodies);
+  void move_queued_bodies();
   void finish_move();
 
   StoreContext& context_;
@@ -65,6 +68,9 @@ class CompactionPass {
   uint64_t table_change_count_ = 0;
   uint64_t offset_ = 0;
   uint64_t min_length_ = 0;
+  std::vector<Buffer> window_parts_;  // The bytes from offset_ on that have been read.
+  uint64_t window_length_ = 0;
+  std::deque<LiveBody> queued_bodies_;  // Found, and waiting for a step.
   std::string row_key_;
   TimePoint next_step_time_;
   size_t running_move_count_ = 0;

@@ -34,6 +34,7 @@ WindowBodies list_bodies(const SegmentWindow& window) {
     }
     found.next_offset = frame_end;
   }
+  found.remainder = window.bytes.slice(found.next_offset - window.offset);
   return found;
 }
 

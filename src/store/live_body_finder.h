@@ -28,6 +28,7 @@ struct WindowBodies {
   std::vector<LiveBody> bodies;
   uint64_t next_offset = 0;
   uint64_t next_length = 0;  // The next window must be at least this long.
+  Buffer remainder;          // The window's bytes from next_offset on.
 };
 
 // Looks up the bodies of the frames that lie wholly within `window`.

@@ -395,6 +395,28 @@ TEST_F(StoreTest, CompactionObeysItsRate) {
   EXPECT_LT(disk.get_read_bytes() - read_bytes, 3 << 20);
 }
 
+TEST_F(StoreTest, CompactionReadsALongFrameOnceAndInSmallSteps) {
+  settings.min_segment_bytes = settings.max_segment_bytes = 4 << 20;
+  settings.cache_bytes = 0;
+  std::vector<proto::LogEntry> entries;
+  for (int index = 0; index < 24; ++index) {
+    entries.push_back(put_object(kGroup, std::to_string(index), 1'000'000));
+  }
+  world.run_for(20s);  // The rate may rise only while clients write.
+  store->set_compaction_rate(4 << 20);
+  for (int index = 0; index < 24; index += 2) delete_object(std::to_string(index));
+  const uint64_t start_read_bytes = disk.get_read_bytes();
+  while (get_metric("store_compacted_bytes_total") < 2'000'000) {
+    const uint64_t read_bytes = disk.get_read_bytes();
+    world.run_for(5ms);
+    ASSERT_LE(disk.get_read_bytes() - read_bytes, (128 << 10) + kDiskBlockBytes);
+    ASSERT_LT(world.get_time(), 60s);
+  }
+  EXPECT_LT(disk.get_read_bytes() - start_read_bytes, 5 << 20);
+  world.run_for(60s);
+  for (size_t index = 1; index < entries.size(); index += 2) expect_body(entries[index]);
+}
+
 TEST_F(StoreTest, FullStoreRestartsDeletesAndAcceptsPutsAgain) {
   settings.capacity_bytes = 2 << 20;
   int count = fill_store();
