@@ -19,6 +19,9 @@ constexpr uint32_t kFutilePauseTicks = 1200;
 constexpr double kMinRateBytesPerSecond = 1 << 20;
 constexpr double kSinglePassRate = 128 << 20;
 constexpr double kUnlimitedRate = 1e12;
+// Compaction at this multiple of the clients' write rate keeps up with them.
+constexpr double kMaxWriteRateFactor = 5;
+constexpr double kCatchUpSeconds = 10;
 // Ratios of the garbage to its allowance.
 constexpr double kRampRatio = 1.02;
 constexpr double kBehindRatio = 1.1;
@@ -92,13 +95,18 @@ bool Compactor::is_behind() const {
 }
 
 // From kRampRatio on, the rate doubles for each 2% more garbage, so it settles at the lowest one
-// that keeps up with the writes.
+// that keeps up with the writes. It is never far above what the writes and the excess garbage
+// need, because a burst at the set rate would saturate a small host.
 double Compactor::get_rate() const {
   if (is_urgent()) return kUnlimitedRate;
-  const double doubling_count = std::clamp((get_garbage_ratio() - kRampRatio) / 0.02, 0.0, 20.0);
+  const double ratio = get_garbage_ratio();
+  const double doubling_count = std::clamp((ratio - kRampRatio) / 0.02, 0.0, 20.0);
   const double rate = std::max(static_cast<double>(rate_bytes_per_s_), kMinRateBytesPerSecond);
-
-  return std::max(rate, std::min(rate * std::exp2(doubling_count), 5 * client_bytes_per_s_));
+  const double write_rate = kMaxWriteRateFactor * client_bytes_per_s_;
+  const double excess_bytes =
+      static_cast<double>(pool_.get_garbage_bytes()) * (1 - (1 / std::max(ratio, 1.0)));
+  return std::clamp(write_rate + (excess_bytes / kCatchUpSeconds), kMinRateBytesPerSecond,
+                    std::clamp(write_rate, rate, rate * std::exp2(doubling_count)));
 }
 
 uint64_t Compactor::get_reserved_bytes() const {

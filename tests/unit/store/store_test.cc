@@ -417,6 +417,25 @@ TEST_F(StoreTest, CompactionReadsALongFrameOnceAndInSmallSteps) {
   for (size_t index = 1; index < entries.size(); index += 2) expect_body(entries[index]);
 }
 
+TEST_F(StoreTest, CompactionOfSlowWritesHasNoBursts) {
+  settings = {};
+  restart();
+  store->set_compaction_rate(256 << 20);
+  uint64_t most_written_bytes = 0;
+  for (int second = 0; second < 300; ++second) {
+    const uint64_t written_bytes = get_metric("store_compacted_bytes_total");
+    for (int index = 0; index < 100; ++index) {
+      put_object(kGroup, std::to_string(second * 100 + index), 5000);
+      world.run_for(10ms);
+    }
+    most_written_bytes = std::max<uint64_t>(
+        most_written_bytes, get_metric("store_compacted_bytes_total") - written_bytes);
+  }
+  EXPECT_GT(most_written_bytes, 0);
+  EXPECT_LT(most_written_bytes, 4 << 20);
+  EXPECT_LT(get_metric("store_segment_bytes"), 1.6 * get_metric("store_live_bytes"));
+}
+
 TEST_F(StoreTest, FullStoreRestartsDeletesAndAcceptsPutsAgain) {
   settings.capacity_bytes = 2 << 20;
   int count = fill_store();
