@@ -90,13 +90,17 @@ No request was sent to Amazon's S3, so its undocumented behaviour is not compare
 | A figure passed unmeasured | NaN met every limit, and a window without requests had a p99 of 0. | None |
 | Valid requests refused | Version 4 with `Date` in place of `x-amz-date`. | `test_signature_version_4_with_a_date_header` |
 | A condition ignored | Weak ETags in `If-None-Match`, and HTTP's two obsolete date formats. | `test_conditional_reads`, `TextTest` |
-| A malformed response | DeleteObjects repeated bytes that are not UTF-8. | `test_bad_xml_is_refused` |
+| A malformed response | DeleteObjects, a listing's `start-after` and `Host` repeated bytes that are not UTF-8. | `test_bad_xml_is_refused`, `test_listing_repeats_only_utf8` |
+| A slow checkpoint | Pacing the zero fill of segments also paced the monitors' log file, by 16 pauses of 8 ms. Found by reading. | None |
 | TLS misused | An idle connection ended without close_notify. OpenSSL was called again after a fatal error (no test). | `test_deployed_gateway.py` |
 | A crash | A closed or full standard error aborted the command. A closed descriptor's number went to the next one opened. | `test_command_line.py` |
 | An override ignored | `log_level`, the only live setting of a gateway, did not reach it. | `test_log_level_changes_without_a_restart` |
 
 Every sampled history from before `2a713d3`, those of the first two 600-host runs included, says little about
 stale reads that lasted under a second. Full histories, the audit and the simulator were not affected.
+
+The review's own UTF-8 check broke `s3_xml_fuzzer`, because it landed after only the gateway's tests
+had run. The fuzzer now requires the refusal, and a round trip for all valid text.
 
 ### Checks that found nothing
 
@@ -106,7 +110,9 @@ stale reads that lasted under a second. Full histories, the audit and the simula
 | A hot key through planned changes | The slowest GET took 136 ms in a rolling restart and 149 ms in growth, because a handover waits for the key leases. One run on a busy machine. |
 | A monitor's checkpoint, 120,000 groups | 31 to 36 ms, 11 ms of it on the event loop, in three starts. The election timeout is 500 ms, so it stays synchronous. An attempt to fill the log with commands reached no checkpoint in 50 s. |
 | systemd units | `systemd-analyze verify` passes. On a bare Debian 12 their command lines ran as `picket`, with the units' mounts, umask and capabilities rebuilt by hand: io_uring, the markers across a restart and port 443 work. They did not run under systemd itself. |
-| Placement in `src/map` | Read only |
+| The README, at `9c96fe1` | On a bare Debian 12, a user who is not root ran `make run` in a clone of a `file://` URL, then the README's commands from the tarball and from the `.deb`. |
+| `make test` on two cores, at `e72db33` | Passed: 14 minutes of ctest, 13 of pytest, and most of the rest in clang-tidy. |
+| Placement in `src/map`; compaction from the cache, and into copy segments | Read only |
 
 ### Replaced tests and metrics
 
