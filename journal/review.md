@@ -41,7 +41,6 @@ words in comments are replaced. The remaining duplicates are nearly all alike on
   scrub. Scrub counts a replica as repaired when it has asked for the rebuild.
 - Accepting a loss chooses among returned disks by the node's object count, not by the newest log.
   The other copies are then erased.
-- `make_monitor_endpoint` is written twice.
 
 ### Changes to the fault tests
 
