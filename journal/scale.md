@@ -54,8 +54,9 @@ out the worst. Bare p99 under load was then 7 to 8 ms.
 ## 600 nodes, run 1
 
 The cold start was uneventful: 40,000 clean groups after 6 s, and no node marked down. One load host
-never got its links and was left out. Connecting to 600 nodes took the clients 13 s, the full timeout
-of their warm-up, so they missed the start of the listing stage. Which node did not answer was not found.
+never got its links and was left out. The clients missed the start of the listing stage, and we first
+blamed their warm-up for running into its 13 s timeout. That was a misreading. Their records show 3.3 to
+4.8 s on all 75 hosts: the command had arrived only 10 s before the start, and the stage needed 18.
 
 **The most popular key collapsed its group: 1.9 million requests failed.** Nothing smaller could show
 this, because the key's rate grows with the cluster while a node's capacity does not. The top key of
@@ -92,14 +93,101 @@ The collapse is gone, but the steady tail is not. The second key's replicas serv
 a second each, as spreading predicts. The top key's served 2,500 to 3,200, not the predicted 1,900: once
 they are more than 40 ms late, every read goes to all three again, and that keeps them late.
 
-Not tried:
+[relays.md](relays.md) has the solution. Nine nodes were also demoted in run 2, for stalls of their hosts:
+see [slow-disk-detection.md](slow-disk-detection.md).
 
-- No hedging of a hot key before its first resend. That should end this loop, but a read of it would
-  wait 250 ms when a replica is silent.
-- Letting a backup answer alone under a lease, which cuts each replica's share from a half to a third.
-- Leases in the clients. Only those remove the limit of one group's three cores.
-- Subtracting a node's own scheduling delay from its disk latencies. Nine nodes were demoted in run 2,
-  for real stalls of their hosts.
+**The worst group's 1.63 s** came from four stalls that began 1.24 s or later, at about the time of two
+of those demotions. A metric that ignores such stalls was considered. One could count only groups with a
+replica in the rack, or only a group's first write after the fault. At 0.6 writes a second and group,
+either still counts many unrelated stalls, and either is weaker. So the metric stayed, the analysis also
+prints it for writes sent before the detection, and the false demotions were fixed instead.
+
+## 40 nodes again
+
+**Where a request's CPU goes.** One more read costs a node's host about 250 µs: Picket 25, the tunnel 55,
+the kernel's threads under the tunnel 90, soft interrupts 25, and the rest steal time. It is three packets,
+since a connection with two requests a second cannot carry the client's acknowledgement on the next one.
+Above about 60% busy, a host's steal time rises with its own load, in stalls of 20 to 40 ms.
+
+| Idea | Result |
+| --- | --- |
+| Send heartbeats in four groups, not in one burst of 32 | GET p99 of the quietest load host was 6.4, 6.9 and 7.8 ms, against 6.7, 6.5 and 7.3. Dropped. |
+| Omit a heartbeat after a data message | Not built. Heartbeats are about 30% of a node's packets; this would save an estimated 4 points of 40. |
+| Pin the load generator to one core | Lower p99 in 7 of 12 adjacent pairs, by about 1 ms, but a worse p99.9 on one host. Dropped. |
+| Hedge at the 95th or 90th percentile, not the 98th | Reads above 10 ms, side by side: 0.47% and 0.43%, against 0.69%. The 90th costs 4% more packets, and became the default. |
+
+**Relays** (`b83607e`, 150 clients, 17 s for each row). Other keys had a GET p99 of 10 to 12 ms here, because
+four of the load hosts were noisy.
+
+| Reads, writes a second | The key's GET p50, p99, p99.9 | Above 10 ms | Its PUT p99 | Primary busy | Relays, and their reads a second with the usual 300 |
+| --- | --- | --- | --- | --- | --- |
+| 800, 5 | 3.0, 11, 18 | 1.7% | 27 | 39% | 4 at 510 |
+| 1,600, 11 | 3.1, 14, 22 | 4.2% | 23 | 42% | 7 at 530 |
+| 3,200, 22 | 3.3, 31, 60 and 3.3, 20, 44 | 9.8%, 9.0% | 38, 34 | 50% | 10 at 650 |
+| 6,400, 44 | 4.9, 38, 61 | 25% | 45 | 62% | 12 or more at 980 |
+
+Two runs each of `relay_reads_per_s` and `relay_reads_per_write` at 250/16, 400/24 and 150/10 left 10 to 13%,
+11 to 15% and 8 to 10% of the key's reads above 10 ms. The other keys' share moved from 0.9 to 6.8% between
+those runs, so that is noise, and the defaults stayed.
+
+## 600 nodes, runs 3 and 4
+
+Both used one cluster, on `69e6265`. The first preload failed on more than half of the load hosts,
+whose tunnels to three nodes were dead. Two recovered, and one host was replaced. Reads can go around
+such a link, but writes cannot.
+
+**Run 3 measured its own load hosts, and was stopped after three stages.** It used the 50 best of 90, on the
+guess that 8 cores could send 4,100 requests a second: they had sent 13,700 to 40 nodes. With 600 links
+they could not, although they were only 25% busy. GET p99 was 41, 44 and 23 ms, with no error. The same host
+had 6 ms in one stage and 60 or more in another. At 2,300 requests a second, they had measured 6 to 9 ms.
+
+Run 4 used 75 hosts, and lost its first listing stage to a late command, like run 1.
+
+| | Run 2 | Run 4 |
+| --- | --- | --- |
+| Steady GET p99, p99.9 | 54, 176 | 11 to 14, 34 to 46 |
+| Steady PUT p99, p99.9 | 21, 143 | 20 to 26, 53 to 66 |
+| Busiest node's host | 96% | 72 to 78% |
+| Silent rack: GET p99.9 | 156 | 41 to 48 |
+| Healthy nodes demoted | 9 | 0 |
+| Slowest listing | 1.12 s | 0.70 s |
+
+The listing code did not change. A page waits for every primary, and in run 2 one of them was saturated.
+
+The projection from 40 nodes was too good. There 1 to 2% of the top key's reads took over 20 ms; here 5 to 6%
+did, which alone is 0.1% of all reads. A write waits for the slowest of about ten relays, and the key's
+reads wait for the write. Not tried: choosing relays by how fast they release their leases.
+
+**Compaction ran in bursts.** At 40 writes a second, each write is padded to a block, so an append-only
+workload still produces garbage. Most nodes copied 10 to 30 MiB in each stage, at the 256 MiB/s that applied
+whenever no recovery was running. The shorter runs had hardly reached that state.
+
+| Rate of compaction | Most bytes copied in one second, `CompactionOfSlowWritesHasNoBursts` |
+| --- | --- |
+| Twice the write rate, doubled for each 2% of excess garbage | 7.2 MB. What a pass has copied counts as garbage until it ends. |
+| Five times the write rate, doubled by the excess at the pass's start | 22 MB. In a small store, one segment is 30% of the allowance. |
+| Five times the write rate, plus the excess over 10 s (chosen) | 2.5 MB |
+
+We took these bursts for the cause of the PUT tail, and the commit message says so. The evidence is
+weaker than that. Compaction was running in the first stage too, whose PUT p99 was 19 ms, and on 40 nodes
+the change gains little. Alternating runs of 60 s, with a restart before each:
+
+| PUT p99, p99.9 (ms) | First | Second | Third |
+| --- | --- | --- | --- |
+| Before (`69e6265`) | 13.6, 30 (hardly compacting) | 15.4, 35 | 17.4, 41 |
+| After (`ebf7a3e`, which also has smaller steps) | 13.3, 29 | 15.1, 39 | 15.9, 31 |
+
+A steady stage with this change was started on the 600 hosts, but they were released by mistake before it
+ran, and the budget did not allow another cluster. So it is not known how much of the PUT miss it removes.
+
+## Re-copying on one-core hosts
+
+An unthrottled recovery is bound by the core: 13.1 MiB/s per node, with 13% of all CPU spent on clearing
+pages for the page cache and the object cache. Reading past both caches was among the changes that raised it
+to 15.3, and with it the target. Under load the steered rate stays near its floor, because steal time alone
+makes many of its windows late. It copied 1.6 MiB/s at `b444f60`, where 11 groups were still not clean after
+142 s, and 1.3 at `ebf7a3e`. A fixed 8 MiB/s showed that a bolder controller would not pass either: it
+copied 3.7 MiB/s, and doubled PUT p99.
 
 ## Random faults on 15 nodes
 

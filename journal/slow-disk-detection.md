@@ -49,3 +49,22 @@ which also cost 12 epochs. A rule such as "two late syncs in 10 s" has a fixed f
 disk, so its errors grow with the cluster. The required count now rises with the share `p` of other disks
 that had an outlier in the window: it is the smallest `k` with `nodes * p^k <= 0.1`. On a quiet cluster
 nothing changes.
+
+## A stalled process looks like a slow disk
+
+On 600 one-core hosts, nine healthy nodes were demoted. Three of them had 14 to 44% of steal time, and
+three were saturated by a hot key. An operation's latency ends when the loop sees its completion, so it
+includes every wait for the core.
+
+| Option | Verdict |
+| --- | --- |
+| Steal time or pressure figures from `/proc` | Not built. They are Linux-only inputs that the simulator lacks, and each covers only one kind of stall. |
+| The lateness of the node's 50 ms tick | Not built. It misses most of a 30 ms stall. |
+| A 2 ms timer while an operation is unfinished; its lateness is subtracted | Chosen. It first fires after 5 ms, so a healthy disk rarely causes a wake-up. |
+
+On 40 real hosts, through preloads and four times the peak, 3,912 operations took over 40 ms, and the
+longest 303 ms. Without the stalls, the longest was 30 ms. A disk capped at 20 operations a second kept
+95 to 99% of its latency, and was demoted in 3.3 s. With 1% of syncs 300 ms late, demotion on one machine
+took 4.7, 3.4 and 4.9 s. The next run on 600 hosts demoted no healthy node.
+
+The price is that a slow disk on a starved host looks faster than it is, by the share of the stalls.
