@@ -70,6 +70,23 @@ access. The kernel invalidates cached pages after a direct write, and a test che
 a scrub can be answered from memory for a recently read body, and a buffered read can block briefly
 on an extent lookup.
 
+## Replay on a shared disk
+
+Six nodes that replayed their logs raised the other nodes' PUT p99 to between 10 and 32 ms. On an idle VM,
+`fio` showed why: this disk serves all requests from one queue at about 2.1 GB/s, and replay read a whole
+segment with one call.
+
+| Beside 3,200 synced 8 KiB writes a second | Their p99, ms | The readers' MiB/s |
+| --- | --- | --- |
+| Nothing | 0.5 | |
+| Six readers of 8 MiB | 51 | 2,210 |
+| Six of 256 KiB | 3.0 | 2,096 |
+| Six of 64 KiB | 1.1 | 1,642 |
+
+Replay now reads 128 KiB at a time. The scenario's PUT p99 fell from 32 to 5.6 ms, and a store with 12.5
+million objects still opens in 2.4 s. Checkpoints by time were not built: each flush brings the next
+rewrite of the index closer, which would cost a quiet node more I/O than its clients cause.
+
 ## Power loss in tests
 
 The first plan was an undo log, so that a simulated power loss could take unsynced writes back. It

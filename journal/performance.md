@@ -36,7 +36,10 @@ final runs follow other cases on the same cluster. Neither effect was measured s
 | A hash of the keys of a group's unapplied entries, so that most requests skip searching them | The search took 4.4% of CPU behind a slow disk. The gain was not timed. |
 | Recycling more segments while the store is busy | See below |
 
-## 1 MiB objects: still a miss
+## 1 MiB objects: first attempts
+
+The diagnosis in this section was a guess, and mostly wrong. [compaction.md](compaction.md) has the trace
+and the fixes.
 
 | Quiet | Picket, ops/s | Ceph, ops/s | Share of what `fio` overwrites |
 | --- | --- | --- | --- |
@@ -55,8 +58,6 @@ system discards freed ones.
 | `store_burst_garbage_bytes` of 2 GB | About 2,480 ops/s, and nearly twice the space | No |
 | 8 concurrent writes | No gain | No |
 | Writes of 4 MiB | No gain | No |
-
-Not tried: separate segments for large bodies and for compaction's copies, so that fewer live bytes move.
 
 ## 1,000 nodes
 
@@ -79,4 +80,54 @@ measured in these runs, and 600 nodes were not run.
 On the busy machine, T13's ratio of p99 with and without compaction was 0.82 to 1.46 for reads, which
 looked like a pass. The other load had raised both sides to 11 ms or more. On the quiet machine the
 read p99 is 2.0 to 4.7 ms without compaction and 4.1 to 6.3 ms with it, and three pairs of four
-miss 1.5×. Smaller reads and writes in compaction are the next thing to try.
+miss 1.5×. The main cause was in the next section, not in the disk.
+
+## Scheduling
+
+In a trace of one store on an idle 32-core VM, iterations of the loop took 3 to 6 ms exactly while an
+index batch or a flush ran. The reading is that the kernel wakes a thread on its waker's core, and one of
+the two then waits for the 4 ms tick; the hints below bear that out. `store_benchmark` at 5,000 ops/s
+with compaction, one run each:
+
+| Background threads | Slice of the loop and its I/O threads | Read p99, p99.9 ms | Write p99 ms |
+| --- | --- | --- | --- |
+| Default | default | 3.9, 6.5 | 5.3 |
+| `SCHED_BATCH` | default | 3.6, 9.1 | 3.5 |
+| `SCHED_BATCH`, nice 10 | default | 4.8, 9.5 | 3.9 |
+| `SCHED_BATCH` (chosen) | 100 µs | 0.9, 1.5 | 1.6 |
+| `SCHED_BATCH`, nice 10 | 100 µs | 1.7, 2.9 | 2.7 |
+| `SCHED_IDLE` | default | 1.2, 4.1 | 2.7 |
+
+`SCHED_IDLE` was rejected also because any other busy program would starve the index.
+
+In the open loop at 205,000 ops/s, the slowest puts waited for synced writes (p99 about 6 ms, on an
+uncontended disk 0.5) and for stalled iterations. The PUT p99 was 9.7 to 11 ms before `b8b25de`, and in
+three interleaved runs after it:
+
+| | PUT p99 ms | Synced write p99 ms | CPU µs/op |
+| --- | --- | --- | --- |
+| Batch threads, default slice | 6.3, 5.1, 5.3 | 5.0, 4.5, 4.6 | 32.3 |
+| And a 100 µs slice (chosen) | 5.8, 5.0, 4.6 | 4.0, 3.6, 3.4 | 32.2 |
+| And `disk_use_io_uring = false` | 4.6, 5.1, 5.8 | 3.3, 3.3, 3.8 | 33.9 |
+
+The fall from 10 to 5 ms is not attributed cleanly: batch threads, copy segments and the paced zero fill
+arrived together, on another VM. One attempt to separate them was spoiled by the host, which withheld
+CPU time (p99s of 6 to 40 ms in every variant).
+
+With io_uring, a lone store's loop was on the core that takes the disk's interrupts in 27 of 34 samples,
+and its write p99 for each second was 1.1 to 3.9 ms. With the thread pool it was never there, and the
+p99 was 0.8 to 1.5 ms. Threads for writes and io_uring for reads is the next thing to try.
+
+## CPU
+
+Zipf mix, CPU µs/op in three interleaved runs at `69e6265`:
+
+| | Runs | Kept |
+| --- | --- | --- |
+| As it is | 16.1, 14.8, 15.5 | |
+| Transparent huge pages for the heap | 16.4, 15.6, 15.6 | No |
+| A memtable of 4 MiB instead of 32 | 15.0, 15.8, 14.6 | No: within the noise, for eight times the flushes |
+
+The profile is flat, and its top functions are the first to touch a cache entry or a fresh allocation, so
+the guess was that TLB misses matter. They do not, at least in this VM. A build with `-flto` did not
+link, and was not pursued.

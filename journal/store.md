@@ -79,5 +79,4 @@ bodies.
   would also stall them after every large delete or group move, when space is plentiful.
 - A small store that is busy may hold 512 MiB of garbage. With 200 MB of live data and 47,000
   writes/s it then moved 2 MiB for 938 MiB written, because segments died first (measured with 1 GiB).
-- Not tried: a separate head for copies, and choosing segments by age as well. Both should cut the
-  bytes moved under skewed writes.
+- Later changes are in [compaction.md](compaction.md).
