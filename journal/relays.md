@@ -67,3 +67,8 @@ without recent writes would have passed a workload without those writes. The wor
 Half of the random seeds give their hot keys relays. Each of the eight rules has a weakened form: random
 seeds detect three within 34 seeds, and scripted scenarios the other five. The exhaustive model has no
 relays.
+
+[scale.md](scale.md) has their effect on real hosts, and the other settings that were tried. The key's
+remaining tail is the reads that wait at a relay during a write, about a quarter of the time. Replicating
+to one backup while the leases are revoked would shorten that wait by about a third. It was not built,
+because every path that sends an entry would have to hold it back from the other backup.
