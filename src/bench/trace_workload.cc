@@ -1,6 +1,5 @@
 // Replays preload.csv and trace.csv. The clients take the rows in turn.
 #include <fmt/format.h>
-#include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
@@ -11,6 +10,7 @@
 #include <unordered_set>
 
 #include "base/types.h"
+#include "base/utf8.h"
 #include "bench/csv_table.h"
 #include "bench/files.h"
 #include "bench/workload.h"
@@ -53,7 +53,7 @@ Status parse_size(std::string_view text, uint64_t minimum, uint64_t maximum, uin
 // Fills in the key, size and offset that `request.kind` needs.
 Status parse_key_and_size(std::string key, std::string_view size, Request& request) {
   if ((key.empty() && request.kind != RequestKind::kList) || key.size() > kMaxKeyBytes ||
-      !google::protobuf::internal::IsStructurallyValidUTF8(key)) {
+      !is_valid_utf8(key)) {
     return make_field_error("key", key, fmt::format("1 to {} bytes of UTF-8", kMaxKeyBytes));
   }
   request.key = std::move(key);
