@@ -197,3 +197,11 @@ was on neither side of the rack partitions, so it reached deposed primaries as w
 
 One host happened to be destroyed during a power loss of all nodes. Requests failed for 72 s, until
 its empty replacement had booted. That is the price of S15, and an operator should expect it.
+
+## 1,000 nodes on the final code
+
+On a host with steal time, one run of each: `412c1e9` had an idle CPU of 2.0% and a steady GET p99 of
+38 ms, and `e72db33`, from before the relays, 1.82% and 33 ms. Both are far above the 1.39% and 3.4 ms
+that `636ab4b` had on a quiet host, so most of the rise is the host's. Two runs of `0184371` on a quiet
+one gave 1.54% and 1.35%. A late write stall appeared in one of those two, and in the run of `e72db33`
+(the worst group at 8.2 s). It was not traced; the disk that 1,000 nodes share is the first suspect.

@@ -1,5 +1,7 @@
 """Drives a local cluster through the `picket` command, as a user would."""
 
+import fcntl
+import functools
 import json
 import os
 import random
@@ -7,6 +9,7 @@ import re
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -49,11 +52,20 @@ def wait_until(get_result, description):
     return result
 
 
+@functools.cache
+def open_port_locks():
+    return open(Path(tempfile.gettempdir()) / f"picket-test-ports-{os.getuid()}.lock", "a")
+
+
 def find_free_ports(count):
-    """Returns the first of `count` consecutive free ports, below the ephemeral range."""
+    """Returns the first of `count` consecutive free ports, below the ephemeral range.
+
+    A byte-range lock keeps parallel test processes from choosing them before a server binds them.
+    """
     while True:
         first_port = random.SystemRandom().randrange(20000, 32000)
         try:
+            fcntl.lockf(open_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, count, first_port)
             for port in range(first_port, first_port + count):
                 with socket.socket() as probe:
                     probe.bind(("127.0.0.1", port))
