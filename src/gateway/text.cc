@@ -59,6 +59,13 @@ void write_digits(std::string& text, size_t offset, size_t digit_count, uint64_t
   }
 }
 
+// Writes the year, month and day at the start of `text`.
+void write_date(std::string& text, const CivilTime& time, size_t separator_length) {
+  write_digits(text, 0, 4, int{time.date.year()});
+  write_digits(text, 4 + separator_length, 2, unsigned{time.date.month()});
+  write_digits(text, 6 + (2 * separator_length), 2, unsigned{time.date.day()});
+}
+
 void write_clock(std::string& text, size_t offset, const CivilTime& time, size_t stride = 3) {
   write_digits(text, offset, 2, time.clock.hours().count());
   write_digits(text, offset + stride, 2, time.clock.minutes().count());
@@ -199,9 +206,7 @@ std::string format_http_time(WallTime time) {
 std::string format_iso_time(WallTime time) {
   const CivilTime civil(time);
   std::string text = "0000-00-00T00:00:00.000Z";
-  write_digits(text, 0, 4, int{civil.date.year()});
-  write_digits(text, 5, 2, unsigned{civil.date.month()});
-  write_digits(text, 8, 2, unsigned{civil.date.day()});
+  write_date(text, civil, 1);
   write_clock(text, 11, civil);
   return text;
 }
@@ -209,9 +214,7 @@ std::string format_iso_time(WallTime time) {
 std::string format_compact_time(WallTime time) {
   const CivilTime civil(time);
   std::string text = "00000000T000000Z";
-  write_digits(text, 0, 4, int{civil.date.year()});
-  write_digits(text, 4, 2, unsigned{civil.date.month()});
-  write_digits(text, 6, 2, unsigned{civil.date.day()});
+  write_date(text, civil, 0);
   write_clock(text, 9, civil, 2);
   return text;
 }

@@ -12,6 +12,7 @@ struct LeaseCall {
   ReplicaContext& context;
   const RelayPlanner& planner;
   GroupId group{};
+  uint64_t key_hash = 0;
   Epoch interval_epoch{};
   KeyLeases::Holder holder;
   TimePoint arrival_stamp;
@@ -34,7 +35,7 @@ void send_reply(const LeaseCall& call, const KeyState& state, Duration lease) {
   if (!is_answer) return;
   *reply.mutable_object() = *state.record;
   reply.set_lease_ns(lease.count());
-  for (const NodeId relay : call.planner.get_relays(get_placement_hash(call.request.key()))) {
+  for (const NodeId relay : call.planner.get_relays(call.key_hash)) {
     reply.add_relays(to_number(relay));
   }
 }
@@ -42,7 +43,7 @@ void send_reply(const LeaseCall& call, const KeyState& state, Duration lease) {
 void grant_lease(const std::shared_ptr<LeaseCall>& call, const Group& group) {
   const std::string& key = call->request.key();
   if (!group.get_primary()->is_active()) return send_reply(*call, {}, {});
-  const bool is_hot = !call->planner.get_relays(get_placement_hash(key)).empty();
+  const bool is_hot = !call->planner.get_relays(call->key_hash).empty();
   const Duration lease =
       is_hot ? group.get_primary()->get_key_leases().grant_lease(key, call->holder) : Duration();
   const Replica& replica = group.get_replica();
@@ -58,9 +59,11 @@ void serve_key_lease_request(ReplicaContext& context, HostedGroups& groups, Rela
   const proto::KeyLeaseRequest& request = message.key_lease_request();
   const GroupId id{message.group()};
   const std::string& key = request.key();
-  if (!is_valid_storage_key(key) || context.map.find_group(get_placement_hash(key)) != id) return;
+  if (!is_valid_storage_key(key)) return;
+  const uint64_t key_hash = get_placement_hash(key);
+  if (context.map.find_group(key_hash) != id) return;
   const auto call =
-      std::make_shared<LeaseCall>(context, planner, id, Epoch{message.interval_epoch()},
+      std::make_shared<LeaseCall>(context, planner, id, key_hash, Epoch{message.interval_epoch()},
                                   KeyLeases::Holder{relay, context.map.get_node(relay).boot_id,
                                                     TimePoint(Duration(request.stamp_ns()))},
                                   context.leases.make_stamp(context.runtime.get_time()), request);
@@ -68,7 +71,7 @@ void serve_key_lease_request(ReplicaContext& context, HostedGroups& groups, Rela
   if (primary == nullptr || call->interval_epoch != context.map.get_group(id).interval_epoch) {
     return send_reply(*call, {}, {});
   }
-  planner.add_reads(get_placement_hash(key), request.read_count());
+  planner.add_reads(key_hash, request.read_count());
   if (!request.holds_lease()) primary->get_key_leases().release_lease(key, call->holder);
   const Group& group = *groups.find_group(id);
   primary->get_key_leases().wait_for_revocation(key, [call, primary, &group](bool is_current) {
