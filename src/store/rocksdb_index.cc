@@ -149,6 +149,9 @@ class RocksDbReader final : public IndexReader {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot_;
     options.iterate_upper_bound = &upper_bound;
+    // The index has no range deletions. While it looks for them, RocksDB 7.7 to 8.5 ends a level
+    // with an OK status if the first block of its next table is unreadable (pull request 11782).
+    options.ignore_range_deletions = true;
     const std::unique_ptr<rocksdb::Iterator> rows(database_.NewIterator(options));
     for (rows->Seek(begin); rows->Valid(); rows->Next()) {
       if (!visit(rows->key().ToStringView(), rows->value().ToStringView())) break;
