@@ -9,7 +9,7 @@ namespace picket {
 
 inline constexpr uint32_t kFirstFeatureVersion = 1;
 // The newest feature version that this build implements.
-inline constexpr uint32_t kFeatureVersion = 2;
+inline constexpr uint32_t kFeatureVersion = 3;
 
 // A build with the first feature version does not set the field in its messages.
 constexpr uint32_t decode_feature_version(uint32_t field) {
