@@ -43,3 +43,36 @@ primary's clock in each request record. Both need new persistent state in snapsh
 A client and its node that are both frozen; and a primary and a backup that are both frozen, where a delete from a
 new connection carries no evidence at all. A large correction caused by one peer's delayed first message leaves the other peers' offsets behind,
 and they catch up at 2.5% of the elapsed time; a stop in that window is underestimated for write deadlines only.
+
+## The second round of holes
+
+Reading the code found five more executions, each with one frozen host at a time. All are scenarios now.
+
+**At most once needs no clock.** A frozen client applied a put twice when its samples of the backups were 30 minutes
+old, because their drift margin hid the stop. And when every node restarted, no node could show a stop, so no put in
+progress was resent. The prototype resampled the backups every 30 s, and the design suggested a monitor as one more
+witness. Both would have grown a mechanism that had failed twice. Options for a logical replacement:
+
+| Option | Why not |
+| --- | --- |
+| The map epoch as the counter | Request ids could not expire while the monitors have no quorum. |
+| A position in the group's log | A client has none for most of 40,000 groups, so each write would need a round trip. |
+| A watermark for each client | Unbounded state in every group. |
+| **An origin (interval, primary's clock), and a bound in each record** | Chosen. One integer in each entry and request row. |
+
+The clock in an origin only orders values: a wrong one can cause a refusal, never a second application. The bound
+travels in the records, so neither snapshots nor the store need a separate watermark; the table keeps its newest record
+instead. A record goes only when its successor is 35 s old. Without that rule, the first write after a failover of an idle
+group would have made the table refuse the other pending ones. The client lost `NodeClocks`, its probes of
+the backups, and the wait of up to 20 ms before a first put.
+
+**The order of a timed-out put still needs clocks.** We tried on paper to refuse a write if its key has changed since the
+client's clock sample. That is safe without any clock, but a slow client starves on a key that others keep writing. So the peers' clocks stay, with two repairs:
+the echo gives a lower bound of each offset, and ending all deadlines covers the oldest sample that a client may use.
+
+**A client on the node's host** gets no lease. Virtual machines that were cloned while running share a boot id; they then
+count as one host, which is the behaviour of 0.2.0.
+
+**A client's stop hid a later, shorter stop of its primary,** for as long as it sent that node nothing in between. The node
+sees the difference of the two stops as a late request, so a request that seems more than 250 ms late now takes a quorum.
+Two stops of nearly equal length still cancel. No rule can see that without a message in between.

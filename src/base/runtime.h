@@ -84,6 +84,8 @@ class Runtime {
 
   // Reads CLOCK_BOOTTIME. It is never cached: leases depend on that.
   virtual TimePoint get_time() = 0;
+  // Equal in all processes of one running kernel, whose clocks therefore stop together. Never 0.
+  [[nodiscard]] virtual uint32_t get_host_id() const = 0;
   // For display only.
   virtual std::chrono::system_clock::time_point get_wall_time() = 0;
   virtual uint64_t get_random() = 0;

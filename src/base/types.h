@@ -50,5 +50,7 @@ inline constexpr Duration kMaxRequestTimeout = std::chrono::seconds(30);
 // Leases and deadlines are safe while the rates of any two monotonic clocks differ by at most 2%.
 // Returns the margin that covers that difference over `duration`.
 constexpr Duration get_drift_margin(Duration duration) { return duration / 40; }
+// No write deadline is further than this after the clock sample from which it was computed.
+inline constexpr Duration kMaxClockSampleSpan = std::chrono::minutes(10);
 
 }  // namespace picket

@@ -6,6 +6,7 @@ void RequestTable::add_entry(const proto::LogEntry& entry, TimePoint now) {
   if (entry.type() == proto::ENTRY_NO_OP) return;
   add_record({{entry.client_id(), entry.request_sequence()},
               {get_version(entry.object()), entry.type() == proto::ENTRY_CONDITION_FAILED},
+              entry.origin_bound_ns(),
               now});
 }
 
@@ -15,6 +16,7 @@ void RequestTable::reset(const std::vector<proto::RequestRecord>& records, TimeP
   for (const proto::RequestRecord& record : records) {
     add_record({{record.client_id(), record.request_sequence()},
                 {get_version(record), record.condition_failed()},
+                record.origin_bound_ns(),
                 now});
   }
 }
@@ -28,8 +30,8 @@ void RequestTable::remove_after(uint64_t sequence) {
 
 uint64_t RequestTable::expire_records(uint64_t applied_sequence, TimePoint now) {
   uint64_t removed_sequence = 0;
-  while (!records_.empty() && now - records_.front().time > kRetention &&
-         records_.front().result.version.sequence <= applied_sequence) {
+  while (records_.size() > 1 && now - records_[1].time > kRetention &&
+         records_[1].result.version.sequence <= applied_sequence) {
     removed_sequence = records_.front().result.version.sequence;
     if (is_indexed_) index_.erase(records_.front().id);
     records_.pop_front();
@@ -52,6 +54,12 @@ std::optional<WriteResult> RequestTable::find_result(RequestId id) const {
   return found->second;
 }
 
+bool RequestTable::may_have_expired(WriteOrigin origin) const {
+  if (records_.empty() || records_.front().origin_bound_ns == 0) return false;
+  return origin <=
+         WriteOrigin(records_.front().result.version.epoch, records_.front().origin_bound_ns);
+}
+
 std::vector<proto::RequestRecord> RequestTable::export_records(uint64_t last_sequence) const {
   std::vector<proto::RequestRecord> exported;
   for (const Record& record : records_) {
@@ -61,6 +69,7 @@ std::vector<proto::RequestRecord> RequestTable::export_records(uint64_t last_seq
     output.set_request_sequence(record.id.second);
     set_version(output, record.result.version);
     output.set_condition_failed(record.result.condition_failed);
+    output.set_origin_bound_ns(record.origin_bound_ns);
   }
   return exported;
 }

@@ -1,7 +1,10 @@
 // A group's request-id table (S6): the result of every recent write in the log, committed or not.
 //
-// A record is kept for longer than kMaxRequestTimeout from when this process first held it. That is
-// after the client began the request, so no attempt within its deadline can miss the record.
+// Records expire, so the table also knows which writes it may have forgotten. Every attempt of a
+// write carries the same origin, and each record bounds the origins of all earlier ones. A write
+// whose origin is after the oldest record's bound is therefore in the table, or was never logged.
+// That holds whatever any clock does. The retention only ensures that a write whose client runs
+// passes this test until its timeout.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -21,6 +24,9 @@ struct WriteResult {
   bool condition_failed = false;
 };
 
+// An interval, and a time on the deadline clock of its primary.
+using WriteOrigin = std::pair<Epoch, int64_t>;
+
 class RequestTable {
  public:
   using RequestId = std::pair<uint64_t, uint64_t>;  // Client id and request sequence.
@@ -30,12 +36,14 @@ class RequestTable {
   void add_entry(const proto::LogEntry& entry, TimePoint now);
   void reset(const std::vector<proto::RequestRecord>& records, TimePoint now);
   void remove_after(uint64_t sequence);
-  // Removes old records up to `applied_sequence`. Returns the highest sequence removed, or 0.
+  // Removes the records whose successor is old, and at most at `applied_sequence`. Returns the
+  // highest sequence removed, or 0.
   uint64_t expire_records(uint64_t applied_sequence, TimePoint now);
 
   // Only a primary looks records up, so only it pays for the hash index.
   void set_indexed(bool is_indexed);
   [[nodiscard]] std::optional<WriteResult> find_result(RequestId id) const;
+  [[nodiscard]] bool may_have_expired(WriteOrigin origin) const;
 
   [[nodiscard]] std::vector<proto::RequestRecord> export_records(uint64_t last_sequence) const;
   [[nodiscard]] size_t size() const { return records_.size(); }
@@ -44,6 +52,7 @@ class RequestTable {
   struct Record {
     RequestId id;
     WriteResult result;
+    int64_t origin_bound_ns = 0;
     TimePoint time;
   };
 

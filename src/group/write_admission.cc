@@ -13,7 +13,7 @@ constexpr uint64_t kGroupShareDivisor = 2;
 // Only the primary refuses for lack of space, since a backup cannot skip an entry.
 bool has_space(const Replica& replica, uint64_t size_bytes) {
   const Environment& environment = replica.get_environment();
-  return std::ranges::all_of(replica.get_record().members, [&](Member member) {
+  return std::ranges::all_of(list_voters(replica.get_record()), [&](Member member) {
     return !environment.is_up(member) ||
            environment.gauges.get_available_bytes(member.node) > size_bytes;
   });
@@ -34,6 +34,17 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
         deadline > deadline_clock + kMaxRequestTimeout) {
       return proto::REPLY_DEADLINE_EXCEEDED;
     }
+  }
+  const WriteOrigin origin(Epoch{request.origin_epoch()}, request.origin_ns());
+  // Such an origin would exceed the bounds of the later records, or raise them above fresh origins.
+  if (origin > WriteOrigin(record.interval_epoch,
+                           (deadline_clock + kMaxRequestTimeout).time_since_epoch().count())) {
+    return proto::REPLY_DEADLINE_EXCEEDED;
+  }
+  if (origin.first != Epoch{} && replica.get_requests().may_have_expired(origin) &&
+      !PICKET_WEAKENED("accept_expired_origin")) {
+    PICKET_COVER("write_origin_expired");
+    return proto::REPLY_DEADLINE_EXCEEDED;
   }
   const auto is_up = [&](Member member) { return environment.is_up(member); };
   if (record.members.size() < 2 || !is_up(environment.self) || !has_quorum(record, is_up)) {

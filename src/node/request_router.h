@@ -50,13 +50,14 @@ class RequestRouter {
   // Each returns false if the request must wait.
   bool route_request(const ClientCall& call, const proto::ClientRequest& request,
                      const Buffer& body);
-  bool route_keyed_request(const ClientCall& call, const proto::ClientRequest& request,
+  bool route_keyed_request(ClientCall call, const proto::ClientRequest& request,
                            const Buffer& body);
   bool route_listing(const ClientCall& call, const proto::ClientRequest& request);
   bool refuse_request(const ClientCall& call, Epoch stamp, GroupId group);
 
   void send_positions(const ClientCall& call, const proto::ListRequest& list);
 
+  [[nodiscard]] bool can_use_lease(const proto::ClientRequest& request, GroupId group) const;
   [[nodiscard]] bool can_list_group(GroupId group, const proto::ListRequest& list) const;
   // `group` has a replica here.
   [[nodiscard]] const GroupLog& get_log(GroupId group) const;

@@ -23,6 +23,7 @@ void add_request(disk_format::RequestRow& row, const Request& request, Version v
   row.add_epochs(to_number(version.epoch));
   row.add_sequences(version.sequence);
   row.add_conditions_failed(condition_failed);
+  row.add_origin_bounds_ns(request.origin_bound_ns());
 }
 
 }  // namespace

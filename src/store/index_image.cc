@@ -37,6 +37,8 @@ bool add_requests(GroupImage& group, uint64_t number, const disk_format::Request
     request.set_epoch(row.epochs(index));
     request.set_sequence(row.sequences(index));
     request.set_condition_failed(row.conditions_failed(index));
+    if (index < row.origin_bounds_ns_size())
+      request.set_origin_bound_ns(row.origin_bounds_ns(index));
     info.last_sequence = std::max(info.last_sequence, request.sequence());
   }
   return true;

@@ -87,18 +87,28 @@ bool FaultInjector::pause_client(const Target& /*target*/) {
   return true;
 }
 
-// S18 promises nothing if a server and its client are frozen together.
+// S18 promises nothing if a server and a client on another host are frozen together.
 bool FaultInjector::freeze_server(const Target& target) {
   const Duration now = cluster_.get_world().get_time();
   if (!target.server.is_running() || target.server.is_paused() || now <= client_thaw_time_) {
     return false;
   }
   const Duration duration = draw_fault_duration();
+  const bool is_only_frozen_host = now > server_thaw_time_;
   server_thaw_time_ = std::max(server_thaw_time_, now + duration);
   target.server.freeze();
+  SimulatedClient& client = draw_client();
+  const Host*& kernel_host = client.get_host().kernel_host;
+  if (is_only_frozen_host && !client.get_process().is_paused() && random_.draw_bool(0.3) &&
+      (kernel_host == nullptr || kernel_host == &target.server.get_host())) {
+    kernel_host = &target.server.get_host();
+    client_thaw_time_ = now + duration;
+    client.get_process().freeze();
+    schedule(duration, [&client] { client.get_process().resume(); });
+  }
   // Only this client's requests can then show the server that time has passed.
   if (random_.draw_bool(0.5)) {
-    split_network({&target.server.get_host(), &draw_client().get_host()}, duration + 500ms);
+    split_network({&target.server.get_host(), &client.get_host()}, duration + 500ms);
   }
   schedule(duration, [&server = target.server] { server.resume(); });
   return true;

@@ -140,6 +140,9 @@ class FrozenClient : public Scenario {
     const Call& put = start_put_and_freeze(writer, 100);
     ASSERT_EQ(read_value("key"), put.value);
     remove_object("key");
+    // The store drops request ids by checkpoint, and keeps the newest.
+    for (NodeServer* node : {p, b, c}) write_checkpoint(*node);
+    put_object("other");
     run_for(40s);
     inject_fault();
     writer.get_process().resume();
@@ -166,7 +169,7 @@ TEST_F(FrozenClient, AppliesItsPutOnceAlthoughEveryNodeHasRestarted) {
   });
 }
 
-// The backups read their clocks only after the stop, so they show none.
+// The backups first hear from the writer after the stop.
 TEST_F(FrozenClient, AppliesItsPutOnceIfItsFirstProbesAreDelayed) {
   start_cluster();
   SimulatedClient& writer = cluster->add_client();
@@ -195,7 +198,6 @@ TEST_F(FrozenClient, AppliesItsPutOnceIfItsFirstProbesAreDelayed) {
   EXPECT_EQ(read_value("key"), kAbsent);
 }
 
-// The first put waits for a backup's clock, so that it can be sent again.
 TEST_F(FrozenClient, FirstPutSurvivesItsPrimaryWithoutAStop) {
   start_cluster();
   SimulatedClient& writer = cluster->add_client();

@@ -37,6 +37,10 @@ inline bool is_map_update(const MessageView& message) {
   return message.envelope.monitor().has_map_update();
 }
 
+inline bool is_client_reply(const MessageView& message) {
+  return message.envelope.has_client_reply() || message.envelope.has_forward_reply();
+}
+
 // The helpers throw, and so fail the test, when a step cannot be carried out.
 class Scenario : public testing::Test {
  protected:

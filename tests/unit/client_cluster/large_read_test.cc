@@ -32,6 +32,8 @@ class LargeReadTest : public LinkTest {
 };
 
 TEST_F(LargeReadTest, HealthyReadIsOneRequest) {
+  // A connection's first request takes a quorum (S18), and may be hedged.
+  client->get_core().warm_up({});
   run_load(20, 1s, make_photo_reads());
   size_t request_count = 0;
   cluster.on_message = [&](const sim::MessageView& message) {

@@ -49,7 +49,7 @@ RecordingNode::RecordingNode(Recording& recording, const GroupSettings& settings
                              ClusterMap initial_map, NodeId id, RecoveredGroup recovered,
                              InitialTrust trust)
     : map(std::move(initial_map)),
-      leases(settings, map, map.get_node(id).boot_id),
+      leases(settings, map, map.get_node(id).boot_id, to_number(id) + 1),
       environment{settings, map, {id, 1}, map.get_node(id).boot_id, leases, *this},
       recording_(recording) {
   group.emplace(environment, *this, std::move(recovered), trust);

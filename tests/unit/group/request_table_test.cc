@@ -12,6 +12,7 @@ RequestTable make_table(uint64_t record_count) {
     entry.set_type(proto::ENTRY_DELETE);
     entry.set_client_id(7);
     entry.set_request_sequence(100 + sequence);
+    entry.set_origin_bound_ns(static_cast<int64_t>(10 * (sequence - 1)));
     set_version(*entry.mutable_object(), {Epoch{1}, sequence});
     table.add_entry(entry, {});
   }
@@ -29,9 +30,20 @@ TEST(RequestTable, ForgetsTruncatedEntries) {
 TEST(RequestTable, KeepsRecordsBeyondTheLongestTimeoutAndUntilApplied) {
   RequestTable table = make_table(3);
   EXPECT_EQ(table.expire_records(3, TimePoint(kMaxRequestTimeout * 11 / 10)), 0);
-  EXPECT_EQ(table.expire_records(2, TimePoint(std::chrono::hours(1))), 2);
-  EXPECT_FALSE(table.find_result({7, 102}));
-  EXPECT_TRUE(table.find_result({7, 103}));
+  EXPECT_EQ(table.expire_records(2, TimePoint(std::chrono::hours(1))), 1);
+  EXPECT_FALSE(table.find_result({7, 101}));
+  EXPECT_TRUE(table.find_result({7, 102}));
+}
+
+TEST(RequestTable, KnowsWhichOriginsMayHaveExpired) {
+  RequestTable table = make_table(3);
+  EXPECT_FALSE(table.may_have_expired({Epoch{1}, 5}));
+  EXPECT_EQ(table.expire_records(3, TimePoint(std::chrono::hours(1))), 2);
+  RequestTable copy;
+  copy.reset(table.export_records(3), {});
+  EXPECT_TRUE(copy.may_have_expired({Epoch{1}, 20}));
+  EXPECT_FALSE(copy.may_have_expired({Epoch{1}, 21}));
+  EXPECT_FALSE(copy.may_have_expired({Epoch{2}, 1}));
 }
 
 TEST(RequestTable, SnapshotCarriesOnlyAppliedRecords) {
