@@ -85,9 +85,18 @@ bool matches_route(const Route& route, const Request& request) {
          (!route.headers.starts_with(kCopySource) || request.headers.contains(kCopySource));
 }
 
+const Route* match_route(const Request& request) {
+  const auto* route = std::ranges::find_if(
+      kRoutes, [&](const Route& entry) { return matches_route(entry, request); });
+  return route == kRoutes.end() ? nullptr : route;
+}
+
 Task<> authenticate_request(Exchange& exchange) {
   const Request& request = exchange.request;
   const SignatureClaim claim = parse_signature_claim(request, exchange.get_wall_time());
+  if (claim.is_presigned && !claim.is_v4) {
+    if (const Route* route = match_route(request)) check_v2_url(request, route->parameters);
+  }
   std::shared_ptr<AccessKey> key =
       co_await exchange.services.access_keys.find_key(claim.access_key_id);
   verify_signature(request, claim, *key);
@@ -121,9 +130,8 @@ void check_route_rights(const Exchange& exchange, const Route& route) {
 
 const Route& find_route(const Request& request) {
   if (request.method == kPreflightRoute.method) return kPreflightRoute;
-  const auto* route = std::ranges::find_if(
-      kRoutes, [&](const Route& entry) { return matches_route(entry, request); });
-  if (route == kRoutes.end()) {
+  const Route* route = match_route(request);
+  if (route == nullptr) {
     throw_s3_error(kNotImplemented, "{:?} is not supported for this resource", request.method);
   }
   for (const Field& parameter : request.query) {

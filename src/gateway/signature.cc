@@ -5,6 +5,7 @@
 #include <map>
 
 #include "config/config_file.h"
+#include "gateway/feature_check.h"
 #include "gateway/s3_error.h"
 
 namespace picket::gateway {
@@ -22,7 +23,7 @@ constexpr std::array kV4Parameters{"X-Amz-Algorithm"sv, "X-Amz-Credential"sv,
 // botocore repeats the signed Content-Type and Content-MD5 in the query.
 constexpr std::array kV2Parameters{"AWSAccessKeyId"sv, "Expires"sv, "Signature"sv, "content-type"sv,
                                    "content-md5"sv};
-// The parameters that version 2 leaves unsigned. They only page through a listing.
+// The parameters that version 2 leaves unsigned. All but x-id select what a listing returns.
 constexpr std::array kV2UnsignedParameters{
     "bucket-region"sv, "continuation-token"sv, "delimiter"sv,   "encoding-type"sv,
     "fetch-owner"sv,   "key-marker"sv,         "list-type"sv,   "marker"sv,
@@ -270,6 +271,25 @@ void parse_credential(std::string_view credential, SignatureClaim& claim) {
     throw_s3_error(claim.is_presigned ? kMalformedQueryAuthorization : kMalformedAuthorization,
                    "the credential must be ID/DATE/REGION/s3/aws4_request, with the date of "
                    "the request");
+  }
+}
+
+void check_v2_url(const Request& request, std::string_view operation_parameters) {
+  // The holder could also have removed such a parameter, so its absence proves nothing.
+  for (const std::string_view name : kV2UnsignedParameters) {
+    if (!is_listed(operation_parameters, name)) continue;
+    throw_s3_error(kInvalidRequest,
+                   "signature version 2 does not cover this operation's parameter {:?}; presign "
+                   "the URL with signature version 4 ({})",
+                   name, kV4Algorithm);
+  }
+  // Version 2 signs the decoded values, so the holder could merge one override into another.
+  for (const auto& [name, value] : request.query) {
+    if (value.find("&response-") == std::string::npos) continue;
+    throw_s3_error(kInvalidRequest,
+                   "signature version 2 cannot tell the value of {:?} from two parameters; presign "
+                   "the URL with signature version 4 ({})",
+                   name, kV4Algorithm);
   }
 }
 

@@ -3,7 +3,8 @@
 //
 // Every header and query parameter that selects an operation or adds to what it stores is signed:
 // version 4 covers the whole query and refuses an unsigned x-amz- header, and version 2 covers
-// every subresource and every x-amz- header and parameter.
+// every subresource and every x-amz- header and parameter. It does not cover the parameters of
+// listings, which therefore cannot be presigned with it.
 #pragma once
 
 #include <memory>
@@ -51,6 +52,9 @@ bool has_signature(const Request& request);
 SignatureClaim parse_signature_claim(const Request& request, WallSeconds now);
 // Sets the access key id and the scope from "ID/DATE/REGION/s3/aws4_request".
 void parse_credential(std::string_view credential, SignatureClaim& claim);
+// Refuses a URL of version 2 whose holder could change its meaning. `operation_parameters` lists
+// those that the request's operation takes, in the format of is_listed().
+void check_v2_url(const Request& request, std::string_view operation_parameters);
 void verify_signature(const Request& request, const SignatureClaim& claim, AccessKey& key);
 void check_signature(std::string_view actual, std::string_view expected);
 
