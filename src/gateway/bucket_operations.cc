@@ -73,7 +73,9 @@ Task<> create_bucket(Exchange& exchange) {
   const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
   const std::string text = co_await read_document(exchange, expected, kMaxConfigurationBytes);
   if (!text.empty()) {
-    parse_xml(text, "CreateBucketConfiguration").check_children({"LocationConstraint"});
+    const XmlElement root = parse_xml(text, "CreateBucketConfiguration");
+    root.check_children({"LocationConstraint"});
+    static_cast<void>(root.find_text("LocationConstraint"));  // Any region is accepted.
   }
   exchange.add_header("Location", "/" + bucket);
   const Status existence = co_await probe_bucket(exchange);

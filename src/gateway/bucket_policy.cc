@@ -1,46 +1,15 @@
 #include "gateway/bucket_policy.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
-#include <set>
 #include <span>
 
-#include "gateway/feature_check.h"
-#include "gateway/s3_error.h"
+#include "gateway/json.h"
 #include "gateway/text.h"
 
 namespace picket::gateway {
 namespace {
 
-using Json = nlohmann::json;
-
-constexpr int kMaxPolicyDepth = 8;
 constexpr std::string_view kArnPrefix = "arn:aws:s3:::";
-
-// The parser would keep only the last value of a repeated name, such as a second Effect.
-Json parse_json(std::string_view document) {
-  std::vector<std::set<std::string>> open_objects;
-  return Json::parse(document, [&](int depth, Json::parse_event_t event, const Json& value) {
-    if (depth > kMaxPolicyDepth) {
-      throw_s3_error(kMalformedPolicy, "the policy is nested deeper than {}", kMaxPolicyDepth);
-    }
-    if (event == Json::parse_event_t::object_start) open_objects.emplace_back();
-    if (event == Json::parse_event_t::object_end) open_objects.pop_back();
-    if (event == Json::parse_event_t::key &&
-        !open_objects.back().insert(value.get<std::string>()).second) {
-      throw_s3_error(kMalformedPolicy, "{:?} is given twice", value.get<std::string>());
-    }
-    return true;
-  });
-}
-
-void check_names(const Json& object, std::string_view supported_names) {
-  for (const auto& [name, value] : object.get_ref<const Json::object_t&>()) {
-    if (is_listed(supported_names, name)) continue;
-    throw_s3_error(kMalformedPolicy, "{:?} is not supported; the supported names there are: {}",
-                   name, supported_names);
-  }
-}
 
 // A list with one item may be written as that item.
 std::span<const Json> get_items(const Json& object, const char* name) {
@@ -48,6 +17,11 @@ std::span<const Json> get_items(const Json& object, const char* name) {
   if (!value.is_array()) return {&value, 1};
   if (value.empty()) throw_s3_error(kMalformedPolicy, "{} is empty", name);
   return value.get_ref<const Json::array_t&>();
+}
+
+void check_label(const Json& object, const char* name) {
+  if (!object.contains(name) || object.at(name).is_string()) return;
+  throw_s3_error(kMalformedPolicy, "{} must be a string", name);
 }
 
 void require_value(const Json& object, const char* name, std::string_view expected) {
@@ -75,11 +49,12 @@ BucketPolicy::Resource parse_resource(std::string_view arn) {
 }
 
 void add_statement(const Json& statement, BucketPolicy& policy) {
-  check_names(statement, "Sid Effect Principal Action Resource");
+  check_names(statement, "Sid Effect Principal Action Resource", kMalformedPolicy);
+  check_label(statement, "Sid");
   require_value(statement, "Effect", "Allow");
   require_value(statement, "Action", "s3:GetObject");
   if (const Json& principal = statement.at("Principal"); principal.is_object()) {
-    check_names(principal, "AWS");
+    check_names(principal, "AWS", kMalformedPolicy);
     require_value(principal, "AWS", "*");
   } else {
     require_value(statement, "Principal", "*");
@@ -100,8 +75,9 @@ bool BucketPolicy::allows_read(std::string_view bucket, std::string_view key) co
 
 BucketPolicy parse_bucket_policy(std::string_view document) {
   try {
-    const Json root = parse_json(document);
-    check_names(root, "Version Id Statement");
+    const Json root = parse_json(document, kMalformedPolicy);
+    check_names(root, "Version Id Statement", kMalformedPolicy);
+    check_label(root, "Id");
     const std::string version = root.value("Version", "2012-10-17");
     if (version != "2012-10-17" && version != "2008-10-17") {
       throw_s3_error(kMalformedPolicy, "Version must be 2012-10-17, not {:?}", version);

@@ -21,12 +21,12 @@ constexpr std::array<std::pair<std::string_view, std::vector<std::string> CorsRu
      {"ExposeHeader", &CorsRule::exposed_headers}}};
 
 CorsRule parse_rule(const XmlElement& element) {
-  element.check_children(
-      {"ID", "AllowedOrigin", "AllowedMethod", "AllowedHeader", "ExposeHeader", "MaxAgeSeconds"});
+  element.check_children({"ID", "MaxAgeSeconds"},
+                         {"AllowedOrigin", "AllowedMethod", "AllowedHeader", "ExposeHeader"});
   CorsRule rule{.id = std::string(element.find_text("ID").value_or(""))};
   for (const XmlElement& child : element.children) {
     const bool is_valid =
-        is_header_value(child.text) && std::ranges::count(child.text, '*') <= 1 &&
+        is_header_value(child.get_text()) && std::ranges::count(child.text, '*') <= 1 &&
         (child.name != "AllowedMethod" || std::ranges::count(kMethods, child.text) > 0) &&
         (child.name != "MaxAgeSeconds" || (rule.max_age_s = parse_unsigned<uint32_t>(child.text)));
     if (!is_valid) throw_s3_error(kInvalidRequest, "{} cannot be {:?}", child.name, child.text);
@@ -56,7 +56,7 @@ bool matches_any(const std::vector<std::string>& patterns, std::string_view orig
 
 CorsRules parse_cors_rules(std::string_view document) {
   const XmlElement root = parse_xml(document, "CORSConfiguration");
-  root.check_children({"CORSRule"});
+  root.check_children({}, {"CORSRule"});
   if (root.children.empty() || root.children.size() > kMaxRuleCount) {
     throw_s3_error(kMalformedXml, "a CORS configuration has 1 to {} rules", kMaxRuleCount);
   }

@@ -1,16 +1,13 @@
 #include "gateway/form_policy.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "config/config_file.h"
-#include "gateway/s3_error.h"
+#include "gateway/json.h"
 
 namespace picket::gateway {
 namespace {
-
-using Json = nlohmann::json;
 
 bool needs_condition(std::string_view name) {
   return name != "policy" && name != "signature" && name != "x-amz-signature" &&
@@ -35,6 +32,9 @@ class PolicyChecker {
         check_field("eq", to_lower_case(item.key()), item.value().get<std::string>());
       }
       return;
+    }
+    if (condition.size() != 3) {
+      throw_s3_error(kInvalidPolicy, "a condition must be an object or a list of 3 items");
     }
     const std::string operation = to_lower_case(condition.at(0).get<std::string>());
     if (operation == "content-length-range") {
@@ -89,13 +89,16 @@ class PolicyChecker {
 SizeLimits check_form_policy(std::string_view policy, std::string_view bucket,
                              const FieldList& fields, WallSeconds now) {
   try {
-    const Json document = Json::parse(policy);
+    const Json document = parse_json(policy, kInvalidPolicy);
+    check_names(document, "expiration conditions", kInvalidPolicy);
     const std::optional<WallSeconds> expiry =
         parse_iso_time(document.at("expiration").get<std::string>());
     if (!expiry) throw_s3_error(kInvalidPolicy, "expiration must be like 2030-01-31T12:00:00Z");
     if (now > *expiry) throw_s3_error(kAccessDenied, "the policy has expired");
     PolicyChecker checker(bucket, fields);
-    for (const Json& condition : document.at("conditions")) checker.check_condition(condition);
+    for (const Json& condition : document.at("conditions").get_ref<const Json::array_t&>()) {
+      checker.check_condition(condition);
+    }
     return checker.check_coverage();
   } catch (const Json::exception& error) {
     throw_s3_error(kInvalidPolicy, "the policy is malformed: {:?}", std::string_view(error.what()));

@@ -15,20 +15,8 @@ constexpr size_t kMaxRuleCount = 1000;
 constexpr size_t kMaxRuleIdBytes = 255;
 constexpr uint32_t kMaxDays = 36'500;
 
-// A part of a rule that is dropped, such as a second prefix, would widen what the rule deletes.
-void check_structure(const XmlElement& element,
-                     std::initializer_list<std::string_view> supported_names) {
-  element.check_children(supported_names);
-  const bool has_repetition = std::ranges::any_of(supported_names, [&](std::string_view name) {
-    return std::ranges::count(element.children, name, &XmlElement::name) > 1;
-  });
-  if (has_repetition || element.text.find_first_not_of(" \t\r\n") != std::string::npos) {
-    throw_s3_error(kMalformedXml, "{} has text of its own, or an element twice", element.name);
-  }
-}
-
 uint32_t parse_days(const XmlElement& action, std::string_view name) {
-  check_structure(action, {name});
+  action.check_children({name});
   const auto days = parse_unsigned<uint32_t>(trim_whitespace(action.get_text(name)));
   if (!days || *days < 1 || *days > kMaxDays) {
     throw_s3_error(kInvalidArgument, "{} must be a whole number from 1 to {}", name, kMaxDays);
@@ -37,8 +25,8 @@ uint32_t parse_days(const XmlElement& action, std::string_view name) {
 }
 
 LifecycleRule parse_rule(const XmlElement& element) {
-  check_structure(element, {"ID", "Status", "Prefix", "Filter", "Expiration",
-                            "AbortIncompleteMultipartUpload"});
+  element.check_children(
+      {"ID", "Status", "Prefix", "Filter", "Expiration", "AbortIncompleteMultipartUpload"});
   const std::string_view status = element.get_text("Status");
   LifecycleRule rule{.id = std::string(element.find_text("ID").value_or("")),
                      .is_enabled = status == "Enabled"};
@@ -51,7 +39,7 @@ LifecycleRule parse_rule(const XmlElement& element) {
     if (child.name != "Filter" && child.name != "Prefix") continue;
     ++filter_count;
     rule.has_filter = child.name == "Filter";
-    if (rule.has_filter) check_structure(child, {"Prefix"});
+    if (rule.has_filter) child.check_children({"Prefix"});
     rule.prefix = (rule.has_filter ? child : element).find_text("Prefix").value_or("");
   }
   if (filter_count != 1 || rule.ages == ExpiryAges() ||
@@ -77,7 +65,7 @@ void lower_age(std::optional<uint32_t>& days, std::optional<uint32_t> other_days
 
 LifecycleRules parse_lifecycle_rules(std::string_view document) {
   const XmlElement root = parse_xml(document, "LifecycleConfiguration");
-  root.check_children({"Rule"});
+  root.check_children({}, {"Rule"});
   if (root.children.empty() || root.children.size() > kMaxRuleCount) {
     throw_s3_error(kMalformedXml, "a lifecycle configuration has 1 to {} rules", kMaxRuleCount);
   }

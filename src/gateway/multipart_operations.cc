@@ -197,7 +197,7 @@ Task<> complete_multipart_upload(Exchange& exchange) {
   ExpectedDigests expected;  // The checksum headers describe the object, not this body.
   if (const auto md5 = request.headers.find_value("content-md5")) expected.md5 = parse_md5(*md5);
   const std::string text = co_await read_document(exchange, expected, kMaxXmlBytes);
-  const XmlElement root = parse_xml(text, "CompleteMultipartUpload");
+  const XmlElement root = parse_part_list(text);
   exchange.start_keep_alive();
   const Result<PartPage> page = co_await read_parts(exchange, 0, kMaxPartCount);
   Status status = page.status();

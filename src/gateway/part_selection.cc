@@ -27,7 +27,7 @@ const PartInfo& find_part(const XmlElement& element, const std::vector<PartInfo>
   }
   const Checksum checksum = load_checksum(part->metadata);
   for (const XmlElement& child : element.children) {
-    if (child.name == "PartNumber" || child.name == "ETag" || child.text.empty()) continue;
+    if (child.name == "PartNumber" || child.name == "ETag" || child.get_text().empty()) continue;
     if (checksum.kind == nullptr || child.name != checksum.kind->element ||
         child.text != checksum.value) {
       throw_s3_error(kInvalidPart, "part {} was uploaded with another {:?}", number, child.name);
@@ -70,6 +70,17 @@ ChecksumPlan ChecksumPlan::create(const ChecksumKind* kind, std::string_view typ
   return plan;
 }
 
+XmlElement parse_part_list(std::string_view document) {
+  XmlElement request = parse_xml(document, "CompleteMultipartUpload");
+  request.check_children({}, {"Part"});
+  if (request.children.empty()) throw_s3_error(kMalformedXml, "the request lists no part");
+  for (const XmlElement& part : request.children) {
+    part.check_children({"PartNumber", "ETag", "ChecksumCRC32", "ChecksumCRC32C",
+                         "ChecksumCRC64NVME", "ChecksumSHA1", "ChecksumSHA256"});
+  }
+  return request;
+}
+
 std::string compute_multipart_etag(const XmlElement& request) {
   Digest md5(Algorithm::kMd5);
   for (const XmlElement& part : request.children) {
@@ -81,8 +92,6 @@ std::string compute_multipart_etag(const XmlElement& request) {
 
 PartSelection select_parts(const XmlElement& request, const std::vector<PartInfo>& uploaded_parts,
                            const ChecksumPlan& plan) {
-  request.check_children({"Part"});
-  if (request.children.empty()) throw_s3_error(kMalformedXml, "the request lists no part");
   if (std::ranges::adjacent_find(request.children, std::greater_equal(), get_part_number) !=
       request.children.end()) {
     throw_s3_error(kInvalidPartOrder, "the part numbers must ascend");

@@ -29,6 +29,9 @@ struct PartSelection {
   PayloadDigests digests;
 };
 
+// Returns the `request` of the next two functions. Throws S3Error.
+XmlElement parse_part_list(std::string_view document);
+
 // Returns the ETag of the object that `request` describes, without quotes. Throws S3Error.
 std::string compute_multipart_etag(const XmlElement& request);
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "gateway/authorization.h"
+#include "gateway/feature_check.h"
 #include "gateway/operations.h"
 #include "gateway/storage.h"
 
@@ -58,7 +59,7 @@ Task<> remove_keys(Exchange& exchange, std::vector<Deletion>& deletions, size_t&
 }
 
 std::vector<Deletion> parse_deletions(const XmlElement& root) {
-  root.check_children({"Object", "Quiet"});
+  root.check_children({"Quiet"}, {"Object"});
   std::vector<Deletion> deletions;
   for (const XmlElement& object : root.children) {
     if (object.name != "Object") continue;
@@ -73,6 +74,15 @@ std::vector<Deletion> parse_deletions(const XmlElement& root) {
                    deletions.size(), kMaxDeleteCount);
   }
   return deletions;
+}
+
+bool parse_quiet_flag(const XmlElement& root) {
+  const std::string text =
+      to_lower_case(trim_whitespace(root.find_text("Quiet").value_or("false")));
+  if (!is_listed("true false 1 0", text)) {
+    throw_s3_error(kMalformedXml, "Quiet must be true or false");
+  }
+  return text == "true" || text == "1";
 }
 
 std::string format_deletions(const std::vector<Deletion>& deletions, bool is_quiet) {
@@ -155,7 +165,7 @@ Task<> delete_objects(Exchange& exchange) {
   const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
   const std::string text = co_await read_document(exchange, expected, kMaxXmlBytes);
   const XmlElement root = parse_xml(text, "Delete");
-  const bool is_quiet = root.find_text("Quiet") == "true";
+  const bool is_quiet = parse_quiet_flag(root);
   std::vector<Deletion> deletions = parse_deletions(root);
   size_t next_index = 0;
   std::vector<Task<>> tasks;

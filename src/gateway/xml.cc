@@ -6,6 +6,7 @@
 #include <pugixml.hpp>
 
 #include "base/utf8.h"
+#include "gateway/feature_check.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
 
@@ -20,37 +21,75 @@ constexpr auto kIsSpecial = [] {
   return table;
 }();
 
-// pugixml ends a text at a NUL character, which would turn one key into another. It also accepts
-// bytes that are not UTF-8, which a response must not repeat.
-void check_characters(std::string_view document) {
+// Bounds the length of an error message.
+constexpr size_t kMaxQuotedBytes = 100;
+
+bool is_whitespace(std::string_view text) {
+  return text.find_first_not_of(" \t\r\n") == std::string_view::npos;
+}
+
+// `reference` is the text between "&" and ";".
+bool is_valid_reference(std::string_view reference) {
   constexpr uint32_t kFirstSurrogate = 0xd800;
   constexpr uint32_t kLastSurrogate = 0xdfff;
   constexpr uint32_t kMaxCodePoint = 0x10ffff;
-  bool is_valid = document.find('\0') == std::string_view::npos && is_valid_utf8(document);
-  for (size_t offset = document.find("&#"); is_valid && offset != std::string_view::npos;
-       offset = document.find("&#", offset + 1)) {
-    std::string_view digits = document.substr(offset + 2);
-    const bool is_hexadecimal = digits.starts_with('x');
-    if (is_hexadecimal) digits.remove_prefix(1);
-    uint32_t code_point = 0;
-    std::from_chars(digits.begin(), digits.end(), code_point, is_hexadecimal ? 16 : 10);
-    is_valid = code_point != 0 && code_point <= kMaxCodePoint &&
-               (code_point < kFirstSurrogate || code_point > kLastSurrogate);
+  if (!reference.starts_with('#')) return is_listed("amp apos gt lt quot", reference);
+  const bool is_hexadecimal = reference.starts_with("#x");
+  const std::string_view digits = reference.substr(is_hexadecimal ? 2 : 1);
+  uint32_t code_point = 0;
+  const char* end =
+      std::from_chars(digits.begin(), digits.end(), code_point, is_hexadecimal ? 16 : 10).ptr;
+  return end == digits.end() && code_point != 0 && code_point <= kMaxCodePoint &&
+         (code_point < kFirstSurrogate || code_point > kLastSurrogate);
+}
+
+// pugixml ends a text at a NUL character and keeps a reference that it does not know as text, both
+// of which would turn one key into another. It also accepts bytes that are not UTF-8, which a
+// response must not repeat.
+void check_characters(std::string_view document) {
+  if (document.find('\0') != std::string_view::npos || !is_valid_utf8(document)) {
+    throw_s3_error(kMalformedXml, "the XML has a NUL or is not valid UTF-8");
   }
-  if (!is_valid) throw_s3_error(kMalformedXml, "the XML has a NUL or an invalid character");
+  for (size_t offset = 0; (offset = document.find_first_of("&<", offset)) < document.size();) {
+    const std::string_view rest = document.substr(offset);
+    if (rest.starts_with("<![CDATA[")) {
+      offset = document.find("]]>", offset);
+    } else if (rest.starts_with("<!--")) {
+      offset = document.find("-->", offset + std::string_view("<!--").size());
+    } else if (rest.starts_with('<') || (rest.find(';') != std::string_view::npos &&
+                                         is_valid_reference(rest.substr(1, rest.find(';') - 1)))) {
+      ++offset;
+    } else {
+      throw_s3_error(kMalformedXml, "the \"&\" at byte {} of the XML starts no valid reference",
+                     offset);
+    }
+  }
+}
+
+void check_attributes(const pugi::xml_node& node) {
+  for (const pugi::xml_attribute& attribute : node.attributes()) {
+    const std::string_view name = attribute.name();
+    if (name == "xmlns" || name.starts_with("xmlns:")) continue;
+    throw_s3_error(kMalformedXml, "the attribute {:?} is not supported in {:?}",
+                   name.substr(0, kMaxQuotedBytes),
+                   std::string_view(node.name()).substr(0, kMaxQuotedBytes));
+  }
 }
 
 XmlElement convert_element(const pugi::xml_node& node, size_t depth) {
   if (depth > kMaxXmlDepth) {
     throw_s3_error(kMalformedXml, "the XML is nested deeper than {} elements", kMaxXmlDepth);
   }
+  check_attributes(node);
   const std::string_view name = node.name();
   XmlElement element{std::string(name.substr(name.find(':') + 1))};
   for (const pugi::xml_node& child : node.children()) {
     if (child.type() == pugi::node_element) {
       element.children.push_back(convert_element(child, depth + 1));
-    } else {
+    } else if (child.type() == pugi::node_pcdata || child.type() == pugi::node_cdata) {
       element.text += child.value();
+    } else {
+      throw_s3_error(kMalformedXml, "the XML has a document type or a processing instruction");
     }
   }
   return element;
@@ -67,11 +106,15 @@ bool is_xml_text(std::string_view text) {
          text.find("\uFFFF") == std::string_view::npos;
 }
 
+const std::string& XmlElement::get_text() const {
+  if (!children.empty()) check_children({});
+  return text;
+}
+
 std::optional<std::string_view> XmlElement::find_text(std::string_view child_name) const {
   const auto child = std::ranges::find(children, child_name, &XmlElement::name);
   if (child == children.end()) return std::nullopt;
-  child->check_children({});
-  return child->text;
+  return child->get_text();
 }
 
 std::string_view XmlElement::get_text(std::string_view child_name) const {
@@ -80,12 +123,21 @@ std::string_view XmlElement::get_text(std::string_view child_name) const {
   return *child_text;
 }
 
-void XmlElement::check_children(std::initializer_list<std::string_view> supported_names) const {
+void XmlElement::check_children(Names unique_names, Names repeated_names) const {
   for (const XmlElement& child : children) {
-    if (std::ranges::find(supported_names, child.name) == supported_names.end()) {
+    if (std::ranges::count(unique_names, child.name) == 0 &&
+        std::ranges::count(repeated_names, child.name) == 0) {
       throw_s3_error(kNotImplemented, "the element {:?} is not supported in {:?}",
-                     child.name.substr(0, 100), name);
+                     child.name.substr(0, kMaxQuotedBytes), name);
     }
+  }
+  for (const std::string_view child_name : unique_names) {
+    if (std::ranges::count(children, child_name, &XmlElement::name) <= 1) continue;
+    throw_s3_error(kMalformedXml, "the element {:?} has {} twice", name, child_name);
+  }
+  if (!is_whitespace(text)) {
+    throw_s3_error(kMalformedXml, "the element {:?} takes no text, and has {:?}", name,
+                   text.substr(0, kMaxQuotedBytes));
   }
 }
 
@@ -96,20 +148,23 @@ XmlElement parse_xml(std::string_view document, std::string_view root_name) {
                    kMaxXmlTagCount);
   }
   check_characters(document);
+  // Without these, pugixml drops the nodes that are refused below, and text beside the root.
+  constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_ws_pcdata |
+                                     pugi::parse_doctype | pugi::parse_pi | pugi::parse_fragment;
   pugi::xml_document tree;
-  const pugi::xml_parse_result result = tree.load_buffer(
-      document.data(), document.size(),
-      pugi::parse_default | pugi::parse_ws_pcdata | pugi::parse_doctype, pugi::encoding_utf8);
+  const pugi::xml_parse_result result =
+      tree.load_buffer(document.data(), document.size(), kParseOptions, pugi::encoding_utf8);
   if (!result) {
     throw_s3_error(kMalformedXml, "the XML is malformed at byte {}: {}", result.offset,
                    result.description());
   }
-  if (tree.first_child() != tree.last_child()) {
-    throw_s3_error(kMalformedXml, "the XML has a document type or several roots");
+  XmlElement top_level = convert_element(tree, 0);
+  if (top_level.children.size() != 1 || top_level.children.front().name != root_name ||
+      !is_whitespace(top_level.text)) {
+    throw_s3_error(kMalformedXml, "the XML must have the one root {}, and no text beside it",
+                   root_name);
   }
-  XmlElement root = convert_element(tree.document_element(), 1);
-  if (root.name != root_name) throw_s3_error(kMalformedXml, "the root must be {}", root_name);
-  return root;
+  return std::move(top_level.children.front());
 }
 
 XmlWriter::XmlWriter(std::string_view root_name) : open_names_{root_name} {

@@ -18,20 +18,27 @@ inline constexpr std::string_view kXmlDeclaration = "<?xml version=\"1.0\" encod
 // False for text with a character that XML 1.0 cannot carry, not even as a reference.
 bool is_xml_text(std::string_view text);
 
+// A parser calls check_children() for each element that has children, and reads every other one
+// with get_text() or find_text(). Then nothing in the document is ignored. All throw S3Error.
 struct XmlElement {
+  using Names = std::initializer_list<std::string_view>;
+
   std::string name;  // Without a namespace prefix.
   std::string text;
   std::vector<XmlElement> children;
 
+  // Requires that the element has no children.
+  [[nodiscard]] const std::string& get_text() const;
+  // The same for the child `child_name`. get_text() also requires that it exists.
   [[nodiscard]] std::optional<std::string_view> find_text(std::string_view child_name) const;
-  // Throws S3Error if the child is absent.
   [[nodiscard]] std::string_view get_text(std::string_view child_name) const;
-  // Throws S3Error for a child with another name, so that no unsupported option is dropped.
-  void check_children(std::initializer_list<std::string_view> supported_names) const;
+  // Requires that the element has no text, each of `unique_names` at most once, and no other
+  // children than `repeated_names`.
+  void check_children(Names unique_names, Names repeated_names = {}) const;
 };
 
-// Throws S3Error unless `document` is well-formed, within the limits, has no document type, and has
-// the root `root_name`.
+// Throws S3Error unless `document` is well-formed, is within the limits, has the root `root_name`,
+// and has no document type, processing instruction or attribute other than a namespace's.
 XmlElement parse_xml(std::string_view document, std::string_view root_name);
 
 // Starts with kXmlDeclaration, and escapes all text, which must be UTF-8. Each name must outlive

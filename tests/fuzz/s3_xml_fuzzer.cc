@@ -51,7 +51,8 @@ void check_bytes(std::string bytes) {
   });
   check_document([&] {
     const XmlElement root =
-        parse_xml("<a><Part><ETag>e</ETag><PartNumber>" + bytes + "</PartNumber></Part></a>", "a");
+        parse_part_list("<CompleteMultipartUpload><Part><ETag>e</ETag><PartNumber>" + bytes +
+                        "</PartNumber></Part></CompleteMultipartUpload>");
     select_parts(root, {{.number = 1, .etag = "e"}}, {});
   });
   std::erase(bytes, '\0');

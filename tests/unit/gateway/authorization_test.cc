@@ -55,6 +55,8 @@ TEST(BucketPolicyTest, RefusesEveryStatementThatItDoesNotUnderstand) {
       {"Allow", "Deny"},
       {R"("Sid": "a")", R"("Effect": "Deny")"},
       {"Sid", "Condition"},
+      {R"("a")", R"({"Effect": "Deny"})"},
+      {valid, valid + '\0' + valid},
       {"Principal", "NotPrincipal"},
       {"AWS", "Service"},
       {R"(["*"])", R"(["*", "123"])"},
@@ -108,7 +110,10 @@ TEST(FormPolicyTest, ChecksEveryConditionAndCoversEveryField) {
   EXPECT_EQ(check_conditions(R"({"bucket": "photos"})"), "AccessDenied");
   EXPECT_EQ(check_conditions(R"({"key": "user/1.jpg"})"), "AccessDenied");
   for (const char* condition :
-       {R"(["ends-with", "$key", "g"])", R"(["content-length-range", -1, 5])", "[]", "7", "{"}) {
+       {R"(["ends-with", "$key", "g"])", R"(["content-length-range", -1, 5])", "[]", "7", "{",
+        R"(["content-length-range", 1, 5, 3])", R"(["starts-with", "$key", "", "other/"])",
+        R"({"key": "other", "key": "user/1.jpg"})", R"({}], "condition": [{"key": "other"})",
+        R"({"key": "other"}], "conditions": [{"bucket": "photos", "key": "user/1.jpg"})"}) {
     EXPECT_EQ(check_conditions(valid + "," + condition), "InvalidPolicyDocument") << condition;
   }
 }

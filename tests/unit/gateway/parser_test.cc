@@ -58,6 +58,10 @@ TEST(LifecycleRulesTest, RefusesEveryRuleThatItCannotApplyExactly) {
   const std::vector<std::array<std::string, 3>> edits{
       {prefix, "tmp/", "MalformedXML"},
       {prefix, "<Prefix/>" + prefix, "MalformedXML"},
+      {"<Filter>\n" + prefix + "</Filter>", "<Filter Prefix='tmp/'/>", "MalformedXML"},
+      {prefix, "<Prefix value='tmp/'/>", "MalformedXML"},
+      {prefix, "<?Prefix tmp/?>", "MalformedXML"},
+      {"<Rule>", "tmp/<Rule>", "MalformedXML"},
       {"<Filter>\n" + prefix + "</Filter>", "", "MalformedXML"},
       {"</Filter>", "</Filter><Prefix/>", "MalformedXML"},
       {"Enabled", "enabled", "MalformedXML"},
@@ -144,8 +148,21 @@ TEST(XmlTest, JoinsTheTextAroundCommentsAndSections) {
   EXPECT_EQ(parse_xml("<s:R><K>a<!---->b<![CDATA[<c]]></K></s:R>\n", "R").get_text("K"), "ab<c");
 }
 
-TEST(XmlTest, RefusesCharactersThatWouldEndAKey) {
-  for (const std::string text : {"&#0;", "&#x000;", "&#4294967296;", "&#x110000;"}) {
+TEST(XmlTest, AcceptsOnlyADeclarationNamespacesAndCommentsBesideTheContent) {
+  EXPECT_EQ(parse_xml("\xef\xbb\xbf<?xml version='1.0'?>\n<!-- & --><R xmlns='a' xmlns:s='b'>"
+                      "&apos;<![CDATA[&b]]></R>\n",
+                      "R")
+                .get_text(),
+            "'&b");
+  for (const char* text : {"a<R/>", "<R/>a", "<R/><R/>", "<R a='1'/>", "<R><K s:a=''/></R>", "",
+                           "<?a?><R/>", "<!DOCTYPE R><R/>", "<R><?a?></R>"}) {
+    EXPECT_EQ(get_error_code([&] { parse_xml(text, "R"); }), "MalformedXML") << text;
+  }
+}
+
+TEST(XmlTest, RefusesReferencesThatWouldChangeAKey) {
+  for (const std::string text :
+       {"&#0;", "&#x000;", "&#4294967296;", "&#x110000;", "&nbsp;", "&", "&;", "&#65", "&#6x;"}) {
     EXPECT_EQ(get_error_code([&] { parse_xml("<R>a" + text + "</R>", "R"); }), "MalformedXML");
   }
 }
