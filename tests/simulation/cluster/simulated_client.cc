@@ -41,6 +41,9 @@ void SimulatedClient::finish_call(Call& call, const Status& status) {
   if (is_log_enabled(LogLevel::kDebug)) {
     log(LogLevel::kDebug, "end {}", describe_call(call));
   }
+  if (const auto callback = callbacks_.extract(&call)) {
+    callback.mapped()(call);
+  }
 }
 
 WriteOptions SimulatedClient::make_write_options(const Call& call) const {

@@ -2,8 +2,10 @@
 // returned byte is verified.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "client/client_core.h"
@@ -31,6 +33,10 @@ class SimulatedClient {
   const Call& start_get(const std::string& key, std::optional<ByteRange> range = {});
   const Call& start_stat(const std::string& key);
   const Call& start_list(ListOptions options = {});
+  // Runs `done` when `call`, which this client has just started, finishes.
+  void set_callback(const Call& call, std::function<void(const Call&)> done) {
+    callbacks_[&call] = std::move(done);
+  }
 
   // These run the simulation until the call has finished.
   const Call& wait_for(const Call& call);
@@ -62,6 +68,7 @@ class SimulatedClient {
   Process& process_;
   ClientCore& core_;
   size_t pending_count_ = 0;
+  std::unordered_map<const Call*, std::function<void(const Call&)>> callbacks_;
 };
 
 }  // namespace picket::sim

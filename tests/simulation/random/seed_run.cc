@@ -84,9 +84,7 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,
-                    TranscriptLevel transcript_level) {
-  test_hooks = {.weakened_rule = weakened_rule};
+SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level) {
   SeedPlan plan = draw_seed_plan(seed);
   plan.cluster.transcript_level = transcript_level;
   Cluster cluster(plan.cluster);
@@ -99,6 +97,13 @@ SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,
       });
   result.event_count = cluster.get_world().get_event_count();
   result.trace_hash = cluster.get_network().get_trace_hash();
+  return result;
+}
+
+SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,
+                    TranscriptLevel transcript_level, SeedFunction run_function) {
+  test_hooks = {.weakened_rule = weakened_rule};
+  SeedResult result = run_function(seed, transcript_level);
   const TestHooks hooks = std::exchange(test_hooks, {});
   for (const auto& [name, count] : hooks.coverage_counts) {
     result.coverage_counts.emplace(name, count);

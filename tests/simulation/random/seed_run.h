@@ -20,8 +20,14 @@ struct SeedResult {
   std::map<std::string, uint64_t> coverage_counts;
 };
 
+// Draws a plan from `seed` and runs it. Leaves `coverage_counts` empty.
+using SeedFunction = SeedResult (*)(uint64_t seed, TranscriptLevel transcript_level);
+
+SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level);
+
 // `weakened_rule` is empty, or a name that PICKET_WEAKENED tests for.
 SeedResult run_seed(uint64_t seed, const std::string& weakened_rule = {},
-                    TranscriptLevel transcript_level = TranscriptLevel::kOff);
+                    TranscriptLevel transcript_level = TranscriptLevel::kOff,
+                    SeedFunction run_function = run_fault_seed);
 
 }  // namespace picket::sim

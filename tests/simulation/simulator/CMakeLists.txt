@@ -4,7 +4,7 @@ add_executable(picket_simulator ${sources})
 target_compile_options(picket_simulator PRIVATE ${PICKET_WARNINGS})
 target_compile_definitions(picket_simulator PRIVATE
                            PICKET_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
-target_link_libraries(picket_simulator PRIVATE picket_seed_run CLI11::CLI11
+target_link_libraries(picket_simulator PRIVATE picket_capacity_cluster CLI11::CLI11
                       nlohmann_json::nlohmann_json)
 
 foreach(first_seed RANGE 1 1000 100)

@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "simulation/capacity/capacity_seed.h"
 #include "simulation/simulator/seed_pool.h"
 #include "simulation/simulator/source_markers.h"
 
@@ -92,7 +93,9 @@ bool detect_weakened_rule(const PoolOptions& options) {
   fmt::print("{}: seed {}: {}\n", options.weakened_rule, failure->seed,
              violation.substr(0, violation.find('\n')));
   bool passes_intact = false;
-  run_seeds({.first_seed = failure->seed}, [&](const SeedOutcome& outcome) {
+  const PoolOptions intact_options{.first_seed = failure->seed,
+                                   .run_function = options.run_function};
+  run_seeds(intact_options, [&](const SeedOutcome& outcome) {
     return passes_intact = outcome.result.violations.empty();
   });
   if (!passes_intact) {
@@ -120,6 +123,9 @@ int run_program(int argument_count, char** arguments) {
                  "Weaken each of these rules in turn, and succeed if a seed fails for each")
       ->check(is_rule)
       ->excludes(weaken);
+  app.add_flag_callback(
+      "--capacity", [&options] { options.run_function = run_capacity_seed; },
+      "Run the seeds of hosts with limited capacity, which must recover from a surge or a fault");
   app.add_flag("--coverage", show_coverage, "Report the PICKET_COVER markers, reached or not");
   app.add_flag("-v,--verbose", verbosity,
                "Print faults, maps and logs; twice adds client calls, three times messages");

@@ -41,7 +41,7 @@ int check_system_call(int result, const char* name) {
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   check_system_call(setrlimit(RLIMIT_CPU, &cpu_limit), "setrlimit");
   const nlohmann::json result =
-      run_seed(child.seed, options.weakened_rule, options.transcript_level);
+      run_seed(child.seed, options.weakened_rule, options.transcript_level, options.run_function);
   fmt::print(stderr, "\n{}", result.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
   _exit(0);
 }

@@ -14,6 +14,7 @@ struct PoolOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   unsigned job_count = 1;
+  SeedFunction run_function = run_fault_seed;
   std::string weakened_rule;
   TranscriptLevel transcript_level = TranscriptLevel::kOff;
 };
