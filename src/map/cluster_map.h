@@ -24,7 +24,6 @@ class GroupRecord;
 inline constexpr size_t kMaxNodeCount = 4096;  // Node ids are below this.
 inline constexpr size_t kMaxGroupCount = size_t{1} << 18;
 inline constexpr size_t kMaxFormerMemberCount = 15;
-inline constexpr size_t kMaxLossCount = 8;
 inline constexpr size_t kMaxBucketCount = 10000;
 inline constexpr size_t kMaxAddressBytes = 300;
 inline constexpr double kMaxNodeWeight = 1e6;
@@ -70,9 +69,9 @@ struct GroupRecord {
   boost::container::static_vector<Member, kReplicaCount> members;
   std::vector<Member> next_members;
   std::vector<Member> learners;
-  // Keep and serve their bodies. A node that no list names, in any incarnation, erases its replica.
+  // Keep and serve their bodies. A node that no list names, in any incarnation, holds a stray.
   std::vector<Member> former_members;
-  std::vector<GroupLoss> losses;  // The newest kMaxLossCount, oldest first.
+  std::vector<GroupLoss> losses;  // Oldest first. None is ever removed.
 
   bool operator==(const GroupRecord&) const = default;
 };

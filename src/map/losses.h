@@ -4,14 +4,16 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "map/cluster_map.h"
 
 namespace picket {
 
 // `version` is the last one of the copy that the group continues from. The caller starts a new
-// interval in `epoch`, so that every later entry has at least that epoch.
+// interval in `epoch`, so that every later entry has at least that epoch. No loss is ever removed,
+// because a disk with a copy that it protects may return at any time.
 inline void record_loss(GroupRecord& record, Epoch epoch, Version version) {
-  if (record.losses.size() == kMaxLossCount) record.losses.erase(record.losses.begin());
+  if (PICKET_WEAKENED("evict_old_loss")) record.losses.clear();
   record.losses.push_back({epoch, version});
 }
 

@@ -6,7 +6,6 @@
 #include <limits>
 #include <span>
 
-#include "map/losses.h"
 #include "proto/map.pb.h"
 
 namespace picket {
@@ -213,7 +212,7 @@ Status visit_groups(const proto::MapDelta& delta, const Visitor& visit) {
       return make_malformed_error(fmt::format("group {} is invalid", group));
     }
     for (; loss != delta.losses().end() && loss->group() == group; ++loss) {
-      record_loss(record, Epoch{loss->loss_epoch()}, get_version(*loss));
+      record.losses.push_back({Epoch{loss->loss_epoch()}, get_version(*loss)});
     }
     visit(GroupId{static_cast<uint32_t>(group)}, record);
   }

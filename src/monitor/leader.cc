@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "monitor/node_lifecycle.h"
+#include "monitor/stray_replicas.h"
 
 namespace picket {
 namespace {
@@ -216,6 +217,12 @@ void Leader::on_connection_lost(const Endpoint& peer, bool refused) {
 void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& report) {
   if (view_.get_draft().get_latest_epoch() != Epoch{}) {
     if (view_.accept_report(report)) schedule_step(kBatchDelay);
+    if (!report.has_groups() || !view_.has_node(report.node())) return;
+    proto::MonitorMessage reply;
+    *reply.mutable_replica_release() = resolve_stray_replicas(view_, NodeId{report.node()});
+    if (!reply.replica_release().groups().empty()) {
+      send_monitor_message(runtime_, sender, std::move(reply));
+    }
   } else if (sender.id < kMaxNodeCount) {
     rebuilder_.on_node_epoch(NodeId{report.node()}, Epoch{report.map_epoch()});
   }

@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 
 // Peering that lacks replies for this long waits for more than a lost message.
 constexpr Duration kAdviceDelay = 2s;
-constexpr Duration kBlockedDelay = 10s;
+constexpr Duration kLossDelay = 10s;
 constexpr size_t kMaxDescribedGroupCount = 100;
 
 // The copy that a group would continue from.
@@ -27,7 +27,8 @@ struct Choice {
   proto::ReplicaPosition replica;
 };
 
-bool is_blocked(const ClusterView& view, GroupId group, Duration delay) {
+// Narrower than a blocked group of the status, which may also be copying its log or activating.
+bool lacks_peering_quorum(const ClusterView& view, GroupId group, Duration delay) {
   const GroupRecord& record = view.get_map().get_group(group);
   const GroupObservation& observation = view.get_group(group);
   return !view.has_available_majority(record.members) ||
@@ -56,7 +57,7 @@ std::optional<NodeId> find_awaited_node(const ClusterView& view, GroupId group) 
 
 bool is_lost(const ClusterView& view, GroupId group, Duration delay) {
   const auto is_available = [&](Member member) { return view.is_available(member); };
-  return is_blocked(view, group, delay) &&
+  return lacks_peering_quorum(view, group, delay) &&
          (!std::ranges::all_of(view.get_map().get_group(group).members, is_available) ||
           count_damaged_members(view, group) >= 2);
 }
@@ -110,17 +111,17 @@ Result<std::vector<Choice>> choose_copies(const ClusterView& view,
   std::vector<GroupId> groups;
   if (selector.all()) {
     for (uint32_t index = 0; index < view.get_map().groups.size(); ++index) {
-      if (is_lost(view, GroupId{index}, kBlockedDelay)) groups.push_back(GroupId{index});
+      if (is_lost(view, GroupId{index}, kLossDelay)) groups.push_back(GroupId{index});
     }
     if (groups.empty()) return Status(StatusCode::kConditionFailed, "no group is lost");
   } else {
     if (Status status = validate_group(view, selector.group()); !status.ok()) return status;
     groups.push_back(GroupId{selector.group()});
-    if (!is_lost(view, groups.front(), kBlockedDelay)) {
+    if (!is_lost(view, groups.front(), kLossDelay)) {
       return Status(StatusCode::kConditionFailed,
                     fmt::format("group {} is not lost: a majority of its members is up, and has "
                                 "not been blocked for {} s",
-                                selector.group(), kBlockedDelay / 1s));
+                                selector.group(), kLossDelay / 1s));
     }
   }
   std::vector<Choice> choices;
@@ -170,6 +171,10 @@ void continue_from_copy(ClusterView& view, const Choice& choice) {
   const Epoch epoch = view.get_draft().get_next_epoch();
   GroupRecord record{
       .primary = member.node, .loss_epoch = epoch, .members = {member}, .losses = old.losses};
+  // A wrong index may lack any object, so every other copy is worth keeping, however old its log.
+  if (choice.replica.needs_snapshot() && !PICKET_WEAKENED("trust_log_of_wrong_index")) {
+    record_loss(record, epoch, {});
+  }
   record_loss(record, epoch, get_version(choice.replica));
   // In any incarnation, a node may hold bodies that the chosen copy lacks.
   for (const Member& holder : list_holders(old) | std::views::reverse) {
@@ -193,9 +198,11 @@ void visit_kept_copies(const ClusterView& view, const Visitor& visit) {
   }
 }
 
+// No group waits for a disk that is retired already.
 bool is_waiting_for(const ClusterView& view, GroupId group, NodeId node) {
+  const Member member{node, view.get_map().get_node(node).incarnation};
   return !view.is_active(group) &&
-         contains_node(list_voters(view.get_map().get_group(group)), node);
+         contains_member(list_voters(view.get_map().get_group(group)), member);
 }
 
 // False if the members other than `lost_nodes` could continue `group`, but none has reported its
@@ -224,7 +231,7 @@ std::string format_targets(const std::set<NodeId>& nodes) {
 Status validate_lost_nodes(const ClusterView& view, std::span<const NodeId> nodes) {
   for (const NodeId id : nodes) {
     // A dead node stays up if no peer is left to accuse it.
-    if (view.get_map().get_node(id).up && view.get_silence(id) < kBlockedDelay) {
+    if (view.get_map().get_node(id).up && view.get_silence(id) < kLossDelay) {
       return {StatusCode::kConditionFailed,
               fmt::format("node {} is up, so it is not lost", to_number(id))};
     }
@@ -248,6 +255,7 @@ CommandResult declare_nodes_lost(ClusterView& view, std::span<const NodeId> node
   }
   const bool has_spare_capacity = check_spare_capacity(view, nodes).ok();
   for (const NodeId id : nodes) {
+    if (is_declared_lost(view, id)) continue;
     if (view.get_map().get_node(id).up) mark_node_down(view, id, "it is lost");
     retire_disk(view, id);
     view.get_draft().add_event(fmt::format("an operator declared node {} lost", to_number(id)));

@@ -9,10 +9,13 @@ namespace picket {
 
 void add_former_member(const ClusterMap& map, Member member, GroupRecord& record) {
   std::vector<Member>& former = record.former_members;
-  std::erase_if(former, [&](Member other) { return map.is_retired(other) || other == member; });
-  if (map.is_retired(member)) return;
-  // MembershipPolicy starts no move that could fill the list.
-  if (former.size() == kMaxFormerMemberCount) former.erase(former.begin());
+  if (map.is_retired(member) && PICKET_WEAKENED("erase_needed_stray")) return;
+  std::erase_if(former, [&](Member other) { return other.node == member.node; });
+  if (former.size() == kMaxFormerMemberCount) {
+    // The oldest that cannot serve bodies now becomes a stray, which keeps its copy too.
+    former.erase(std::ranges::min_element(former, {},
+                                          [&](Member other) { return is_member_up(map, other); }));
+  }
   former.push_back(member);
 }
 
@@ -24,8 +27,9 @@ void add_learner(Member member, GroupRecord& record) {
 void abort_joint_interval(const ClusterMap& map, GroupRecord& record) {
   PICKET_COVER("joint_interval_aborted");
   for (const Member& member : std::exchange(record.next_members, {})) {
-    if (contains_member(record.members, member) || map.is_retired(member)) continue;
-    if (record.learners.size() < kReplicaCount && !contains_node(record.learners, member.node)) {
+    if (contains_member(record.members, member)) continue;
+    if (!map.is_retired(member) && record.learners.size() < kReplicaCount &&
+        !contains_node(record.learners, member.node)) {
       add_learner(member, record);
     } else {
       add_former_member(map, member, record);

@@ -1,5 +1,5 @@
 // The edits of a group's lists. None of them drops a replica that may hold the last copy of a body:
-// whoever leaves a list becomes a former member, unless its disk is gone.
+// whoever leaves a list becomes a former member. A retired disk does too, since it may return.
 #pragma once
 
 #include "map/cluster_map.h"

@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "monitor/membership_change.h"
+#include "monitor/stray_replicas.h"
 
 namespace picket {
 namespace {
@@ -110,18 +111,12 @@ void MembershipPolicy::promote_learners(GroupId group) {
 }
 
 void MembershipPolicy::clear_former_members(GroupId group) {
+  if (!has_three_complete_members(view_, group)) return;
   GroupRecord record = view_.get_map().get_group(group);
-  const auto is_complete = [&](Member member) { return view_.is_complete(group, member); };
-  if (record.members.size() == kReplicaCount && std::ranges::all_of(record.members, is_complete)) {
-    // A node that is about to be a learner again keeps what it has.
-    std::erase_if(record.former_members, [&](Member member) {
-      return !planner_.has_targets() || !view_.is_available(member) ||
-             !is_target(group, member.node);
-    });
-  } else {
-    std::erase_if(record.former_members,
-                  [this](Member member) { return view_.get_map().is_retired(member); });
-  }
+  // A node that is about to be a learner again keeps what it has.
+  std::erase_if(record.former_members, [&](Member member) {
+    return !planner_.has_targets() || !view_.is_available(member) || !is_target(group, member.node);
+  });
   view_.update_group(group, std::move(record));
 }
 
@@ -142,10 +137,7 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
     if (node == kNoNode || !has_free_slot(group, node) || view_.has_kept_copy(group, node))
       continue;
     const Member member{node, map.get_node(node).incarnation};
-    const bool has_room =
-        record.learners.size() + learners.size() < kReplicaCount &&
-        (record.former_members.size() + 2 * kReplicaCount <= kMaxFormerMemberCount ||
-         contains_member(record.former_members, member));
+    const bool has_room = record.learners.size() + learners.size() < kReplicaCount;
     if (has_room && view_.is_available(member) && view_.is_heard(node) &&
         !contains_member(record.members, member) && !contains_node(record.learners, node)) {
       learners.push_back(member);

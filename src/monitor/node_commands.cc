@@ -16,9 +16,19 @@ Status validate_range(std::string_view name, double value, double minimum, doubl
           fmt::format("{} must be from {} to {}, not {}", name, minimum, maximum, value)};
 }
 
+// A retired former member does not count: if its disk returns, its copy is a stray.
+size_t count_held_replicas(const ClusterView& view, NodeId id) {
+  const ClusterMap& map = view.get_map();
+  return std::ranges::count_if(view.get_node(id).groups, [&](GroupId group) {
+    const GroupRecord& record = map.get_group(group);
+    return contains_node(list_replicas(record), id) ||
+           contains_member(record.former_members, {id, map.get_node(id).incarnation});
+  });
+}
+
 Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) {
   for (const NodeId id : nodes) {
-    if (const size_t group_count = view.get_node(id).groups.size(); group_count > 0) {
+    if (const size_t group_count = count_held_replicas(view, id); group_count > 0) {
       return {StatusCode::kConditionFailed,
               fmt::format("node {} still holds replicas of {} groups; drain it first",
                           to_number(id), group_count)};
@@ -66,6 +76,11 @@ Status validate_change(const ClusterView& view, const proto::NodeChange& change,
 }
 
 void remove_node(ClusterView& view, NodeId id) {
+  for (const GroupId group : std::vector(view.get_node(id).groups)) {
+    GroupRecord record = view.get_map().get_group(group);
+    std::erase_if(record.former_members, [&](Member member) { return member.node == id; });
+    view.update_group(group, std::move(record));
+  }
   view.reset_node(id);
   Draft& draft = view.get_draft();
   proto::NodeDetails details;

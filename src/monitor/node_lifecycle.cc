@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 // flap_count is reset once a node has stayed up for this many times flap_backoff after its backoff.
 constexpr int kFlapMemoryFactor = 60;
 constexpr double kMaxFillAfterMarkOut = 0.85;
-// A disk that returns after this many others were used in its place is not reinstated.
+// A disk that returns after this many others were used in its place is not reinstated, unless a
+// group still names it.
 constexpr int kMaxRememberedDiskCount = 8;
 
 void set_up(ClusterView& view, NodeId id) {
@@ -37,6 +38,12 @@ void persist_store_position(ClusterView& view, NodeId id) {
   }
 }
 
+bool is_named_by_group(const ClusterView& view, Member member) {
+  return std::ranges::any_of(view.get_node(member.node).groups, [&](GroupId group) {
+    return contains_member(list_holders(view.get_map().get_group(group)), member);
+  });
+}
+
 // S14: a boot that has reported no position leaves the known one as it is.
 void remember_disk_position(ClusterView& view, NodeId id) {
   persist_store_position(view, id);
@@ -45,7 +52,10 @@ void remember_disk_position(ClusterView& view, NodeId id) {
   auto& disks = *details.mutable_disks();
   auto found = std::ranges::find(disks, record.incarnation, &proto::DiskPosition::incarnation);
   if (found == disks.end()) {
-    if (disks.size() >= kMaxRememberedDiskCount) disks.erase(disks.begin());
+    const auto unused = std::ranges::find_if(disks, [&](const proto::DiskPosition& disk) {
+      return !is_named_by_group(view, {id, disk.incarnation()});
+    });
+    if (disks.size() >= kMaxRememberedDiskCount && unused != disks.end()) disks.erase(unused);
     disks.Add()->set_incarnation(record.incarnation);
     found = std::prev(disks.end());
   }
@@ -223,8 +233,14 @@ void retire_disk(ClusterView& view, NodeId id) {
   proto::NodeDetails& details = view.get_draft().edit_details(id);
   record.incarnation = std::max(details.last_incarnation(), record.incarnation) + 1;
   details.set_last_incarnation(record.incarnation);
+  details.set_diskless_incarnation(record.incarnation);
   view.mark_groups_dirty(id);
   view.request_placement(true);
+}
+
+bool is_declared_lost(const ClusterView& view, NodeId id) {
+  return view.get_map().get_node(id).incarnation ==
+         view.get_draft().get_details(id).diskless_incarnation();
 }
 
 void raise_feature_version(ClusterView& view, uint32_t monitor_version) {

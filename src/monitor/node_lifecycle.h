@@ -19,6 +19,8 @@ proto::BootReply make_boot_reply(const ClusterView& view, NodeId node);
 bool store_stop_record(ClusterView& view, NodeId node, const proto::StopRecord& stop);
 // Gives `node` an incarnation that no disk has, so that its members are retired.
 void retire_disk(ClusterView& view, NodeId node);
+// Whether retire_disk() was called since the node last booted.
+bool is_declared_lost(const ClusterView& view, NodeId id);
 // Raises the map's feature version to the lowest of `monitor_version` and the nodes' versions.
 void raise_feature_version(ClusterView& view, uint32_t monitor_version);
 

@@ -26,6 +26,9 @@ class BootedNode {
 
   void on_map(const MapChange& change);
   void on_leader_change();
+  void on_replica_release(const proto::ReplicaRelease& release) {
+    groups_.erase_stray_groups(release);
+  }
   void on_durable() { groups_.on_durable(); }
   void on_missing_bodies_change() { recovery_.request_count(); }
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,

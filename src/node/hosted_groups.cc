@@ -80,10 +80,8 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
   }
   store_peers();
   std::set<NodeId> peers;
-  stray_groups_.clear();
   for (const auto& [id, group] : groups_) {
     find_group(id)->on_map();
-    if (!is_holder(id)) stray_groups_.insert(id);
     // Watching is mutual whatever the incarnation: a node that replaces a retired member is accused
     // by that member's peers until they hear from it.
     const std::vector<Member> replicas = list_replicas(context_.map.get_group(id));
@@ -96,7 +94,6 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
     }
   }
   watcher_.set_peers(peers);
-  erase_stray_groups();
 }
 
 // S17: if the monitors are lost, this tells their successors where the groups may have moved. It
@@ -118,25 +115,34 @@ void HostedGroups::store_peers() {
       stored_peers_);
 }
 
-// The map names a former member until all three members hold everything, so a stray is never the
-// last copy, unless the map is older than the data (monitors rebuilt from a backup), an operator
-// has let the group continue without it, or members have failed since.
-void HostedGroups::erase_stray_groups() {
-  std::erase_if(stray_groups_, [this](GroupId id) {
-    const Replica& replica = groups_.at(id)->get_replica();
-    const auto is_up = [this](Member member) { return is_member_up(context_.map, member); };
-    if (replica.is_installing() || replica.exceeds_loss() ||
-        !std::ranges::all_of(replica.get_record().members, is_up) ||
-        replica.get_log().get_last_version().epoch > replica.get_record().interval_epoch) {
-      return false;
-    }
+// S17: three members were complete in the released interval. That is not enough if one has failed
+// since, if an operator has let the group continue without entries of this copy, or if the map is
+// older than the data (monitors rebuilt from a backup).
+bool HostedGroups::can_erase_group(GroupId id, Epoch released_interval_epoch) const {
+  const Group* group = find_group(id);
+  if (group == nullptr || is_holder(id)) return false;
+  const Replica& replica = group->get_replica();
+  const GroupRecord& record = replica.get_record();
+  const auto is_up = [this](Member member) { return is_member_up(context_.map, member); };
+  return record.interval_epoch == released_interval_epoch &&
+         std::ranges::all_of(record.members, is_up) && !replica.is_installing() &&
+         !replica.exceeds_loss() &&
+         replica.get_log().get_last_version().epoch <= record.interval_epoch;
+}
+
+// A group that stays is reported again, and so released again.
+void HostedGroups::erase_stray_groups(const proto::ReplicaRelease& release) {
+  if (BootId{release.boot_id()} != context_.boot_id) return;
+  for (const proto::ReplicaRelease::Group& released : release.groups()) {
+    const GroupId id{released.group()};
+    if (!can_erase_group(id, Epoch{released.interval_epoch()})) continue;
     PICKET_COVER("stray_replica_erased");
     marker_.set_verified(id, false);
     groups_by_id_.erase(id);
     groups_.erase(id);
     context_.store.remove_group(id);
-    return true;
-  });
+    has_report_change_ = true;
+  }
 }
 
 Group* HostedGroups::find_group(GroupId id) const {
@@ -200,7 +206,6 @@ void HostedGroups::on_tick() {
     slot.group->on_tick();
     if (slot.group->is_idle()) slot.skipped_tick_count = kIdleSkippedTickCount;
   }
-  erase_stray_groups();
 }
 
 void HostedGroups::on_group_active() {

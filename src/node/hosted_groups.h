@@ -1,5 +1,5 @@
-// The groups that one node holds. It creates and erases them as the map says, and delivers syncs,
-// grants and peers' messages to them.
+// The groups that one node holds. It creates them as the map says, erases them when the monitors
+// release them, and delivers syncs, grants and peers' messages to them.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -17,6 +17,7 @@
 #include "node/group_driver.h"
 #include "node/host_marker.h"
 #include "node/peer_watcher.h"
+#include "proto/monitor.pb.h"
 
 namespace picket {
 
@@ -40,6 +41,7 @@ class HostedGroups {
   void on_durable();
   void on_grant();
   void on_tick();
+  void erase_stray_groups(const proto::ReplicaRelease& release);
 
   // The caller may change the group, so an idle group that is returned gets the next tick.
   [[nodiscard]] Group* find_group(GroupId id) const;
@@ -72,7 +74,7 @@ class HostedGroups {
   [[nodiscard]] bool is_holder(GroupId id) const;
   void add_group(RecoveredGroup recovered, InitialTrust trust);
   void store_peers();
-  void erase_stray_groups();
+  [[nodiscard]] bool can_erase_group(GroupId id, Epoch released_interval_epoch) const;
 
   NodeContext& context_;
   HostMarker& marker_;
@@ -86,7 +88,6 @@ class HostedGroups {
   std::vector<DurableWaiter> durable_batch_;  // Only for on_durable().
   uint64_t queued_bytes_ = 0;
   std::set<GroupId> grant_waiters_;
-  std::set<GroupId> stray_groups_;
   std::vector<NodeId> stored_peers_;
   bool has_report_change_ = true;
 };

@@ -99,6 +99,10 @@ class NodeProcess final : public Node {
                           std::span<const Buffer> bodies) {
     if (message.has_stop_record_reply()) {
       if (booted_ && booted_->has_stopped()) runtime_.stop("");
+    } else if (message.has_replica_release()) {
+      if (is_serving() && sender.role == Role::kMonitor) {
+        booted_->on_replica_release(message.replica_release());
+      }
     } else if (message.has_map_update() && booted_ && booted_->has_stopped() &&
                !PICKET_WEAKENED("apply_map_after_stop")) {
       // The groups share the map but get no on_map(), and their timers still run. A primary would

@@ -76,6 +76,7 @@ void FaultInjector::draw_fault_kinds() {
       {"corrupt entry", &Self::corrupt_recent_entry, 1},
       {"node loss", &Self::lose_node, 2},
       {"node lost", &Self::declare_down_node_lost, 4},
+      {"lost node with the last bodies", &Self::return_lost_node_with_last_bodies, 4},
       {"accept loss", &Self::accept_loss, 1},
       {"quorum failure while one lags", &Self::fail_quorum_while_one_lags, 3},
       {"add node", &Self::add_node, 2},

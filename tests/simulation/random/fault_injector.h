@@ -136,6 +136,9 @@ class FaultInjector {
   bool lose_node(const Target& target);
   void declare_lost_repeatedly(NodeId node);
   bool declare_down_node_lost(const Target& target);
+  bool return_lost_node_with_last_bodies(const Target& target);
+  void declare_lost_until(NodeId node, std::function<bool()> is_done);
+  void schedule_when(std::function<bool()> condition, std::function<void()> action);
   bool damage_several_disks(const Target& target);
   bool accept_loss(const Target& target);
 

@@ -2,6 +2,9 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "map/members.h"
+#include "map/placement.h"
+#include "proto/peer.pb.h"
 #include "simulation/random/fault_injector.h"
 
 namespace picket::sim {
@@ -52,6 +55,66 @@ bool FaultInjector::declare_down_node_lost(const Target& target) {
   ++pending_declaration_count_;
   send_command(make_node_command((*down)->get_id(), proto::NODE_DECLARE_LOST),
                [this] { --pending_declaration_count_; });
+  return true;
+}
+
+// Repeats the command although it has succeeded, as a script does.
+void FaultInjector::declare_lost_until(NodeId node, std::function<bool()> is_done) {
+  schedule(300ms, [this, node, is_done = std::move(is_done)] {
+    if (is_done()) return;
+    // A command in flight may retire the disk again after it has returned, and so stop the node.
+    server_states_[make_endpoint(node)].has_disk_fault = true;
+    recovery_tasks_.may_discard_copies = true;
+    ++pending_declaration_count_;
+    send_command(make_node_command(node, proto::NODE_DECLARE_LOST),
+                 [this] { --pending_declaration_count_; });
+    declare_lost_until(node, is_done);
+  });
+}
+
+void FaultInjector::schedule_when(std::function<bool()> condition, std::function<void()> action) {
+  schedule(50ms, [this, condition = std::move(condition), action = std::move(action)] {
+    condition() ? action() : schedule_when(condition, action);
+  });
+}
+
+// One member misses some bodies. A second is declared lost and replaced, and the third's disk is
+// wiped before any body is copied. Only one disk is damaged, so every object must be readable once
+// the second member's disk has returned.
+bool FaultInjector::return_lost_node_with_last_bodies(const Target& target) {
+  NodeServer* lost = find_spare_node(target);
+  std::vector<NodeServer*> others = get_members(target.group);
+  if (plan_.damage_model != DamageModel::kOneDisk || damaged_node_ || lost == nullptr ||
+      std::erase(others, lost) == 0 || others.size() != 2) {
+    return false;
+  }
+  // No server has this endpoint, so no other fault damages a node's disk meanwhile.
+  damaged_node_ = make_endpoint(kNoNode);
+  ++pending_declaration_count_;
+  const Duration now = cluster_.get_world().get_time();
+  for (const NodeServer* node : {lost, others[1]}) {
+    interceptions_.push_back(
+        {node->get_endpoint(), proto::GroupMessage::kBodyReply, Verdict::kDrop, now + 15s});
+  }
+  const Duration lag = random_.draw_duration({300ms, 1500ms});
+  split_network({&others[0]->get_host()}, lag);
+  const auto is_replaced = [this, lost, group = target.group] {
+    return !contains_node(list_voters(cluster_.get_map().get_group(group)), lost->get_id());
+  };
+  const auto restart_lost_node = [this, lost] {
+    --server_states_[lost->get_endpoint()].outage_count;
+    --pending_declaration_count_;
+  };
+  schedule(lag + 300ms, [=, this] {
+    lost->cut_power();
+    ++server_states_[lost->get_endpoint()].outage_count;
+    declare_lost_until(lost->get_id(), is_replaced);
+    schedule_when(is_replaced, [=, this] {
+      stop_server(*others[1], /*cut_power=*/true, 0ms);
+      others[1]->wipe_disk();
+      schedule(draw_fault_duration(), restart_lost_node);
+    });
+  });
   return true;
 }
 

@@ -255,8 +255,13 @@ TEST_P(LostNode, ReturnsWithTheOnlyCopyOfAWriteWhichIsKeptUntilItIsDiscarded) {
   discard_copies();
   wait_until_clean();
   wait_until([&] { return get_problems().empty(); });
-  const std::optional<ReplicaStatus> replica = p->find_replica(kGroup);
-  EXPECT_TRUE(!replica || replica->last_version > last_version);
+  // A stray is erased once the monitors have answered its next report.
+  wait_until(
+      [&] {
+        const std::optional<ReplicaStatus> replica = p->find_replica(kGroup);
+        return !replica || replica->last_version > last_version;
+      },
+      1s);
   skip_final_checks();
 }
 
@@ -300,6 +305,68 @@ TEST_F(Losses, CopyThatReturnsAfterAnAcceptedLossIsKept) {
   run_for(2min);
   EXPECT_EQ(get_replica(*b).last_version, last_version);
   EXPECT_THAT(get_problems(), HasSubstr("`picket discard-copies --all`"));
+  skip_final_checks();
+}
+
+TEST_F(Losses, RepeatedDeclarationOfALostNodeChangesNothing) {
+  start_cluster();
+  const Values values = put_objects("key", 10);
+  run_for(1s);
+  const uint32_t incarnation = cluster->get_map().get_node(p->get_id()).incarnation;
+  for (NodeServer* node : {p, b, c}) node->cut_power();
+  b->start();
+  run_for(15s);
+  change_node(*p, proto::NODE_DECLARE_LOST);
+  run_for(5s);
+  const ClusterMap first_map = cluster->get_map();
+  for (int count = 0; count < 10; ++count) change_node(*p, proto::NODE_DECLARE_LOST);
+  EXPECT_EQ(cluster->get_map().nodes, first_map.nodes);
+  EXPECT_EQ(cluster->get_map().groups, first_map.groups);
+
+  for (NodeServer* node : {p, c}) node->start();
+  wait_until_clean();
+  EXPECT_EQ(cluster->get_map().get_node(p->get_id()).incarnation, incarnation);
+  expect_values(values);
+}
+
+TEST_F(Losses, MemberIsReinstatedAfterManyBootsWithoutItsDisk) {
+  start_cluster();
+  c->kill();
+  const Values values = put_objects("key", 10);
+  std::map<NodeServer*, ServerImage> images;
+  for (NodeServer* node : {p, b}) node->cut_power();
+  for (NodeServer* node : {p, b}) images[node] = node->save_image();
+  for (int boot_count = 0; boot_count < 10; ++boot_count) {
+    for (NodeServer* node : {p, b}) node->wipe_disk();
+    for (NodeServer* node : {p, b}) node->start();
+    for (NodeServer* node : {p, b}) wait_until_booted(*node);
+  }
+  for (NodeServer* node : {p, b}) node->restore_image(images[node]);
+  for (NodeServer* node : {p, b, c}) node->start();
+  wait_until_clean();
+  expect_values(values);
+}
+
+TEST_F(Losses, CopyIsKeptThroughManyLaterLosses) {
+  start_cluster(four_nodes);
+  const Value value = leave_write_only_on_primary();
+  const Version last_version = cluster->get_history().get_put(value).version.value();
+  ASSERT_FALSE(wait_for_activation(20s));
+  change_node(*p, proto::NODE_DECLARE_LOST);
+  wait_until_clean();
+  for (int loss_count = 0; loss_count < 10; ++loss_count) {
+    for (NodeServer* node : {b, c, d}) node->cut_power();
+    for (NodeServer* node : {b, c}) node->start();
+    run_for(15s);
+    change_node(*d, proto::NODE_DECLARE_LOST);
+    wait_until_active();
+    d->start();
+    wait_until_clean();
+  }
+  p->start();
+  run_for(2min);
+  EXPECT_EQ(get_replica(*p).last_version, last_version);
+  EXPECT_THAT(get_problems(), HasSubstr("1 kept copies"));
   skip_final_checks();
 }
 

@@ -1,3 +1,5 @@
+#include "map/losses.h"
+#include "map/members.h"
 #include "monitor_harness.h"
 
 namespace picket::test {
@@ -229,6 +231,51 @@ TEST_F(MembershipTest, AcceptingALossContinuesFromTheSurvivorOrFromNothing) {
   world.run_for(3s);
   EXPECT_THAT(accept_loss(0)->message(), testing::HasSubstr("continues empty"));
   EXPECT_TRUE(wait_until_clean());
+}
+
+class WrongIndexTest : public MembershipTest {
+ protected:
+  ~WrongIndexTest() override { test_hooks.weakened_rule.clear(); }
+
+  // Accepts a copy with a wrong index. Returns whether a copy with a shorter log would be kept.
+  bool keeps_older_copy() {
+    start_cluster(make_racks(5, 1), 1);
+    const auto members = map.groups[0].members;
+    const Version last_version{map.epoch, 20};
+    nodes[to_number(members[2].node)].edit_report = [=](proto::NodeReport& report) {
+      for (proto::ReplicaPosition& replica : *report.mutable_idle_replicas()) {
+        set_version(replica, last_version);
+        replica.set_needs_snapshot(true);
+      }
+    };
+    for (const Member& member : {members[0], members[1]})
+      nodes[to_number(member.node)].host.cut_power();
+    world.run_for(3s);
+    EXPECT_THAT(accept_loss(0)->message(), testing::HasSubstr("has a wrong index"));
+    EXPECT_FALSE(exceeds_loss(map.groups[0], {map.groups[0].interval_epoch, 21}));
+    EXPECT_EQ(map.groups[0].losses.back().version, last_version);
+    return exceeds_loss(map.groups[0], {last_version.epoch, 10});
+  }
+};
+
+TEST_F(WrongIndexTest, AcceptingItKeepsCopiesWithOlderLogs) { EXPECT_TRUE(keeps_older_copy()); }
+
+TEST_F(WrongIndexTest, TrustingItsLogWouldEraseThem) {
+  test_hooks.weakened_rule = "trust_log_of_wrong_index";
+  EXPECT_FALSE(keeps_older_copy());
+}
+
+TEST_F(MembershipTest, GroupMovesAlthoughItsListOfFormerMembersIsFull) {
+  start_cluster(make_racks(kMaxFormerMemberCount + 5, 1), 1);
+  for (ScriptedNode& node : nodes) node.has_bodies = false;
+  for (size_t move_count = 0; move_count < kMaxFormerMemberCount + 1; ++move_count) {
+    const NodeId leaving = map.groups[0].members[0].node;
+    nodes[to_number(leaving)].host.cut_power();
+    ASSERT_TRUE(change_node(to_number(leaving), proto::NODE_MARK_OUT).ok());
+    ASSERT_TRUE(wait_until([&] { return !contains_node(map.groups[0].members, leaving); }, 30s));
+    EXPECT_TRUE(contains_node(map.groups[0].former_members, leaving));
+  }
+  EXPECT_EQ(map.groups[0].former_members.size(), kMaxFormerMemberCount);
 }
 
 }  // namespace

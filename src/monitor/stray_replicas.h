@@ -1,0 +1,19 @@
+// S17: the replicas that nodes still hold although their groups no longer name them.
+//
+// A node erases such a stray only when the leader releases it. The map cannot decide that: the
+// members may have lost bodies since the node left `former_members`, and that list is bounded.
+#pragma once
+
+#include "monitor/cluster_view.h"
+#include "proto/monitor.pb.h"
+
+namespace picket {
+
+// Whether `group` is active, and each of three members holds every body.
+bool has_three_complete_members(const ClusterView& view, GroupId group);
+
+// Returns the strays that `node` has reported and may erase. A stray of a group whose members lack
+// bodies becomes a former member again, so that members and clients ask it for them.
+proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, NodeId node);
+
+}  // namespace picket
