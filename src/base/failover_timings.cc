@@ -28,9 +28,6 @@ void FailoverTimings::register_timings(SettingRegistry& registry) {
           "batched.");
   own.add("start_grace_ms", start_grace, 0, 10 * kMinuteMs,
           "Time after a boot or a cold start in which accusations alone mark no node down.");
-  own.add("crash_failover_delay_ms", crash_failover_delay, 0, kMinuteMs,
-          "Time for which a crashed primary keeps its groups at feature version 1, so that hedged "
-          "reads continue while its lease runs out. Keep it just below the lease.");
   registry.merge(own);
 }
 

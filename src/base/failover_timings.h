@@ -24,8 +24,6 @@ struct FailoverTimings {
   // Set one of these to 0 only to measure what it gains: see journal/failure-detection.md.
   Duration epoch_interval = std::chrono::milliseconds(100);  // 0: a rack costs an epoch per node.
   Duration start_grace = std::chrono::seconds(10);  // 0: a cold start marks healthy nodes down.
-  // 0: at the first feature version, reads wait for a crashed primary's lease.
-  Duration crash_failover_delay = std::chrono::milliseconds(650);
 
   // A server's file and the cluster's overrides can each be valid, and their combination not.
   [[nodiscard]] Duration get_peer_timeout() const {

@@ -2,18 +2,14 @@
 // every server runs a build that implements it, and refuse older servers from then on.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 namespace picket {
 
+// Of release 0.1.0. Only stored maps and monitor logs have it: a leader's first change raises it.
 inline constexpr uint32_t kFirstFeatureVersion = 1;
-// The newest feature version that this build implements.
+// The oldest and the newest feature version at which this build serves.
+inline constexpr uint32_t kMinFeatureVersion = 2;
 inline constexpr uint32_t kFeatureVersion = 3;
-
-// A build with the first feature version does not set the field in its messages.
-constexpr uint32_t decode_feature_version(uint32_t field) {
-  return std::max(field, kFirstFeatureVersion);
-}
 
 }  // namespace picket

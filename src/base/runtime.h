@@ -38,7 +38,7 @@ inline Endpoint make_endpoint(NodeId node) { return {Role::kNode, to_number(node
 inline Endpoint make_monitor_endpoint(uint32_t id) { return {Role::kMonitor, id}; }
 
 // Each lane has its own connection and queue, so its messages never wait for those of a later lane.
-// Messages of different lanes overtake each other. To a peer of an older release, kBulk is kData.
+// Messages of different lanes overtake each other.
 enum class Lane : uint8_t { kControl, kData, kBackground, kBulk };
 inline constexpr size_t kLaneCount = 4;
 

@@ -20,7 +20,7 @@ enum class KeySpace : char { kObject = 'o', kUpload = 'u', kPart = 'p', kReclaim
 
 inline constexpr size_t kStorageKeyPrefixBytes = 9;
 inline constexpr size_t kUploadIdBytes = 16;
-inline constexpr char kExplicitPlacementByte = 1;  // Needs feature version 2.
+inline constexpr char kExplicitPlacementByte = 1;
 
 // Returns an id whose serial number is `step` above that of `previous`, or nothing if that needs
 // more than its 5 bytes. The last 3 bytes are a hash of `name`, and placement ignores the rest. A

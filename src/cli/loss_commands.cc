@@ -18,8 +18,7 @@ proto::GroupSelector make_selector(const LossArguments& arguments) {
     throw_error(StatusCode::kInvalidArgument, "pass either GROUP or --all");
   }
   proto::GroupSelector selector;
-  // An older monitor ignores `all`, and must not take this for group 0.
-  selector.set_group(arguments.group.value_or(UINT32_MAX));
+  selector.set_group(arguments.group.value_or(0));
   selector.set_all(arguments.all);
   return selector;
 }

@@ -93,9 +93,9 @@ struct ClusterMap {
   BucketId last_bucket_id{};
   std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
   bool recovery_paused = false;
-  uint64_t scrub_id = 0;            // Increased to request a scrub of every node.
-  uint64_t access_key_version = 0;  // Changes whenever the monitors' access keys do.
-  uint32_t feature_version = kFirstFeatureVersion;  // Every server implements at least this.
+  uint64_t scrub_id = 0;                          // Increased to request a scrub of every node.
+  uint64_t access_key_version = 0;                // Changes whenever the monitors' access keys do.
+  uint32_t feature_version = kMinFeatureVersion;  // Every server implements at least this.
 
   // Each group owns a contiguous range of the hash. Requires that the groups exist.
   [[nodiscard]] GroupId find_group(uint64_t placement_hash) const {

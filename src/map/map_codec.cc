@@ -124,7 +124,7 @@ Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
   output.recovery_paused = input.recovery_paused();
   output.scrub_id = input.scrub_id();
   output.access_key_version = input.access_key_version();
-  output.feature_version = decode_feature_version(input.feature_version());
+  output.feature_version = std::max(input.feature_version(), kFirstFeatureVersion);
   return {};
 }
 

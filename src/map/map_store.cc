@@ -49,19 +49,18 @@ Result<MapChange> MapStore::apply_update(std::span<const Buffer> bodies) {
   return apply_delta(join_bodies(bodies));
 }
 
-Buffer MapStore::encode_delta(Epoch known_epoch, uint32_t reader_version) {
+Buffer MapStore::encode_delta(Epoch known_epoch) {
   auto step = std::ranges::upper_bound(history_, known_epoch, {}, &Step::base_epoch);
   const Epoch base_epoch = step == history_.begin() ? Epoch{} : (--step)->base_epoch;
-  const std::pair key(base_epoch, base_epoch != Epoch{} && reader_version > kFirstFeatureVersion);
-  if (const auto found = encoded_deltas_.find(key); found != encoded_deltas_.end()) {
+  if (const auto found = encoded_deltas_.find(base_epoch); found != encoded_deltas_.end()) {
     return found->second;
   }
   if (encoded_deltas_.size() >= kMaxEncodedDeltaCount) encoded_deltas_.clear();
   if (base_epoch == Epoch{}) {
-    return encoded_deltas_[key] = Buffer::from_string(encode_map_snapshot(map_));
+    return encoded_deltas_[base_epoch] = Buffer::from_string(encode_map_snapshot(map_));
   }
   MapChange merged;
-  if (key.second) merged.buckets.emplace();
+  merged.buckets.emplace();
   for (; step != history_.end(); ++step) {
     const MapChange& change = step->change;
     merged.nodes.insert(merged.nodes.end(), change.nodes.begin(), change.nodes.end());
@@ -76,16 +75,15 @@ Buffer MapStore::encode_delta(Epoch known_epoch, uint32_t reader_version) {
   if (merged.buckets) sort_and_deduplicate(*merged.buckets);
   sort_and_deduplicate(merged.nodes);
   sort_and_deduplicate(merged.groups);
-  return encoded_deltas_[key] = Buffer::from_string(encode_map_delta(map_, base_epoch, merged));
+  return encoded_deltas_[base_epoch] =
+             Buffer::from_string(encode_map_delta(map_, base_epoch, merged));
 }
 
-void MapStore::send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch,
-                           uint32_t reader_version) {
+void MapStore::send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch) {
   if (known_epoch >= map_.epoch) return;
   proto::Envelope envelope;
   envelope.mutable_monitor()->mutable_map_update()->set_epoch(to_number(map_.epoch));
-  runtime.send(reader, Lane::kControl, envelope,
-               split_into_bodies(encode_delta(known_epoch, reader_version)));
+  runtime.send(reader, Lane::kControl, envelope, split_into_bodies(encode_delta(known_epoch)));
 }
 
 std::vector<Buffer> split_into_bodies(const Buffer& bytes) {

@@ -26,12 +26,10 @@ class MapStore {
   // Applies the bodies of a proto::MapUpdate.
   Result<MapChange> apply_update(std::span<const Buffer> bodies);
 
-  // Returns the delta for a reader at `known_epoch`, which must be below the map's epoch. A reader
-  // of the first feature version needs every bucket whenever the globals change.
-  Buffer encode_delta(Epoch known_epoch, uint32_t reader_version = kFirstFeatureVersion);
+  // Returns the delta for a reader at `known_epoch`, which must be below the map's epoch.
+  Buffer encode_delta(Epoch known_epoch);
   // Sends that delta as a proto::MapUpdate, unless the reader is up to date.
-  void send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch,
-                   uint32_t reader_version = kFirstFeatureVersion);
+  void send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch);
 
  private:
   struct Step {
@@ -42,8 +40,7 @@ class MapStore {
   ClusterMap map_;
   std::deque<Step> history_;  // Each step ends at the base of the next, and the last at map_.epoch.
   size_t history_id_count_ = 0;
-  // To map_.epoch, by base epoch and by whether they omit the unchanged buckets.
-  std::map<std::pair<Epoch, bool>, Buffer> encoded_deltas_;
+  std::map<Epoch, Buffer> encoded_deltas_;  // To map_.epoch, by base epoch.
 };
 
 // Carry bytes of any length as the bodies of one message.

@@ -38,7 +38,6 @@ Status validate_grants(const proto::AccessKey& key) {
             fmt::format("an access key may have {} grants and {} bytes", kMaxGrantCount,
                         kMaxAccessKeyBytes)};
   }
-  // A gateway of feature version 1 would apply the permissions without the expiry.
   if (key.expiry_time_s() != 0 && !key.permissions().empty()) {
     return {StatusCode::kInvalidArgument, "an access key with an expiry takes only grants"};
   }

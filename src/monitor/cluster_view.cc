@@ -82,14 +82,6 @@ void ClusterView::advance_time() {
   }
 }
 
-void ClusterView::delay_failover(NodeId id) {
-  NodeObservation& node = get_node(id);
-  if (get_map().feature_version == kFirstFeatureVersion && has_recent_report(id) &&
-      !node.is_stopping && !node.failover_time) {
-    node.failover_time = time_ + get_settings().crash_failover_delay;
-  }
-}
-
 bool ClusterView::accept_report(const proto::NodeReport& report) {
   const NodeId id{report.node()};
   if (!has_node(report.node())) return false;
@@ -97,7 +89,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   const bool is_current = BootId{report.boot_id()} == get_map().get_node(id).boot_id &&
                           (!node.has_reported || report.report_sequence() > node.report_sequence);
   if (!is_current && !PICKET_WEAKENED("accept_stale_report")) return false;
-  const uint32_t feature_version = decode_feature_version(report.feature_version());
+  const uint32_t feature_version = report.feature_version();
   if (feature_version < get_map().feature_version) return false;
   if (feature_version != draft_.get_details(id).feature_version()) {
     draft_.edit_details(id).set_feature_version(feature_version);
@@ -115,7 +107,6 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.report_sequence = report.report_sequence();
   node.heard_time = time_;
   node.is_refusing = false;
-  if (std::exchange(node.failover_time, std::nullopt)) mark_groups_dirty(id);
   node.peer_count = report.peer_count();
   node.store_position = std::max(node.store_position, report.store_position());
   node.missing_body_count = report.missing_body_count();
@@ -146,10 +137,6 @@ bool ClusterView::accept_peer_reports(const proto::NodeReport& report) {
   for (const proto::Suspect& suspect : report.suspects() | std::views::filter(is_current)) {
     const NodeId peer = suspects.emplace_back(NodeId{suspect.node()});
     if (suspect.was_heard()) node.heard_suspects.push_back(peer);
-    // A dying process may close its peers' connections before the one to the leader.
-    if (suspect.has_crashed() && !std::ranges::binary_search(node.suspects, peer)) {
-      delay_failover(peer);
-    }
   }
   sort_unique(node.heard_suspects);
   node.late_peers.clear();
@@ -242,7 +229,6 @@ void ClusterView::reset_node(NodeId id) {
   node.late_peers.clear();
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
-  node.failover_time.reset();
   node.disk.Clear();
   node.scrub.Clear();
   node.idle_replicas.clear();

@@ -49,7 +49,7 @@ struct NodeObservation {
 
   std::map<GroupId, proto::ReplicaPosition> idle_replicas;
   Epoch idle_replicas_epoch{};  // Of the map under which they were listed.
-  // When a process at another address first asked to boot with this node's id, and its nonce.
+  // When a process whose boot must wait first asked for it, and its nonce.
   std::optional<std::pair<TimePoint, uint64_t>> contest;
 
   TimePoint heard_time;        // Also set when the term starts, and after a stall.
@@ -59,9 +59,6 @@ struct NodeObservation {
   TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
   TimePoint hold_end_time;     // It stays down until then, unless a group needs it.
   TimePoint maintenance_end_time;
-  // Set when it seems to crash at the first feature version. A successor would have to wait for its
-  // lease until about then, and only the old interval can serve hedged reads meanwhile.
-  std::optional<TimePoint> failover_time;
   Epoch up_epoch{};  // Reports made before this map say nothing of the node's replicas.
 
   std::vector<GroupId> groups;  // Those that name it in any list.
@@ -138,8 +135,6 @@ class ClusterView {
 
   // Returns whether the report gave the policies something to act on.
   bool accept_report(const proto::NodeReport& report);
-  // Sets the failover_time of a node that has probably just crashed.
-  void delay_failover(NodeId id);
   // Forgets what the previous process of `node` reported, and what was reported about it.
   void reset_node(NodeId node);
   // Call after Draft::restore().

@@ -95,6 +95,9 @@ void Draft::add_reply(const proto::CommandReply& reply) {
 }
 
 proto::StateChange Draft::take_change() {
+  // No server of an older feature version can connect to this one.
+  if (map_.feature_version < kMinFeatureVersion)
+    edit_globals().feature_version = kMinFeatureVersion;
   proto::StateChange change = std::exchange(change_, {});
   change.set_format_version(map_.feature_version);
   change.set_sequence(++tables_.sequence);
@@ -108,7 +111,7 @@ proto::StateChange Draft::take_change() {
       MapChange ids{{changed_nodes_.begin(), changed_nodes_.end()},
                     {changed_groups_.begin(), changed_groups_.end()},
                     has_global_changes_};
-      if (map_.feature_version > kFirstFeatureVersion) {
+      if (base_epoch != Epoch{}) {
         ids.buckets.emplace(changed_buckets_.begin(), changed_buckets_.end());
       }
       change.set_map_delta(encode_map_delta(map_, base_epoch, ids));

@@ -104,10 +104,6 @@ bool FailureDetector::update_nodes() {
   bool has_crashed_primary = false;
   for (const NodeId id : view_.get_node_ids()) {
     NodeObservation& node = view_.get_node(id);
-    if (node.failover_time && view_.get_time() >= *node.failover_time) {
-      node.failover_time.reset();
-      view_.mark_groups_dirty(id);
-    }
     if (view_.get_map().get_node(id).up) {
       if (view_.is_starting(id) || can_wait_for_batch(id)) continue;
       if (const auto reason = find_failure(id)) {
@@ -115,7 +111,7 @@ bool FailureDetector::update_nodes() {
         node.hold_end_time =
             view_.get_time() + (is_repeat && view_.is_heard(id) ? settings.flap_backoff : 0s);
         mark_node_down(view_, id, *reason);
-        has_crashed_primary |= node.is_refusing && node.primary_count > 0 && !node.failover_time;
+        has_crashed_primary |= node.is_refusing && node.primary_count > 0;
       }
     } else if (node.has_reported && node.heard_time > node.transition_time && view_.is_heard(id) &&
                !is_held_down(id) && !find_failure(id)) {

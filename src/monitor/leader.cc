@@ -205,7 +205,6 @@ void Leader::on_connection_lost(const Endpoint& peer, bool refused) {
   view_.advance_time();
   const NodeId id{static_cast<uint32_t>(peer.id)};
   if (!view_.get_map().get_node(id).up) return;
-  view_.delay_failover(id);
   if (refused) {
     view_.get_node(id).is_refusing = true;
     schedule_step(kBatchDelay);
@@ -262,7 +261,12 @@ void Leader::on_boot_request(const Endpoint& sender, const proto::BootRequest& r
       send_monitor_message(runtime_, sender, std::move(reply));
       return;
     }
-    if (!has_map) draft.edit_globals().cluster_id = runtime_.get_random() | 1;
+    if (!has_map) {
+      ClusterMap& map = draft.edit_globals();
+      map.cluster_id = runtime_.get_random() | 1;
+      map.feature_version =
+          std::min<uint64_t>(request.feature_version(), context_.settings.max_feature_version);
+    }
     boot_node(view_, request);
   }
   *reply.mutable_boot_reply() = make_boot_reply(view_, id);

@@ -45,7 +45,6 @@ void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& pin
     const Epoch known_epoch{ping.known_epoch()};
     reader.ping_time = runtime_.get_time();
     reader.is_subscribed = ping.subscribe();
-    reader.feature_version = decode_feature_version(ping.feature_version());
     if (known_epoch > reader.sent_epoch || reader.ping_time - reader.send_time >= kUpdateTimeout) {
       reader.sent_epoch = known_epoch;
     }
@@ -72,10 +71,8 @@ void MapPublisher::on_connection_lost(const Endpoint& peer) {
 
 void MapPublisher::send_update(const Endpoint& receiver, Epoch known_epoch) {
   if (known_epoch >= maps_.get_map().epoch || !log_.is_cluster_confirmed()) return;
-  const auto found = readers_.find(receiver);
-  maps_.send_update(runtime_, receiver, known_epoch,
-                    found == readers_.end() ? kFirstFeatureVersion : found->second.feature_version);
-  if (found != readers_.end()) {
+  maps_.send_update(runtime_, receiver, known_epoch);
+  if (const auto found = readers_.find(receiver); found != readers_.end()) {
     found->second.sent_epoch = maps_.get_map().epoch;
     found->second.send_time = runtime_.get_time();
   }

@@ -35,7 +35,6 @@ class MapPublisher {
   struct Reader {
     TimePoint ping_time;
     bool is_subscribed = false;
-    uint32_t feature_version = kFirstFeatureVersion;
     Epoch sent_epoch{};  // The newest that it has, or that is on its way.
     TimePoint send_time;
   };

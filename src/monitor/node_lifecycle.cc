@@ -17,6 +17,8 @@ constexpr double kMaxFillAfterMarkOut = 0.85;
 // A disk that returns after this many others were used in its place is not reinstated, unless a
 // group still names it.
 constexpr int kMaxRememberedDiskCount = 8;
+// Outlasts the 700 ms leases of release 0.1.0. They also covered absent keys, which S8 does not.
+constexpr Duration kFirstVersionBootDelay = 2s;
 
 void set_up(ClusterView& view, NodeId id) {
   NodeRecord& record = view.get_draft().edit_node(id);
@@ -136,14 +138,13 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
   details.set_host(request.host());
   details.set_configured_weight(request.weight());
   details.set_last_incarnation(std::max(last_incarnation, record.incarnation));
-  details.set_feature_version(decode_feature_version(request.feature_version()));
+  details.set_feature_version(request.feature_version());
   if (BootId{details.stop_record().boot_id()} != old.boot_id &&
       !PICKET_WEAKENED("keep_stop_record")) {
     details.clear_stop_record();
   }
   details.set_boot_nonce(request.nonce());
   details.set_previous_boot_id(to_number(old.boot_id));
-  details.set_previous_store_position(details.store_position());
   details.set_store_position(0);
 
   const char* disk = has_same_disk || old.incarnation == 0 ? ""
@@ -172,20 +173,15 @@ proto::BootReply make_boot_reply(const ClusterView& view, NodeId node) {
   reply.set_incarnation(record.incarnation);
   reply.set_boot_id(to_number(record.boot_id));
   reply.set_previous_boot_id(details.previous_boot_id());
-  reply.set_reported_store_position(details.previous_store_position());
   if (const proto::DiskPosition* disk = find_disk(details, record.incarnation)) {
     *reply.mutable_known_position() = *disk;
   }
-  // A monitor of the first feature version grants a boot without deleting an older record.
-  if (details.stop_record().boot_id() == details.previous_boot_id() ||
-      PICKET_WEAKENED("keep_stop_record")) {
-    *reply.mutable_stop_record() = details.stop_record();
-  }
+  if (details.has_stop_record()) *reply.mutable_stop_record() = details.stop_record();
   return reply;
 }
 
 Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
-  const uint32_t feature_version = decode_feature_version(request.feature_version());
+  const uint32_t feature_version = request.feature_version();
   if (feature_version < view.get_map().feature_version) {
     return Status(StatusCode::kInvalidArgument,
                   fmt::format("the cluster requires feature version {}, and this build implements "
@@ -195,17 +191,20 @@ Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
   if (!view.has_node(request.node())) return true;
   const NodeId id{request.node()};
   const NodeRecord& record = view.get_map().get_node(id);
-  const std::string& host = view.get_draft().get_details(id).host();
+  const proto::NodeDetails& details = view.get_draft().get_details(id);
+  const std::string& host = details.host();
   const Duration timeout = 2 * view.get_settings().report_timeout;
   // Only one process at a time can listen at an address.
-  if ((request.address() == record.address && request.host() == host) ||
-      view.get_silence(id) >= timeout) {
-    return true;
-  }
+  const bool has_exited = (request.address() == record.address && request.host() == host) ||
+                          view.get_silence(id) >= timeout;
+  const bool follows_first_version =
+      details.boot_nonce() != 0 && details.feature_version() < kMinFeatureVersion;
+  if (has_exited && !follows_first_version) return true;
   NodeObservation& node = view.get_node(id);
   if (!node.contest || node.contest->second != request.nonce()) {
     node.contest = {view.get_time(), request.nonce()};
   }
+  if (has_exited) return view.get_time() - node.contest->first >= kFirstVersionBootDelay;
   if (!node.has_reported || node.heard_time - node.contest->first < timeout) return false;
   return Status(StatusCode::kInvalidArgument,
                 fmt::format("node {} is already running on host {:?} at {:?}: stop it first, or "

@@ -84,7 +84,6 @@ void PrimaryPolicy::set_primary(GroupId group, NodeId node) {
 void PrimaryPolicy::update_group(GroupId group) {
   const GroupRecord& record = view_.get_map().get_group(group);
   const Member primary = *std::ranges::find(record.members, record.primary, &Member::node);
-  if (view_.get_node(record.primary).failover_time) return;
   if (!view_.is_available(primary)) {
     replace_failed_primary(group, view_.get_map().is_retired(primary));
   } else if (!replace_stalled_primary(group) && !replace_unreachable_primary(group)) {

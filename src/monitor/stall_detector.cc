@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// From this version on, a new primary serves reads and new keys within the old one's lease.
-constexpr uint32_t kFastHandoverFeatureVersion = 2;
 constexpr Duration kRefillTime = 60s;
 // The peers that are asked to probe a node are in this many racks, which leaves one to spare.
 constexpr size_t kProbingRackCount = 3;
@@ -96,10 +94,7 @@ bool StallDetector::update_nodes() {
   histories_.resize(view_.get_map().nodes.size());
   has_waiting_node_ = false;
   const std::vector<NodeId> stalled_nodes = find_stalled_nodes();
-  if (stalled_nodes.empty() || settings.fast_handover_fraction == 0 ||
-      view_.get_map().feature_version < kFastHandoverFeatureVersion) {
-    return false;
-  }
+  if (stalled_nodes.empty() || settings.fast_handover_fraction == 0) return false;
   const ClusterSize size = measure_cluster();
   if (stalled_nodes.size() >
       std::max(size.largest_rack_size, size.node_count / kOutlierShareDivisor)) {

@@ -48,16 +48,12 @@ void ClientTable::add_connection(Connection& connection) {
   if (const Status status = check_descriptor_budget(connection); !status.ok()) {
     return connection.close_socket(status);
   }
-  if (connection.supports_bulk_lane() &&
-      !client_ids_.emplace(connection.get_peer_introduction().session_id, connection.get_number())
+  if (!client_ids_.emplace(connection.get_peer_introduction().session_id, connection.get_number())
            .second) {
     return connection.close_socket(
         {StatusCode::kPermissionDenied, "another role has its session id"});
   }
-  const Client& client =
-      clients_.try_emplace(connection.get_number(), connection, context_.streams.queued_bytes)
-          .first->second;
-  if (!connection.supports_bulk_lane()) connection.set_counters(client.counters);
+  clients_.try_emplace(connection.get_number(), connection, context_.streams.queued_bytes);
 }
 
 void ClientTable::add_bulk_connection(Connection& connection) {

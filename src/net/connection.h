@@ -73,7 +73,6 @@ class Connection : private StreamObserver {
   [[nodiscard]] Identity get_peer() const { return peer_; }
   [[nodiscard]] Lane get_lane() const { return lane_; }
   [[nodiscard]] const Introduction& get_peer_introduction() const { return peer_introduction_; }
-  [[nodiscard]] bool supports_bulk_lane() const { return version_ > kMinWireVersion; }
   [[nodiscard]] uint32_t get_peer_ipv4_address() const { return peer_ipv4_address_; }
   [[nodiscard]] const std::string& get_peer_address() const { return peer_address_; }
 
@@ -98,7 +97,6 @@ class Connection : private StreamObserver {
   bool is_initiator_;
   bool is_open_ = true;
   bool is_established_ = false;
-  uint8_t version_ = 0;  // 0 until the handshake is complete.
   Identity peer_;
   SecretId peer_secret_id_{};
   Introduction peer_introduction_;

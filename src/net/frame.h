@@ -17,7 +17,6 @@ namespace proto {
 class Envelope;
 }
 
-// All but kMessage need wire version 2.
 enum class FrameKind : uint8_t { kMessage, kClusterId, kBulkLaneRequest };
 
 struct FrameLimits {

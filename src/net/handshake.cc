@@ -49,13 +49,12 @@ Endpoint get_endpoint(Identity server) {
 }
 
 Handshake::Handshake(Credential credential, uint32_t own_id, std::optional<Identity> expected_peer,
-                     Lane lane, Introduction introduction, uint8_t max_version)
+                     Lane lane, Introduction introduction)
     : credential_(std::move(credential)),
       own_id_(own_id),
       expected_peer_(expected_peer),
       lane_(lane),
-      introduction_(introduction),
-      version_(max_version) {}
+      introduction_(introduction) {}
 
 void Handshake::start_exchange(std::string channel_binding, std::string& output) {
   transcript_ = std::move(channel_binding);
@@ -94,8 +93,8 @@ size_t Handshake::get_expected_size() const {
 
 void Handshake::append_greeting(std::string& output) {
   Greeting greeting{.magic = kMagic,
-                    .min_version = kMinWireVersion,
-                    .max_version = version_,
+                    .min_version = kWireVersion,
+                    .max_version = kWireVersion,
                     .role = to_number(credential_.get_role()),
                     .lane = to_number(lane_),
                     .id = own_id_};
@@ -105,10 +104,8 @@ void Handshake::append_greeting(std::string& output) {
 }
 
 void Handshake::append_proof(std::string& output) {
-  if (version_ > kMinWireVersion) {
-    transcript_ += get_bytes(introduction_);
-    output += get_bytes(introduction_);
-  }
+  transcript_ += get_bytes(introduction_);
+  output += get_bytes(introduction_);
   output += credential_.sign_message(get_signed_text(expected_peer_.has_value()));
 }
 
@@ -121,20 +118,22 @@ void Handshake::on_introduction() {
 Status Handshake::on_greeting(std::string& output) {
   Greeting greeting{};
   std::memcpy(&greeting, received_.data(), sizeof(greeting));
-  if (greeting.min_version > version_ || greeting.max_version < kMinWireVersion) {
+  if (greeting.min_version > kWireVersion || greeting.max_version < kWireVersion) {
+    if (!expected_peer_) append_greeting(output);
     return {StatusCode::kInvalidArgument,
-            fmt::format("the peer supports wire versions {} to {}, and this process {} to {}",
-                        greeting.min_version, greeting.max_version, kMinWireVersion, version_)};
+            fmt::format("the peer supports wire versions {} to {}, and this process only {}{}",
+                        greeting.min_version, greeting.max_version, kWireVersion,
+                        greeting.max_version == 1
+                            ? ": it runs release 0.1.0, and must be upgraded to 0.2.0 first"
+                            : "")};
   }
-  version_ = std::min(version_, greeting.max_version);
-  const Lane last_lane = version_ > kMinWireVersion ? Lane::kBulk : Lane::kBackground;
-  if (greeting.role >= kCredentialRoleCount || greeting.lane > to_number(last_lane)) {
+  if (greeting.role >= kCredentialRoleCount || greeting.lane > to_number(Lane::kBulk)) {
     return {StatusCode::kInvalidArgument,
             fmt::format("unknown role {} or lane {}", greeting.role, greeting.lane)};
   }
   peer_ = {static_cast<CredentialRole>(greeting.role), greeting.id};
   transcript_ += received_;
-  phase_ = version_ > kMinWireVersion ? Phase::kAwaitingIntroduction : Phase::kAwaitingSignature;
+  phase_ = Phase::kAwaitingIntroduction;
   if (!expected_peer_) {
     lane_ = static_cast<Lane>(greeting.lane);
     append_greeting(output);

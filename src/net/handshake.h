@@ -37,8 +37,6 @@ struct Identity {
 Identity get_identity(const Endpoint& server);
 Endpoint get_endpoint(Identity server);
 
-// Version 1 has no introductions, no cluster id frames and no Lane::kBulk.
-inline constexpr uint8_t kMinWireVersion = 1;
 inline constexpr uint8_t kWireVersion = 2;
 
 // Random, and the same on all connections of one transport.
@@ -54,11 +52,12 @@ class Handshake {
   // The initiator names the server that it expects; the acceptor passes no `expected_peer`, and
   // learns `lane` from the initiator.
   Handshake(Credential credential, uint32_t own_id, std::optional<Identity> expected_peer,
-            Lane lane, Introduction introduction = {}, uint8_t max_version = kWireVersion);
+            Lane lane, Introduction introduction = {});
 
   // Call once, before any input. Both append what must be sent to `output`.
   void start_exchange(std::string channel_binding, std::string& output);
-  // Consumes `input` up to the end of the handshake. An error is final.
+  // Consumes `input` up to the end of the handshake. An error is final, and `output` may then
+  // hold a greeting that tells the peer its cause.
   Status consume_input(std::string_view& input, std::string& output);
 
   [[nodiscard]] bool is_started() const { return phase_ != Phase::kNotStarted; }
@@ -66,9 +65,7 @@ class Handshake {
   // These are authenticated once the handshake is complete.
   [[nodiscard]] Identity get_peer() const { return peer_; }
   [[nodiscard]] Lane get_lane() const { return lane_; }
-  [[nodiscard]] uint8_t get_version() const { return version_; }
   [[nodiscard]] SecretId get_peer_secret_id() const { return peer_secret_id_; }
-  // All zeros in version 1.
   [[nodiscard]] const Introduction& get_peer_introduction() const { return peer_introduction_; }
 
  private:
@@ -94,7 +91,6 @@ class Handshake {
   Lane lane_;
   Introduction introduction_;
   Introduction peer_introduction_;
-  uint8_t version_;
   Phase phase_ = Phase::kNotStarted;
   Identity peer_;
   SecretId peer_secret_id_{};

@@ -30,9 +30,7 @@ ServerTable::ServerTable(ConnectionContext& context, Identity identity, Owner& o
       }) {}
 
 BulkProgress ServerTable::get_bulk_progress(Identity server) {
-  const Connection* connection = find_connection(server);
-  const bool uses_data_lane = connection != nullptr && !connection->supports_bulk_lane();
-  const Link& link = get_link(server, uses_data_lane ? Lane::kData : Lane::kBulk);
+  const Link& link = get_link(server, Lane::kBulk);
   return make_bulk_progress(link.pending, link.active, *get_server(server).bulk_counters);
 }
 
@@ -43,7 +41,7 @@ void ServerTable::open_bulk_lane(Identity server) {
 
 void ServerTable::add_connection(Connection& connection) {
   const Identity peer = connection.get_peer();
-  if (connection.get_lane() == (connection.supports_bulk_lane() ? Lane::kBulk : Lane::kData)) {
+  if (connection.get_lane() == Lane::kBulk) {
     connection.set_counters(get_server(peer).bulk_counters);
   }
   choose_connection(connection);
@@ -92,16 +90,10 @@ void ServerTable::set_address(Identity server, const std::string& address) {
   }
 }
 
-// Only another connection can show whether the peer has a bulk lane, and a server accepts a
-// client's only beside another one.
+// A server accepts a client's bulk connection only beside another one.
 void ServerTable::connect_pending(Link& link) {
-  const Connection* other = link.lane == Lane::kBulk ? find_connection(link.peer) : nullptr;
-  if (link.lane != Lane::kBulk || (other != nullptr && other->supports_bulk_lane())) {
-    return schedule_connect(link);
-  }
-  Link& data_link = get_link(link.peer, Lane::kData);
-  if (data_link.active == nullptr) return schedule_connect(data_link);
-  flush_pending(link, *data_link.active);
+  const bool needs_data_lane = link.lane == Lane::kBulk && find_connection(link.peer) == nullptr;
+  schedule_connect(needs_data_lane ? get_link(link.peer, Lane::kData) : link);
 }
 
 void ServerTable::flush_pending(Link& link, Connection& connection) {

@@ -121,10 +121,7 @@ BulkProgress Transport::get_bulk_progress(const Endpoint& peer) {
   if (peer.role == Role::kClient) {
     const ClientTable::Client* client = clients_.find_client(peer.id);
     if (client == nullptr) return {};
-    return make_bulk_progress(
-        client->pending_bulk,
-        client->connection.supports_bulk_lane() ? client->bulk_connection : &client->connection,
-        *client->counters);
+    return make_bulk_progress(client->pending_bulk, client->bulk_connection, *client->counters);
   }
   return servers_.get_bulk_progress(get_identity(peer));
 }
@@ -160,7 +157,7 @@ void Transport::route_message(const Endpoint& receiver, Lane lane, const proto::
 
 void Transport::send_to_client(ClientTable::Client& client, Lane lane,
                                const proto::Envelope& envelope, std::span<const Buffer> bodies) {
-  if (lane != Lane::kBulk || !client.connection.supports_bulk_lane()) {
+  if (lane != Lane::kBulk) {
     send_on_connection(client.connection, envelope, bodies);
   } else if (client.bulk_connection != nullptr) {
     send_on_connection(*client.bulk_connection, envelope, bodies);

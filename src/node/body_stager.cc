@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint32_t kStagingFeatureVersion = 2;
 // Half of the default of net_send_queue_bytes, which leaves room for a slower receiver.
 constexpr uint64_t kMaxQueuedBytes = uint64_t{32} << 20;
 constexpr Duration kCheckInterval = 100ms;
@@ -21,8 +20,7 @@ constexpr Duration kRetentionTime = 500ms;
 }  // namespace
 
 bool BodyStager::is_bulk_size(uint64_t size_bytes) const {
-  return size_bytes >= settings_.staged_body_bytes &&
-         map_.feature_version >= kStagingFeatureVersion;
+  return size_bytes >= settings_.staged_body_bytes;
 }
 
 bool BodyStager::has_capacity(const std::vector<NodeId>& receivers) const {

@@ -82,13 +82,8 @@ bool Boot::is_disk_behind(const proto::BootReply& reply) const {
   const std::pair disk(recovered_.boot.boot_id, recovered_.position);
   const std::optional<HostMarker::Contents> marker = read_own_marker();
   const proto::DiskPosition& known = reply.known_position();
-  // A monitor of the first feature version knows only the previous boot's position.
-  const bool has_previous_position =
-      !reply.has_known_position() && reply.reported_store_position() != 0;
   return (marker && disk < std::pair(marker->boot.boot_id, marker->position)) ||
-         disk < std::pair(BootId{known.boot_id()}, known.store_position()) ||
-         (has_previous_position &&
-          disk < std::pair(BootId{reply.previous_boot_id()}, reply.reported_store_position()));
+         disk < std::pair(BootId{known.boot_id()}, known.store_position());
 }
 
 bool Boot::is_marker_current(const proto::BootReply& reply) const {

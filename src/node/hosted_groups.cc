@@ -10,14 +10,6 @@ namespace {
 // A tick of an idle group is mostly cache misses: see journal/performance.md.
 constexpr uint32_t kIdleSkippedTickCount = 9;
 
-// The longest lease that the previous process may have granted.
-Duration get_predecessor_lease(const GroupSettings& settings, const ClusterMap& map) {
-  if (PICKET_WEAKENED("no_lease_at_boot")) return {};
-  constexpr Duration kFirstVersionLease = std::chrono::milliseconds(700);
-  return std::max(settings.lease_duration,
-                  map.feature_version == kFirstFeatureVersion ? kFirstVersionLease : Duration());
-}
-
 }  // namespace
 
 HostedGroups::HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher& watcher,
@@ -34,7 +26,8 @@ HostedGroups::HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher
           context.boot_id,
           context.leases,
           driver_,
-          context.runtime.get_time() + get_predecessor_lease(context.settings, context.map),
+          context.runtime.get_time() +
+              (PICKET_WEAKENED("no_lease_at_boot") ? Duration() : context.settings.lease_duration),
           context.runtime.get_time() +
               (PICKET_WEAKENED("no_key_lease_at_boot") ? Duration() : kKeyLeaseDuration)} {}
 

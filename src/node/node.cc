@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <fmt/format.h>
+
 #include "base/test_hooks.h"
 #include "monitor_client/monitor_client.h"
 #include "node/boot.h"
@@ -141,6 +143,14 @@ class NodeProcess final : public Node {
   void advance_boot() {
     std::optional<BootResult> result = boot_->advance();
     if (!result) return;
+    // Only monitors of release 0.2.0 grant such a boot, while servers of 0.1.0 may still run.
+    if (const uint32_t version = monitors_->get_map().feature_version;
+        version < kMinFeatureVersion) {
+      return runtime_.stop(fmt::format(
+          "the cluster has feature version {}, and this build needs {}: finish the upgrade to "
+          "release 0.2.0 first",
+          version, kMinFeatureVersion));
+    }
     boot_.reset();
     booted_ = std::make_unique<BootedNode>(runtime_, store_, *monitors_, marker_, settings_,
                                            std::move(*result));

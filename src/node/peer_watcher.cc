@@ -32,7 +32,6 @@ void PeerWatcher::on_connection_refused(NodeId node) {
   const auto found = peers_.find(node);
   if (found == peers_.end() || found->second.is_suspect) return;
   set_suspect(found->second, true);
-  found->second.has_crashed = true;
 }
 
 bool PeerWatcher::has_heard(NodeId node) const {
@@ -73,7 +72,6 @@ void PeerWatcher::check_timeouts(Duration tick_delay) {
 void PeerWatcher::set_suspect(Peer& peer, bool is_suspect) {
   if (std::exchange(peer.is_suspect, is_suspect) == is_suspect) return;
   has_suspect_change_ = true;
-  peer.has_crashed = false;
 }
 
 uint64_t PeerWatcher::get_available_bytes(NodeId node) const {
@@ -88,7 +86,6 @@ void PeerWatcher::fill_report(proto::NodeReport& report) const {
     proto::Suspect& suspect = *report.add_suspects();
     suspect.set_node(to_number(node));
     suspect.set_boot_id(to_number(peer.boot_id));
-    suspect.set_has_crashed(peer.has_crashed);
     suspect.set_was_heard(peer.was_ever_heard);
   }
 }

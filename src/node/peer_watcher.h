@@ -44,7 +44,6 @@ class PeerWatcher {
     TimePoint heard_time;
     bool was_ever_heard = false;
     bool is_suspect = false;
-    bool has_crashed = false;  // The suspicion began with a refused connection.
     uint64_t available_bytes = UINT64_MAX;
   };
 

@@ -31,7 +31,7 @@ bool RaftCore::admit_message(uint32_t sender, const proto::RaftMessage& message)
   peer = {.boot = message.boot(),
           .cluster_id = message.cluster_id(),
           .trust = message.trust(),
-          .feature_version = decode_feature_version(message.feature_version()),
+          .feature_version = message.feature_version(),
           .heard_time = now_};
   const bool is_outdated = peer.feature_version < required_feature_version_ &&
                            !PICKET_WEAKENED("raft_accept_older_build");

@@ -106,7 +106,7 @@ class RaftCore {
     uint64_t boot = 0;
     uint64_t cluster_id = 0;
     proto::RaftTrust trust = proto::RAFT_TRUST_EMPTY;
-    uint32_t feature_version = kFirstFeatureVersion;
+    uint32_t feature_version = kMinFeatureVersion;
     bool is_ignored = false;
     std::optional<TimePoint> heard_time;  // Unset after it refused a connection.
   };
@@ -267,7 +267,7 @@ class RaftCore {
   Duration raised_timeout_{};
   TimePoint raised_timeout_deadline_;
   bool has_heard_own_cluster_ = false;
-  uint32_t required_feature_version_ = kFirstFeatureVersion;
+  uint32_t required_feature_version_ = kMinFeatureVersion;
 
   TimePoint election_deadline_;
   bool is_election_postponed_ = false;

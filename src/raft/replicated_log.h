@@ -58,7 +58,7 @@ struct MonitorCondition {
   bool is_reachable = false;
   bool is_verified = false;
   bool is_foreign = false;  // Its log belongs to another installation.
-  uint32_t feature_version = kFirstFeatureVersion;
+  uint32_t feature_version = kMinFeatureVersion;
 };
 
 class ReplicatedLog {

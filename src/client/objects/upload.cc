@@ -4,6 +4,7 @@
 #include <boost/endian/buffers.hpp>
 
 #include "base/storage_key.h"
+#include "base/test_hooks.h"
 #include "client/records/dispatcher.h"
 
 namespace picket {
@@ -117,7 +118,8 @@ Status make_upload_not_found() {
 }
 
 std::string generate_upload_id(Dispatcher& dispatcher, UploadKind kind) {
-  if (dispatcher.get_map().feature_version == kFirstFeatureVersion) {
+  // Clusters still store such uploads from release 0.1.0, so the tests must be able to create them.
+  if (PICKET_WEAKENED("unindexed_upload")) {
     kind = kind == UploadKind::kStream ? UploadKind::kUnindexedStream
                                        : UploadKind::kUnindexedMultipart;
   }

@@ -232,19 +232,12 @@ class ScanOperation final : public Operation {
                 const Buffer& /*body*/) override {
     Source& source = sources_[attempt.context];
     witnesses_.add_reply(attempt.node, reply);
-    // A node of the previous release ignores `asks_positions`, and answers with a page.
     if (reply.last_sequences_size() > 0) {
       if (attempt.tag == source.positions_tag) ask_backups(attempt.context, reply);
       return;
     }
     if (reply.status() != proto::REPLY_OK || !is_valid_page(source, reply)) {
       return on_refusal(source, reply);
-    }
-    if (spec_.visit_usage && (!reply.has_usage() || !reply.objects().empty())) {
-      return finish(done_, Status(StatusCode::kUnavailable,
-                                  fmt::format("node {} runs release 0.1, which does not count a "
-                                              "bucket's usage: finish the upgrade",
-                                              to_number(attempt.node))));
     }
     source.usage = {reply.usage().object_count(), reply.usage().body_bytes()};
     if (source.retry_count > 1 || source.is_primary_late) forget_attempts(attempt.context);

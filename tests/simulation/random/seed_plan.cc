@@ -133,7 +133,7 @@ SeedPlan draw_seed_plan(uint64_t seed) {
     }
   }
   if (random.draw_bool(0.4)) {
-    plan.cluster.settings["max_feature_version"] = "1";
+    plan.cluster.settings["max_feature_version"] = std::to_string(kMinFeatureVersion);
     if (random.draw_bool(0.65)) {
       plan.upgrade_delay = random.draw_duration({0s, plan.duration});
     }

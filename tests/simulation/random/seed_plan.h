@@ -30,7 +30,7 @@ struct SeedPlan {
   // The probability that a new interval attracts a fault.
   double peering_fault_probability = 0;
   DamageModel damage_model = DamageModel::kOneDisk;
-  // The cluster starts at the first feature version, and may raise it after this time.
+  // The cluster starts at kMinFeatureVersion, and may raise it after this time.
   std::optional<Duration> upgrade_delay;
   bool adds_clients = false;  // New clients join during the run.
   bool moves_replicas_often = false;

@@ -14,7 +14,6 @@ class BulkLane : public Scenario {
  protected:
   void SetUp() override {
     start_cluster();
-    wait_until([&] { return cluster->get_map().feature_version >= 2; });
     run_for(100ms);
   }
 

@@ -10,7 +10,6 @@ using StoppedNode = Scenario;
 // receives the map that makes B the primary, and the staging times out.
 TEST_F(StoppedNode, AppendsNothingUnderALaterMap) {
   start_cluster({.settings = {{"shutdown_timeout_ms", "0"}}});
-  wait_until([&] { return cluster->get_map().feature_version >= 2; });
   run_for(1s);
   SimulatedClient& first_writer = add_client({{"client_request_timeout_ms", "1000"}});
   SimulatedClient& second_writer = add_client({{"client_request_timeout_ms", "1000"}});

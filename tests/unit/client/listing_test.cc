@@ -60,12 +60,6 @@ TEST(ListingTest, PacesItsRequestsToManyPrimaries) {
   EXPECT_LE(times.back() - times.front(), 410ms);
 }
 
-TEST(ListingTest, UsageFailsOnANodeThatAnswersWithAPage) {
-  FakeCluster cluster({.node_count = 7, .group_count = 20});
-  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
-  EXPECT_THAT(calls.get_usage().status().message(), testing::HasSubstr("runs release 0.1"));
-}
-
 TEST(ListingTest, RandomListingsMatchAModelWhileRepliesAreLostOrLate) {
   FakeCluster cluster({.node_count = 7, .group_count = 20});
   BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};

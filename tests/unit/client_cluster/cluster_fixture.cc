@@ -81,22 +81,18 @@ Status UploadCalls::delete_bucket() {
 }
 
 ClusterTest::ClusterTest(const ClusterTestOptions& options)
-    : feature_version(options.feature_version),
-      cluster(
-          {.seed = options.seed,
-           .node_racks = options.node_racks,
-           .group_count = options.group_count,
-           .settings = {{"client_chunk_bytes", std::to_string(kChunkBytes)},
-                        {"client_reclaim_interval_ms", "2000"},
-                        {"client_stream_expiry_ms", "60000"},
-                        {"client_upload_expiry_ms", std::to_string(options.upload_expiry / 1ms)},
-                        {"max_feature_version", std::to_string(feature_version)}}}) {}
+    : cluster({.seed = options.seed,
+               .node_racks = options.node_racks,
+               .group_count = options.group_count,
+               .settings = {
+                   {"client_chunk_bytes", std::to_string(kChunkBytes)},
+                   {"client_reclaim_interval_ms", "2000"},
+                   {"client_stream_expiry_ms", "60000"},
+                   {"client_upload_expiry_ms", std::to_string(options.upload_expiry / 1ms)}}}) {}
 
 void ClusterTest::SetUp() {
   const Status status = cluster.start();
   ASSERT_TRUE(status.ok()) << status.message();
-  ASSERT_TRUE(
-      cluster.wait_until([&] { return cluster.get_map().feature_version == feature_version; }, 5s));
   for (size_t node = 0; node < cluster.get_nodes().size(); ++node) {
     reclaimer_hosts.push_back(&world.add_host("reclaimer" + std::to_string(node)));
     restart_reclaimer(node);

@@ -41,7 +41,6 @@ struct UploadCalls : BucketCalls {
 struct ClusterTestOptions {
   uint64_t seed = 1;
   Duration upload_expiry = std::chrono::seconds(60);
-  uint32_t feature_version = kFeatureVersion;
   std::vector<uint32_t> node_racks = {0, 1, 2, 0};
   uint64_t group_count = 8;
 };
@@ -62,7 +61,6 @@ class ClusterTest : public testing::Test {
   // Runs until every abandoned upload has expired, and every reclaim record has been due.
   void wait_for_reclaim();
 
-  const uint32_t feature_version;
   sim::Cluster cluster;
   sim::World& world = cluster.get_world();
   std::vector<sim::Host*> reclaimer_hosts;

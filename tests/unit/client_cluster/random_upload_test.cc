@@ -11,10 +11,9 @@ constexpr size_t kKeyCount = 4;
 
 class RandomUploadTest : public testing::WithParamInterface<uint64_t>, public ClusterTest {
  protected:
-  RandomUploadTest()
-      : ClusterTest(
-            {.seed = GetParam(),
-             .feature_version = GetParam() % 4 == 0 ? kFirstFeatureVersion : kFeatureVersion}) {}
+  RandomUploadTest() : ClusterTest({.seed = GetParam()}) {
+    if (GetParam() % 4 == 0) test_hooks.weakened_rule = "unindexed_upload";
+  }
 
   uint64_t draw(uint64_t bound) { return world.get_random().draw_bits() % bound; }
 

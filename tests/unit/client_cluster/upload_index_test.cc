@@ -129,28 +129,16 @@ TEST_F(UploadIndexTest, GroupThatCannotBeListedDelaysNoOtherReclaim) {
   EXPECT_EQ(count_internal_records(), 0);
 }
 
-class UnindexedUploadTest : public ClusterTest {
- protected:
-  UnindexedUploadTest() : ClusterTest({.feature_version = kFirstFeatureVersion}) {}
+using UnindexedUploadTest = ClusterTest;
 
-  void raise_feature_version() {
-    cluster.get_settings().monitor.max_feature_version = kFeatureVersion;
-    for (sim::MonitorServer& monitor : cluster.get_monitors()) {
-      monitor.kill();
-      monitor.start();
-    }
-    ASSERT_TRUE(cluster.wait_until(
-        [&] { return calls->core.get_map().feature_version == kFeatureVersion; }, 30s));
-  }
-};
-
-TEST_F(UnindexedUploadTest, IsCompletedAndReclaimedAfterTheFeatureVersionRises) {
+TEST_F(UnindexedUploadTest, IsCompletedAndReclaimed) {
+  test_hooks.weakened_rule = "unindexed_upload";
   ASSERT_TRUE(calls->put("stream", make_body(250, 1)).ok());
   ASSERT_TRUE(calls->put_part(*calls->create_upload("abandoned"), 1, make_body(250, 1)).ok());
   const UploadRef upload = *calls->create_upload("video");
   ASSERT_TRUE(calls->put_part(upload, 1, "replaced").ok());
   const PartRef first = *calls->put_part(upload, 1, make_body(150, 2));
-  raise_feature_version();
+  test_hooks.weakened_rule.clear();
   const PartRef second = *calls->put_part(upload, 2, "second");
   EXPECT_EQ(calls->list_uploads()->uploads.size(), 2);
   EXPECT_EQ(calls->list_parts(upload, 0, 1000)->parts.size(), 2);

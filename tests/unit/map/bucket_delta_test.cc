@@ -31,7 +31,7 @@ class BucketDeltaTest : public testing::Test {
   ClusterMap map_{.cluster_id = 1, .epoch = Epoch{1}};
 };
 
-TEST_F(BucketDeltaTest, ReadersOfEitherVersionAndAnyLagReachTheSameMap) {
+TEST_F(BucketDeltaTest, ReadersOfAnyLagReachTheSameMap) {
   MapStore source;
   std::array<MapStore, 6> readers;
   ASSERT_TRUE(source.apply_delta(encode_map_snapshot(map_)).ok());
@@ -42,11 +42,7 @@ TEST_F(BucketDeltaTest, ReadersOfEitherVersionAndAnyLagReachTheSameMap) {
     const size_t index = random() % readers.size();
     MapStore& reader = readers[index];
     const Epoch known_epoch{to_number(reader.get_map().epoch) * (random() % 2 + 99) / 100};
-    const uint32_t version = index % 2 == 0 ? kFirstFeatureVersion : kFeatureVersion;
-    const std::string delta(source.encode_delta(known_epoch, version).view());
-    proto::MapDelta decoded;
-    ASSERT_TRUE(decoded.ParseFromString(delta));
-    ASSERT_LE(decoded.format_version(), version);
+    const std::string delta(source.encode_delta(known_epoch).view());
     ASSERT_TRUE(reader.apply_delta(delta).ok());
     ASSERT_EQ(encode_map_snapshot(reader.get_map()), encode_map_snapshot(map_));
     ASSERT_EQ(reader.get_map().bucket_ids, map_.bucket_ids);
@@ -58,8 +54,7 @@ TEST_F(BucketDeltaTest, ACreationCostsTheSameAtAnyBucketCount) {
   MapStore source;
   ASSERT_TRUE(source.apply_delta(encode_map_snapshot(map_)).ok());
   ASSERT_TRUE(source.apply_delta(issue_epoch({toggle_bucket("photos")})).ok());
-  EXPECT_LT(source.encode_delta(Epoch{1}, kFeatureVersion).size(), 100);
-  EXPECT_GT(source.encode_delta(Epoch{1}, kFirstFeatureVersion).size(), 100'000);
+  EXPECT_LT(source.encode_delta(Epoch{1}).size(), 100);
 }
 
 TEST_F(BucketDeltaTest, RefusesASecondBucketOfOneNameAndChangesNothing) {

@@ -39,7 +39,7 @@ TEST_F(BootTest, ARestartKeepsTheIncarnationAndReportsThePreviousBoot) {
   EXPECT_EQ(nodes[0].boot->incarnation(), 1);
   EXPECT_GT(nodes[0].boot->boot_id(), to_number(epoch));
   EXPECT_EQ(nodes[0].boot->previous_boot_id(), first_boot_id);
-  EXPECT_EQ(nodes[0].boot->reported_store_position(), 4096);
+  EXPECT_EQ(nodes[0].boot->known_position().store_position(), 4096);
   EXPECT_TRUE(map.nodes[0].up);
 }
 
@@ -65,8 +65,15 @@ TEST_F(BootTest, AnEmptyOrUnknownDiskGetsANewIncarnationAndARetiredOneItsOwn) {
   }
 }
 
+TEST_F(BootTest, ANewClusterStartsAtTheNewestFeatureVersion) {
+  start_monitors();
+  add_node(0).start();
+  ASSERT_TRUE(wait_until([&] { return map.epoch != Epoch{}; }, 5s));
+  EXPECT_EQ(map.feature_version, kFeatureVersion);
+}
+
 TEST_F(BootTest, FeatureVersionRisesWithTheLastNodeAndThenExcludesOlderOnes) {
-  settings.max_feature_version = kFirstFeatureVersion;
+  settings.max_feature_version = kMinFeatureVersion;
   start_cluster(make_racks(3, 1), 6);
   const auto restart_with_version = [&](uint32_t version) {
     nodes[0].host.cut_power();
@@ -75,22 +82,22 @@ TEST_F(BootTest, FeatureVersionRisesWithTheLastNodeAndThenExcludesOlderOnes) {
     nodes[0].start();
     world.run_for(3s);
   };
-  restart_with_version(0);
+  restart_with_version(kMinFeatureVersion);
   settings.max_feature_version = kFeatureVersion;
   world.run_for(3s);
-  EXPECT_EQ(map.feature_version, kFirstFeatureVersion);
+  EXPECT_EQ(map.feature_version, kMinFeatureVersion);
   // Its process may only be cut off.
   nodes[0].host.cut_power();
   world.run_for(10s);
-  EXPECT_EQ(map.feature_version, kFirstFeatureVersion);
+  EXPECT_EQ(map.feature_version, kMinFeatureVersion);
 
   restart_with_version(kFeatureVersion);
   EXPECT_EQ(map.feature_version, kFeatureVersion);
-  restart_with_version(0);
+  restart_with_version(kMinFeatureVersion);
   EXPECT_FALSE(nodes[0].is_running());
   ASSERT_FALSE(nodes[0].process->boot_replies.empty());
   EXPECT_THAT(nodes[0].process->boot_replies.back().error(),
-              testing::HasSubstr("requires feature version 2"));
+              HasSubstr("requires feature version " + std::to_string(kFeatureVersion)));
 }
 
 TEST_F(BootTest, ADelayedRequestOfADeadProcessDoesNotReplaceItsSuccessor) {

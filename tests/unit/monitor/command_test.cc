@@ -19,12 +19,7 @@ TEST_F(CommandTest, CreatesAndDeletesBucketsWithoutReusingAnId) {
   EXPECT_GT(map.bucket_ids.at("photos"), id);
 }
 
-TEST_F(CommandTest, PushesOnlyTheChangedBucketOnceTheFeatureVersionIsRaised) {
-  for (ScriptedNode& node : nodes) {
-    node.boot_request.set_feature_version(kFeatureVersion);
-    node.host.kill_process();
-    node.start();
-  }
+TEST_F(CommandTest, PushesOnlyTheChangedBucket) {
   for (int index = 0; index < 100; ++index) {
     ASSERT_TRUE(create_bucket("bucket-" + std::to_string(index)).ok());
   }

@@ -87,33 +87,7 @@ TEST_F(FailureDetectionTest, ActsOnRefusedConnectionsAtOnceEvenRightAfterABoot) 
   }
 }
 
-TEST_F(FailureDetectionTest, ACrashedPrimaryKeepsItsIntervalsUntilItsLeaseEnds) {
-  settings.max_feature_version = kFirstFeatureVersion;
-  start_cluster(make_racks(3, 2), 50);
-  const size_t primary_count = count_primaries(0);
-  nodes[0].host.kill_process();
-  world.run_for(600ms);
-  EXPECT_FALSE(map.nodes[0].up);
-  EXPECT_EQ(count_primaries(0), primary_count);
-  world.run_for(120ms);
-  EXPECT_EQ(count_primaries(0), 0);
-}
-
-TEST_F(FailureDetectionTest, ACrashThatOnlyPeersHaveSeenAlsoKeepsTheIntervals) {
-  settings.max_feature_version = kFirstFeatureVersion;
-  start_cluster(make_racks(3, 2), 50);
-  const size_t primary_count = count_primaries(0);
-  world.get_network().partition({&nodes[0].host},
-                                {monitor_hosts[0], monitor_hosts[1], monitor_hosts[2]});
-  nodes[0].host.kill_process();
-  world.run_for(600ms);
-  EXPECT_FALSE(map.nodes[0].up);
-  EXPECT_EQ(count_primaries(0), primary_count);
-  world.run_for(250ms);
-  EXPECT_EQ(count_primaries(0), 0);
-}
-
-TEST_F(FailureDetectionTest, ACrashedPrimaryIsReplacedAtOnceAtTheCurrentFeatureVersion) {
+TEST_F(FailureDetectionTest, ACrashedPrimaryIsReplacedAtOnce) {
   start_cluster(make_racks(3, 2), 50);
   nodes[0].host.kill_process();
   EXPECT_TRUE(wait_until([&] { return count_primaries(0) == 0; }, 100ms));

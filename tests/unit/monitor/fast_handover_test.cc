@@ -65,12 +65,6 @@ TEST_F(FastHandoverTest, TakesAnyTwoReportersInAClusterOfOneRack) {
   EXPECT_TRUE(wait_until([&] { return count_primaries(0) == 0; }, 70ms));
 }
 
-TEST_F(FastHandoverTest, WaitsForTheFeatureVersion) {
-  settings.max_feature_version = kFirstFeatureVersion;
-  start_cluster(make_racks(5, 4), 200);
-  EXPECT_FALSE(stall_node(0, 2s));
-}
-
 TEST_F(FastHandoverTest, MovesNoRoleToAGroupWithAnotherStalledMember) {
   start_cluster(make_racks(5, 4), 200);
   const GroupRecord group = map.groups[0];

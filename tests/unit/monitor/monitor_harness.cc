@@ -154,7 +154,6 @@ void ScriptedNode::run_tick() {
     proto::Suspect& suspect = *report.add_suspects();
     suspect.set_node(to_number(peer));
     suspect.set_boot_id(to_number(map.get_node(peer).boot_id));
-    suspect.set_has_crashed(is_refused);
     suspect.set_was_heard(heard_peers_.contains(peer));
   }
   const size_t suspect_count = report.suspects_size() + report.stalled_peers_size();

@@ -208,13 +208,7 @@ TEST_F(ForcedRebuildTest, WithoutTheMarkANewerCopyIsErased) {
 }
 
 TEST_F(RebuildTest, KeepsARaisedFeatureVersion) {
-  for (ScriptedNode& node : nodes) {
-    node.boot_request.set_feature_version(kFeatureVersion);
-    node.host.kill_process();
-  }
-  start_nodes(0, 6);
-  ASSERT_TRUE(wait_until([&] { return map.feature_version == kFeatureVersion; }, 10s));
-  settings.max_feature_version = kFirstFeatureVersion;
+  settings.max_feature_version = kMinFeatureVersion;
   world.run_for(1s);
   replace_monitors();
   ASSERT_TRUE(rebuild("").ok());

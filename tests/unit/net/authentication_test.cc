@@ -169,6 +169,22 @@ TEST(Handshake, NamesAnUnsupportedVersionOrRole) {
   }
 }
 
+TEST(Handshake, APeerOfWireVersion1LearnsTheSupportedVersions) {
+  TestProcess node(make_options(kNode));
+  std::string greeting = "PCKT\1\1";
+  greeting.resize(44);
+  RawConnection old_peer(node.get_address());
+  old_peer.send_bytes(greeting);
+  EXPECT_THAT(old_peer.receive_until_closed(),
+              testing::AllOf(testing::StartsWith("PCKT\2\2"), testing::SizeIs(44)));
+
+  Handshake initiator(make_credential(kNode), 0, Identity{kNode, 1}, Lane::kData);
+  std::string output;
+  initiator.start_exchange("", output);
+  std::string_view input = greeting;
+  EXPECT_THAT(initiator.consume_input(input, output).message(), HasSubstr("runs release 0.1.0"));
+}
+
 TEST(Roles, NoKeyCanConnectAsAnotherRole) {
   TestProcess monitor(make_options(kMonitor, 9));
   double rejected_count = 0;

@@ -87,19 +87,6 @@ TEST_F(BulkLane, AStalledLaneShowsInTheProgressAndDelaysNoOtherLane) {
   EXPECT_GT(node_.get_metric("net_dropped_messages_total"), 30);
 }
 
-TEST_F(BulkLane, APeerOfWireVersion1GetsBulkMessagesOnItsDataConnection) {
-  for (const Identity identity : {Identity{kNode, 5}, Identity{kClient}}) {
-    const size_t index = node_.get_messages().size();
-    RawConnection old_peer(node_.get_address());
-    old_peer.authenticate_as(identity, kNodeZero, Lane::kData, kMinWireVersion);
-    old_peer.send_bytes(encode_to_string(make_envelope(1)));
-    const Endpoint peer = node_.wait_for_message(index).sender;
-    node_.send_message(peer, 2, {}, Lane::kBulk);
-    EXPECT_EQ(old_peer.receive_bytes(), encode_to_string(make_envelope(2)));
-    EXPECT_GT(node_.get_bulk_progress(peer).sent_bytes, 0);
-  }
-}
-
 TEST_F(BulkLane, NeedsAConnectionOfTheSameSessionAndRole) {
   RawConnection admin(node_.get_address());
   admin.authenticate_as({kAdmin}, kNodeZero);

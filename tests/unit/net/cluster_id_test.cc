@@ -78,16 +78,5 @@ TEST(ClusterId, MonitorsOfDifferentClustersStayConnected) {
   EXPECT_EQ(second.wait_for_message(0).tag, 1);
 }
 
-TEST(ClusterId, APeerOfWireVersion1IsSentNoClusterId) {
-  TestProcess node(make_options(kNode));
-  RawConnection old_client(node.get_address());
-  old_client.authenticate_as({kClient}, {kNode, 0}, Lane::kData, kMinWireVersion);
-  old_client.send_bytes(encode_to_string(make_envelope(1)));
-  const Endpoint sender = node.wait_for_message(0).sender;
-  node.set_cluster_id(0xa1);
-  node.send_message(sender, 2);
-  EXPECT_EQ(old_client.receive_bytes(), encode_to_string(make_envelope(2)));
-}
-
 }  // namespace
 }  // namespace picket

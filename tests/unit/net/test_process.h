@@ -227,9 +227,8 @@ class RawConnection {
     for (std::string bytes = receive_bytes(); !bytes.empty(); bytes = receive_bytes()) all += bytes;
     return all;
   }
-  void authenticate_as(Identity own, Identity server, Lane lane = Lane::kData,
-                       uint8_t max_version = kWireVersion) {
-    Handshake handshake(make_credential(own.role), own.id, server, lane, introduction, max_version);
+  void authenticate_as(Identity own, Identity server, Lane lane = Lane::kData) {
+    Handshake handshake(make_credential(own.role), own.id, server, lane, introduction);
     std::string output;
     handshake.start_exchange("", output);
     while (!handshake.is_complete()) {

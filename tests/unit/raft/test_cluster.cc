@@ -41,8 +41,8 @@ Status TestMonitor::load_snapshot(std::string_view snapshot) {
 void TestMonitor::on_message(const Endpoint& sender, const proto::Envelope& envelope,
                              std::span<const Buffer> bodies) {
   proto::RaftMessage message = envelope.raft();
-  if (cluster_.first_version_ids.contains(sender.id)) {
-    message.clear_feature_version();
+  if (cluster_.older_build_ids.contains(sender.id)) {
+    message.set_feature_version(kMinFeatureVersion);
   }
   log->on_message(sender, message, bodies);
 }

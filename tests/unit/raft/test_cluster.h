@@ -93,8 +93,8 @@ class TestCluster {
   void report_violation(const std::string& description);
 
   RaftSettings settings;
-  // Messages of these monitors arrive as a build with the first feature version sends them.
-  std::set<uint64_t> first_version_ids;
+  // Messages of these monitors arrive as a build with kMinFeatureVersion sends them.
+  std::set<uint64_t> older_build_ids;
   std::vector<std::string> committed_commands;
   std::string violation;  // The first one.
   std::map<uint32_t, std::string> exit_errors;
