@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("s3_harness")
+pytest.register_assert_rewrite("s3_harness", "stored_data")
 
-from harness import Cluster  # noqa: E402
+from harness import REPOSITORY, Cluster  # noqa: E402
 from s3_harness import CLIENT_DIRECTORY, Gateway  # noqa: E402
 
 BUCKET_NUMBERS = itertools.count()
@@ -33,6 +33,14 @@ def clients():
         modules = CLIENT_DIRECTORY / "modules/lib/python3.11/site-packages"
         patch.setattr(sys, "path", [str(modules), *sys.path])
         yield
+
+
+@pytest.fixture(scope="session")
+def previous_binary():
+    result = subprocess.run([REPOSITORY / "tests/build-previous-release"], capture_output=True,
+                            text=True)
+    assert result.returncode == 0, result.stderr[-5000:]
+    return result.stdout.strip()
 
 
 @pytest.fixture(scope="session")
