@@ -1,5 +1,7 @@
 """Upgrades a running cluster of the previous release, under load from old and new clients."""
 
+from pathlib import Path
+
 import pytest
 
 from harness import EXIT_FAILED, PICKET, TIMEOUT_S, run_picket, wait_until
@@ -139,3 +141,14 @@ def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
     cluster.start()
     check_access_keys(access_keys, data, new_gateway.endpoint)
     check_bucket_configuration(new_gateway)
+
+
+def test_node_refuses_a_cluster_that_the_first_release_can_still_join(start_cluster,
+                                                                      previous_binary):
+    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1,
+                            settings={"max_feature_version": 1})
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    config = Path(cluster.get_process("node", 0)["config"])
+    config.write_text(config.read_text().replace("max_feature_version = 1", ""))
+    result = run_picket("node", "--config", config, expected_code=EXIT_FAILED)
+    assert "finish the upgrade to release 0.2.0 first" in result.stderr
