@@ -4,7 +4,7 @@
 
 A scenario that passes proves little unless it fails without the mechanism that it is meant to
 test. `tools/run_scenarios.py --set KEY=VALUE` switches each one off. The runs with default settings
-are in docs/failure-latency.md.
+are in [measurements/failure-latency.md](measurements/failure-latency.md).
 
 ## With and without
 

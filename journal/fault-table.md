@@ -1,6 +1,6 @@
 # Faults on 40 hosts, beside the floor
 
-[docs/scale.md](../docs/scale.md#40-nodes) has the hosts and the current figures.
+[measurements/scale.md](measurements/scale.md#40-nodes) has the hosts and the figures.
 
 ## Method
 

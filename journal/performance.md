@@ -2,8 +2,8 @@
 
 ## Problem
 
-T8 to T10 measure all parts together. This file records what only showed there. Current figures are in
-[docs/performance.md](../docs/performance.md), and each part's own optimizations in
+T8 to T10 measure all parts together. This file records what only showed there. The figures are in
+[measurements/performance.md](measurements/performance.md), and each part's own optimizations in
 [transport.md](transport.md), [disk-io.md](disk-io.md) and [store.md](store.md).
 
 "Quiet" is an otherwise idle 32-vCPU VM. "Busy" is one shared with compilers and tests, where a single

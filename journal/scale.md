@@ -1,7 +1,7 @@
 # Real hosts: what broke at each step
 
 All hosts were shared virtual machines with one core for each node, and a tunnelled network. Each
-figure is from one run. [docs/scale.md](../docs/scale.md) has the results.
+figure is from one run. [measurements/scale.md](measurements/scale.md) has the results.
 
 ## Method
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one host's part of a timeline on many hosts. docs/scale.md describes the procedure."""
+"""Runs one host's part of a timeline on many hosts. docs/benchmarking.md has the procedure."""
 
 import argparse
 import socket

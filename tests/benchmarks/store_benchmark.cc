@@ -1,4 +1,4 @@
-// Measures one store on a real disk, and checks every answer. docs/store-performance.md has the
+// Measures one store on a real disk, and checks every answer. docs/results.md has the
 // commands.
 //
 // Usage: store_benchmark DIRECTORY STEP... where each step is SETTING=VALUE or one of

@@ -1,1 +1,1 @@
-"""Scripted runs on many hosts. docs/scale.md describes the procedure."""
+"""Scripted runs on many hosts. docs/benchmarking.md has the procedure."""

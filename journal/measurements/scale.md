@@ -124,7 +124,7 @@ Broken tunnels caused such timeouts in the first preload, before one host was re
 40 such nodes in 5 racks and 3 monitors, at 13,680 `cinderlane` requests a second from 6 load hosts with
 8 vCPUs. Four hosts with over 20% of steal time were replaced. Latencies are in ms.
 
-| Ten steady minutes (`7f0d002`) | Target | Picket | The [floor](#repeating-a-run) |
+| Ten steady minutes (`7f0d002`) | Target | Picket | The [floor](../../docs/benchmarking.md#fault-timelines-on-separate-hosts) |
 | --- | --- | --- | --- |
 | GET p99, p99.9 | 10, 20 | 8.5, 14.8 | 9.1, 19.4 |
 | PUT p99, p99.9 | 20, 40 | 16.4, 31.2 | 15.4, 28.3 |
@@ -260,42 +260,3 @@ These are medians of three runs on the busy machine (`0503e18`). A node's connec
 the cluster, and the monitors' CPU grows at most linearly. Every node holds the whole map, so their total
 memory grows faster than their number: 3 GiB at 200, and 42 GiB at 1,000. Start-up follows it.
 In a profile of 600 nodes' start, the top cost was the kernel clearing new pages, with 35%.
-
-## Repeating a run
-
-[Deploy](deployment.md) the cluster, and copy `tools/` to every host; it needs Python 3.11. The hosts
-exchange no commands: each runs its part of a timeline at agreed instants of one reference clock.
-
-| Timeline in `tools/multi_host/` | Content | Faults that the operator applies |
-| --- | --- | --- |
-| `faults.toml` | 40 nodes: steady load, three rack failures and four bad links | All but the last, a pause |
-| `recopy.toml`, `recopy_media.toml` | 40 nodes: a rack is re-copied without load or limit, and another under load | None |
-| `load_and_disk.toml` | 40 nodes: a viral object, a slow disk and overload. Give node 0 a primary affinity of 100. | The slow disk |
-| `full_scale.toml` | 600 nodes. Give node 0 a primary affinity of 100. | The slow disk, the power loss and the partition |
-
-    ARGS="--reference CONTROL_HOST:7300 --timeline faults.toml --start-time $UNIX_TIME \
-        --program picket --output results --config $CONFIG"
-    FLOOR="--floor-servers HOST_OF_NODE_0:7301,HOST_OF_NODE_1:7301,..."
-
-| Hosts | Command | Job |
-| --- | --- | --- |
-| One control host, first | `run_host.py serve-time --reference CONTROL_HOST:7300` | Serves its clock. |
-| Nodes, beforehand | `run_host.py serve-floor $FLOOR --listen 0.0.0.0:7301 --file FILE_ON_THE_DISK` | Answers the floor's probes. |
-| Load, beforehand | `run_host.py preload $ARGS --host-index N --step-clock` | Sets the host's clock and writes the objects. |
-| Nodes and monitors | `run_host.py server $ARGS --pid-file FILE` | Samples CPU and metrics, and pauses the server on time. |
-| Load | `run_host.py load $ARGS --host-index N` | Runs each stage, with its history and read-back. |
-| Load | `run_host.py floor $ARGS $FLOOR` | Sends the floor's probes. |
-| Control | `run_host.py control $ARGS` | Records the status, marks racks out and in, waits until all is clean, and scrubs. |
-
-The first two use UDP without authentication, so run them only on a test network. The last four must
-be running on every host 20 s before the start time. After a power loss, start the node, `serve-floor`
-and `server` again. Then collect each host's `results` under one directory:
-
-    tools/analyze_hosts.py COLLECTED --timeline faults.toml --output build/scale
-
-It prints each figure beside its target, writes a plot for each stage, and exits with 1 after a miss.
-
-The **floor** is the latency of the hosts without Picket, measured beside the load with 15 probes a
-second and node. A GET probe is a UDP echo of a thumbnail's size. A PUT probe is also written and
-synced on that host and on the faster of two more. The probes run in Python, and share each host's
-cores with the node. The first lost or late probe shows when an operator's fault took effect.

@@ -1,7 +1,7 @@
 # Latency through failures
 
 What clients see on a local cluster while disks slow down, racks fail and load exceeds capacity.
-[benchmarking.md](benchmarking.md#scenarios) describes each scenario and how to run it.
+[benchmarking.md](../../docs/benchmarking.md#scenarios) describes each scenario and how to run it.
 
 | Target | Result |
 | --- | --- |
@@ -56,7 +56,7 @@ groups only, which must stay within 2× steady. The node must be demoted within 
 
 Commit `4bb8723`, with the data on tmpfs. Builds and tests shared all 32 vCPUs, and saturated them in the
 third runs, as the steady figures show. [scale.md](scale.md) has the same faults, and degraded links, on
-separate hosts; [monitors.md](monitors.md#fast-handovers) has the mechanism.
+separate hosts; [monitors.md](../../docs/monitors.md#fast-handovers) has the mechanism.
 
 | | Limit | Paused | Partitioned | Paused with the monitor leader |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Performance on one machine
 
 This page covers targets T9 and T10. T8 and results from real hosts are in [scale.md](scale.md), T11 is
-in [s3.md](s3.md#speed), and T12 and T13 are in [store-performance.md](store-performance.md).
+in [docs/results.md](../../docs/results.md#the-s3-api), and T12 and T13 are in [store-performance.md](store-performance.md).
 
 | | Target | Result | Verdict |
 | --- | --- | --- | --- |
@@ -20,7 +20,7 @@ in [s3.md](s3.md#speed), and T12 and T13 are in [store-performance.md](store-per
   rounds, and counts only the three copies of the clients' puts.
 - 6 Picket nodes and 6 OSDs of Ceph 16.2.15 run alternately on the same 12 cores, with three copies
   and real syncs. Picket has its defaults on loopback (authentication and checksums, no TLS), and its
-  client cache is off. [benchmarking.md](benchmarking.md#comparing-with-ceph) defines the cases.
+  client cache is off. [benchmarking.md](../../docs/benchmarking.md#comparing-with-ceph) defines the cases.
 - The objects of the comparison fit in memory. Runs last 5 s after 2 s of warm-up.
 - Every body is verified, and one key in 16 is checked for linearizability. No run had an error or a
   wrong result.
