@@ -60,6 +60,7 @@ void add_loss_commands(Command& program, Session& session) {
       .add("--confirm-data-loss", arguments->is_confirmed,
            "Accept that acknowledged writes may be lost and deleted objects may reappear")
       .set_action(session.bind_action(accept_loss, arguments));
+  add_copy_command(program, session);
   session.add_command(program, "discard-copies", "Erase the copies that were kept after a loss")
       .add("GROUP", arguments->group, "The group's id")
       .add("--all", arguments->all, "Every kept copy")

@@ -17,6 +17,7 @@ struct MonitorArguments {
   std::vector<uint32_t> lost_ids;
   std::string address;
   std::string backup_path;
+  std::string bucket_name;
   bool force = false;
   double contact_timeout_s = 30;
 };
@@ -80,6 +81,12 @@ void rebuild_monitors(Session& session, const MonitorArguments& arguments) {
   }
 }
 
+void restore_bucket_name(Session& session, const MonitorArguments& arguments) {
+  proto::AdminRequest request;
+  request.mutable_restore_bucket_name()->set_name(arguments.bucket_name);
+  session.run_and_report(request);
+}
+
 }  // namespace
 
 void add_monitor_commands(Command& monitor, Session& session) {
@@ -103,6 +110,9 @@ void add_monitor_commands(Command& monitor, Session& session) {
       .add("--force", arguments->force, "Proceed without the nodes that do not make contact")
       .add("--timeout", arguments->contact_timeout_s, "Seconds to wait for the nodes' contact")
       .set_action(bind(rebuild_monitors));
+  session.add_command(monitor, "restore-bucket", "Name a bucket that a rebuild found on the nodes")
+      .add("NAME", arguments->bucket_name, "The name that the bucket had")
+      .set_action(bind(restore_bucket_name));
 }
 
 }  // namespace picket

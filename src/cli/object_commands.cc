@@ -40,12 +40,6 @@ WriteOptions make_write_options(const ObjectArguments& arguments) {
   return options;
 }
 
-Json convert_object_info(const ObjectInfo& info) {
-  return {{"key", info.key},   {"version", format_version(info.version)},
-          {"size", info.size}, {"modified_time", format_time(info.modified_time)},
-          {"etag", info.etag}, {"metadata", info.metadata}};
-}
-
 // Fills a block, unless the file ends first.
 Result<Buffer> read_block(int descriptor, const std::string& path) {
   auto block = std::make_shared_for_overwrite<char[]>(kReadBlockBytes);

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 
+#include "cli/arguments.h"
+
 namespace picket {
 namespace {
 
@@ -73,6 +75,12 @@ Json convert_to_json(const Message& message) {
     }
   }
   return object;
+}
+
+Json convert_object_info(const ObjectInfo& info) {
+  return {{"key", info.key},   {"version", format_version(info.version)},
+          {"size", info.size}, {"modified_time", format_time(info.modified_time)},
+          {"etag", info.etag}, {"metadata", info.metadata}};
 }
 
 std::string escape_text(std::string_view text) {

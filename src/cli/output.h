@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "http/units.h"
+#include "picket/client.h"
 
 namespace google::protobuf {
 class Message;
@@ -23,6 +24,7 @@ std::string format_json(const Json& value);
 void print_json(const Json& value);
 // Includes every field, under its name in the schema. An absent optional field is null.
 Json convert_to_json(const google::protobuf::Message& message);
+Json convert_object_info(const ObjectInfo& info);
 
 // Quotes and escapes text that could forge a line or control a terminal; returns other text as is.
 std::string escape_text(std::string_view text);

@@ -1,6 +1,7 @@
 #include "deploy/deployment.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -68,8 +69,22 @@ size_t find_or_append(std::vector<std::string>& names, const std::string& name) 
   return index;
 }
 
+// Hosts with the old files and hosts with the new ones must agree on the number of their rack.
+void update_rack_spellings(DeploymentState& state, const Inventory& inventory) {
+  for (const InventoryHost& host : inventory.hosts) {
+    if (host.rack.empty() || state.rack_numbers.contains(host.rack)) continue;
+    const auto old = std::ranges::find_if(state.rack_numbers, [&](const auto& item) {
+      return boost::iequals(item.first, host.rack);
+    });
+    if (old == state.rack_numbers.end()) continue;
+    const uint64_t number = state.rack_numbers.extract(old).mapped();
+    state.rack_numbers[host.rack] = number;
+  }
+}
+
 // A named rack gets the lowest number that is free, and keeps it.
 void number_racks(DeploymentState& state, const Inventory& inventory) {
+  update_rack_spellings(state, inventory);
   std::set<uint64_t> numbers;
   for (const InventoryHost& host : inventory.hosts) {
     if (const auto number = parse_unsigned<uint16_t>(host.rack)) numbers.insert(*number);

@@ -1,6 +1,8 @@
 #include "deploy/inventory.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <regex>
 #include <set>
 
@@ -137,9 +139,21 @@ InventoryHost make_host(const HostKeys& keys) {
   return host;
 }
 
+// Two spellings of one rack would be two failure domains, each with its own copy.
+void check_rack_spelling(const std::string& rack, const Inventory& inventory) {
+  for (const InventoryHost& other : inventory.hosts) {
+    if (other.rack == rack || !boost::iequals(other.rack, rack)) continue;
+    throw_error(StatusCode::kInvalidArgument,
+                "rack {:?} and rack {:?} of host {} differ only in case: use one spelling for one "
+                "rack, and different names for two",
+                rack, other.rack, other.name);
+  }
+}
+
 void add_hosts(const HostKeys& keys, std::set<std::string>& names, Inventory& inventory) {
   static const std::regex kHostName("[A-Za-z0-9_][A-Za-z0-9_.-]*");
   InventoryHost host = make_host(keys);
+  check_rack_spelling(host.rack, inventory);
   const size_t previous_count = names.size();
   for (const std::string& pattern : split_list(keys.names)) {
     for (const std::string& name : expand_host_pattern(pattern)) {
@@ -147,7 +161,7 @@ void add_hosts(const HostKeys& keys, std::set<std::string>& names, Inventory& in
         throw_error(StatusCode::kInvalidArgument,
                     "names must be host names or IPv4 addresses, without a port, not {:?}", name);
       }
-      if (!names.insert(name).second) {
+      if (!names.insert(boost::to_lower_copy(name)).second) {
         throw_error(StatusCode::kInvalidArgument,
                     "host {} is listed twice; give it all of its roles in one table", name);
       }

@@ -7,6 +7,7 @@
 #include "monitor/command_reply.h"
 #include "monitor/leader.h"
 #include "monitor/loss_commands.h"
+#include "monitor/recovered_buckets.h"
 #include "monitor_client/command_kind.h"
 
 namespace picket {
@@ -100,6 +101,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return buckets_.remove_bucket(request.remove_bucket());
     case Command::kUnmarkBucket:
       return buckets_.unmark_bucket(request.unmark_bucket());
+    case Command::kRestoreBucketName:
+      return restore_bucket_name(view_, request.restore_bucket_name().name());
     case Command::kChangeNodes:
       return change_nodes(view_, request.change_nodes());
     case Command::kAcceptLoss:

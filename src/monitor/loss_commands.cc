@@ -350,7 +350,8 @@ void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
   if (kept_count != 0) {
     status.add_problems(fmt::format(
         "{} kept copies hold writes that their groups went on without (such as {}), and their "
-        "nodes hold no current replica of those groups until `picket discard-copies --all`",
+        "nodes hold no current replica of those groups: save the writes with `picket read-copy`, "
+        "then run `picket discard-copies --all`",
         kept_count, example));
   }
 }

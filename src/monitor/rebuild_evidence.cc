@@ -139,6 +139,11 @@ Status RebuildEvidence::check_completeness() const {
       missing_nodes.push_back(id);
     }
   }
+  for (const auto& [id, request] : contacts_.booting) {
+    if (request.cluster_id() == map_.cluster_id && request.is_listing_buckets()) {
+      missing_nodes.push_back(to_number(id));
+    }
+  }
   if (!missing_nodes.empty()) {
     return {StatusCode::kConditionFailed,
             fmt::format("{} nodes have not supplied their state yet ({}); start them and repeat "
@@ -171,6 +176,27 @@ void RebuildEvidence::retire_members_without_copy(size_t group, GroupRecord& rec
   std::ranges::for_each(record.next_members, retire);
 }
 
+// The lost monitors may have recorded a loss that the map predates. A copy that they kept cannot be
+// told from one that only lags, unless it ends in the newest interval.
+void RebuildEvidence::protect_older_copies(size_t group, GroupRecord& record) const {
+  if (!has_newer_log(group) || PICKET_WEAKENED("rebuild_forgets_kept_copies")) return;
+  for (const Copy& copy : copies_[group] | std::views::reverse) {
+    const Version version = copy.last_version;
+    if (version.epoch == copies_[group].front().last_version.epoch) return;
+    if (version.sequence == 0 || exceeds_loss(record, version)) continue;
+    record_loss(record, Epoch{to_number(version.epoch) + 1}, {version.epoch, version.sequence - 1});
+  }
+}
+
+std::set<BucketId> RebuildEvidence::list_stored_buckets() const {
+  std::set<BucketId> buckets;
+  for (const auto& [node, request] : contacts_.booting) {
+    if (request.cluster_id() != map_.cluster_id) continue;
+    for (const uint64_t id : request.bucket_ids()) buckets.insert(BucketId{id});
+  }
+  return buckets;
+}
+
 ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {
   ClusterMap map = map_;
   for (const NodeId id : current_disks_) {
@@ -192,6 +218,7 @@ ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {
   }
   for (size_t group = 0; group < map.groups.size(); ++group) {
     if (is_record_current(group)) continue;
+    protect_older_copies(group, map.groups[group]);
     // A copy that appears later is kept if it is newer than all that this choice accounts for.
     if (!PICKET_WEAKENED("rebuild_without_loss_record")) {
       record_loss(map.groups[group], next_epoch,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "map/cluster_map.h"
@@ -25,6 +26,8 @@ class RebuildEvidence {
   [[nodiscard]] Status check_completeness() const;
   // Returns the map with the disks that have called, and each group at its newest copies.
   [[nodiscard]] ClusterMap make_map(Epoch next_epoch) const;
+  // Of every disk that has called, retired ones included: `accept-loss` may choose their copies.
+  [[nodiscard]] std::set<BucketId> list_stored_buckets() const;
 
  private:
   struct Copy {
@@ -35,6 +38,7 @@ class RebuildEvidence {
   };
 
   void add_disk(NodeId node, const proto::BootRequest& request);
+  void protect_older_copies(size_t group, GroupRecord& record) const;
   void retire_members_without_copy(size_t group, GroupRecord& record) const;
   [[nodiscard]] bool is_running(NodeId node) const;
   [[nodiscard]] size_t count_running_members(const GroupRecord& record) const;

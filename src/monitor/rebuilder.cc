@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/storage_key.h"
+#include "monitor/recovered_buckets.h"
 #include "proto/envelope.pb.h"
 
 namespace picket {
@@ -80,8 +81,9 @@ Epoch Rebuilder::choose_next_epoch(const ClusterMap& map) const {
   return Epoch{std::max<uint64_t>(highest + kEpochGap, std::max<int64_t>(wall_time_ms, 0))};
 }
 
-// The lost monitors may have created buckets that `map` lacks, whose objects must not appear in new
-// buckets. As above, the wall clock makes a second rebuild from the same backup skip further.
+// The lost monitors may have created buckets that `map` still lacks, whose objects must not appear
+// in new buckets. As above, the wall clock makes a second rebuild from the same backup skip
+// further.
 void Rebuilder::skip_bucket_ids(ClusterMap& map) const {
   const int64_t wall_time_s = view_.get_runtime().get_wall_time().time_since_epoch() / 1s;
   const uint64_t step = std::max(wall_time_s, kMinBucketIdGap);
@@ -118,6 +120,8 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request) {
   const Epoch source_epoch = source_map.epoch;
   const Epoch next_epoch = choose_next_epoch(source_map);
   ClusterMap map = evidence.make_map(next_epoch);
+  const std::string bucket_text = add_recovered_buckets(evidence.list_stored_buckets(),
+                                                        view_.get_runtime().get_wall_time(), map);
   skip_bucket_ids(map);
   for (auto& [id, bucket] : map.buckets) bucket = {bucket.name, bucket.creation_time};
   map.access_key_version = to_number(next_epoch);
@@ -132,9 +136,10 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request) {
   }
   view_.get_draft().restore(std::move(map), std::move(tables), next_epoch);
   view_.rebuild_indexes();
-  const std::string text =
-      fmt::format("rebuilt the monitors from the map of epoch {}{}", to_number(source_epoch),
-                  request.backup().empty() ? ", without access keys" : "");
+  const std::string text = fmt::format(
+      "rebuilt the monitors from the map of epoch {}{}{}", to_number(source_epoch),
+      request.backup().empty() ? ", without access keys, bucket policies and rules" : "",
+      bucket_text);
   view_.get_draft().add_event(text);
   return make_message_result(text);
 }

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "monitor/loss_commands.h"
+#include "monitor/recovered_buckets.h"
 #include "monitor/separation.h"
 
 namespace picket {
@@ -327,6 +328,7 @@ proto::ClusterStatus StatusReporter::make_status() const {
   add_groups(status);
   add_separation(status);
   add_loss_problems(view_, status);
+  add_recovered_bucket_problem(view_.get_map(), status);
   add_recovery(status);
   return status;
 }

@@ -8,6 +8,12 @@
 #include "group/quorum.h"
 
 namespace picket {
+namespace {
+
+// Only monitors that wait for a rebuild need the buckets. Others answer well within this time.
+constexpr Duration kBucketListingDelay = std::chrono::milliseconds(500);
+
+}  // namespace
 
 Boot::Boot(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& marker,
            const NodeIdentity& identity, RecoveredState recovered)
@@ -17,7 +23,9 @@ Boot::Boot(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& 
       marker_(marker),
       identity_(identity),
       recovered_(std::move(recovered)),
-      nonce_(runtime.get_random()) {}
+      nonce_(runtime.get_random()),
+      bucket_lister_(store, recovered_.groups),
+      listing_start_time_(runtime.get_time() + kBucketListingDelay) {}
 
 void Boot::send_request() {
   if (reply_) return;
@@ -44,6 +52,11 @@ void Boot::send_request() {
     position.set_group(to_number(group.group));
     set_version(position, group.log.empty() ? get_version(group.base)
                                             : get_version(group.log.back().entry.object()));
+  }
+  if (runtime_.get_time() >= listing_start_time_) bucket_lister_.start();
+  request.set_is_listing_buckets(!bucket_lister_.is_finished());
+  if (bucket_lister_.is_finished()) {
+    for (const BucketId id : bucket_lister_.get_buckets()) request.add_bucket_ids(to_number(id));
   }
   monitors_.send_to_leader(message);
 }

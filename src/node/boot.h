@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "monitor_client/monitor_client.h"
+#include "node/bucket_lister.h"
 #include "node/host_marker.h"
 #include "node/node.h"
 
@@ -45,6 +46,8 @@ class Boot {
   const NodeIdentity& identity_;
   RecoveredState recovered_;
   uint64_t nonce_;
+  BucketLister bucket_lister_;
+  TimePoint listing_start_time_;
   std::optional<proto::BootReply> reply_;
   BootRecord boot_;
   std::vector<GroupId> verified_groups_;

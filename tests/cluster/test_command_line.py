@@ -61,6 +61,7 @@ def test_usage_errors(tmp_path, arguments, cause):
 
 @pytest.mark.parametrize("text, cause", [
     ("rack = -1", "node.toml:1: rack must be an integer from 0 to 65535"),
+    ("rack = 'north'", "node.toml:1: rack must be an integer from 0 to 65535"),
     ("\n\nlisten_adress = 'a:1'", 'node.toml:3: unknown key "listen_adress"; did you mean'),
     ("id = 0", "node.toml: the key listen_address is required"),
     ("listen_address = 'localhost'", 'node.toml: listen_address must be "host:port"'),

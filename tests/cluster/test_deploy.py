@@ -56,6 +56,12 @@ def test_later_runs_keep_ids_and_secrets(tmp_path):
     assert not (tmp_path / "output/hosts/rack0-01.example/node-0.toml").exists()
 
 
+def test_rack_keeps_its_number_when_its_case_changes(tmp_path):
+    for name in ("north", "North"):
+        inventory = CLUSTER + f"[[hosts]]\nnames = 'a'\nrack = '{name}'\n"
+        assert json.loads(deploy(tmp_path, inventory).stdout)["racks"] == {name: 1}
+
+
 def test_named_racks_keep_their_numbers_and_each_disk_its_weight(tmp_path):
     def format_named_rack(name):
         return f"[[hosts]]\nnames = 'host-{name}'\nrack = '{name}'\n"
@@ -124,6 +130,10 @@ def test_lost_secrets_are_not_replaced_silently(tmp_path):
     ("[[hosts]]\nnames = 'a'\nroles = 'osd'", "monitor, node and gateway"),
     ("[settings]\nread_mode = 1\n" + MONITORS, "inventory.toml:2: read_mode must be one of"),
     (MONITORS + format_rack("'a b'"), "rack must be a number up to 65535, or a name"),
+    (MONITORS + "[[hosts]]\nnames = 'a'\nrack = 'north '", "rack must be a number up to 65535, or"),
+    ("[[hosts]]\nnames = 'a'\nrack = 'north'\n[[hosts]]\nnames = 'b'\nrack = 'North'",
+     'inventory.toml:4: rack "North" and rack "north" of host a differ only in case'),
+    (MONITORS + MONITORS.replace("monitor{", "Monitor{"), "host Monitor0 is listed twice"),
     ("weight = [1, 2]\n" + CLUSTER, "a list as long as data_dirs (1)"),
     ("weight = 0\n" + CLUSTER, "weight must be"),
     ("data_dirs = ['/srv/a', '/srv/a/']\n" + CLUSTER, "each server needs its own directory"),

@@ -1,5 +1,6 @@
 """Accidents with disks and identities, and the commands that end a group's wait."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -7,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import (EXIT_CONDITION_FAILED, EXIT_UNAVAILABLE, SHORT_TIMEOUT, TIMEOUT_S,
-                     find_free_ports, wait_until)
+from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SHORT_TIMEOUT,
+                     TIMEOUT_S, find_free_ports, wait_until)
 
 pytestmark = pytest.mark.fault
 
@@ -115,6 +116,107 @@ def test_disks_that_were_unmounted_for_one_boot_are_reinstated(start_cluster):
         cluster.inject_fault("restart", f"node:{node_id}")
     cluster.wait_until_clean()
     check_objects(cluster, objects)
+
+
+def get_member_nodes(cluster):
+    return [member["node"] for member in cluster.run_json("group", 0)["record"]["members"]]
+
+
+def repeat_until_accepted(cluster, *arguments):
+    wait_until(lambda: cluster.run(*arguments, expected_code=None).returncode == 0,
+               f"{arguments} is accepted")
+
+
+def test_lost_node_returns_with_the_last_bodies(start_cluster):
+    cluster = start_cluster(nodes=5, racks=5, groups=1, gateways=0)
+    lost, wiped, lagging = get_member_nodes(cluster)
+    cluster.inject_fault("kill", f"node:{lagging}", graceful=True)
+    cluster.run("bucket", "create", "photos")
+    objects = {f"photos/{index}": bytes([index]) * 300_000 for index in range(10)}
+    for path, body in objects.items():
+        cluster.put(path, body)
+    # Replicas now copy metadata at once, but need minutes for each body.
+    settings = {"recovery_mode": "fixed", "recovery_rate_bytes": 1024,
+                "recovery_snapshot_cost_bytes": 0}
+    cluster.run("settings", "set", *(f"{name}={value}" for name, value in settings.items()))
+    cluster.inject_fault("restart", f"node:{lagging}")
+    cluster.wait_for_status(lambda status: status["nodes"][lagging]["missing_body_count"] > 5,
+                            "the lagging member has the metadata")
+    cluster.inject_fault("kill", f"node:{lost}", power_loss=True)
+    repeat_until_accepted(cluster, "node", "lost", f"node:{lost}")
+    wait_until(lambda: lost not in get_member_nodes(cluster), "the lost member is replaced")
+    cluster.inject_fault("wipe_disk", f"node:{wiped}")
+    for name in settings:
+        cluster.run("settings", "reset", name)
+    cluster.inject_fault("restart", f"node:{wiped}")
+    wait_until(lambda: "lacks" in cluster.run_json("group", 0)["explanation"]
+               and "lost its disk" not in cluster.run_json("group", 0)["explanation"],
+               "three members are up without the bodies")
+    cluster.inject_fault("restart", f"node:{lost}")
+    cluster.wait_until_clean()
+    check_objects(cluster, objects)
+
+
+def test_kept_copy_outlasts_repeated_commands_and_can_be_saved(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=6, racks=6, groups=1, gateways=0)
+    keeper, lost, survivor = get_member_nodes(cluster)
+    objects = put_objects(cluster, 2)
+    cluster.wait_until_clean()
+    cluster.inject_fault("kill", f"node:{survivor}", graceful=True)
+    cluster.run("delete", "photos/1")
+    del objects["photos/1"]
+    lost_objects = {"photos/../large": b"l" * 300_000, "photos/empty": b"", "photos/last": b"last"}
+    for path, body in lost_objects.items():
+        cluster.put(path, body)
+    for node_id in (keeper, lost):
+        cluster.inject_fault("kill", f"node:{node_id}", power_loss=True)
+    cluster.inject_fault("restart", f"node:{survivor}")
+    repeat_until_accepted(cluster, "accept-loss", 0, "--confirm-data-loss")
+    repeat_until_accepted(cluster, "node", "lost", f"node:{lost}")
+    # Placement may otherwise choose the keeper, which cannot be a member while it has the copy.
+    cluster.run("node", "out", f"node:{keeper}")
+    cluster.inject_fault("restart", f"node:{keeper}")
+    cluster.wait_until_clean()
+    wait_for_command(cluster, "discard-copies")
+
+    members = get_member_nodes(cluster)
+    for node_id in members:
+        cluster.inject_fault("kill", f"node:{node_id}", power_loss=True)
+    cluster.inject_fault("restart", f"node:{members[0]}")
+    for _ in range(10):
+        repeat_until_accepted(cluster, "node", "lost", f"node:{members[2]}")
+    cluster.inject_fault("restart", f"node:{members[1]}")
+    cluster.wait_until_clean()
+    wait_for_command(cluster, "discard-copies")
+
+    directory = get_data_directory(cluster, keeper)
+    assert "in use" in cluster.run("read-copy", directory, 0, expected_code=EXIT_UNAVAILABLE).stderr
+    cluster.inject_fault("kill", f"node:{keeper}", graceful=True)
+    cluster.run("read-copy", tmp_path / "absent", 0, expected_code=EXIT_NOT_FOUND)
+    cluster.run("read-copy", directory, 1, expected_code=EXIT_NOT_FOUND)
+    assert b"photos/last" in cluster.run("read-copy", directory, 0).stdout
+    listing = cluster.run_json("read-copy", directory, 0, "--output", tmp_path / "saved")["objects"]
+    saved = {f"{item['bucket']}/{item['key']}": item for item in listing}
+    assert {path: (tmp_path / "saved" / item["version"]).read_bytes()
+            for path, item in saved.items()} == objects | lost_objects
+    assert {path for path, item in saved.items() if item["lost"]} == lost_objects.keys()
+
+    cluster.inject_fault("restart", f"node:{keeper}")
+    cluster.run(*wait_for_command(cluster, "discard-copies"), "--confirm-data-loss")
+    cluster.wait_for_status(lambda status: "kept" not in " ".join(status["problems"]),
+                            "the copy is discarded")
+
+
+def test_read_copy_reports_a_chunked_object_as_not_saved(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, groups=1, gateways=0)
+    cluster.run("bucket", "create", "videos")
+    cluster.put("videos/large", bytes(9 << 20))
+    cluster.scrub()
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    result = cluster.run("read-copy", get_data_directory(cluster, 0), 0, "--json", "--output",
+                         tmp_path / "saved", expected_code=EXIT_UNAVAILABLE)
+    assert [(item["state"], item["size"]) for item in json.loads(result.stdout)["objects"]] == [
+        ("chunked", 9 << 20)]
 
 
 def test_second_process_with_the_id_of_a_running_node_is_refused(start_cluster, tmp_path):

@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import EXIT_CONDITION_FAILED, EXIT_UNAVAILABLE, SHORT_TIMEOUT, run_picket, wait_until
+from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SHORT_TIMEOUT,
+                     run_picket, wait_until)
 
 pytestmark = pytest.mark.fault
 
@@ -190,6 +191,35 @@ def test_buckets_are_created_in_parallel_after_a_rebuild(start_cluster):
         list(executor.map(lambda index: cluster.run("bucket", "create", f"new-{index}"), range(48)))
     assert len(cluster.run_json("bucket", "list")["buckets"]) == 48
     assert "skipped a command" not in Path(cluster.get_process("monitor", 0)["log"]).read_text()
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_rebuild_finds_buckets_created_after_the_backup(start_cluster, tmp_path, has_checkpoint):
+    """With a checkpoint the objects are in the nodes' indexes, and otherwise in their logs."""
+    cluster = start_cluster(nodes=3, gateways=0, groups=8)
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    bodies = put_objects(cluster, 20) | {"videos/only": b"video"}
+    cluster.run("bucket", "create", "videos")
+    cluster.put("videos/only", b"video")
+    if has_checkpoint:
+        cluster.inject_fault("restart", "all", graceful=True)
+        cluster.wait_until_clean()
+    cluster.inject_fault("kill", "all", power_loss=True)
+    bootstrap_empty_monitors(cluster)
+    for node in range(3):
+        cluster.inject_fault("restart", f"node:{node}")
+    assert b"2 buckets were found" in cluster.run(
+        "monitor", "rebuild", "--backup", tmp_path / "backup").stdout
+    cluster.wait_until_clean()
+    assert "`picket monitor restore-bucket NAME`" in " ".join(cluster.get_status()["problems"])
+    names = [bucket["name"] for bucket in cluster.run_json("bucket", "list")["buckets"]]
+    assert cluster.get(f"{names[1]}/only") == b"video"
+
+    cluster.run("monitor", "restore-bucket", "other", expected_code=EXIT_NOT_FOUND)
+    for name in ("videos", "photos"):
+        cluster.run("monitor", "restore-bucket", name)
+    assert {path: cluster.get(path) for path in bodies} == bodies
+    cluster.wait_until_healthy()
 
 
 def grow_after_backup(start_cluster, backup):

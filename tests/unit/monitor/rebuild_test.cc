@@ -2,6 +2,7 @@
 #include "base/feature_version.h"
 #include "command_fixture.h"
 #include "map/losses.h"
+#include "map/members.h"
 
 namespace picket::test {
 namespace {
@@ -161,6 +162,95 @@ TEST_F(RebuildTest, WithoutCountingCopiesItOmitsNodesThatTheBackupLacks) {
   const std::string backup = grow_after_backup();
   admin = &add_client(true);
   EXPECT_TRUE(rebuild(backup).ok());
+}
+
+class StoredBucketTest : public RebuildTest {
+ protected:
+  // "deleted" is deleted before the backup, and "photos" is deleted and created again after it.
+  // Node 0 has records of all three buckets. Returns the backup.
+  std::string lose_monitors_after_bucket_changes() {
+    for (const char* name : {"deleted", "photos"}) {
+      EXPECT_TRUE(create_bucket(name).ok());
+      nodes[0].boot_request.add_bucket_ids(to_number(map.bucket_ids.at(name)));
+    }
+    EXPECT_TRUE(remove_bucket(mark_bucket("deleted")).ok());
+    const std::string backup = get_backup();
+    EXPECT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+    EXPECT_TRUE(create_bucket("photos").ok());
+    newest_id = map.bucket_ids.at("photos");
+    nodes[0].boot_request.add_bucket_ids(to_number(newest_id));
+    lose_power_and_monitors();
+    admin = &add_client(true);
+    return backup;
+  }
+
+  Status restore_bucket_name(const std::string& name) {
+    proto::AdminRequest request;
+    request.mutable_restore_bucket_name()->set_name(name);
+    return run_command(request).status();
+  }
+
+  BucketId newest_id{};
+};
+
+TEST_F(StoredBucketTest, IsRecoveredAndGetsItsNameBack) {
+  const std::string backup = lose_monitors_after_bucket_changes();
+  nodes[0].boot_request.set_is_listing_buckets(true);
+  start_nodes(0, 6);
+  EXPECT_THAT(rebuild(backup).message(), HasSubstr("have not supplied their state yet (0)"));
+  nodes[0].boot_request.set_is_listing_buckets(false);
+  world.run_for(1s);
+  ASSERT_TRUE(rebuild(backup).ok());
+  EXPECT_EQ(map.buckets.size(), 2);
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("1 buckets were found")));
+
+  EXPECT_EQ(restore_bucket_name("deleted").code(), StatusCode::kNotFound);
+  EXPECT_EQ(restore_bucket_name("photos").code(), StatusCode::kAlreadyExists);
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  ASSERT_TRUE(restore_bucket_name("photos").ok());
+  EXPECT_THAT(map.bucket_ids, testing::ElementsAre(testing::Pair("photos", newest_id)));
+  ASSERT_TRUE(create_bucket("later").ok());
+  EXPECT_GT(map.bucket_ids.at("later"), newest_id);
+}
+
+TEST_F(StoredBucketTest, IsHiddenIfOnlyTheBackupCounts) {
+  test_hooks.weakened_rule = "rebuild_without_stored_buckets";
+  const std::string backup = lose_monitors_after_bucket_changes();
+  start_nodes(0, 6);
+  ASSERT_TRUE(rebuild(backup).ok());
+  EXPECT_FALSE(map.buckets.contains(newest_id));
+}
+
+class KeptCopyTest : public RebuildTest {
+ protected:
+  // After the backup, group 0 goes on without a copy that a fourth node keeps.
+  bool is_copy_kept_after_rebuild() {
+    const std::string backup = get_backup();
+    const Version kept_version{map.epoch, 7};
+    const GroupRecord record = lose_power_and_monitors().groups[0];
+    const Version newest_version{Epoch{to_number(map.epoch) + 5}, 3};
+    for (const Member& member : record.members) {
+      set_version(*nodes[to_number(member.node)].boot_request.mutable_replicas(0), newest_version);
+    }
+    ScriptedNode& keeper = *std::ranges::find_if(nodes, [&](const ScriptedNode& node) {
+      return !contains_node(record.members, NodeId{node.boot_request.node()});
+    });
+    set_version(*keeper.boot_request.add_replicas(), kept_version);
+    start_nodes(0, 6);
+    admin = &add_client(true);
+    EXPECT_TRUE(rebuild(backup).ok());
+    EXPECT_FALSE(exceeds_loss(map.groups[0], {newest_version.epoch, 2}));
+    return exceeds_loss(map.groups[0], kept_version);
+  }
+};
+
+TEST_F(KeptCopyTest, StaysKeptAlthoughTheBackupPredatesItsLoss) {
+  EXPECT_TRUE(is_copy_kept_after_rebuild());
+}
+
+TEST_F(KeptCopyTest, IsErasedIfOnlyTheBackupsLossesCount) {
+  test_hooks.weakened_rule = "rebuild_forgets_kept_copies";
+  EXPECT_FALSE(is_copy_kept_after_rebuild());
 }
 
 class ForcedRebuildTest : public RebuildTest {

@@ -1,0 +1,46 @@
+// One group's replica in the data directory of a stopped node, as of the end of its log. Entries
+// that the replica does not know to be committed count too, since clients may have been answered.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "disk/file_disk.h"
+#include "net/event_loop.h"
+#include "store/store.h"
+#include "store/store_settings.h"
+
+namespace picket {
+
+// Every call blocks, and throws StatusError for a failure.
+class StoredCopy {
+ public:
+  // Recovers the store as a starting node does.
+  StoredCopy(const std::string& data_directory, GroupId group);
+
+  [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
+  // Visits the records in the index, and then those that are only in the log.
+  void visit_records(const std::function<void(const proto::ObjectRecord&)>& visit);
+  // Empty if the disk lacks the body of `record`, or if that is damaged.
+  std::optional<Buffer> read_body(const proto::ObjectRecord& record);
+
+ private:
+  void replay_log(const RecoveredGroup& recovered);
+  template <class T>
+  T call_store(const std::function<void(Store::Done<T>)>& start_call);
+
+  GroupId group_;
+  DiskSettings disk_settings_;
+  StoreSettings store_settings_;
+  std::unique_ptr<EventLoop> loop_;
+  std::unique_ptr<FileDisk> disk_;
+  std::unique_ptr<Store> store_;
+  uint64_t cluster_id_ = 0;
+  // The last uncommitted put of each key, or nothing if an uncommitted entry removes the key.
+  std::map<std::string, std::optional<RecoveredEntry>> uncommitted_changes_;
+};
+
+}  // namespace picket

@@ -1,0 +1,47 @@
+#include "node/bucket_lister.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace picket {
+
+BucketLister::BucketLister(Store& store, std::span<const RecoveredGroup> groups) : store_(store) {
+  for (const RecoveredGroup& group : groups) {
+    request_.groups.push_back(group.group);
+    for (const RecoveredEntry& item : group.log) {
+      const std::string& key = item.entry.object().key();
+      if (item.entry.type() == proto::ENTRY_PUT && is_valid_storage_key(key) &&
+          std::ranges::count(key_spaces_, get_key_space(key)) != 0) {
+        buckets_.insert(get_bucket_id(key));
+      }
+    }
+  }
+  if (groups.empty()) key_spaces_.clear();
+}
+
+void BucketLister::start() {
+  if (is_finished() || std::exchange(is_scanning_, true)) return;
+  request_.prefix = to_number(key_spaces_.back());
+  store_.scan(request_,
+              lifetime_.guard_callback([this](const Result<RecordPage>& page) { on_page(page); }));
+}
+
+void BucketLister::on_page(const Result<RecordPage>& page) {
+  is_scanning_ = false;
+  if (!page.ok()) return;
+  if (page->records.empty()) {
+    key_spaces_.pop_back();
+    request_.start_after.clear();
+  } else {
+    request_.start_after = page->records.front().key();
+    if (is_valid_storage_key(request_.start_after)) {
+      buckets_.insert(get_bucket_id(request_.start_after));
+      // This follows every key of the bucket.
+      request_.start_after.resize(kStorageKeyPrefixBytes);
+      request_.start_after.resize(kMaxStorageKeyBytes, '\xff');
+    }
+  }
+  start();
+}
+
+}  // namespace picket

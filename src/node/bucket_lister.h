@@ -1,0 +1,36 @@
+// Lists the buckets that have objects or uploads on a node's disk, for a rebuild of the monitors
+// (S17). It costs one index seek for each bucket and group.
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "base/storage_key.h"
+#include "store/store.h"
+
+namespace picket {
+
+class BucketLister {
+ public:
+  // The logs of `groups` hold the entries that the index lacks.
+  BucketLister(Store& store, std::span<const RecoveredGroup> groups);
+
+  // Starts the listing, or continues it after a failed scan.
+  void start();
+  [[nodiscard]] bool is_finished() const { return key_spaces_.empty(); }
+  [[nodiscard]] const std::set<BucketId>& get_buckets() const { return buckets_; }
+
+ private:
+  void on_page(const Result<RecordPage>& page);
+
+  Store& store_;
+  std::vector<KeySpace> key_spaces_{KeySpace::kUpload, KeySpace::kObject};  // The last is next.
+  ScanRequest request_{.limit = 1};
+  std::set<BucketId> buckets_;
+  bool is_scanning_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace picket
