@@ -17,6 +17,7 @@ class Gauges {
   virtual ~Gauges() = default;
 
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  [[nodiscard]] virtual std::chrono::system_clock::time_point get_wall_time() const = 0;
   // The bytes that wait for the disk.
   [[nodiscard]] virtual uint64_t get_queued_bytes() const = 0;
   // The free space of this node, or what a peer last reported; unlimited if it has not.

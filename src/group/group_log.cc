@@ -34,6 +34,7 @@ proto::LogBase GroupLog::describe_entry(uint64_t sequence) const {
   proto::LogBase description;
   set_version(description, get_version_at(sequence));
   description.set_map_epoch(get_slot(sequence).entry.map_epoch());
+  description.set_modified_time_us(get_slot(sequence).entry.modified_time_us());
   return description;
 }
 

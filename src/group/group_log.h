@@ -42,6 +42,10 @@ class GroupLog {
   [[nodiscard]] uint64_t get_durable_sequence() const { return durable_sequence_; }
   [[nodiscard]] uint64_t get_last_sequence() const { return base_.sequence() + slots_.size(); }
   [[nodiscard]] Version get_last_version() const { return get_version_at(get_last_sequence()); }
+  // The latest that any entry gave an object.
+  [[nodiscard]] int64_t get_modified_time_us() const {
+    return slots_.empty() ? base_.modified_time_us() : slots_.back().entry.modified_time_us();
+  }
   [[nodiscard]] uint64_t get_body_bytes() const { return body_bytes_; }
 
   // These require a sequence from the base (for get_slot(), above it) to the last.

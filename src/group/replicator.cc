@@ -24,6 +24,8 @@ uint64_t Replicator::append_entry(proto::LogEntry entry, std::optional<Buffer> b
   const uint64_t sequence = replica_.get_log().get_last_sequence() + 1;
   set_version(*entry.mutable_object(), {replica_.get_record().interval_epoch, sequence});
   entry.set_map_epoch(to_number(environment_.map.epoch));
+  entry.set_modified_time_us(
+      std::max(entry.modified_time_us(), replica_.get_log().get_modified_time_us()));
   replica_.append_entry(std::move(entry), std::move(body), 0);
   const TimePoint now = replica_.get_time();
   for (Follower& follower : followers_) {

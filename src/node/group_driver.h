@@ -52,6 +52,9 @@ class GroupDriver final : public Output, public Gauges {
   void record_commit_latency(Duration latency) override;
 
   [[nodiscard]] TimePoint get_time() const override { return context_.runtime.get_time(); }
+  [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override {
+    return context_.runtime.get_wall_time();
+  }
   [[nodiscard]] uint64_t get_queued_bytes() const override;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const override;
   [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override;

@@ -269,6 +269,7 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
   }
   set_version(*group.row.mutable_base(), get_version(object));
   group.row.mutable_base()->set_map_epoch(entry.map_epoch());
+  group.row.mutable_base()->set_modified_time_us(entry.modified_time_us());
   group.row.set_commit_sequence(std::max(group.row.commit_sequence(), object.sequence()));
   release_entry(group, stored);
   group.entries.pop_front();
