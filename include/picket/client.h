@@ -33,10 +33,12 @@ struct ObjectInfo {
   std::string key;
   Version version;
   uint64_t size = 0;
-  std::chrono::system_clock::time_point modified_time;
+  std::chrono::system_clock::time_point modified_time;  // Increases with each version of the key.
   std::string etag;
   std::map<std::string, std::string> metadata;
   uint32_t part_count = 0;  // 0 unless complete_upload() made the object.
+  // An earlier version of the key may have a modified_time in the same whole second.
+  bool is_second_shared = false;
 };
 
 struct Object {

@@ -136,7 +136,7 @@ void add_metadata_headers(Exchange& exchange, const Metadata& metadata) {
 
 // The order of RFC 9110, section 13.2.2. A malformed date is ignored.
 Precondition evaluate_preconditions(const FieldList& headers, std::string_view prefix,
-                                    const ObjectInfo& info) {
+                                    const ObjectInfo& info, WallSeconds now) {
   std::optional<bool> is_match;
   std::optional<bool> is_cached;
   std::optional<WallSeconds> unmodified_since;
@@ -153,8 +153,12 @@ Precondition evaluate_preconditions(const FieldList& headers, std::string_view p
   if (!is_match.value_or(!unmodified_since || time <= *unmodified_since)) {
     return Precondition::kFailed;
   }
-  return is_cached.value_or(modified_since && time <= *modified_since) ? Precondition::kNotModified
-                                                                       : Precondition::kHolds;
+  // A date in the future may be that of a version to which release 0.2.0 gave its writer's time.
+  const bool is_unmodified =
+      modified_since &&
+      (*modified_since == time ? !info.is_second_shared
+                               : time < *modified_since && *modified_since <= now);
+  return is_cached.value_or(is_unmodified) ? Precondition::kNotModified : Precondition::kHolds;
 }
 
 }  // namespace picket::gateway

@@ -44,6 +44,6 @@ void add_metadata_headers(Exchange& exchange, const Metadata& metadata);
 enum class Precondition : uint8_t { kHolds, kNotModified, kFailed };
 // Evaluates If-Match, If-None-Match, If-Modified-Since and If-Unmodified-Since, each with `prefix`.
 Precondition evaluate_preconditions(const FieldList& headers, std::string_view prefix,
-                                    const ObjectInfo& info);
+                                    const ObjectInfo& info, WallSeconds now);
 
 }  // namespace picket::gateway

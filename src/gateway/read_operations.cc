@@ -45,7 +45,8 @@ Task<ObjectInfo> stat_object(Exchange& exchange) {
 // Adds the object's headers. Returns false if the response is 304 Not Modified.
 bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) {
   const FieldList& headers = exchange.request.headers;
-  const Precondition precondition = evaluate_preconditions(headers, "", info);
+  const Precondition precondition =
+      evaluate_preconditions(headers, "", info, exchange.get_wall_time());
   if (precondition == Precondition::kFailed) {
     throw_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
   }

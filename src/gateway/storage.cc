@@ -123,8 +123,8 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
                    "x-amz-copy-source-range must be bytes=FIRST-LAST, within {} bytes",
                    source.get_info().size);
   }
-  if (evaluate_preconditions(request.headers, "x-amz-copy-source-", source.get_info()) !=
-      Precondition::kHolds) {
+  if (evaluate_preconditions(request.headers, "x-amz-copy-source-", source.get_info(),
+                             exchange.get_wall_time()) != Precondition::kHolds) {
     throw_s3_error(kPreconditionFailed, "a condition on the source does not hold");
   }
   if (is_chunked(source.get_info())) {

@@ -93,3 +93,14 @@ def test_object_attributes(s3, bucket, tmp_path):
         get_attributes("absent")
     with expect_error("InvalidArgument"):
         get_attributes("small", ["Owner"])
+
+
+def test_date_never_validates_a_replaced_object(gateway, path):
+    for index in range(20):
+        date = gateway.send_request("HEAD", path).headers["last-modified"]
+        if index % 2:
+            assert gateway.send_request("DELETE", path).status == 204
+        body = str(index).encode()
+        assert gateway.send_request("PUT", path, body).status == 200
+        for date in (date, "Fri, 01 Jan 2100 00:00:00 GMT"):
+            assert gateway.send_request("GET", path, b"", {"if-modified-since": date}).body == body

@@ -80,7 +80,8 @@ ObjectInfo make_object_info(std::string key, Version version, uint32_t body_size
           .modified_time = get_modified_time(attributes),
           .etag = attributes.etag(),
           .metadata = get_metadata(attributes),
-          .part_count = attributes.part_count()};
+          .part_count = attributes.part_count(),
+          .is_second_shared = attributes.is_second_shared()};
 }
 
 Result<std::vector<proto::Extent>> decode_extents(const proto::Attributes& attributes,

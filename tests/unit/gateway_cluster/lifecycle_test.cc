@@ -65,7 +65,10 @@ class LifecycleTest : public ClusterTest {
   // Returns how many of 20 objects are left shortly before they are a day old.
   size_t count_objects_with_wrong_clocks() {
     store_rule();
-    gateways.front().client.get_host().wall_clock_offset = 1000h;
+    Duration offset{};
+    for (SimulatedGateway& gateway : gateways) {
+      gateway.client.get_host().wall_clock_offset = offset += 1000h;
+    }
     sim::SimulatedClient& writer = cluster.add_client();
     writer.get_host().wall_clock_offset = -1000h;
     calls.emplace(make_calls(writer));

@@ -1,0 +1,106 @@
+// Modification times and If-Modified-Since on a simulated cluster whose clocks disagree.
+#include "gateway/object_attributes.h"
+#include "unit/client_cluster/cluster_fixture.h"
+
+namespace picket::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ModifiedTimeTest : public ClusterTest {
+ protected:
+  ModifiedTimeTest() : ClusterTest({.node_racks = {0, 1, 2}, .group_count = 1}) {}
+
+  ObjectInfo put_object(const std::string& key, Duration writer_offset = {},
+                        size_t size_bytes = 1) {
+    sim::SimulatedClient& writer = cluster.add_client();
+    writer.get_host().wall_clock_offset = writer_offset;
+    EXPECT_TRUE(make_calls(writer).put(key, make_body(size_bytes, 0)).ok());
+    return *calls->stat(key);
+  }
+
+  void set_node_clocks(Duration offset) {
+    for (sim::NodeServer& node : cluster.get_nodes()) node.get_host().wall_clock_offset = offset;
+  }
+
+  WallTime get_true_time() { return cluster.get_admin().get_process().get_wall_time(); }
+
+  void wait_for_next_second() {
+    const WallTime now = get_true_time();
+    world.run_for(std::chrono::floor<std::chrono::seconds>(now) + 1s - now);
+  }
+
+  // Whether a cache that holds `cached` would get 304 for `current`, a day later.
+  bool is_not_modified(const ObjectInfo& cached, const ObjectInfo& current) {
+    FieldList headers;
+    headers.add_field("if-modified-since", format_http_time(cached.modified_time));
+    const auto now = std::chrono::floor<std::chrono::seconds>(get_true_time() + 24h);
+    return evaluate_preconditions(headers, "", current, now) == Precondition::kNotModified;
+  }
+
+  // Replaces the object "key", which is `cached`.
+  void expect_detected_replacement(ObjectInfo& cached, Duration writer_offset = {},
+                                   size_t size_bytes = 1) {
+    const ObjectInfo current = put_object("key", writer_offset, size_bytes);
+    EXPECT_GT(current.modified_time, cached.modified_time);
+    EXPECT_FALSE(is_not_modified(cached, current));
+    cached = current;
+  }
+};
+
+TEST_F(ModifiedTimeTest, WritersWithWrongClocksHideNoReplacement) {
+  ObjectInfo cached = put_object("key", 20min);
+  EXPECT_LE(cached.modified_time, get_true_time());
+  for (const size_t size_bytes : {size_t{1}, 3 * kChunkBytes}) {
+    for (const Duration offset : {0min, -20min, 20min, 0min}) {
+      world.run_for(3s);
+      expect_detected_replacement(cached, offset, size_bytes);
+    }
+  }
+}
+
+TEST_F(ModifiedTimeTest, OnlyASecondVersionInOneSecondLosesItsDateAsAValidator) {
+  wait_for_next_second();
+  ObjectInfo cached = put_object("key");
+  const ObjectInfo other = put_object("other");
+  EXPECT_TRUE(is_not_modified(cached, cached));
+  EXPECT_TRUE(is_not_modified(other, other));
+  expect_detected_replacement(cached);
+  ASSERT_TRUE(calls->remove("key").ok());
+  expect_detected_replacement(cached);
+  ASSERT_EQ(format_http_time(cached.modified_time), format_http_time(other.modified_time));
+  wait_for_next_second();
+  expect_detected_replacement(cached);
+  EXPECT_TRUE(is_not_modified(cached, cached));
+}
+
+TEST_F(ModifiedTimeTest, OnePrimaryWithAFastClockPutsNoTimeIntoTheFuture) {
+  set_node_clocks(1000h);
+  const ObjectInfo info = put_object("key");
+  EXPECT_LE(info.modified_time, get_true_time());
+}
+
+TEST_F(ModifiedTimeTest, TimeIncreasesAcrossADeleteARestartAndASnapshot) {
+  set_node_clocks(20min);
+  ObjectInfo cached = put_object("key", 20min);
+  set_node_clocks(0min);
+  ASSERT_TRUE(calls->remove("key").ok());
+  // Every member in turn loses its log, and so the put's entry.
+  for (sim::NodeServer& node : cluster.get_nodes()) {
+    world.run_for(1min);
+    node.kill();
+    node.wipe_disk();
+    node.start();
+    ASSERT_TRUE(cluster.wait_until_clean());
+  }
+  expect_detected_replacement(cached);
+  world.run_for(1min);
+  for (sim::NodeServer& node : cluster.get_nodes()) node.shut_down();
+  world.run_for(10s);
+  for (sim::NodeServer& node : cluster.get_nodes()) node.start();
+  ASSERT_TRUE(cluster.wait_until_clean());
+  expect_detected_replacement(cached);
+}
+
+}  // namespace
+}  // namespace picket::gateway
