@@ -104,6 +104,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A scrub found damage on {{ $labels.instance }}."
+      - alert: PicketIndexCheckFailed
+        expr: increase(picket_node_index_check_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An index on {{ $labels.instance }} does not match its checksum."
       - alert: PicketNodeOverloaded
         expr: rate(picket_node_replies_total{status="overloaded"}[5m]) > 1
         for: 5m

@@ -52,7 +52,7 @@ void Backup::answer_durable_query(const proto::DurableQuery& query) {
 
 void Backup::on_copy_request(const proto::CopyRequest& request) {
   if (replica_.needs_snapshot()) return;
-  const auto sequence = source_.match_or_offer_snapshot(primary_, request.position(), 0);
+  const auto sequence = source_.match_or_offer_snapshot(primary_, request.position(), 0, true);
   if (sequence) source_.send_entries(primary_, *sequence, replica_.get_log().get_last_sequence());
 }
 
@@ -75,6 +75,7 @@ void Backup::on_notice(const proto::Notice& notice) {
       std::min(notice.watermarks().commit_sequence(), receiver_.get_matched_sequence()));
   note_watermarks(notice.watermarks());
   others_complete_ = notice.others_complete();
+  replica_.accept_scan(notice.accepted_scan_sequence());
   proto::Progress& progress = send_progress(Delivery::kWithHeartbeat);
   if (replica_.get_digest().sequence() != 0) *progress.mutable_digest() = replica_.get_digest();
 }
@@ -82,7 +83,7 @@ void Backup::on_notice(const proto::Notice& notice) {
 void Backup::on_snapshot_offer(const proto::SnapshotOffer& offer) {
   if (offer.round() < round_) return;
   round_ = offer.round();
-  receiver_.on_snapshot_offer(offer, false);
+  receiver_.on_snapshot_offer(offer, offer.is_urgent());
   if (replica_.needs_snapshot()) caught_up_ = false;
 }
 
@@ -114,7 +115,10 @@ void Backup::on_timer() {
 void Backup::on_tick() {
   source_.on_tick(trim_sequence_);
   receiver_.on_tick();
-  if (is_complete() != reported_complete_) send_progress(Delivery::kWithHeartbeat);
+  if (is_complete() != reported_complete_ ||
+      replica_.has_failed_check() != reported_failed_check_) {
+    send_progress(Delivery::kWithHeartbeat);
+  }
 }
 
 uint64_t Backup::get_acknowledged_sequence() const {
@@ -128,17 +132,20 @@ bool Backup::is_complete() const { return caught_up_ && replica_.is_complete(cat
 bool Backup::can_answer_reads() const {
   const GroupRecord& record = replica_.get_record();
   return (caught_up_ || PICKET_WEAKENED("hedge_before_catching_up")) && !replica_.is_installing() &&
-         record.next_members.empty() && contains_member(get_members(record), environment_.self);
+         !replica_.has_failed_check() && record.next_members.empty() &&
+         contains_member(get_members(record), environment_.self);
 }
 
 proto::Progress& Backup::send_progress(Delivery delivery) {
   acknowledged_sequence_ = std::max(acknowledged_sequence_, get_acknowledged_sequence());
   reported_complete_ = is_complete();
+  reported_failed_check_ = replica_.has_failed_check();
   proto::Progress& progress = *replica_.add_message(primary_, delivery).mutable_progress();
   progress.set_durable_sequence(get_acknowledged_sequence());
   progress.set_commit_sequence(replica_.get_log().get_commit_sequence());
   progress.set_caught_up(caught_up_);
   progress.set_complete(reported_complete_);
+  progress.set_has_failed_check(reported_failed_check_);
   progress.set_missing_body_count(environment_.gauges.get_missing_body_count(replica_.get_id()));
   return progress;
 }

@@ -26,7 +26,7 @@ class Backup {
   // S11: whether this replica's answer to a hedged read counts.
   [[nodiscard]] bool can_answer_reads() const;
   [[nodiscard]] bool is_idle() const {
-    return reported_complete_ && !receiver_.is_receiving_snapshot();
+    return reported_complete_ && !reported_failed_check_ && !receiver_.is_receiving_snapshot();
   }
   [[nodiscard]] bool is_caught_up() const { return caught_up_; }
   // Whether the group keeps two complete copies without this node.
@@ -59,6 +59,7 @@ class Backup {
   bool has_unanswered_query_ = false;
   bool caught_up_ = false;
   bool reported_complete_ = false;
+  bool reported_failed_check_ = false;
   bool others_complete_ = false;
 };
 

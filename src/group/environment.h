@@ -11,6 +11,9 @@
 
 namespace picket {
 
+// From this feature version on, every replica sends the checksum of its index (S21).
+inline constexpr uint32_t kIndexChecksumFeatureVersion = 3;
+
 // The node's clock, and the levels that limit what a group takes on.
 class Gauges {
  public:
@@ -34,6 +37,7 @@ class Gauges {
 struct GroupCounters {
   uint64_t activation_count = 0;
   uint64_t installed_snapshot_count = 0;
+  uint64_t failed_check_count = 0;
   uint64_t stale_message_count = 0;
   uint64_t duplicate_write_count = 0;
   uint64_t quorum_read_count = 0;

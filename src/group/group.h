@@ -38,7 +38,9 @@ class Group {
   void on_durable(Ticket ticket);
   void on_body_staged(Ticket ticket, const Buffer& body);
   void on_lookup(Ticket ticket, const Result<std::optional<Version>>& version);
-  void on_digest(const proto::IndexDigest& digest) { replica_.on_digest(digest); }
+  void on_digest(uint64_t sequence, const GroupDigest& digest) {
+    replica_.on_digest(sequence, digest);
+  }
   void on_snapshot_read(Ticket snapshot, const Result<RecordPage>& records);
   void on_records_staged(Ticket ticket);
   void on_snapshot_installed();

@@ -94,8 +94,12 @@ LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
       if (is_verdict && replica_.accept_verdict(get_version(entry.object()))) {
         return Outcome::kMismatch;
       }
+      // No primary checks a learner's space, and no commit waits for its copy.
+      const bool is_learner_full =
+          body && environment_.gauges.get_available_bytes(environment_.self.node) < body->size() &&
+          !contains_member(list_voters(replica_.get_record()), environment_.self);
       // The source sends this entry again, without its body once it is committed.
-      if (body && is_queue_full) {
+      if (body && (is_queue_full || is_learner_full)) {
         PICKET_COVER("body_refused_by_slow_replica");
         break;
       }
@@ -112,7 +116,10 @@ LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
 void LogReceiver::on_snapshot_offer(const proto::SnapshotOffer& offer, bool is_urgent) {
   const GroupLog& log = replica_.get_log();
   if (!replica_.allow_overwrite()) return;
-  if (offer.rebuild()) replica_.request_rebuild();
+  if (offer.rebuild()) {
+    PICKET_COVER("diverged_log_rebuilt");
+    replica_.request_rebuild();
+  }
   // on_snapshot_page() may have to apply any entry of the log, so all of them must be durable.
   if (transfer_ || log.get_durable_sequence() < log.get_last_sequence()) return;
   if (!is_urgent && (environment_.snapshot_transfer_count >= environment_.settings.snapshot_slots ||
@@ -139,6 +146,14 @@ bool LogReceiver::is_snapshot_needed(const proto::LogBase& base) const {
          (base.sequence() > log.get_commit_sequence() && !log.contains(get_version(base)));
 }
 
+bool LogReceiver::has_every_record(const proto::SnapshotPage& last_page) const {
+  if (PICKET_WEAKENED("install_unchecked_snapshot")) return true;
+  if (!last_page.has_row_count()) {
+    return environment_.map.feature_version < kIndexChecksumFeatureVersion;
+  }
+  return transfer_->checksum == IndexChecksum{last_page.row_count(), last_page.hash_sum()};
+}
+
 void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
   if (!transfer_ || transfer_->staging_ticket ||
       page.transfer_id() != transfer_->request.transfer_id() ||
@@ -160,6 +175,19 @@ void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
       replica_.advance_commit(page.base().sequence());
     }
     on_position_change_();
+    return;
+  }
+  for (const proto::ObjectRecord& record : page.records()) {
+    transfer_->checksum.add_row(record.key(), record);
+  }
+  if (page.is_last() && !has_every_record(page)) {
+    PICKET_COVER("snapshot_rejected");
+    log(LogLevel::kError,
+        "group {}: rejected a snapshot of node {}: its {} records do not match its checksum of {}",
+        to_number(replica_.get_id()), to_number(source_), transfer_->checksum.row_count,
+        page.row_count());
+    ++environment_.counters.failed_check_count;
+    transfer_.reset();
     return;
   }
   // An entry that the snapshot names is committed. Applying it puts its body in the index, where

@@ -4,7 +4,8 @@
 //
 // An entry is accepted only on top of a matching predecessor, and replaces only entries that
 // conflict with it (S4, S7). A snapshot is installed only if the log lacks its last entry, so it
-// never removes an entry that the source holds beyond the snapshot (S12).
+// never removes an entry that the source holds beyond the snapshot (S12), and only if its records
+// match the checksum that the source stores (S21).
 #pragma once
 
 #include <cstdint>
@@ -46,6 +47,7 @@ class LogReceiver {
     proto::SnapshotRequest request;  // For the next page.
     proto::LogBase base;
     std::vector<proto::RequestRecord> requests;
+    IndexChecksum checksum;  // Of the records that have arrived.
     std::optional<Ticket> staging_ticket;
     bool has_last_page = false;
     TimePoint request_time;
@@ -55,6 +57,7 @@ class LogReceiver {
   [[nodiscard]] bool is_valid_append(const proto::Append& append,
                                      std::span<const Buffer> bodies) const;
   [[nodiscard]] bool is_snapshot_needed(const proto::LogBase& base) const;
+  [[nodiscard]] bool has_every_record(const proto::SnapshotPage& last_page) const;
   void request_page();
   void install_snapshot();
 

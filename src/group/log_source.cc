@@ -14,13 +14,11 @@ constexpr Duration kTransferIdleTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
-LogSource::~LogSource() {
-  while (!transfers_.empty()) close_transfer(transfers_.begin()->first);
-}
+LogSource::~LogSource() { close_transfers(); }
 
 std::optional<uint64_t> LogSource::match_or_offer_snapshot(NodeId receiver,
                                                            const proto::LogPosition& position,
-                                                           uint64_t round) {
+                                                           uint64_t round, bool is_urgent) {
   const GroupLog& log = replica_.get_log();
   const Version last{Epoch{position.last_epoch()}, position.last_sequence()};
   const Version matched{Epoch{position.matched_epoch()}, position.matched_sequence()};
@@ -28,9 +26,11 @@ std::optional<uint64_t> LogSource::match_or_offer_snapshot(NodeId receiver,
     if (log.contains(last)) return last.sequence;
     if (log.contains(matched)) return matched.sequence;
   }
+  if (replica_.has_failed_check()) return std::nullopt;
   proto::SnapshotOffer& offer =
       *replica_.add_message(receiver, Delivery::kData).mutable_snapshot_offer();
   offer.set_round(round);
+  offer.set_is_urgent(is_urgent);
   // Committed entries differ only after an accepted loss, or a fault outside the fault model.
   offer.set_rebuild(matched.sequence >= log.get_base_sequence() && !log.contains(matched));
   return std::nullopt;
@@ -73,7 +73,7 @@ proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequen
 }
 
 void LogSource::on_snapshot_request(NodeId sender, const proto::SnapshotRequest& request) {
-  if (replica_.needs_snapshot()) return;
+  if (replica_.needs_snapshot() || replica_.has_failed_check()) return;
   auto found = transfers_.find(sender);
   if (found == transfers_.end() || found->second.id != request.transfer_id()) {
     if (request.page_index() != 0) return;
@@ -109,7 +109,18 @@ void LogSource::on_snapshot_read(Ticket snapshot, const Result<RecordPage>& reco
   auto& [receiver, transfer] = *found;
   const std::optional<uint64_t> page_index = std::exchange(transfer.read_page_index, std::nullopt);
   if (!page_index || !records.ok()) return;
+  const std::optional<IndexCheck>& check = records->check;
+  if (check) replica_.record_check(*check);
+  // A receiver of feature version 2 would install the last page without a check of its own.
+  if (replica_.has_failed_check() && !PICKET_WEAKENED("send_failed_snapshot")) {
+    PICKET_COVER("snapshot_withheld");
+    return close_transfers();
+  }
   proto::SnapshotPage& page = add_page(receiver, transfer, *page_index);
+  if (check) {
+    page.set_row_count(check->stored.row_count);
+    page.set_hash_sum(check->stored.hash_sum);
+  }
   page.set_is_last(!records->truncated);
   page.mutable_records()->Add(records->records.begin(), records->records.end());
 }
@@ -125,6 +136,8 @@ proto::SnapshotPage& LogSource::add_page(NodeId receiver, const Transfer& transf
 }
 
 void LogSource::on_tick(uint64_t replicated_sequence) {
+  // They would fail their checks even after the stored checksum has been replaced.
+  if (replica_.has_failed_check()) close_transfers();
   std::optional<uint64_t> pinned_sequence;
   for (auto position = transfers_.begin(); position != transfers_.end();) {
     const auto& [receiver, transfer] = *position++;
@@ -135,6 +148,10 @@ void LogSource::on_tick(uint64_t replicated_sequence) {
     }
   }
   replica_.trim_history(replicated_sequence, pinned_sequence);
+}
+
+void LogSource::close_transfers() {
+  while (!transfers_.empty()) close_transfer(transfers_.begin()->first);
 }
 
 void LogSource::close_transfer(NodeId receiver) {

@@ -18,10 +18,10 @@ class LogSource {
   ~LogSource();
 
   // Returns the sequence after which a replica at `position` needs entries. If the log cannot serve
-  // it, offers a snapshot to `receiver` instead.
+  // it, offers a snapshot to `receiver` instead, which is exempt from throttling if `is_urgent`.
   std::optional<uint64_t> match_or_offer_snapshot(NodeId receiver,
                                                   const proto::LogPosition& position,
-                                                  uint64_t round);
+                                                  uint64_t round, bool is_urgent);
   // Sends one batch of the entries in (previous_sequence, last_sequence], which may be empty, and
   // returns the Append for the caller to complete.
   proto::Append& send_entries(NodeId receiver, uint64_t previous_sequence, uint64_t last_sequence);
@@ -41,6 +41,7 @@ class LogSource {
     std::optional<uint64_t> read_page_index;  // Set while that page is read.
   };
 
+  void close_transfers();
   void close_transfer(NodeId receiver);
   proto::SnapshotPage& add_page(NodeId receiver, const Transfer& transfer, uint64_t page_index);
 

@@ -68,6 +68,7 @@ class Output {
   virtual void look_up_version(GroupId group, Ticket ticket, const std::string& key) = 0;
   // Of the index as it is now, which is at `sequence`. Answered by Group::on_digest().
   virtual void compute_digest(GroupId group, uint64_t sequence) = 0;
+  virtual void accept_scan(GroupId group) = 0;
 
   // Snapshots, as in Store.
 

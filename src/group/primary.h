@@ -39,9 +39,7 @@ class Primary {
   // These require is_active().
   [[nodiscard]] WriteHandler& get_writes() { return *writes_; }
   [[nodiscard]] KeyLeases& get_key_leases() { return key_leases_; }
-  void start_comparison();
-  // Empty while the comparison runs, and if none was started in this interval.
-  std::optional<ComparisonResult> poll_comparison();
+  [[nodiscard]] IndexComparison& get_comparison() { return *comparison_; }
 
   [[nodiscard]] ReadGate& get_reads() { return reads_; }
   void fill_report(proto::GroupReport& report) const;
@@ -59,7 +57,8 @@ class Primary {
   ReadGate reads_;
   KeyLeases key_leases_;
   std::unique_ptr<Replicator> replicator_;  // Set once peering is done.
-  std::unique_ptr<WriteHandler> writes_;    // Set once the activation entry is committed.
+  // These two are set once the activation entry is committed.
+  std::unique_ptr<WriteHandler> writes_;
   std::unique_ptr<IndexComparison> comparison_;
   bool is_within_lease_ = false;  // Peering is done, and the lease wait is not.
 };

@@ -42,6 +42,7 @@ struct PeeringReply {
   bool verified = false;
   bool rolled_back = false;
   BootId boot_id{};
+  bool has_failed_check = false;
 };
 
 using PeeringReplies = std::map<Member, PeeringReply>;

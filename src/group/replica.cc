@@ -98,8 +98,36 @@ void Replica::apply_entries() {
   }
 }
 
-void Replica::on_digest(const proto::IndexDigest& digest) {
-  if (digest.sequence() >= digest_.sequence()) digest_ = digest;
+void Replica::on_digest(uint64_t sequence, const GroupDigest& digest) {
+  if (sequence < digest_.sequence() || sequence <= installed_sequence_) return;
+  record_check(digest.check);
+  digest_.set_sequence(sequence);
+  digest_.set_object_count(digest.check.scanned.row_count);
+  digest_.set_hash_sum(digest.check.scanned.hash_sum);
+  digest_.set_chained_digest(digest.chained_digest);
+  digest_.set_differs_from_stored(!digest.check.has_passed());
+  digest_.set_has_failed_check(has_failed_check_);
+}
+
+void Replica::record_check(const IndexCheck& check) {
+  if (check.has_passed()) return;
+  PICKET_COVER("index_check_failed");
+  log(LogLevel::kError,
+      "group {}: the index failed its check: a scan returned {} rows with the hash sum {:x}, and "
+      "the stored values are {} and {:x}",
+      to_number(group_), check.scanned.row_count, check.scanned.hash_sum, check.stored.row_count,
+      check.stored.hash_sum);
+  ++environment_.counters.failed_check_count;
+  has_failed_check_ = true;
+}
+
+void Replica::accept_scan(uint64_t sequence) {
+  if (sequence != digest_.sequence() || !digest_.has_failed_check()) return;
+  log(LogLevel::kWarning, "group {}: the members' scans agree, and replace the stored checksum",
+      to_number(group_));
+  output_.accept_scan(group_);
+  has_failed_check_ = false;
+  digest_.Clear();
 }
 
 void Replica::trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence) {
@@ -140,8 +168,9 @@ void Replica::install_snapshot(const proto::LogBase& base,
 void Replica::finish_install() {
   PICKET_CHECK(installed_base_);
   log_.reset(*installed_base_);
+  installed_sequence_ = log_.get_base_sequence();
   installed_base_.reset();
-  needs_snapshot_ = false;
+  needs_snapshot_ = has_failed_check_ = false;
   bodiless_sequence_ = 0;
   digest_.Clear();
   ++environment_.counters.installed_snapshot_count;
@@ -220,6 +249,7 @@ proto::QueryReply Replica::describe_state() const {
   if (!needs_snapshot_) *reply.mutable_last_entry() = log_.describe_entry(log_.get_last_sequence());
   reply.set_verified(verified_);
   reply.set_rolled_back(rolled_back_);
+  reply.set_has_failed_check(has_failed_check_);
   const TimePoint now = get_time();
   reply.set_has_unknown_predecessor(now < predecessor_lease_expiry_);
   if (lease_expiry_ > now) reply.set_lease_remaining_ns((lease_expiry_ - now).count());

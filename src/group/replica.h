@@ -61,9 +61,17 @@ class Replica {
   void finish_install();
   [[nodiscard]] bool is_installing() const { return installed_base_.has_value(); }
 
-  void on_digest(const proto::IndexDigest& digest);
+  // The index's checks (S21).
+
+  void on_digest(uint64_t sequence, const GroupDigest& digest);
   // The digest of the index at the newest scrub point; sequence 0 if there is none.
   [[nodiscard]] const proto::IndexDigest& get_digest() const { return digest_; }
+  void record_check(const IndexCheck& check);
+  // If true, the replica is the source of no snapshot, and has no vote in a scrub. That lasts until
+  // it is rebuilt or its scan is accepted. A new process finds the fault again with its first scan.
+  [[nodiscard]] bool has_failed_check() const { return has_failed_check_; }
+  // The members' scans at the scrub point `sequence` agree.
+  void accept_scan(uint64_t sequence);
 
   // Trust (S14).
 
@@ -116,8 +124,10 @@ class Replica {
   bool needs_snapshot_;
   bool has_lasting_trust_;
   bool has_refused_overwrite_ = false;
-  Version verdict_version_;             // The newest verdict that this process has acted on.
-  Ticket trust_ticket_{};               // Of the record that cleared `rolled_back_`.
+  bool has_failed_check_ = false;
+  uint64_t installed_sequence_ = 0;  // Digests up to here are of an index that has been replaced.
+  Version verdict_version_;          // The newest verdict that this process has acted on.
+  Ticket trust_ticket_{};            // Of the record that cleared `rolled_back_`.
   TimePoint predecessor_lease_expiry_;  // Of an earlier process that may still run.
   std::optional<proto::LogBase> installed_base_;
   Ticket durable_ticket_{};

@@ -132,6 +132,7 @@ void Replicator::send_notice(Follower& follower) {
                                const Follower* other = find_follower(member);
                                return other != nullptr && other->complete;
                              }));
+  notice.set_accepted_scan_sequence(accepted_scan_sequence_);
   follower.needs_notice = false;
 }
 
@@ -157,6 +158,7 @@ void Replicator::on_progress(Follower& follower, const proto::Progress& progress
   follower.progress.set_commit_sequence(progress.commit_sequence());
   follower.progress.set_caught_up(progress.caught_up());
   follower.progress.set_complete(progress.complete());
+  follower.progress.set_has_failed_check(progress.has_failed_check());
   follower.progress.set_missing_body_count(progress.missing_body_count());
   const TimePoint now = replica_.get_time();
   if (progress.durable_sequence() > previous_sequence) {
@@ -176,14 +178,30 @@ void Replicator::on_rejection(Follower& follower, const proto::AppendRejected& r
   if (rejection.round() != follower.round) return;
   restart_stream(follower);
   follower.progress.Clear();
-  follower.sent_sequence =
-      source_.match_or_offer_snapshot(follower.member.node, rejection.position(), follower.round);
+  follower.sent_sequence = source_.match_or_offer_snapshot(
+      follower.member.node, rejection.position(), follower.round, is_needed_for_quorum(follower));
   if (follower.sent_sequence) {
     follower.is_paused = true;
     const uint64_t limit = replica_.get_log().get_last_sequence();
     follower.sent_sequence = send_append(follower, *follower.sent_sequence, limit);
   }
   update_flags(follower, follower.probe_time);
+}
+
+// Whether no entry can commit until `follower`, or another voter, has installed a snapshot.
+bool Replicator::is_needed_for_quorum(const Follower& follower) {
+  const auto takes_entries = [this](Member member) {
+    const Follower* other = find_follower(member);
+    return member == environment_.self || (other != nullptr && !other->needs_snapshot());
+  };
+  const GroupRecord& record = replica_.get_record();
+  return contains_member(list_voters(record), follower.member) &&
+         !has_quorum(record, takes_entries) && !PICKET_WEAKENED("throttle_needed_snapshot");
+}
+
+void Replicator::accept_scans(uint64_t sequence) {
+  accepted_scan_sequence_ = sequence;
+  request_progress();
 }
 
 // The verdict is an entry, so that the replica meets it under any later primary, and before it can
@@ -226,7 +244,11 @@ void Replicator::update_flags(Follower& follower, TimePoint now) {
   const uint64_t durable_sequence = follower.progress.durable_sequence();
   const bool is_lagging = durable_sequence < replica_.get_log().get_last_sequence() &&
                           now - follower.progress_time > kLagTimeout;
-  const bool caught_up = follower.progress.caught_up() && !is_lagging &&
+  // S21: the monitors must not make it the primary, or count its copy.
+  const bool has_failed_check =
+      follower.progress.has_failed_check() &&
+      contains_member(get_members(replica_.get_record()), follower.member);
+  const bool caught_up = follower.progress.caught_up() && !is_lagging && !has_failed_check &&
                          durable_sequence >= follower.catch_up_sequence;
   const bool complete = caught_up && follower.progress.complete() &&
                         follower.progress.commit_sequence() >= follower.catch_up_sequence;
@@ -239,7 +261,8 @@ void Replicator::update_flags(Follower& follower, TimePoint now) {
 void Replicator::update_own_flags() {
   const bool caught_up = is_active() && !replica_.needs_snapshot() &&
                          replica_.get_log().get_durable_sequence() >= activation_sequence_;
-  const bool complete = caught_up && replica_.is_complete(activation_sequence_);
+  const bool complete =
+      caught_up && !replica_.has_failed_check() && replica_.is_complete(activation_sequence_);
   if (caught_up == caught_up_ && complete == complete_) return;
   if (caught_up) replica_.mark_caught_up();
   caught_up_ = caught_up;
@@ -287,7 +310,8 @@ void Replicator::on_tick() {
 }
 
 bool Replicator::is_idle() const {
-  return complete_ && std::ranges::all_of(followers_, [this](const Follower& follower) {
+  return complete_ && !replica_.has_failed_check() &&
+         std::ranges::all_of(followers_, [this](const Follower& follower) {
            return follower.complete && !follower.needs_notice &&
                   follower.progress.commit_sequence() == replica_.get_log().get_last_sequence();
          });

@@ -31,6 +31,8 @@ class Replicator {
     bool caught_up = false;  // These two are what the monitors were told.
     bool complete = false;
     bool needs_notice = false;
+
+    [[nodiscard]] bool needs_snapshot() const { return !sent_sequence; }
   };
 
   // Appends the activation entry.
@@ -58,6 +60,8 @@ class Replicator {
   void request_progress();
   // Makes `member` replace its state with a snapshot.
   void rebuild_follower(Member member);
+  // Tells the followers that the scans at the scrub point `sequence` agree (S21).
+  void accept_scans(uint64_t sequence);
   void fill_report(proto::GroupReport& report) const;
 
  private:
@@ -69,6 +73,7 @@ class Replicator {
   void fill_watermarks(const Follower& follower, proto::Watermarks& watermarks) const;
   void on_progress(Follower& follower, const proto::Progress& progress);
   void on_rejection(Follower& follower, const proto::AppendRejected& rejection);
+  [[nodiscard]] bool is_needed_for_quorum(const Follower& follower);
   void restart_stream(Follower& follower);
   void update_commit();
   void update_flags(Follower& follower, TimePoint now);
@@ -81,6 +86,7 @@ class Replicator {
   LogSource source_;
   uint64_t activation_sequence_;
   uint64_t last_round_ = 0;
+  uint64_t accepted_scan_sequence_ = 0;
   uint64_t replicated_sequence_ = 0;  // Durable on every replica that is not retired.
   size_t replica_count_ = 0;          // Of those replicas, up or not.
   std::vector<Follower> followers_;

@@ -155,6 +155,15 @@ void PrimaryPolicy::replace_impaired_primary(GroupId group) {
     observation.return_time = view_.get_time() + kRepairDelay;
     return;
   }
+  // S21: the primary cannot copy the newest log, so another member must lead.
+  if (!is_active && observation.requests_handover &&
+      observation.interval_epoch == record.interval_epoch) {
+    const auto successor = find_successor(group, [&](Member member) {
+      return view_.is_available(member) && is_responsive(member.node) &&
+             reaches_quorum(record, member.node);
+    });
+    if (successor) return set_primary(group, *successor);
+  }
   const Fitness fitness = get_fitness(record.primary);
   if (fitness < Fitness::kImpaired) return;
   const bool is_stuck = !is_active && observation.interval_epoch == record.interval_epoch &&

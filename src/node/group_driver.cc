@@ -89,14 +89,11 @@ void GroupDriver::compute_digest(GroupId group, uint64_t sequence) {
       snapshot, [this, group, sequence, snapshot](const Result<GroupDigest>& result) {
         context_.store.close_snapshot(snapshot);
         Group* target = groups_.find_group(group);
-        if (target == nullptr || !result.ok()) return;
-        proto::IndexDigest digest;
-        digest.set_sequence(sequence);
-        digest.set_object_count(result->object_count);
-        digest.set_digest(result->digest);
-        target->on_digest(digest);
+        if (target != nullptr && result.ok()) target->on_digest(sequence, *result);
       });
 }
+
+void GroupDriver::accept_scan(GroupId group) { context_.store.accept_scan(group); }
 
 void GroupDriver::open_snapshot(GroupId group, Ticket snapshot) {
   snapshots_[snapshot] = context_.store.open_snapshot(group);

@@ -37,6 +37,7 @@ class GroupDriver final : public Output, public Gauges {
   void trim_requests(GroupId group, uint64_t sequence) override;
   void look_up_version(GroupId group, Ticket ticket, const std::string& key) override;
   void compute_digest(GroupId group, uint64_t sequence) override;
+  void accept_scan(GroupId group) override;
   void open_snapshot(GroupId group, Ticket snapshot) override;
   void read_snapshot(GroupId group, Ticket snapshot, const std::string& start_after) override;
   void close_snapshot(Ticket snapshot) override;

@@ -37,6 +37,9 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
               counters.activation_count);
   add_counter("node_snapshots_installed_total", "Group snapshots installed.",
               counters.installed_snapshot_count);
+  add_counter("node_index_check_failures_total",
+              "Scans of an index, and received snapshots, that did not match their checksum.",
+              counters.failed_check_count);
   add_counter("node_stale_messages_total", "Peers' messages rejected for a stale epoch.",
               counters.stale_message_count);
   add_counter("node_duplicate_writes_total", "Retried writes answered from the request-id table.",

@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint64_t kVerifyBatchBytes = uint64_t{512} << 10;
 constexpr size_t kParallelComparisonCount = 8;
-constexpr Duration kComparisonTimeout = std::chrono::seconds(20);
 constexpr uint32_t kMaxComparisonAttemptCount = 3;
 constexpr Duration kRepairTimeout = std::chrono::seconds(30);
 
@@ -99,12 +98,12 @@ bool Scrubber::poll_comparison(GroupId id, Comparison& comparison) {
   Primary* primary = groups_.find_active_primary(id);
   const bool is_current = comparison.interval_epoch == record.interval_epoch;
   if (is_current && primary != nullptr) {
-    if (const std::optional<ComparisonResult> result = primary->poll_comparison()) {
+    if (const std::optional<ComparisonResult> result = primary->get_comparison().poll_result()) {
       current_.set_compared_group_count(current_.compared_group_count() + 1);
       current_.set_object_count(current_.object_count() + result->object_count);
       current_.set_mismatch_count(current_.mismatch_count() + result->mismatch_count);
-      current_.set_repaired_count(current_.repaired_count() + result->rebuild_count);
-      if (result->rebuild_count != 0) recheck_times_[id] = now + kComparisonTimeout;
+      current_.set_repaired_count(current_.repaired_count() + result->repaired_count);
+      if (result->has_verdict) recheck_times_[id] = now + kComparisonTimeout;
       return true;
     }
   }
@@ -115,7 +114,7 @@ bool Scrubber::poll_comparison(GroupId id, Comparison& comparison) {
     return true;
   }
   comparison = {record.interval_epoch, now, comparison.attempt_count + 1};
-  if (primary != nullptr) primary->start_comparison();
+  if (primary != nullptr) primary->get_comparison().start_comparison();
   return false;
 }
 
@@ -128,15 +127,14 @@ void Scrubber::poll_rechecks() {
     auto& [id, recheck_time] = *position;
     Primary* primary = groups_.find_active_primary(id);
     std::optional<ComparisonResult> result;
-    if (primary != nullptr) result = primary->poll_comparison();
+    if (primary != nullptr) result = primary->get_comparison().poll_result();
     if (primary == nullptr || !std::ranges::all_of(context_.map.get_group(id).members, is_up)) {
       result.reset();
     } else if (!result && now >= recheck_time) {
       recheck_time = now + kComparisonTimeout;
-      primary->start_comparison();
+      primary->get_comparison().start_comparison();
     }
-    const bool has_ended =
-        (result && result->rebuild_count == 0) || groups_.find_group(id) == nullptr;
+    const bool has_ended = (result && !result->has_verdict) || groups_.find_group(id) == nullptr;
     position = has_ended ? recheck_times_.erase(position) : std::next(position);
   }
 }

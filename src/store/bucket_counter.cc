@@ -37,6 +37,20 @@ void BucketCounter::count_change(std::string_view row_key, const disk_format::Ob
   if (delta != BucketTotals{}) deltas_[{get_row_owner(row_key), get_bucket_id(key)}] += delta;
 }
 
+Status BucketCounter::subtract_stored_totals(TableId table) {
+  return scan_rows<disk_format::BucketRow>(
+      index_, make_row_range(RowKind::kBucket, table),
+      [&](std::string_view row_key, const disk_format::BucketRow& row) {
+        const auto bucket = static_cast<BucketId>(get_row_number(row_key));
+        deltas_[{table, bucket}] += {0 - row.object_count(), 0 - row.body_bytes()};
+        return true;
+      });
+}
+
+void BucketCounter::add_deltas(const Deltas& deltas) {
+  for (const auto& [key, delta] : deltas) deltas_[key] += delta;
+}
+
 Status BucketCounter::fill_cache() {
   if (cache_.size() > kMaxCachedRowCount) cache_.clear();
   std::vector<Key> keys;

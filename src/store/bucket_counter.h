@@ -18,23 +18,27 @@ namespace picket {
 class BucketCounter {
  public:
   static constexpr size_t kMaxCachedRowCount = 16'384;
+  using Key = std::pair<TableId, BucketId>;
+  using Deltas = std::map<Key, BucketTotals>;  // Modulo 2^64.
 
   explicit BucketCounter(IndexReader& index) : index_(index) {}
 
   // `before` and `after` are null where the object row does not exist.
   void count_change(std::string_view row_key, const disk_format::ObjectRow* before,
                     const disk_format::ObjectRow* after);
+  // Counts the removal of all that the bucket rows of `table` hold. Blocks.
+  Status subtract_stored_totals(TableId table);
+  Deltas take_deltas() { return std::exchange(deltas_, {}); }
+  void add_deltas(const Deltas& deltas);
   // Appends the rows for all changes counted since the last call. The caller must write them before
   // it calls this again. Blocks.
   Status collect_changes(std::vector<IndexChange>& changes);
 
  private:
-  using Key = std::pair<TableId, BucketId>;
-
   Status fill_cache();
 
   IndexReader& index_;
-  std::map<Key, BucketTotals> deltas_;  // Modulo 2^64.
+  Deltas deltas_;
   boost::unordered_flat_map<Key, BucketTotals> cache_;
 };
 

@@ -32,6 +32,9 @@ void GroupTable::load(const disk_format::Checkpoint& checkpoint,
                       std::map<GroupId, GroupImage>& groups) {
   checkpoint_ = checkpoint;
   checkpoint_.set_format_version(kStoreFormatVersion);
+  for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
+    table_groups_[retained.table()] = GroupId{retained.group()};
+  }
   for (auto& [id, image] : groups) {
     Group& group = groups_[id];
     group.id = id;
@@ -137,9 +140,8 @@ bool GroupTable::replay_record(disk_format::Record& record, BodyLocation locatio
     case disk_format::RECORD_ENTRY:
       return replay_entry(get_group(id), record, location);
     case disk_format::RECORD_BODY:
-      if (groups_.contains(id) && location.segment != 0) {
-        update_body(get_group(id), ObjectOperation::Type::kSetBody, record.entry().object(),
-                    location, {});
+      if (location.segment != 0) {
+        update_body(id, ObjectOperation::Type::kSetBody, record.entry().object(), location, {});
       }
       return true;
     case disk_format::RECORD_BOOT:
@@ -299,9 +301,7 @@ void GroupTable::update_object(TableId table, std::string_view key,
 }
 
 void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> done) {
-  const auto found = groups_.find(body.group);
-  if (found == groups_.end()) return writer_.wait_until_written([done] { done(false); });
-  update_body(found->second, ObjectOperation::Type::kDropBody, body.object, body.location,
+  update_body(body.group, ObjectOperation::Type::kDropBody, body.object, body.location,
               [this, group = body.group, done = std::move(done)](bool has_changed_row) {
                 if (has_changed_row) {
                   PICKET_COVER("store_dropped_damaged_body");
@@ -314,9 +314,24 @@ void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> 
               });
 }
 
-void GroupTable::update_body(Group& group, ObjectOperation::Type type,
+void GroupTable::update_body(GroupId id, ObjectOperation::Type type,
                              const proto::ObjectRecord& object, BodyLocation location,
                              std::function<void(bool)> done) {
+  const auto update_table = [&](TableId table, std::function<void(bool)> table_done) {
+    writer_.add_operation({.type = type,
+                           .row_key = make_row_key(RowKind::kObject, table, object.key()),
+                           .row = make_object_row(object, location),
+                           .done = std::move(table_done)});
+  };
+  for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
+    if (GroupId{retained.group()} == id) update_table(retained.table(), {});
+  }
+  const auto found = groups_.find(id);
+  if (found == groups_.end()) {
+    if (done) writer_.wait_until_written([done = std::move(done)] { done(false); });
+    return;
+  }
+  Group& group = found->second;
   const uint64_t index = object.sequence() - group.row.base().sequence() - 1;
   if (index < group.entries.size()) {
     UnappliedEntry& entry = group.entries[index];
@@ -331,12 +346,7 @@ void GroupTable::update_body(Group& group, ObjectOperation::Type type,
       mark_dirty(group);
     }
   }
-  const auto update_table = [&](TableId table, std::function<void(bool)> table_done) {
-    writer_.add_operation({.type = type,
-                           .row_key = make_row_key(RowKind::kObject, table, object.key()),
-                           .row = make_object_row(object, location),
-                           .done = std::move(table_done)});
-  };
+  if (group.retaining_table != 0) update_table(group.retaining_table, {});
   if (group.installing_table != 0) {
     PICKET_COVER("store_moved_body_during_install");
     update_table(group.installing_table, {});
@@ -362,18 +372,29 @@ void GroupTable::write_requests(Group& group) {
   group.new_requests.Clear();
 }
 
-TableId GroupTable::begin_install(GroupId id, TableId table) {
+InstallTables GroupTable::begin_install(GroupId id, TableId table) {
   Group& group = get_group(id);
   group.installing_table = table;
+  if (group.row.needs_snapshot() && !PICKET_WEAKENED("store_erase_wrong_index")) {
+    group.retaining_table = allocate_table();
+  }
   ++install_count_;
   ++table_change_count_;
-  return group.row.table();
+  return {group.row.table(), group.retaining_table};
 }
 
 void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase& base,
-                                const std::vector<proto::RequestRecord>& requests) {
+                                const std::vector<proto::RequestRecord>& requests,
+                                int64_t wall_time_ms) {
   Group& group = get_group(id);
   clear_group(group);
+  if (const TableId retained_table = std::exchange(group.retaining_table, 0)) {
+    disk_format::RetainedTable& retained = *checkpoint_.add_retained_tables();
+    retained.set_table(retained_table);
+    retained.set_group(to_number(id));
+    retained.set_creation_time_ms(wall_time_ms);
+    table_groups_[retained_table] = id;
+  }
   --install_count_;
   group.installing_table = 0;
   group.row.set_table(table);
@@ -385,6 +406,29 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
     add_request(group.new_requests, request, get_version(request), request.condition_failed());
     if (group.new_requests.sequences_size() == kMaxRequestsPerRow) write_requests(group);
   }
+}
+
+void GroupTable::drop_retained_tables(
+    const std::function<bool(const disk_format::RetainedTable&)>& is_expired) {
+  auto& tables = *checkpoint_.mutable_retained_tables();
+  for (auto retained = tables.begin(); retained != tables.end();) {
+    if (writer_.get_totals(retained->table()).object_count != 0 && !is_expired(*retained)) {
+      ++retained;
+      continue;
+    }
+    table_groups_.erase(retained->table());
+    writer_.drop_table(retained->table());
+    ++table_change_count_;
+    retained = tables.erase(retained);
+  }
+}
+
+uint64_t GroupTable::count_retained_objects() const {
+  uint64_t count = 0;
+  for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
+    count += writer_.get_totals(retained.table()).object_count;
+  }
+  return count;
 }
 
 void GroupTable::collect_changes(const disk_format::LogTail& tail,

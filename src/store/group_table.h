@@ -26,6 +26,11 @@ struct BodyReference {
   BodyLocation location;
 };
 
+struct InstallTables {
+  TableId old_table = 0;
+  TableId retained_table = 0;  // 0 unless the old table is wrong (S21).
+};
+
 class GroupTable {
  public:
   GroupTable(SegmentPool& pool, ObjectCache& cache, IndexWriter& writer)
@@ -53,10 +58,14 @@ class GroupTable {
   void drop_body(const BodyReference& body, std::function<void(bool)> done);
 
   TableId allocate_table();
-  // Returns the group's table. Until finish_install(), changes to its bodies reach `table` too.
-  TableId begin_install(GroupId id, TableId table);
+  // Until finish_install(), changes to the group's bodies reach `table` and the retained table too.
+  InstallTables begin_install(GroupId id, TableId table);
   void finish_install(GroupId id, TableId table, const proto::LogBase& base,
-                      const std::vector<proto::RequestRecord>& requests);
+                      const std::vector<proto::RequestRecord>& requests, int64_t wall_time_ms);
+  // Removes the retained tables that are empty, or that `is_expired` selects.
+  void drop_retained_tables(
+      const std::function<bool(const disk_format::RetainedTable&)>& is_expired);
+  [[nodiscard]] uint64_t count_retained_objects() const;
 
   void collect_changes(const disk_format::LogTail& tail, std::vector<IndexChange>& changes);
 
@@ -65,6 +74,7 @@ class GroupTable {
   }
   // Returns 0 if the group is empty because it is unknown or being removed.
   [[nodiscard]] TableId find_table(GroupId id) const;
+  // Includes the retained tables, whose groups may have been removed.
   [[nodiscard]] const std::map<TableId, GroupId>& get_table_groups() const { return table_groups_; }
   [[nodiscard]] const disk_format::Checkpoint& get_checkpoint() const { return checkpoint_; }
   // Changes whenever bodies start or stop being shared between two tables.
@@ -84,6 +94,7 @@ class GroupTable {
     GroupId id{};
     disk_format::GroupRow row;
     TableId installing_table = 0;
+    TableId retaining_table = 0;
     std::deque<UnappliedEntry> entries;
     disk_format::RequestRow new_requests;
     std::deque<RequestRowInfo> request_rows;
@@ -102,7 +113,7 @@ class GroupTable {
   void release_entry(const Group& group, const UnappliedEntry& entry);
   void truncate_log(Group& group, uint64_t sequence);
   void clear_group(Group& group);
-  void update_body(Group& group, ObjectOperation::Type type, const proto::ObjectRecord& object,
+  void update_body(GroupId id, ObjectOperation::Type type, const proto::ObjectRecord& object,
                    BodyLocation location, std::function<void(bool)> done);
   void update_object(TableId table, std::string_view key, const disk_format::ObjectRow* row,
                      const Buffer& body, bool may_create_reclaim_record);

@@ -77,7 +77,7 @@ Status load_groups(IndexReader& index, IndexImage& image) {
 Status load_totals(IndexReader& index, IndexTotals& totals) {
   Status status = load_rows<disk_format::TableRow>(
       index, RowKind::kTable, [&](std::string_view row_key, const disk_format::TableRow& row) {
-        totals.tables[get_row_owner(row_key)] = {row.object_count(), row.missing_count()};
+        totals.tables[get_row_owner(row_key)] = decode_table_totals(row);
         return true;
       });
   if (!status.ok()) return status;

@@ -36,7 +36,7 @@ Result<IndexUpdate> IndexUpdater::write_batch(std::span<ObjectOperation> operati
     status = execute_operation(operations[index], *targets[index], rows);
   }
   if (!status.ok()) return status;
-  return write_rows(rows, std::move(changes), std::nullopt);
+  return write_rows(rows, std::move(changes), {});
 }
 
 Status IndexUpdater::fetch_rows(RowChanges& rows) {
@@ -119,7 +119,7 @@ Result<std::optional<std::string>> IndexUpdater::read_rows(TableId table,
   return next_start_after;
 }
 
-Result<IndexUpdate> IndexUpdater::link_bodies(TableId source, TableId target,
+Result<IndexUpdate> IndexUpdater::link_bodies(TableId source, TableId target, TableId retained,
                                               std::string_view start_after, size_t row_limit,
                                               bool copies_absent_rows) {
   RowChanges source_rows;
@@ -131,18 +131,23 @@ Result<IndexUpdate> IndexUpdater::link_bodies(TableId source, TableId target,
   }
   const Status status = fetch_rows(rows);
   if (!status.ok()) return status;
+  RowChanges retained_rows;
   auto source_row = source_rows.begin();
   for (auto& [row_key, change] : rows) {
     const disk_format::ObjectRow& held = (source_row++)->second.before.value();
     if (!change.after && copies_absent_rows) {
       change = {.after = held, .is_changed = true};
-    } else if (change.after && is_body_missing(*change.after) && held.segment() != 0 &&
-               is_same_body(*change.after, held)) {
+    } else if (!change.after || !is_same_body(*change.after, held)) {
+      if (retained == 0) continue;
+      retained_rows[make_row_key(RowKind::kObject, retained, get_row_suffix(row_key))] = {
+          .after = held, .is_changed = true};
+    } else if (is_body_missing(*change.after) && held.segment() != 0) {
       set_location(*change.after, get_location(held));
       change.is_changed = true;
     }
   }
-  return write_rows(rows, {}, std::move(*next));
+  rows.merge(retained_rows);
+  return write_rows(rows, {}, {.next_start_after = std::move(*next)});
 }
 
 Result<IndexUpdate> IndexUpdater::remove_rows(TableId table, std::string_view start_after,
@@ -151,7 +156,20 @@ Result<IndexUpdate> IndexUpdater::remove_rows(TableId table, std::string_view st
   Result<std::optional<std::string>> next = read_rows(table, start_after, row_limit, rows);
   if (!next.ok()) return next.status();
   for (auto& [row_key, change] : rows) change.is_changed = true;
-  return write_rows(rows, {}, std::move(*next));
+  return write_rows(rows, {}, {.next_start_after = std::move(*next)});
+}
+
+Result<IndexUpdate> IndexUpdater::correct_totals(const TotalsCorrection& correction) {
+  const auto found = totals_.tables.find(correction.table);
+  if (correction.is_first_sum && (found == totals_.tables.end() || found->second.has_hash_sum)) {
+    return IndexUpdate{};
+  }
+  TableTotals& totals = totals_.tables[correction.table];
+  totals = {totals.object_count + correction.object_count_delta,
+            totals.missing_count + correction.missing_count_delta,
+            totals.hash_sum + correction.hash_sum_delta};
+  buckets_.add_deltas(correction.bucket_deltas);
+  return write_rows({}, {}, {.changed_totals = {.tables = {{correction.table, totals}}}});
 }
 
 void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_added,
@@ -161,6 +179,8 @@ void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_a
   TableTotals& totals = totals_.tables[table];
   adjust_total(totals.object_count, 1, is_added);
   adjust_total(totals.missing_count, is_body_missing(*row) ? 1 : 0, is_added);
+  const uint64_t hash = hash_row(get_row_suffix(row_key), *row);
+  totals.hash_sum += is_added ? hash : 0 - hash;
   changed.tables[table] = totals;
   if (row->segment() == 0) return;
   uint64_t& bytes = totals_.segment_bytes[row->segment()];
@@ -169,9 +189,7 @@ void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_a
 }
 
 Result<IndexUpdate> IndexUpdater::write_rows(const RowChanges& rows,
-                                             std::vector<IndexChange> changes,
-                                             std::optional<std::string> next_start_after) {
-  IndexUpdate update{.next_start_after = std::move(next_start_after)};
+                                             std::vector<IndexChange> changes, IndexUpdate update) {
   changes.reserve(changes.size() + rows.size());
   for (const auto& [row_key, change] : rows) {
     if (!change.is_changed || (!change.before && !change.after)) continue;
@@ -190,6 +208,8 @@ Result<IndexUpdate> IndexUpdater::write_rows(const RowChanges& rows,
     disk_format::TableRow row;
     row.set_object_count(totals.object_count);
     row.set_missing_count(totals.missing_count);
+    row.set_hash_sum(totals.hash_sum);
+    row.set_has_hash_sum(totals.has_hash_sum);
     const std::string row_key = make_row_key(RowKind::kTable, table);
     changes.push_back(totals.object_count == 0 ? make_removal(row_key) : make_put(row_key, row));
     if (totals.object_count == 0) totals_.tables.erase(table);

@@ -1,8 +1,8 @@
 // Changes object rows, on the index write queue.
 //
-// Each call is one atomic write that includes the totals derived from the rows: objects and missing
-// bodies for each table, objects and bytes for each bucket of a table, and live bytes for each
-// segment. So the totals are exact after any crash.
+// Each call is one atomic write that includes the totals derived from the rows: objects, missing
+// bodies and the hash sum for each table, objects and bytes for each bucket of a table, and live
+// bytes for each segment. So the totals are exact after any crash.
 #pragma once
 
 #include <cstdint>
@@ -47,6 +47,23 @@ struct ObjectOperation {
 struct TableTotals {
   uint64_t object_count = 0;
   uint64_t missing_count = 0;
+  uint64_t hash_sum = 0;
+  bool has_hash_sum = true;  // If false, `hash_sum` covers only the changes since an upgrade.
+};
+
+inline TableTotals decode_table_totals(const disk_format::TableRow& row) {
+  return {row.object_count(), row.missing_count(), row.hash_sum(), row.has_hash_sum()};
+}
+
+// The differences between a scan of a table and its stored totals, modulo 2^64. They stay valid
+// while rows change.
+struct TotalsCorrection {
+  TableId table = 0;
+  uint64_t object_count_delta = 0;
+  uint64_t missing_count_delta = 0;
+  uint64_t hash_sum_delta = 0;
+  BucketCounter::Deltas bucket_deltas;
+  bool is_first_sum = false;  // It then applies only to a table that has no hash sum.
 };
 
 struct IndexTotals {
@@ -66,9 +83,12 @@ class IndexUpdater {
   void load(IndexTotals totals) { totals_ = std::move(totals); }
   Result<IndexUpdate> write_batch(std::span<ObjectOperation> operations,
                                   std::vector<IndexChange> changes);
-  // Gives the rows of `target` the bodies that `source` has for them.
-  Result<IndexUpdate> link_bodies(TableId source, TableId target, std::string_view start_after,
-                                  size_t row_limit, bool copies_absent_rows);
+  // Gives the rows of `target` the bodies that `source` has for them. The other rows of `source`
+  // are copied to `retained`, unless that is 0.
+  Result<IndexUpdate> link_bodies(TableId source, TableId target, TableId retained,
+                                  std::string_view start_after, size_t row_limit,
+                                  bool copies_absent_rows);
+  Result<IndexUpdate> correct_totals(const TotalsCorrection& correction);
   Result<IndexUpdate> remove_rows(TableId table, std::string_view start_after, size_t row_limit);
 
  private:
@@ -89,7 +109,7 @@ class IndexUpdater {
                                                size_t row_limit, RowChanges& rows);
   void count_row(std::string_view row_key, const Row& row, bool is_added, IndexTotals& changed);
   Result<IndexUpdate> write_rows(const RowChanges& rows, std::vector<IndexChange> changes,
-                                 std::optional<std::string> next_start_after);
+                                 IndexUpdate update);
 
   KeyValueIndex& index_;
   IndexTotals totals_;

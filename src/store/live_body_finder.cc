@@ -44,14 +44,15 @@ WindowBodies list_bodies(const SegmentWindow& window) {
 
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
                                            const std::map<TableId, GroupId>& table_groups) {
-  std::map<GroupId, TableId> group_tables;
-  for (const auto& [table, group] : table_groups) group_tables[group] = table;
+  std::map<GroupId, std::vector<TableId>> group_tables;  // With the retained ones.
+  for (const auto& [table, group] : table_groups) group_tables[group].push_back(table);
   WindowBodies found = list_bodies(window);
   std::vector<std::string> row_keys;
   row_keys.reserve(found.bodies.size());
   for (const LiveBody& body : found.bodies) {
-    row_keys.push_back(make_row_key(RowKind::kObject, group_tables[body.reference.group],
-                                    body.reference.object.key()));
+    for (const TableId table : group_tables[body.reference.group]) {
+      row_keys.push_back(make_row_key(RowKind::kObject, table, body.reference.object.key()));
+    }
   }
   const Result<IndexReader::Values> values =
       index.get_values(std::vector<std::string_view>(row_keys.begin(), row_keys.end()));
@@ -59,11 +60,15 @@ Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWind
   auto value = values->begin();
   disk_format::ObjectRow row;
   for (LiveBody& body : std::exchange(found.bodies, {})) {
-    const std::optional<std::string>& row_bytes = *value++;
-    if (!row_bytes) continue;
-    const Status status = parse_row(*row_bytes, row);
-    if (!status.ok()) return status;
-    if (get_location(row) != body.reference.location) continue;
+    bool is_live = false;
+    for (size_t count = group_tables[body.reference.group].size(); count > 0; --count) {
+      const std::optional<std::string>& row_bytes = *value++;
+      if (is_live || !row_bytes) continue;
+      const Status status = parse_row(*row_bytes, row);
+      if (!status.ok()) return status;
+      is_live = get_location(row) == body.reference.location;
+    }
+    if (!is_live) continue;
     const Buffer bytes = window.bytes.slice(row.offset() - window.offset, row.size());
     if (is_body_intact(bytes.view(), row.size(), row.checksum())) body.bytes = bytes;
     found.bodies.push_back(std::move(body));

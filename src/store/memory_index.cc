@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/test_hooks.h"
+
 namespace picket {
 namespace {
 
@@ -28,8 +30,9 @@ void apply_changes(std::span<const IndexChange> changes, Entries& entries) {
 
 class MemoryReader final : public IndexReader {
  public:
-  MemoryReader(const MemoryIndexState& state, std::shared_ptr<const Entries> entries)
-      : state_(state), entries_(std::move(entries)) {}
+  MemoryReader(const MemoryIndexState& state, std::shared_ptr<const Entries> entries,
+               bool is_snapshot = false)
+      : state_(state), entries_(std::move(entries)), is_snapshot_(is_snapshot) {}
 
   Result<Values> get_values(std::span<const std::string_view> keys) override {
     if (state_.is_corrupt) return check_integrity(state_);
@@ -44,6 +47,10 @@ class MemoryReader final : public IndexReader {
   Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
     if (state_.is_corrupt) return check_integrity(state_);
     for (auto entry = entries_->lower_bound(begin); entry != entries_->end(); ++entry) {
+      if ((is_snapshot_ || state_.shortens_every_scan) && entry->first == state_.unscannable_key) {
+        PICKET_COVER("memory_index_scan_shortened");
+        break;
+      }
       if (entry->first >= end || !visit(entry->first, entry->second)) break;
     }
     return {};
@@ -52,6 +59,7 @@ class MemoryReader final : public IndexReader {
  private:
   const MemoryIndexState& state_;
   std::shared_ptr<const Entries> entries_;
+  bool is_snapshot_;
 };
 
 class MemoryIndex final : public KeyValueIndex {
@@ -92,7 +100,7 @@ class MemoryIndex final : public KeyValueIndex {
   }
 
   std::shared_ptr<IndexReader> create_snapshot() override {
-    return std::make_shared<MemoryReader>(state_, entries_);
+    return std::make_shared<MemoryReader>(state_, entries_, true);
   }
 
   [[nodiscard]] uint64_t get_disk_bytes() const override { return 0; }

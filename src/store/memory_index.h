@@ -17,6 +17,9 @@ struct MemoryIndexState {
   Entries entries;
   // Makes open() and every read fail with kCorruption, until the store resets the index.
   bool is_corrupt = false;
+  // A snapshot's scan that reaches this key ends before it, with an OK status.
+  std::string unscannable_key;
+  bool shortens_every_scan = false;  // The scans outside snapshots end there too.
 };
 
 // flush() updates `durable_state`, which must outlive the index. Other writes are lost with it.

@@ -126,6 +126,8 @@ class SegmentStore final : public Store {
     parts_->snapshots.compute_digest(snapshot, std::move(done));
   }
 
+  void accept_scan(GroupId group) override { parts_->snapshots.accept_scan(group); }
+
   void close_snapshot(SnapshotId snapshot) override { parts_->snapshots.close_snapshot(snapshot); }
 
   void reset_staging(GroupId group) override { parts_->snapshots.reset_staging(group); }
@@ -209,6 +211,8 @@ class SegmentStore final : public Store {
       sink.add_counter(name, help, static_cast<double>(value), {});
     };
     add_gauge("store_objects", "Object replicas in the index", count_objects());
+    add_gauge("store_retained_objects", "Objects of wrong indexes that their rebuilds removed",
+              parts.groups.count_retained_objects());
     add_gauge("store_live_bytes", "Bytes of live bodies", parts.pool.get_live_bytes());
     add_gauge("store_segment_bytes", "Bytes of segment files", parts.files.get_file_bytes());
     add_gauge("store_index_bytes", "Bytes of index files", parts.context.index->get_disk_bytes());
@@ -246,7 +250,7 @@ class SegmentStore final : public Store {
     for (const auto& [table, group] : parts_->groups.get_table_groups()) {
       count += parts_->writer.get_totals(table).object_count;
     }
-    return count;
+    return count - parts_->groups.count_retained_objects();
   }
 
   std::unique_ptr<StoreParts> parts_;

@@ -1,12 +1,15 @@
 #include "store/rocksdb_files.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <rocksdb/file_system.h>
 
 #include <algorithm>
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 #include <filesystem>
+#include <optional>
 
+#include "base/checksum.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -40,6 +43,60 @@ size_t find_valid_length(std::string_view log) {
     offset = end_offset + (remaining_bytes < kHeaderBytes ? remaining_bytes : 0);
   }
   return offset;
+}
+
+// RocksDB's table format up to version 5. The footer starts with the checksum's type (1 byte) and
+// the handle of the metaindex block. A block is followed by its compression type (1) and checksum
+// (4).
+constexpr size_t kFooterBytes = 53;
+constexpr size_t kTrailerBytes = 5;
+constexpr uint64_t kMaxMetaBlockBytes = uint64_t{1} << 20;
+constexpr std::string_view kPropertiesKey = "rocksdb.properties";
+
+// Returns fewer bytes if they cannot be read.
+std::string read_bytes(rocksdb::FSRandomAccessFile& file, uint64_t offset, size_t length) {
+  std::string scratch(length, '\0');
+  rocksdb::Slice bytes;
+  return file.Read(offset, length, {}, &bytes, scratch.data(), nullptr).ok() ? bytes.ToString()
+                                                                             : "";
+}
+
+struct TableBlock {
+  std::string bytes;
+  bool is_intact = false;  // As an uncompressed block with an XXH3 checksum.
+};
+
+// `handle` starts with the block's offset and size, as varints.
+std::optional<TableBlock> read_block(rocksdb::FSRandomAccessFile& file, std::string_view handle) {
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(handle.data()),
+                                               static_cast<int>(handle.size()));
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  if (!input.ReadVarint64(&offset) || !input.ReadVarint64(&size) || size > kMaxMetaBlockBytes) {
+    return std::nullopt;
+  }
+  TableBlock block{read_bytes(file, offset, size + kTrailerBytes)};
+  if (block.bytes.size() != size + kTrailerBytes) return std::nullopt;
+  const auto* trailer = reinterpret_cast<const unsigned char*>(block.bytes.data()) + size;
+  const uint32_t checksum = boost::endian::load_little_u32(trailer + 1);
+  block.bytes.resize(size);
+  block.is_intact = static_cast<uint32_t>(compute_checksum(block.bytes)) == checksum;
+  return block;
+}
+
+// A table whose metaindex does not pass the same check is left to RocksDB, so one of another format
+// is never taken for corrupt.
+bool has_corrupt_properties(rocksdb::FSRandomAccessFile& file, uint64_t file_size) {
+  if (file_size < kFooterBytes) return false;
+  const std::string footer = read_bytes(file, file_size - kFooterBytes, kFooterBytes);
+  if (footer.empty()) return false;
+  const std::optional<TableBlock> metaindex = read_block(file, std::string_view(footer).substr(1));
+  if (!metaindex || !metaindex->is_intact) return false;
+  const size_t key_offset = metaindex->bytes.find(kPropertiesKey);
+  if (key_offset == std::string::npos) return false;
+  const std::optional<TableBlock> properties = read_block(
+      file, std::string_view(metaindex->bytes).substr(key_offset + kPropertiesKey.size()));
+  return properties && !properties->is_intact;
 }
 
 class StringFile final : public rocksdb::FSSequentialFile {
@@ -82,6 +139,19 @@ class IndexFileSystem final : public rocksdb::FileSystemWrapper {
     content.resize(std::min(content.size(), find_valid_length(content)));
     *file = std::make_unique<StringFile>(std::move(content));
     return status;
+  }
+
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, context);
+    if (!status.ok() || !path.ends_with(".sst")) return status;
+    uint64_t size = 0;
+    status = GetFileSize(path, options.io_options, &size, context);
+    if (!status.ok() || !has_corrupt_properties(**file, size)) return status;
+    PICKET_COVER("store_found_corrupt_table_properties");
+    return rocksdb::IOStatus::Corruption("the properties block fails its checksum", path);
   }
 
   // RocksDB points CURRENT at a new MANIFEST before it has synced that file's directory entry.

@@ -1,8 +1,11 @@
-// Makes RocksDB's MANIFEST safe against a power loss.
+// Makes RocksDB's MANIFEST safe against a power loss, and checks a block that RocksDB does not.
 //
 // RocksDB appends to that file and then syncs it, and takes a torn append for corruption. Here it
 // reads only up to the first invalid record, which yields an earlier version of the index. The
 // store then decides, from its state file, whether that version lacks anything that was synced.
+//
+// RocksDB parses a table's properties before it verifies their checksum. A build with assertions,
+// such as Debian's, then aborts at every start. Here such a table fails to open as corrupt.
 #pragma once
 
 #include <rocksdb/env.h>

@@ -17,6 +17,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "base/thread_scheduling.h"
 #include "store/rocksdb_files.h"
 
@@ -112,6 +113,7 @@ rocksdb::Options make_options(uint64_t cache_bytes) {
   options.bytes_per_sync = uint64_t{512} << 10;
   options.allow_fallocate = false;
   options.max_manifest_file_size = uint64_t{4} << 20;
+  // This allows one flush at a time. Before version 8.7, a failed flush can corrupt a parallel one.
   options.max_background_jobs = 2;
   options.max_file_opening_threads = 1;
   options.stats_dump_period_sec = 0;
@@ -128,18 +130,25 @@ class RocksDbReader final : public IndexReader {
       : database_(database), snapshot_(snapshot) {}
 
   Result<Values> get_values(std::span<const std::string_view> keys) override {
-    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
-    std::vector<rocksdb::PinnableSlice> found(keys.size());
-    std::vector<rocksdb::Status> statuses(keys.size());
+    // Before version 9.0, MultiGet may return a wrong result for a key that is repeated.
+    std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
+    std::ranges::sort(distinct_keys);
+    distinct_keys.erase(std::ranges::unique(distinct_keys).begin(), distinct_keys.end());
+    const std::vector<rocksdb::Slice> slices(distinct_keys.begin(), distinct_keys.end());
+    std::vector<rocksdb::PinnableSlice> found(slices.size());
+    std::vector<rocksdb::Status> statuses(slices.size());
     rocksdb::ReadOptions options;
     options.snapshot = snapshot_;
-    database_.MultiGet(options, database_.DefaultColumnFamily(), keys.size(), slices.data(),
-                       found.data(), statuses.data());
-    Values values(keys.size());
-    for (size_t index = 0; index < keys.size(); ++index) {
+    database_.MultiGet(options, database_.DefaultColumnFamily(), slices.size(), slices.data(),
+                       found.data(), statuses.data(), /*sorted_input=*/true);
+    Values values;
+    values.reserve(keys.size());
+    for (const std::string_view key : keys) {
+      const size_t index = std::ranges::lower_bound(distinct_keys, key) - distinct_keys.begin();
+      std::optional<std::string>& value = values.emplace_back();
       if (statuses[index].IsNotFound()) continue;
       if (!statuses[index].ok()) return convert_status(statuses[index]);
-      values[index].emplace(found[index].data(), found[index].size());
+      value.emplace(found[index].data(), found[index].size());
     }
     return values;
   }
@@ -151,7 +160,7 @@ class RocksDbReader final : public IndexReader {
     options.iterate_upper_bound = &upper_bound;
     // The index has no range deletions. While it looks for them, RocksDB 7.7 to 8.5 ends a level
     // with an OK status if the first block of its next table is unreadable (pull request 11782).
-    options.ignore_range_deletions = true;
+    options.ignore_range_deletions = !PICKET_WEAKENED("store_scan_range_deletions");
     const std::unique_ptr<rocksdb::Iterator> rows(database_.NewIterator(options));
     for (rows->Seek(begin); rows->Valid(); rows->Next()) {
       if (!visit(rows->key().ToStringView(), rows->value().ToStringView())) break;

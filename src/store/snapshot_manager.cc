@@ -1,37 +1,43 @@
 #include "store/snapshot_manager.h"
 
-#include <fmt/format.h>
-
-#include "base/checksum.h"
 #include "base/test_hooks.h"
 #include "store/page_reader.h"
 
 namespace picket {
 namespace {
 
-// Replicas that run different builds compare digests, so this encoding must not change.
-Result<GroupDigest> digest_table(IndexReader& reader, TableId table) {
-  GroupDigest digest;
-  std::string text;
-  const Status status = scan_rows<disk_format::ObjectRow>(
-      reader, make_row_range(RowKind::kObject, table),
-      [&](std::string_view row_key, const disk_format::ObjectRow& row) {
-        text.clear();
-        fmt::format_to(std::back_inserter(text), "{} {} {} {} {} {} ", digest.digest, row.epoch(),
-                       row.sequence(), row.size(), row.checksum(), row.attributes().size());
-        text.append(row.attributes()).append(get_row_suffix(row_key));
-        digest = {digest.object_count + 1, compute_checksum(text)};
-        return true;
-      });
-  if (!status.ok()) return status;
-  return digest;
+// A divisor of settings.erase_time. Compaction then needs the other three quarters.
+constexpr int kRetentionDivisor = 4;
+
+struct SnapshotPage {
+  RecordPage page;
+  IndexChecksum checksum;  // Of the rows up to the page's end.
+  std::optional<CheckedScan> scan;
+};
+
+Result<SnapshotPage> read_snapshot_page(IndexReader& reader, TableId table,
+                                        const std::string& start_after, IndexChecksum checksum,
+                                        uint64_t byte_limit) {
+  Result<RecordPage> page =
+      read_page(reader, RowKind::kObject, {table}, {.start_after = start_after}, byte_limit);
+  if (!page.ok()) return page.status();
+  for (const proto::ObjectRecord& record : page->records) checksum.add_row(record.key(), record);
+  if (page->truncated) return SnapshotPage{std::move(*page), checksum};
+  Result<CheckedScan> scan = check_scan(reader, table, checksum);
+  if (!scan.ok()) return scan.status();
+  page->check = scan->check;
+  return SnapshotPage{std::move(*page), checksum, std::move(*scan)};
+}
+
+int64_t get_wall_time_ms(Runtime& runtime) {
+  return runtime.get_wall_time().time_since_epoch() / std::chrono::milliseconds(1);
 }
 
 }  // namespace
 
 struct SnapshotManager::Install {
   GroupId group{};
-  TableId old_table = 0;
+  InstallTables tables;
   TableId new_table = 0;
   proto::LogBase base;
   std::vector<proto::RequestRecord> requests;
@@ -40,7 +46,7 @@ struct SnapshotManager::Install {
 
 SnapshotId SnapshotManager::open_snapshot(GroupId group) {
   const SnapshotId id{++last_snapshot_number_};
-  const auto snapshot = std::make_shared<Snapshot>(Snapshot{groups_.find_table(group)});
+  const auto snapshot = std::make_shared<Snapshot>(Snapshot{group, groups_.find_table(group)});
   snapshots_[id] = snapshot;
   writer_.submit_batch();
   context_.runtime.run_in_background(
@@ -75,17 +81,79 @@ void SnapshotManager::query_snapshot(SnapshotId id, Work work, Store::Done<T> do
 
 void SnapshotManager::read_snapshot(SnapshotId id, const std::string& start_after,
                                     Store::Done<RecordPage> done) {
-  query_snapshot<RecordPage>(
+  std::optional<IndexChecksum> checksum;
+  if (snapshots_.contains(id) && snapshots_[id]->page_checksums.contains(start_after)) {
+    checksum = snapshots_[id]->page_checksums[start_after];
+  }
+  query_snapshot<SnapshotPage>(
       id,
-      [start_after, byte_limit = context_.settings.page_bytes](IndexReader& reader, TableId table) {
-        return read_page(reader, RowKind::kObject, {table}, {.start_after = start_after},
-                         byte_limit);
+      [start_after, checksum, byte_limit = context_.settings.page_bytes](
+          IndexReader& reader, TableId table) -> Result<SnapshotPage> {
+        if (!checksum) return Status(StatusCode::kInvalidArgument, "no page ends at start_after");
+        return read_snapshot_page(reader, table, start_after, *checksum, byte_limit);
       },
-      std::move(done));
+      [this, id, done = std::move(done)](Result<SnapshotPage> result) {
+        if (!result.ok()) return done(result.status());
+        if (result->scan) {
+          finish_scan(id, std::move(*result->scan));
+        } else if (snapshots_.contains(id)) {
+          snapshots_[id]->page_checksums[result->page.records.back().key()] = result->checksum;
+        }
+        done(std::move(result->page));
+      });
 }
 
 void SnapshotManager::compute_digest(SnapshotId id, Store::Done<GroupDigest> done) {
-  query_snapshot<GroupDigest>(id, &digest_table, std::move(done));
+  query_snapshot<DigestedTable>(
+      id, &digest_table, [this, id, done = std::move(done)](Result<DigestedTable> result) {
+        if (!result.ok()) return done(result.status());
+        const GroupDigest digest{result->scan.check, result->chained_digest};
+        if (snapshots_.contains(id)) pending_corrections_.erase(snapshots_[id]->group);
+        finish_scan(id, std::move(result->scan));
+        done(digest);
+      });
+}
+
+void SnapshotManager::finish_scan(SnapshotId id, CheckedScan scan) {
+  const auto found = snapshots_.find(id);
+  if (found == snapshots_.end() || found->second->predates_correction || !scan.correction) return;
+  if (scan.correction->is_first_sum) {
+    PICKET_COVER("store_added_hash_sum");
+    correct_totals(found->second->group, std::move(*scan.correction));
+  } else {
+    pending_corrections_[found->second->group] = std::move(*scan.correction);
+  }
+}
+
+void SnapshotManager::accept_scan(GroupId group) {
+  if (auto pending = pending_corrections_.extract(group)) {
+    correct_totals(group, std::move(pending.mapped()));
+  }
+}
+
+// A correction is relative to the totals that its scan saw, so it voids those of earlier snapshots.
+void SnapshotManager::correct_totals(GroupId group, TotalsCorrection correction) {
+  if (groups_.find_table(group) != correction.table) return;
+  pending_corrections_.erase(group);
+  for (const auto& [id, snapshot] : snapshots_) {
+    if (snapshot->table == correction.table) snapshot->predates_correction = true;
+  }
+  writer_.run_task([correction = std::move(correction)](
+                       IndexUpdater& updater) { return updater.correct_totals(correction); },
+                   [this, group](const std::optional<std::string>&) {
+                     // The log has no record of this.
+                     writer_.request_checkpoint({});
+                     on_group_replaced_(group);
+                   });
+}
+
+void SnapshotManager::on_tick() {
+  groups_.drop_retained_tables([this](const disk_format::RetainedTable& retained) {
+    const std::chrono::milliseconds age(get_wall_time_ms(context_.runtime) -
+                                        retained.creation_time_ms());
+    // The wall clock may have been set back.
+    return std::chrono::abs(age) >= context_.settings.erase_time / kRetentionDivisor;
+  });
 }
 
 void SnapshotManager::reset_staging(GroupId group) {
@@ -112,11 +180,11 @@ void SnapshotManager::install_snapshot(GroupId group, const proto::LogBase& base
                                        std::vector<proto::RequestRecord> requests,
                                        std::function<void()> done) {
   const auto install = std::make_shared<Install>(
-      Install{group, 0, get_staging_table(group), base, std::move(requests), std::move(done)});
+      Install{group, {}, get_staging_table(group), base, std::move(requests), std::move(done)});
   staging_tables_.erase(group);
   // No earlier record of the group may be replayed on top of the snapshot.
   log_.wait_until_durable([this, install] {
-    install->old_table = groups_.begin_install(install->group, install->new_table);
+    install->tables = groups_.begin_install(install->group, install->new_table);
     link_bodies(install, {});
   });
 }
@@ -124,11 +192,12 @@ void SnapshotManager::install_snapshot(GroupId group, const proto::LogBase& base
 void SnapshotManager::link_bodies(const std::shared_ptr<Install>& install,
                                   std::string start_after) {
   writer_.run_task(
-      [source = install->old_table, target = install->new_table,
-       start_after = std::move(start_after), row_limit = context_.settings.index_batch_entries,
+      [tables = install->tables, target = install->new_table, start_after = std::move(start_after),
+       row_limit = context_.settings.index_batch_entries,
        copies_absent_rows =
            PICKET_WEAKENED("store_snapshot_keeps_absent_keys")](IndexUpdater& updater) {
-        return updater.link_bodies(source, target, start_after, row_limit, copies_absent_rows);
+        return updater.link_bodies(tables.old_table, target, tables.retained_table, start_after,
+                                   row_limit, copies_absent_rows);
       },
       [this, install](std::optional<std::string> next_start_after) {
         if (next_start_after) return link_bodies(install, std::move(*next_start_after));
@@ -137,7 +206,8 @@ void SnapshotManager::link_bodies(const std::shared_ptr<Install>& install,
 }
 
 void SnapshotManager::switch_table(const std::shared_ptr<Install>& install) {
-  groups_.finish_install(install->group, install->new_table, install->base, install->requests);
+  groups_.finish_install(install->group, install->new_table, install->base, install->requests,
+                         get_wall_time_ms(context_.runtime));
   writer_.request_checkpoint([this, install] {
     // This advances the position, so a disk that returns without the snapshot is seen to be old.
     disk_format::Record record;

@@ -29,6 +29,7 @@
 #include "picket/result.h"
 #include "proto/object.pb.h"
 #include "proto/report.pb.h"
+#include "store/index_checksum.h"
 
 namespace picket {
 
@@ -106,6 +107,7 @@ struct ScanRequest {
 struct RecordPage {
   std::vector<proto::ObjectRecord> records;  // In key order.
   bool truncated = false;
+  std::optional<IndexCheck> check;  // Of all pages. Set in the last one of a snapshot.
 };
 
 struct BucketTotals {
@@ -121,8 +123,8 @@ struct BucketTotals {
 };
 
 struct GroupDigest {
-  uint64_t object_count = 0;
-  uint64_t digest = 0;  // Of every record's key, version, size, checksum and attributes.
+  IndexCheck check;
+  uint64_t chained_digest = 0;  // Of every record's key, version, size, checksum and attributes.
 };
 
 struct VerifyProgress {
@@ -202,9 +204,12 @@ class Store {
 
   // Freezes the group's index as it is now. It must be closed.
   virtual SnapshotId open_snapshot(GroupId group) = 0;
+  // `start_after` is empty, or the last key of a page that was read earlier.
   virtual void read_snapshot(SnapshotId snapshot, std::string start_after,
                              Done<RecordPage> done) = 0;
   virtual void compute_digest(SnapshotId snapshot, Done<GroupDigest> done) = 0;
+  // S21: if the group's newest digest failed its check, that scan replaces the stored totals.
+  virtual void accept_scan(GroupId group) = 0;
   virtual void close_snapshot(SnapshotId snapshot) = 0;
   // Discards what was staged for the group. Staged records are invisible, and lost in a crash.
   virtual void reset_staging(GroupId group) = 0;
@@ -214,7 +219,9 @@ class Store {
   // `requests` and an empty log at `base`. A record keeps the body that the old index held for the
   // same key and version; the others are missing. `done` runs when that is durable, and
   // get_durable_position() has then advanced. Until `done`, the caller does not append, apply,
-  // stage or remove in this group, and reads may see either state.
+  // stage or remove in this group, and reads may see either state. After set_needs_snapshot(), the
+  // records that the snapshot lacks are retained with their bodies, for a quarter of the erase
+  // time.
   virtual void install_snapshot(GroupId group, const proto::LogBase& base,
                                 std::vector<proto::RequestRecord> requests,
                                 std::function<void()> done) = 0;

@@ -81,6 +81,7 @@ void StoreParts::on_tick() {
   update_state_file().probe_disk();
   pool.on_tick();
   allocator.on_tick();
+  snapshots.on_tick();
   copies.on_tick();
   compactor.on_tick();
   context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/storage_key.h"
+#include "base/test_hooks.h"
 #include "client/records/record.h"
 
 namespace picket {
@@ -105,10 +106,31 @@ void BucketDirectory::check_empty(const std::string& name, BucketId id, StatusCa
                 .expected_count = 1,
                 .visit = [](const proto::ObjectRecord&) { return ScanStep{.stop = true}; }},
                dispatcher_.make_deadline(),
-               [name, done = std::move(done)](const Result<ScanEnd>& end) {
-                 if (!end.ok() || *end == ScanEnd::kExhausted) return done(end.status());
+               [this, name, id, done = std::move(done)](const Result<ScanEnd>& end) {
+                 if (!end.ok()) return done(end.status());
+                 if (*end == ScanEnd::kExhausted) return check_zero_usage(name, id, done);
                  done({StatusCode::kNotEmpty, fmt::format("bucket {:?} is not empty", name)});
                });
+}
+
+// S21: nothing checks that a listing's page is complete. The usage comes from other index rows.
+void BucketDirectory::check_zero_usage(const std::string& name, BucketId id, StatusCallback done) {
+  const auto object_count = std::make_shared<uint64_t>(0);
+  scan_records(
+      dispatcher_,
+      {.prefix = make_storage_key(KeySpace::kObject, id, {}),
+       .expected_count = 1,
+       .visit_usage =
+           [object_count](const BucketUsage& usage) { *object_count += usage.object_count; }},
+      dispatcher_.make_deadline(),
+      [name, object_count, done = std::move(done)](const Result<ScanEnd>& end) {
+        if (!end.ok() || *object_count == 0 || PICKET_WEAKENED("trust_empty_listing"))
+          return done(end.status());
+        done({StatusCode::kNotEmpty,
+              fmt::format("bucket {:?} is not empty: its usage counts {} objects. If a "
+                          "listing shows none, run `picket scrub --wait`",
+                          name, *object_count)});
+      });
 }
 
 // The first listing keeps a mistaken delete of a bucket in use from interrupting its puts.

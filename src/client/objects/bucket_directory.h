@@ -88,6 +88,7 @@ class BucketDirectory {
   void send_sync();
   // Fails with kNotEmpty if the bucket has an object.
   void check_empty(const std::string& name, BucketId id, StatusCallback done);
+  void check_zero_usage(const std::string& name, BucketId id, StatusCallback done);
   void mark_and_remove(const std::string& name, StatusCallback done);
   void remove_marked(const std::string& name, const proto::BucketMark& mark, StatusCallback done);
 

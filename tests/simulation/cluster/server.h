@@ -50,6 +50,8 @@ class Server {
   void restore_image(ServerImage image);
   void wipe_disk() { restore_image({}); }
   void corrupt_index() { index_.is_corrupt = true; }
+  // The flushed rows, and the faults of the running index.
+  MemoryIndexState& get_index() { return index_; }
 
   // A paused server is running.
   [[nodiscard]] bool is_running() const;
@@ -66,7 +68,6 @@ class Server {
   virtual Status start_program(Process& process) = 0;
   virtual void shut_down_program() = 0;
   [[nodiscard]] const ServerContext& get_context() const { return context_; }
-  MemoryIndexState& get_index() { return index_; }
 
  private:
   void log_action(std::string_view action) const;

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "simulation/random/fault_injector.h"
+#include "store/index_rows.h"
 
 namespace picket::sim {
 namespace {
@@ -12,6 +13,15 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxImageCount = 4;
 constexpr size_t kRecentPutCount = 5;
+
+// The fault ends when the row is deleted, or a snapshot replaces its table.
+void shorten_scans(MemoryIndexState& index, Random& random) {
+  std::vector<std::string> keys;
+  for (const auto& [key, value] : index.entries) {
+    if (key.starts_with(to_number(RowKind::kObject))) keys.push_back(key);
+  }
+  if (!keys.empty()) index.unscannable_key = random.draw_element(keys);
+}
 
 }  // namespace
 
@@ -178,7 +188,7 @@ bool FaultInjector::corrupt_disk(const Target& target) {
 void FaultInjector::corrupt_files(Server& server) {
   SimulatedDisk& disk = server.get_disk();
   const bool is_node = server.get_endpoint().role == Role::kNode;
-  const uint64_t kind = random_.draw_index(10);
+  const uint64_t kind = random_.draw_index(14);
   log(LogLevel::kInfo, "*** {}: corruption of kind {}", server.get_name(), kind);
   if (kind == 0 && is_node) {
     server.corrupt_index();
@@ -192,6 +202,9 @@ void FaultInjector::corrupt_files(Server& server) {
   } else if (kind == 3 && is_node) {
     change_disk(server,
                 [](DiskConditions& conditions) { conditions.read_failure_probability = 0.5; });
+  } else if (kind >= 10 && is_node) {
+    shorten_scans(server.get_index(), random_);
+    start_scrub({GroupId{}, server});
   } else if (kind < 6 && is_node) {
     const auto& calls = cluster_.get_history().get_calls();
     for (size_t index = calls.size() - std::min<size_t>(calls.size(), 30); index < calls.size();

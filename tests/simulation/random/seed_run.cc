@@ -67,10 +67,18 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   std::ranges::move(run_recovery_tasks(cluster, convergence, injector.get_recovery_tasks()),
                     std::back_inserter(result.violations));
   std::ranges::move(check_convergence(cluster, convergence), std::back_inserter(result.violations));
+  const auto has_reached = [](const char* marker) {
+    return test_hooks.coverage_counts.contains(marker);
+  };
   // The repair hides a divergence that only an accepted loss may cause.
-  if (test_hooks.coverage_counts.contains("replica_rebuilt") &&
-      !test_hooks.coverage_counts.contains("loss_accepted")) {
+  if ((has_reached("diverged_log_rebuilt") || has_reached("scrub_vote_lost")) &&
+      !has_reached("loss_accepted")) {
     result.violations.emplace_back("P1: a replica's committed state differed from the others'");
+  }
+  // A failed check is the only other cause of a rebuild.
+  if (has_reached("snapshot_rejected") ||
+      (has_reached("index_check_failed") && !has_reached("memory_index_scan_shortened"))) {
+    result.violations.emplace_back("S21: an intact index did not match its checksum");
   }
   const auto has_newest_features = [&] {
     return cluster.get_map().feature_version == cluster.get_settings().monitor.max_feature_version;

@@ -126,6 +126,26 @@ TEST_F(Recovery, PartialCopyNeitherServesNorCausesDeletions) {
   expect_values(values);
 }
 
+// The budget admits one snapshot in 1,000 s.
+TEST_F(Recovery, SnapshotThatAQuorumNeedsIsNotThrottled) {
+  start_cluster({.group_count = 8,
+                 .settings = {{"log_retention_entries", "2"},
+                              {"recovery_mode", "fixed"},
+                              {"recovery_rate_bytes", "1000000"},
+                              {"recovery_snapshot_cost_bytes", "1000000000"}}});
+  c->shut_down();
+  wait_until([&] { return !c->is_running(); });
+  const std::map<std::string, Value> values = put_objects("key", 100);
+  run_for(1s);
+  c->start();
+  run_for(3s);
+  ASSERT_LE(c->get_metric("node_snapshots_installed_total"), 1);
+  b->kill();
+  wait_until([&] { return c->get_metric("node_snapshots_installed_total") == 8; }, 3s);
+  put_objects("later", 100);
+  expect_values(values);
+}
+
 TEST_F(Recovery, CopyingResumesAfterDisksStall) {
   constexpr size_t kObjectCount = 300;
   constexpr size_t kObjectBytes = 100'000;

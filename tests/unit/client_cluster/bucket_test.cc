@@ -38,6 +38,25 @@ TEST_F(BucketTest, OnlyAnEmptyBucketIsDeleted) {
   EXPECT_EQ(calls->list().status().code(), StatusCode::kNoBucket);
 }
 
+TEST_F(BucketTest, ListingThatEndsEarlyDoesNotProveABucketEmpty) {
+  ASSERT_TRUE(calls->put("hidden", "1").ok());
+  world.run_for(1s);
+  for (sim::NodeServer& node : cluster.get_nodes()) {
+    node.get_host().get_process()->defer([&] { node.get_store().write_checkpoint([] {}); });
+    world.run_for(1s);
+    MemoryIndexState& index = node.get_index();
+    for (const auto& [key, value] : index.entries) {
+      if (key.ends_with("hidden")) index.unscannable_key = key;
+    }
+    index.shortens_every_scan = true;
+  }
+  ASSERT_TRUE(calls->list()->objects.empty());
+  EXPECT_EQ(calls->delete_bucket().code(), StatusCode::kNotEmpty);
+  EXPECT_EQ(calls->get_body("hidden"), "1");
+  test_hooks.weakened_rule = "trust_empty_listing";
+  EXPECT_TRUE(calls->delete_bucket().ok());
+}
+
 TEST_F(BucketTest, StaleClientFindsANewBucket) {
   sim::SimulatedClient& client = cluster.add_client();
   UploadCalls stale = make_calls(client);

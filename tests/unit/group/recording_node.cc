@@ -128,7 +128,13 @@ void RecordingNode::look_up_version(GroupId /*id*/, Ticket ticket, const std::st
 void RecordingNode::read_snapshot(GroupId /*id*/, Ticket snapshot,
                                   const std::string& /*start_after*/) {
   RecordPage page;
-  for (const auto& [key, record] : index) page.records.push_back(record);
+  IndexChecksum checksum;
+  for (const auto& [key, record] : index) {
+    page.records.push_back(record);
+    checksum.add_row(key, record);
+  }
+  page.check = {checksum, checksum};
+  if (alter_snapshot_page) alter_snapshot_page(page);
   answers_.emplace_back([this, snapshot, page] { group->on_snapshot_read(snapshot, page); });
 }
 

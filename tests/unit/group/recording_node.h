@@ -40,6 +40,7 @@ class RecordingNode final : public Output, public Gauges {
   LeaseTable leases;
   Environment environment;
   std::map<std::string, proto::ObjectRecord> index;
+  std::function<void(RecordPage&)> alter_snapshot_page;  // Runs after the store's own check.
   std::optional<Group> group;
 
   proto::GroupMessage& add_message(NodeId receiver, Delivery delivery, GroupId id,
@@ -72,6 +73,7 @@ class RecordingNode final : public Output, public Gauges {
                   const std::vector<NodeId>& /*receivers*/) override {}
   void trim_requests(GroupId /*id*/, uint64_t /*sequence*/) override {}
   void compute_digest(GroupId /*id*/, uint64_t /*sequence*/) override {}
+  void accept_scan(GroupId /*id*/) override {}
   void open_snapshot(GroupId /*id*/, Ticket /*snapshot*/) override {}
   void close_snapshot(Ticket /*snapshot*/) override {}
   void reset_staging(GroupId /*id*/) override { staged_records_.clear(); }

@@ -267,5 +267,32 @@ TEST_F(Transcript, WrongIndexIsReplacedByASnapshot) {
 )");
 }
 
+// S21. The parameter weakens the receiver's check.
+class AlteredSnapshot : public Transcript, public testing::WithParamInterface<bool> {
+ protected:
+  ~AlteredSnapshot() override { test_hooks.weakened_rule.clear(); }
+};
+INSTANTIATE_TEST_SUITE_P(IsWeakened, AlteredSnapshot, testing::Bool());
+
+TEST_P(AlteredSnapshot, IsNotInstalled) {
+  if (GetParam()) test_hooks.weakened_rule = "install_unchecked_snapshot";
+  const std::vector<std::function<void(RecordPage&)>> alterations{
+      [](RecordPage& page) { page.records.pop_back(); },
+      [](RecordPage& page) { page.records.back().set_needs_reclaim(true); },
+      [](RecordPage& page) { page.check.reset(); }};
+  activate_group();
+  send_put(0, 1, "a");
+  send_put(0, 2, "b");
+  run_nodes();
+  for (const auto& alter_page : alterations) {
+    nodes[0]->alter_snapshot_page = alter_page;
+    map.nodes[2].boot_id = BootId{to_number(map.nodes[2].boot_id) + 1};
+    boot_node(2, {.rolled_back = true, .needs_snapshot = true}, InitialTrust::kUnverified);
+    apply_map({0, 2});
+    EXPECT_EQ(run_nodes({0, 2}).find("2 installs") != std::string::npos, GetParam());
+    EXPECT_EQ(nodes[2]->environment.counters.failed_check_count, GetParam() ? 0 : 1);
+  }
+}
+
 }  // namespace
 }  // namespace picket

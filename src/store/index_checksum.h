@@ -1,0 +1,47 @@
+// The row count and hash sum by which a scan of a table proves that it is complete (S21).
+#pragma once
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+#include <cstdint>
+#include <string_view>
+
+#include "base/checksum.h"
+
+namespace picket {
+
+// `row` is an ObjectRow or an ObjectRecord. The hash omits the body's location, so all replicas
+// compute the same one. It is part of the disk and wire formats.
+template <class Row>
+uint64_t hash_row(std::string_view key, const Row& row) {
+  std::array<uint64_t, 7> fields{compute_checksum(key), row.epoch(),
+                                 row.sequence(),        row.size(),
+                                 row.checksum(),        compute_checksum(row.attributes()),
+                                 row.needs_reclaim()};
+  for (uint64_t& field : fields) boost::endian::native_to_little_inplace(field);
+  return compute_checksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
+}
+
+struct IndexChecksum {
+  uint64_t row_count = 0;
+  uint64_t hash_sum = 0;  // Modulo 2^64.
+
+  bool operator==(const IndexChecksum&) const = default;
+
+  template <class Row>
+  void add_row(std::string_view key, const Row& row) {
+    ++row_count;
+    hash_sum += hash_row(key, row);
+  }
+};
+
+// The result of a complete scan of a table.
+struct IndexCheck {
+  IndexChecksum scanned;
+  // From the same index snapshot. A table that has no sum yet takes the scanned one.
+  IndexChecksum stored;
+
+  [[nodiscard]] bool has_passed() const { return scanned == stored; }
+};
+
+}  // namespace picket

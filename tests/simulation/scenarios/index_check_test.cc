@@ -1,0 +1,357 @@
+// Scans that end early, wrong stored checksums, and the vote of a scrub (S21).
+#include "map/members.h"
+#include "simulation/scenarios/scenario.h"
+#include "store/index_rows.h"
+
+namespace picket::sim {
+namespace {
+
+class CheckedIndex : public Scenario {
+ protected:
+  static constexpr size_t kObjectCount = 10;
+
+  void start_with_objects(const ClusterOptions& options = {}) {
+    start_cluster(options);
+    move_primary_to(*p);
+    values_ = put_objects("key", kObjectCount);
+    run_for(1s);
+    for (NodeServer* node : {p, b, c}) write_checkpoint(*node);
+  }
+
+  static auto find_row(NodeServer& node, RowKind kind, std::string_view key_suffix) {
+    auto& rows = node.get_index().entries;
+    const auto found = std::ranges::find_if(rows, [&](const auto& row) {
+      return row.first.starts_with(to_number(kind)) && row.first.ends_with(key_suffix);
+    });
+    if (found == rows.end()) throw std::runtime_error("the index has no such row");
+    return found;
+  }
+
+  static void shorten_scans(NodeServer& node) {
+    node.get_index().unscannable_key = find_row(node, RowKind::kObject, "key5")->first;
+  }
+
+  // Restarts `node` after `edit` has changed its index and the totals of its only table.
+  void edit_index(NodeServer& node, const std::function<void(disk_format::TableRow&)>& edit) {
+    node.shut_down();
+    wait_until([&] { return !node.is_running(); });
+    std::string& value = find_row(node, RowKind::kTable, "")->second;
+    disk_format::TableRow totals;
+    ASSERT_TRUE(totals.ParseFromString(value));
+    edit(totals);
+    value = totals.SerializeAsString();
+    node.start();
+    wait_until_booted(node);
+    wait_until_clean();
+  }
+
+  void corrupt_every_checksum() {
+    for (NodeServer* node : {p, b, c}) {
+      edit_index(*node, [](auto& totals) { totals.set_hash_sum(totals.hash_sum() + 1); });
+    }
+    wait_until([&] { return &get_primary() == p && cluster->is_clean(); }, 5min);
+  }
+
+  // The index still passes its check.
+  void remove_row_and_its_hash(NodeServer& node) {
+    edit_index(node, [&](disk_format::TableRow& totals) {
+      const auto found = find_row(node, RowKind::kObject, "key5");
+      disk_format::ObjectRow row;
+      ASSERT_TRUE(row.ParseFromString(found->second));
+      totals.set_object_count(totals.object_count() - 1);
+      totals.set_hash_sum(totals.hash_sum() - hash_row(get_row_suffix(found->first), row));
+      node.get_index().entries.erase(found);
+    });
+  }
+
+  void start_scrub() {
+    proto::AdminRequest request;
+    request.mutable_start_scrub();
+    ASSERT_TRUE(client->run_command(request).ok());
+  }
+
+  uint64_t count_scrub_mismatches() {
+    start_scrub();
+    proto::AdminRequest request;
+    request.mutable_get_scrub();
+    proto::ScrubStatus scrub;
+    for (int count = 0; count < 100 && !scrub.finished(); ++count) {
+      run_for(1s);
+      scrub = client->run_command(request)->scrub();
+    }
+    EXPECT_TRUE(scrub.finished());
+    return scrub.mismatch_count();
+  }
+
+  void expect_values_on_every_member() {
+    wait_until_clean();
+    for (const Member member : GroupRecord(get_record()).members) {
+      move_primary_to(cluster->get_node(member.node));
+      expect_values(values_);
+    }
+    wait_until_clean();
+    EXPECT_EQ(count_scrub_mismatches(), 0);
+  }
+
+  static double count_alerts(const NodeServer& node) {
+    return node.get_metric("node_index_check_failures_total");
+  }
+
+  static double count_installs(const NodeServer& node) {
+    return node.get_metric("node_snapshots_installed_total");
+  }
+
+  bool is_member(const NodeServer& node) {
+    return contains_node(get_record().members, node.get_id());
+  }
+
+  std::map<std::string, Value> values_;
+};
+
+// The parameter is the feature version.
+class CheckedIndexAtVersion : public CheckedIndex, public testing::WithParamInterface<const char*> {
+ protected:
+  ClusterOptions options_{
+      .settings = {{"max_feature_version", GetParam()}, {"store_page_bytes", "200"}}};
+};
+INSTANTIATE_TEST_SUITE_P(FeatureVersion, CheckedIndexAtVersion, testing::Values("2", "3"));
+
+TEST_P(CheckedIndexAtVersion, ShortSnapshotIsNotCompleted) {
+  options_.node_racks = {0, 1, 2, 3};
+  options_.settings["log_retention_entries"] = "2";
+  start_with_objects(options_);
+  shorten_scans(*p);
+  const size_t& short_snapshot_count = count_messages(
+      {.from = p, .kind = GroupMessage::kSnapshotPage, .condition = [&](const MessageView& view) {
+         return view.envelope.peer().messages(0).snapshot_page().is_last() &&
+                count_installs(*p) == 0;
+       }});
+  change_node(*c, proto::NODE_MARK_OUT);
+  wait_until([&] { return is_member(*d) && count_installs(*p) == 1; }, 2min);
+  EXPECT_EQ(short_snapshot_count, 0);
+  EXPECT_GT(count_alerts(*p), 0);
+  EXPECT_EQ(count_installs(*b), 0);
+  EXPECT_EQ(count_installs(*d), 1);
+  expect_values_on_every_member();
+}
+
+TEST_P(CheckedIndexAtVersion, ShortScanOfThePrimaryInAScrubIsRepaired) {
+  start_with_objects(options_);
+  shorten_scans(*p);
+  EXPECT_EQ(count_scrub_mismatches(), 1);
+  wait_until([&] { return count_installs(*p) == 1; });
+  EXPECT_EQ(count_alerts(*p), 1);
+  EXPECT_EQ(count_installs(*b) + count_installs(*c), 0);
+  expect_values_on_every_member();
+}
+
+TEST_P(CheckedIndexAtVersion, LoserOfAVoteIsRepaired) {
+  start_with_objects(options_);
+  remove_row_and_its_hash(*b);
+  EXPECT_EQ(count_scrub_mismatches(), 1);
+  wait_until([&] { return count_installs(*b) == 1; });
+  EXPECT_EQ(count_alerts(*b), 0);
+  expect_values_on_every_member();
+}
+
+TEST_F(CheckedIndex, TwoEqualShortScansDoNotOutvoteTheCompleteOne) {
+  start_with_objects();
+  shorten_scans(*p);
+  shorten_scans(*b);
+  start_scrub();
+  wait_until(
+      [&] {
+        if (get_replica(*p).rolled_back && get_replica(*b).rolled_back) {
+          throw std::runtime_error("two members are rebuilt at once");
+        }
+        return count_installs(*p) == 1 && count_installs(*b) == 1;
+      },
+      2min);
+  EXPECT_EQ(count_installs(*c), 0);
+  expect_values_on_every_member();
+}
+
+TEST_F(CheckedIndex, TwoEqualShortScansWaitForTheThirdMember) {
+  start_with_objects();
+  c->kill();
+  wait_until([&] { return !is_up(*c); });
+  shorten_scans(*p);
+  shorten_scans(*b);
+  EXPECT_EQ(count_scrub_mismatches(), 2);
+  put_object("during_the_fault");
+  c->start();
+  wait_until([&] { return count_installs(*p) == 1 && count_installs(*b) == 1; }, 5min);
+  EXPECT_EQ(count_installs(*c), 0);
+  expect_values_on_every_member();
+}
+
+// A rebuild of P beside C's retired disk would make two damaged members, and block the group.
+TEST_F(CheckedIndex, FailedPrimaryIsRebuiltOnlyAfterALostDiskIsReplaced) {
+  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  shorten_scans(*p);
+  c->wipe_disk();
+  c->start();
+  wait_until([&] { return count_installs(*p) == 1; }, 3min);
+  expect_values_on_every_member();
+}
+
+// The full scan of a scrub passes, and so only the earlier failure shows the fault.
+TEST_F(CheckedIndex, ReplicaWithOneShortScanIsRebuilt) {
+  start_with_objects({.node_racks = {0, 1, 2, 3}, .settings = {{"log_retention_entries", "2"}}});
+  shorten_scans(*p);
+  change_node(*c, proto::NODE_MARK_OUT);
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return count_alerts(*p) == 1; }, 1min));
+  p->get_index().unscannable_key.clear();
+  wait_until([&] { return is_member(*d) && count_installs(*p) == 1; }, 2min);
+  EXPECT_EQ(count_alerts(*p), 1);
+  expect_values_on_every_member();
+}
+
+TEST_F(CheckedIndex, WrongChecksumsOnEveryMemberOnlyRaiseAnAlert) {
+  start_with_objects();
+  corrupt_every_checksum();
+  const Epoch interval_epoch = get_record().interval_epoch;
+  start_scrub();
+  for (int count = 0; count < 200; ++count) values_["key0"] = put_object("key0");
+  wait_until([&] { return count_alerts(*p) + count_alerts(*b) + count_alerts(*c) >= 3; });
+  for (int count = 0; count < 200; ++count) values_["key1"] = put_object("key1");
+  run_for(5s);
+  EXPECT_TRUE(cluster->is_clean());
+  EXPECT_EQ(get_record().interval_epoch, interval_epoch);
+  EXPECT_EQ(count_installs(*p) + count_installs(*b) + count_installs(*c), 0);
+  expect_values_on_every_member();
+}
+
+TEST_F(CheckedIndex, WrongChecksumsDoNotStopTheReplacementOfALostDisk) {
+  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  corrupt_every_checksum();
+  c->wipe_disk();
+  c->start();
+  wait_until([&] { return count_alerts(*p) > 0; });
+  expect_values_on_every_member();
+}
+
+TEST_F(CheckedIndex, WrongChecksumsDoNotStopAPrimaryThatNeedsASnapshot) {
+  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  corrupt_every_checksum();
+  change_node(*b, proto::NODE_SET_PRIMARY_AFFINITY, 1);
+  stop_replication_to(*b);
+  values_.merge(put_objects("later", 10));
+  run_for(1s);
+  p->kill();
+  wait_until([&] { return &get_primary() == b; });
+  clear_message_rules();
+  p->start();
+  wait_until_active();
+  EXPECT_GT(count_alerts(*p) + count_alerts(*c), 0);
+  expect_values_on_every_member();
+}
+
+TEST_F(CheckedIndex, ScanOfTheOnlyMemberCountsAfterAnAcceptedLoss) {
+  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  edit_index(*p, [](auto& totals) { totals.set_object_count(totals.object_count() + 1); });
+  for (NodeServer* node : {b, c}) node->wipe_disk();
+  run_for(15s);
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_all(true);
+  ASSERT_TRUE(client->run_command(request).ok());
+  for (NodeServer* node : {b, c}) node->start();
+  wait_until([&] { return count_alerts(*p) > 0; });
+  expect_values_on_every_member();
+}
+
+// B's index lacks one of `values_`, and still passes its check.
+class WrongIndexScenario : public CheckedIndex {
+ protected:
+  void SetUp() override {
+    start_with_objects();
+    remove_row_and_its_hash(*b);
+  }
+
+  void expect_rebuild() {
+    wait_until([&] { return b->get_metric("node_snapshots_installed_total") == 1; }, 1min);
+    move_primary_to(*b);
+    expect_values(values_);
+  }
+};
+
+TEST_F(WrongIndexScenario, PrimaryIsOutvotedAndRebuilt) {
+  move_primary_to(*b);
+  wait_until_clean();
+  start_scrub();
+  expect_rebuild();
+}
+
+TEST_F(WrongIndexScenario, PrimaryServesNothingFromItAfterARestart) {
+  move_primary_to(*b);
+  wait_until_clean();
+  drop_messages({.kind = GroupMessage::kSnapshotPage});
+  start_scrub();
+  wait_until([&] { return get_replica(*b).rolled_back; });
+  run_for(1s);
+  b->kill();
+  b->start();
+  clear_message_rules();
+  run_for(5min);
+  expect_values(values_);
+
+  // A wrong index would be copied to the new disk, and would then outvote the right one.
+  c->wipe_disk();
+  c->start();
+  run_for(5s);
+  wait_until_clean();
+  start_scrub();
+  run_for(2min);
+  move_primary_to(*p);
+  wait_until_clean();
+  expect_values(values_);
+}
+
+TEST_F(WrongIndexScenario, BackupLearnsTheVerdictAlthoughThePrimaryFails) {
+  drop_messages({.to = b, .condition = [](const MessageView& message) {
+                   return std::ranges::any_of(message.envelope.peer().messages(), [](auto& part) {
+                     return std::ranges::any_of(part.append().entries(),
+                                                &proto::LogEntry::has_node_to_rebuild);
+                   });
+                 }});
+  start_scrub();
+  run_for(5s);
+  p->kill();
+  clear_message_rules();
+  p->start();
+  expect_rebuild();
+}
+
+TEST_F(WrongIndexScenario, IsRebuiltAfterEveryHostLosesPower) {
+  drop_messages({.kind = GroupMessage::kSnapshotPage});
+  start_scrub();
+  wait_until([&] { return get_replica(*b).rolled_back; });
+  run_for(1s);
+  for (NodeServer* node : {p, b, c}) node->cut_power();
+  end_faults(*cluster);
+  wait_until_booted(*b);
+  expect_rebuild();
+}
+
+// The parameter chooses a restart of the replica during its rebuild instead of a lost request.
+class WrongIndex : public WrongIndexScenario, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Restart, WrongIndex, testing::Bool());
+
+TEST_P(WrongIndex, IsRebuiltAlthoughTheFirstRequestIsLost) {
+  const MessagePattern lost{.kind = GetParam() ? GroupMessage::kSnapshotPage
+                                               : GroupMessage::kSnapshotOffer};
+  const size_t& lost_count = count_messages(lost);
+  drop_messages(lost);
+  start_scrub();
+  wait_until([&] { return lost_count > 0; });
+  if (GetParam()) {
+    b->kill();
+    b->start();
+  }
+  clear_message_rules();
+  wait_until([&] { return b->get_node().is_booted(); });
+  expect_rebuild();
+}
+
+}  // namespace
+}  // namespace picket::sim
