@@ -31,6 +31,7 @@ class Buffer {
   [[nodiscard]] size_t size() const { return bytes_.size(); }
   [[nodiscard]] bool empty() const { return bytes_.empty(); }
   [[nodiscard]] std::string_view view() const { return bytes_; }
+  [[nodiscard]] const std::shared_ptr<const void>& owner() const { return owner_; }
   // Returns the part of [offset, offset + length) that lies within the buffer.
   [[nodiscard]] Buffer slice(size_t offset, size_t length = std::string_view::npos) const {
     return offset < size() ? Buffer(owner_, bytes_.substr(offset, length)) : Buffer();

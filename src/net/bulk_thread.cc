@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include "base/checksum.h"
 #include "base/thread_scheduling.h"
 
 namespace picket {
@@ -35,11 +36,15 @@ class BulkThread::Entry final : public StreamObserver {
   void on_frame(FrameKind kind, std::string_view envelope,
                 std::span<const Buffer> bodies) override {
     size_t size_bytes = kFrameOverheadBytes + envelope.size();
-    for (const Buffer& body : bodies) size_bytes += body.size();
+    std::vector copies(bodies.begin(), bodies.end());
+    for (Buffer& body : copies) {
+      size_bytes += body.size();
+      if (body.size() >= kMinBulkBodyBytes) body = attach_checksum(body);
+    }
     thread_.add_undelivered_bytes(size_bytes);
     thread_.loop_.post(thread_.lifetime_.guard_callback(
         [&thread = thread_, &observer = observer_, token = observer_token_, size_bytes, kind,
-         bytes = std::string(envelope), copies = std::vector(bodies.begin(), bodies.end())] {
+         bytes = std::string(envelope), copies = std::move(copies)] {
           thread.remove_undelivered_bytes(size_bytes);
           if (!token.expired()) observer.on_frame(kind, bytes, copies);
         }));
