@@ -3,8 +3,11 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <memory>
+#include <optional>
 
 #include "bench/backend.h"
 
@@ -22,12 +25,20 @@ class AsioBackend : public Backend {
     auto timer = std::make_shared<boost::asio::steady_timer>(context_, delay);
     timer->async_wait([timer, callback = std::move(callback)](auto /*error*/) { callback(); });
   }
+  void run_in_background(std::function<void()> work, std::function<void()> done) override {
+    if (!background_thread_) background_thread_.emplace(1);
+    boost::asio::post(*background_thread_, [this, work = std::move(work), done = std::move(done)] {
+      work();
+      boost::asio::post(context_, done);
+    });
+  }
 
  protected:
   boost::asio::io_context& get_context() { return context_; }
 
  private:
   boost::asio::io_context context_{1};
+  std::optional<boost::asio::thread_pool> background_thread_;
 };
 
 }  // namespace picket::bench

@@ -43,6 +43,8 @@ class Backend {
   virtual void run() = 0;
   virtual void stop() = 0;
   virtual void start_timer(std::chrono::nanoseconds delay, std::function<void()> callback) = 0;
+  // Runs `work` on another thread, then `done` on the loop.
+  virtual void run_in_background(std::function<void()> work, std::function<void()> done) = 0;
 
   // Connects, and creates kBucket unless it exists.
   virtual void connect(StatusCallback done) = 0;

@@ -1,5 +1,6 @@
 // Drives one backend: sends a phase's requests when they are due, verifies the responses, and
-// measures and records them. Everything runs on the backend's loop, without locks.
+// measures and records them. Everything runs on the backend's loop, without locks, except that
+// another thread generates and verifies large bodies, which would delay the other requests.
 #pragma once
 
 #include <atomic>
@@ -72,8 +73,12 @@ class Worker {
   void end_activity();
   WorkerCall& prepare_call(Request request, bool is_closed_loop);
   void send_call(WorkerCall& call);
-  void finish_call(WorkerCall& call, const Response& response);
-  Status check_response(const WorkerCall& call, const Response& response, int64_t end_ns);
+  void start_call(WorkerCall& call);
+  template <class Work, class Done>
+  void process_body(uint64_t size_bytes, Work work, Done done);
+  void on_response(WorkerCall& call, Response response);
+  void finish_call(WorkerCall& call, int64_t end_ns);
+  Status check_response(const WorkerCall& call, int64_t end_ns);
   void measure_call(const WorkerCall& call, bool succeeded, int64_t now_ns);
   void record_outage(uint32_t group, int64_t start_ns, int64_t end_ns);
 

@@ -160,6 +160,15 @@ TEST_F(RunnerTest, ACorruptBodyIsAWrongResultAndSlowerThanEveryPercentile) {
   EXPECT_EQ(report["get"]["p50_ms"], kFailedLatencyMs);
 }
 
+TEST_F(RunnerTest, LargeBodiesAreVerifiedAndRecordedThroughAnotherThread) {
+  options.object_bytes = uint64_t{256} << 10;
+  const auto report = get_report(Defect::kNone);
+  EXPECT_GT(report["get"]["count"], 0);
+  EXPECT_EQ(report["problems"].size(), 0) << report["problems"];
+  EXPECT_GT(get_report(Defect::kTruncatesBodies)["wrong_result_count"], 0);
+  EXPECT_GT(get_report(Defect::kIgnoresReplaces)["violation_count"], 0);
+}
+
 TEST_F(RunnerTest, AnUnknownOutcomeIsAnErrorButNoViolation) {
   options.rate = 5000;
   const auto report = get_report(Defect::kReportsUnknownOutcomes);
