@@ -31,6 +31,8 @@ class ConnectionObserver {
 
 // What the connections of one loop share.
 struct ConnectionContext {
+  [[nodiscard]] bool is_server() const { return own_id != Identity::kNoServerId; }
+
   Reactor& reactor;
   ConnectionObserver& observer;
   NetSettings settings;

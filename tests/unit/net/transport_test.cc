@@ -1,7 +1,9 @@
 // Delivery, reconnection and limits, between event loops on real sockets.
 #include <gmock/gmock.h>
+#include <sys/eventfd.h>
 
 #include "faults/fault_control.h"
+#include "io/reactor.h"
 #include "unit/net/test_process.h"
 
 namespace picket {
@@ -225,6 +227,30 @@ TEST(Transport, LimitsClientsButNotServers) {
   TestProcess peer(make_options(kNode, 1));
   peer.send_message(node, 2);
   EXPECT_EQ(node.wait_for_message(1).tag, 2);
+}
+
+TEST(Transport, AClientReadsRepliesBeforeItsOtherDataDescriptors) {
+  TestProcess node(make_options(kNode));
+  TestProcess client(make_options(kClient));
+  client.send_message(node, 1);
+  const Endpoint sender = node.wait_for_message(0).sender;
+  const Descriptor request(eventfd(1, EFD_CLOEXEC));
+  std::optional<Watch> watch;
+  std::promise<double> received_count;
+  client.run_on_loop([&](EventLoop& loop) {
+    // This descriptor is ready before the reply's.
+    watch.emplace(loop.get_reactor(), request.get(), EPOLLIN, Lane::kData, [&](uint32_t) {
+      watch.reset();
+      MetricMap metrics;
+      loop.collect_metrics(metrics);
+      received_count.set_value(metrics.values.at("net_received_messages_total"));
+    });
+    const double sent_bytes = node.get_metric("net_sent_bytes_total");
+    node.send_message(sender, 2);
+    EXPECT_TRUE(wait_until([&] { return node.get_metric("net_sent_bytes_total") > sent_bytes; }));
+    std::this_thread::sleep_for(50ms);  // The kernel may deliver the bytes after send() returns.
+  });
+  EXPECT_EQ(received_count.get_future().get(), 1);
 }
 
 TEST(Transport, InjectedPartitionDropsOnlyTheNamedDirectionAndPeers) {
