@@ -39,4 +39,9 @@ void request_time_slice(Duration slice) { set_scheduling(SCHED_OTHER, slice); }
 
 void mark_batch_thread(Duration slice) { set_scheduling(SCHED_BATCH, slice); }
 
+size_t count_available_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
 }  // namespace picket

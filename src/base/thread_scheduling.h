@@ -15,4 +15,7 @@ void request_time_slice(Duration slice);
 // The thread then preempts no other one when it wakes. A `slice` of 0 is the kernel's default.
 void mark_batch_thread(Duration slice = {});
 
+// Returns the number of cores in the calling thread's affinity mask, and at least 1.
+size_t count_available_cores();
+
 }  // namespace picket

@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <algorithm>
+
 #include "base/checksum.h"
 #include "base/thread_scheduling.h"
 
@@ -14,6 +16,8 @@ constexpr size_t kFrameOverheadBytes = 256;
 // A short slice also makes a yield cheap for this thread when other processes compete for its core.
 constexpr Duration kTimeSlice = std::chrono::microseconds(100);
 constexpr uint64_t kBytesPerYield = uint64_t{96} << 10;
+// With TLS, these carry about 70 Gbit/s.
+constexpr size_t kMaxDefaultThreadCount = 8;
 
 }  // namespace
 
@@ -131,11 +135,37 @@ void BulkThread::remove_undelivered_bytes(size_t byte_count) {
   delivered_.notify_one();
 }
 
+Result<BulkThread*> BulkThreadPool::select_thread() {
+  const size_t max_count = max_thread_count_ != 0 ? max_thread_count_
+                                                  : std::clamp<size_t>(count_available_cores() - 1,
+                                                                       1, kMaxDefaultThreadCount);
+  const auto least_used = std::ranges::min_element(threads_, {}, &BulkThread::get_stream_count);
+  if (threads_.empty() || (threads_.size() < max_count && (*least_used)->get_stream_count() > 0)) {
+    auto thread = BulkThread::create(loop_, frame_timeout_);
+    if (thread.ok()) return threads_.emplace_back(*std::move(thread)).get();
+    if (threads_.empty()) return thread.status();
+  }
+  return least_used->get();
+}
+
+size_t BulkThreadPool::get_queued_bytes() const {
+  size_t queued_bytes = 0;
+  for (const auto& thread : threads_) queued_bytes += thread->get_queued_bytes();
+  return queued_bytes;
+}
+
+StreamCounters BulkThreadPool::get_counters() const {
+  StreamCounters counters;
+  for (const auto& thread : threads_) counters += thread->get_counters();
+  return counters;
+}
+
 BulkStream::BulkStream(BulkThread& thread, std::unique_ptr<FrameStream> stream,
                        StreamObserver& observer, std::shared_ptr<TransferCounters> counters)
     : thread_(thread),
       id_(++thread.last_stream_id_),
       queued_bytes_(std::make_shared<std::atomic<size_t>>(stream->get_queue().size())) {
+  ++thread.stream_count_;
   stream->detach_context();
   auto entry = std::make_shared<BulkThread::Entry>(thread, std::move(stream), observer,
                                                    lifetime_.get_token(), std::move(counters),
@@ -147,6 +177,7 @@ BulkStream::BulkStream(BulkThread& thread, std::unique_ptr<FrameStream> stream,
 }
 
 BulkStream::~BulkStream() {
+  --thread_.stream_count_;
   thread_.reactor_->post([&thread = thread_, id = id_] { thread.entries_.erase(id); });
 }
 

@@ -1,7 +1,7 @@
-// The thread that encrypts, decrypts and copies large bodies, so that the event loop never does.
+// The threads that encrypt, decrypt, copy and hash large bodies, so that the event loop never does.
 //
-// It preempts no thread when it wakes, and yields its core about every 50 us. It has no timer of
-// its own, so it costs nothing while idle.
+// Such a thread preempts no other when it wakes, and yields its core about every 50 us. It has no
+// timer of its own, so it costs nothing while idle.
 #pragma once
 
 #include <atomic>
@@ -10,6 +10,7 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/lifetime.h"
 #include "net/frame_stream.h"
@@ -39,6 +40,7 @@ class BulkThread {
   // Both lag by at most one iteration of the thread.
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] StreamCounters get_counters() const;
+  [[nodiscard]] size_t get_stream_count() const { return stream_count_; }
 
  private:
   friend class BulkStream;
@@ -52,6 +54,7 @@ class BulkThread {
 
   Reactor& loop_;
   uint64_t last_stream_id_ = 0;
+  size_t stream_count_ = 0;
   std::atomic<size_t> queued_bytes_ = 0;
   Lifetime lifetime_;
 
@@ -69,7 +72,28 @@ class BulkThread {
   std::thread thread_;
 };
 
-// The loop's handle of a FrameStream that runs on the BulkThread. Destroying it closes the stream.
+// Starts threads as streams need them, so a process without large bodies has none.
+class BulkThreadPool {
+ public:
+  // A `max_thread_count` of 0 leaves one of the loop's cores to the loop.
+  BulkThreadPool(Reactor& loop, Duration frame_timeout, size_t max_thread_count)
+      : loop_(loop), frame_timeout_(frame_timeout), max_thread_count_(max_thread_count) {}
+
+  // Returns the thread for a new stream: the one with the fewest, which may be a new one.
+  Result<BulkThread*> select_thread();
+
+  [[nodiscard]] size_t get_thread_count() const { return threads_.size(); }
+  [[nodiscard]] size_t get_queued_bytes() const;
+  [[nodiscard]] StreamCounters get_counters() const;
+
+ private:
+  Reactor& loop_;
+  Duration frame_timeout_;
+  size_t max_thread_count_;
+  std::vector<std::unique_ptr<BulkThread>> threads_;
+};
+
+// The loop's handle of a FrameStream that runs on a BulkThread. Destroying it closes the stream.
 class BulkStream {
  public:
   // `observer` gets on_frame() and on_failure() on the loop, while this object exists.

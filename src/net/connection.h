@@ -41,7 +41,9 @@ struct ConnectionContext {
   Introduction introduction;
 
   StreamContext streams{reactor, settings.frame_timeout};
-  std::unique_ptr<BulkThread> bulk_thread;  // Started for the first connection of Lane::kBulk.
+  BulkThreadPool bulk_threads{
+      reactor, settings.frame_timeout,
+      settings.bulk_thread_count == 0 && !is_server() ? 1 : settings.bulk_thread_count};
 };
 
 class Connection : private StreamObserver {

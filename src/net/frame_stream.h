@@ -38,6 +38,14 @@ struct StreamCounters {
   uint64_t received_bytes = 0;
   uint64_t write_count = 0;
   uint64_t read_count = 0;
+
+  StreamCounters& operator+=(const StreamCounters& other) {
+    sent_bytes += other.sent_bytes;
+    received_bytes += other.received_bytes;
+    write_count += other.write_count;
+    read_count += other.read_count;
+    return *this;
+  }
 };
 
 // What the streams of one thread share.

@@ -34,6 +34,9 @@ void NetSettings::register_settings(SettingRegistry& registry) {
               "Messages for a connection are dropped while this much is queued for it.");
   add_setting("net_total_send_queue_bytes", total_send_queue_bytes, kMinQueueBytes, kMaxQueueBytes,
               "While this much is queued in total, each connection may queue only 64 KiB.");
+  add_setting("net_bulk_threads", bulk_thread_count, 0, 64,
+              "The most threads that transfer large bodies. 0: one in a client; in a server, one "
+              "less than its cores, from 1 to 8.");
 }
 
 }  // namespace picket

@@ -25,6 +25,9 @@ struct NetSettings {
   uint64_t max_unauthenticated_connections = 2048;
   uint64_t send_queue_bytes = uint64_t{64} << 20;
   uint64_t total_send_queue_bytes = uint64_t{1} << 30;
+  // A client defaults to one thread, because a gateway has a client for each of its loops. Raise it
+  // for a program whose one client must move more than 1 GiB/s (journal/bulk-threads.md).
+  uint64_t bulk_thread_count = 0;
 
   void register_settings(SettingRegistry& registry);
 };

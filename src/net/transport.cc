@@ -104,8 +104,7 @@ Endpoint Transport::get_peer_endpoint(const Connection& connection) const {
 }
 
 size_t Transport::get_total_queued_bytes() const {
-  return context_.streams.queued_bytes +
-         (context_.bulk_thread ? context_.bulk_thread->get_queued_bytes() : 0);
+  return context_.streams.queued_bytes + context_.bulk_threads.get_queued_bytes();
 }
 
 void Transport::set_cluster_id(uint64_t cluster_id) {
@@ -297,21 +296,16 @@ void Transport::collect_metrics(MetricSink& sink) const {
   const auto add_counter = [&sink](std::string_view name, std::string_view help, uint64_t value) {
     sink.add_counter(name, help, static_cast<double>(value), "");
   };
-  const StreamCounters& loop = context_.streams.counters;
-  const StreamCounters bulk =
-      context_.bulk_thread ? context_.bulk_thread->get_counters() : StreamCounters{};
+  StreamCounters counters = context_.bulk_threads.get_counters();
+  counters += context_.streams.counters;
   add_counter("net_sent_messages_total", "Messages queued for sending.", sent_message_count_);
   add_counter("net_received_messages_total", "Messages received.", received_message_count_);
   add_counter("net_dropped_messages_total", "Messages dropped for a full queue or for their size.",
               dropped_message_count_);
-  add_counter("net_sent_bytes_total", "Bytes written to sockets.",
-              loop.sent_bytes + bulk.sent_bytes);
-  add_counter("net_received_bytes_total", "Bytes read from sockets.",
-              loop.received_bytes + bulk.received_bytes);
-  add_counter("net_writes_total", "System calls that wrote to a socket.",
-              loop.write_count + bulk.write_count);
-  add_counter("net_reads_total", "System calls that read from a socket.",
-              loop.read_count + bulk.read_count);
+  add_counter("net_sent_bytes_total", "Bytes written to sockets.", counters.sent_bytes);
+  add_counter("net_received_bytes_total", "Bytes read from sockets.", counters.received_bytes);
+  add_counter("net_writes_total", "System calls that wrote to a socket.", counters.write_count);
+  add_counter("net_reads_total", "System calls that read from a socket.", counters.read_count);
   add_counter("net_rejected_connections_total",
               "Connections closed for failed authentication, malformed input or a limit.",
               rejected_connection_count_);
@@ -319,6 +313,8 @@ void Transport::collect_metrics(MetricSink& sink) const {
               servers_.get_lost_connection_count());
   sink.add_gauge("net_connections", "Open connections.", static_cast<double>(connections_.size()),
                  "");
+  sink.add_gauge("net_bulk_threads", "Threads that transfer large bodies.",
+                 static_cast<double>(context_.bulk_threads.get_thread_count()), "");
   sink.add_gauge("net_queued_bytes", "Bytes in all send queues.",
                  static_cast<double>(get_total_queued_bytes()), "");
 }

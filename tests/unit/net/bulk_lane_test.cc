@@ -1,6 +1,11 @@
 // Large bodies have their own connection and thread.
 #include <gmock/gmock.h>
+#include <sched.h>
 
+#include <deque>
+
+#include "base/checksum.h"
+#include "base/thread_scheduling.h"
 #include "unit/net/test_process.h"
 
 namespace picket {
@@ -33,6 +38,64 @@ TEST_F(BulkLane, AClientKeepsItsIdAndItsMessagesKeepTheirOrder) {
   EXPECT_EQ(node_.wait_for_message(20).sender, sender);
   EXPECT_EQ(client_.get_metric("net_connections"), 2);
   EXPECT_NEAR(node_.get_bulk_progress(sender).received_bytes, 10 * kBodyBytes, 5000);
+}
+
+TEST_F(BulkLane, ABodyArrivesWithItsChecksum) {
+  client_.send_message(node_, 1, {body_}, Lane::kBulk);
+  const Buffer received_body = node_.wait_for_message(0).bodies.at(0);
+  ++*const_cast<char*>(received_body.data());  // Shows whether the next call reads the bytes.
+  EXPECT_EQ(get_checksum(received_body), compute_checksum(body_.view()));
+}
+
+TEST_F(BulkLane, AServerStartsAThreadForEachConnectionUpToItsLimit) {
+  EventLoopOptions options = make_options(kNode);
+  options.settings.bulk_thread_count = 3;
+  TestProcess node(options);
+  client_.send_message(node, 0);
+  node.wait_for_message(0);
+  EXPECT_EQ(node.get_metric("net_bulk_threads"), 0);
+  std::deque<TestProcess> clients;
+  for (size_t count = 1; count <= 5; ++count) {
+    clients.emplace_back(make_options(kClient)).send_message(node, count, {body_}, Lane::kBulk);
+    node.send_message(node.wait_for_message(count).sender, count, {body_}, Lane::kBulk);
+    EXPECT_EQ(clients.back().wait_for_message(0).bodies.at(0).view(), body_.view());
+    EXPECT_EQ(node.get_metric("net_bulk_threads"), std::min<size_t>(count, 3));
+  }
+  EXPECT_TRUE(wait_until([&] { return node.get_metric("net_sent_bytes_total") > 5 * kBodyBytes; }));
+}
+
+TEST_F(BulkLane, ANewConnectionTakesTheThreadOfAClosedOne) {
+  EventLoopOptions options = make_options(kNode);
+  options.settings.bulk_thread_count = 3;
+  TestProcess node(options);
+  for (size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(wait_until([&] { return node.get_metric("net_connections") == 0; }));
+    TestProcess client(make_options(kClient));
+    client.send_message(node, index, {body_}, Lane::kBulk);
+    node.wait_for_message(index);
+  }
+  EXPECT_EQ(node.get_metric("net_bulk_threads"), 1);
+}
+
+TEST_F(BulkLane, ByDefaultAServerLeavesACoreToItsLoopAndAClientHasOneThread) {
+  TestProcess one_core_node(make_options(kNode, 1));
+  one_core_node.run_on_loop([](EventLoop&) {
+    cpu_set_t cores{};
+    CPU_SET(sched_getcpu(), &cores);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(cores), &cores), 0);
+  });
+  std::deque<TestProcess> clients;
+  for (size_t index = 0; index < 3; ++index) {
+    TestProcess& client = clients.emplace_back(make_options(kClient));
+    for (TestProcess* node : {&node_, &one_core_node}) {
+      client.send_message(*node, index, {body_}, Lane::kBulk);
+      node->wait_for_message(index);
+    }
+    EXPECT_EQ(client.get_metric("net_bulk_threads"), 1);
+  }
+  EXPECT_EQ(one_core_node.get_metric("net_bulk_threads"), 1);
+  EXPECT_EQ(node_.get_metric("net_bulk_threads"),
+            std::clamp<size_t>(count_available_cores() - 1, 1, 3));
 }
 
 TEST_F(BulkLane, AServerMakesItsClientOpenTheConnection) {
