@@ -6,6 +6,7 @@
 #include <new>
 
 #include "base/storage_key.h"
+#include "client/body_work.h"
 #include "client/objects/chunk_reader.h"
 #include "client/objects/upload.h"
 #include "client/objects/validation.h"
@@ -88,6 +89,9 @@ void open_object(ClientContext& context, BucketId bucket, const std::string& key
 
 // Gathers all that a reader delivers in one buffer.
 struct BodyCollector : std::enable_shared_from_this<BodyCollector> {
+  explicit BodyCollector(Dispatcher& client) : dispatcher(client) {}
+
+  Dispatcher& dispatcher;
   std::shared_ptr<ObjectReader> reader;
   Callback<Object> done;
   std::shared_ptr<char[]> bytes;
@@ -107,8 +111,23 @@ struct BodyCollector : std::enable_shared_from_this<BodyCollector> {
       return done(Status(StatusCode::kInvalidArgument,
                          fmt::format("{} bytes do not fit in memory: use open_reader()", length)));
     }
-    size += piece.view().copy(bytes.get() + size, length - size);
-    if (size < length) return read_next();
+    const Buffer source = piece.slice(0, length - size);
+    const auto copy = [source, target = bytes, offset = size] {
+      source.view().copy(target.get() + offset, source.size());
+    };
+    size += source.size();
+    if (source.size() < kMinBackgroundBodyBytes) {
+      copy();
+      return on_piece_copied();
+    }
+    dispatcher.get_runtime().run_in_background(
+        kBodyWorkQueue, copy, [self = shared_from_this(), client = dispatcher.get_lifetime()] {
+          if (!client.expired()) self->on_piece_copied();
+        });
+  }
+
+  void on_piece_copied() {
+    if (size < reader->get_range().length) return read_next();
     done(Object{reader->get_info(), Buffer(bytes, {bytes.get(), size})});
   }
 };
@@ -140,7 +159,7 @@ void get_object(ClientContext& context, std::string bucket, std::string key,
                     if (object.upload_prefix.empty()) {
                       return callback(Object{std::move(object.info), std::move(object.body)});
                     }
-                    const auto collector = std::make_shared<BodyCollector>();
+                    const auto collector = std::make_shared<BodyCollector>(context.dispatcher);
                     collector->reader = make_chunk_reader(context, std::move(object));
                     collector->reader->set_window_limit(kMaxObjectBytes);
                     collector->done = callback;

@@ -65,13 +65,14 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
       return dispatcher_.defer_result(std::move(done), std::move(status));
     }
     write_done_ = std::move(done);
-    input_ = std::move(bytes);
-    extent_.set_size(extent_.size() + input_.size());
-    if (extent_.size() > kMaxObjectBytes) {
-      set_failure({StatusCode::kInvalidArgument,
-                   fmt::format("the object exceeds the limit of {} bytes", kMaxObjectBytes)});
-    }
+    set_input(std::move(bytes));
     advance();
+  }
+
+  // Unlike write() and commit(), this does not copy the last chunk.
+  void put(Buffer body, WriteOptions options, Callback<Version> done) {
+    set_input(std::move(body));
+    commit(std::move(options), std::move(done));
   }
 
   void commit(WriteOptions options, Callback<Version> done) {
@@ -101,6 +102,15 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     if (!write_done_ && !is_committing_) return {};
     return {StatusCode::kInvalidArgument,
             "the writer was called after commit(), or before the previous call's callback"};
+  }
+
+  void set_input(Buffer bytes) {
+    input_ = std::move(bytes);
+    extent_.set_size(extent_.size() + input_.size());
+    if (extent_.size() > kMaxObjectBytes) {
+      set_failure({StatusCode::kInvalidArgument,
+                   fmt::format("the object exceeds the limit of {} bytes", kMaxObjectBytes)});
+    }
   }
 
   void set_failure(const Status& status) {
@@ -387,11 +397,10 @@ void put_object(ClientContext& context, std::string bucket, std::string key, Buf
     return put_small_object(context, std::move(bucket), std::move(key), std::move(body),
                             std::move(options), std::move(done));
   }
-  const auto writer = open_object_writer(context, std::move(bucket), std::move(key));
-  writer->write(std::move(body), [writer, options = std::move(options),
-                                  done = std::move(done)](const Status& status) {
-    status.ok() ? writer->commit(options, done) : done(status);
-  });
+  Status validation = validate_key(key);
+  std::make_shared<ChunkWriter>(context, std::move(bucket), Upload{.key = std::move(key)}, 0,
+                                std::move(validation))
+      ->put(std::move(body), std::move(options), std::move(done));
 }
 
 void remove_object(ClientContext& context, std::string bucket, std::string key,
