@@ -85,7 +85,8 @@ def start_bench(
         with cluster.start(shape, settings):
             cluster.run_client("bucket", "create", "bench")
             primary = cluster.run_client("locate", "bench/any")["primary"]
-            nodes = sorted(cluster.list_processes(role="node"), key=lambda n: n["id"] != primary)
+            nodes = cluster.list_processes(role="node")
+            nodes.sort(key=lambda node: bool(node["id"] != primary))
             for node, count in zip(nodes, core_counts):
                 cpu_list = ",".join(str(cpus.pop(0)) for _ in range(count))
                 run_command(["taskset", "--all-tasks", "-c", "--pid", cpu_list, node["pid"]])
