@@ -28,7 +28,8 @@ report a new key as absent for the rest of one lease.
 Uploads without an index are stored data, so their completion and cleanup stay. Only a test hook still creates them.
 
 An acceptor that refuses a wire version now sends its greeting first. Otherwise a client of 0.1.0 would see only a
-closed connection.
+closed connection. In the other direction, an initiator still offers version 1, only to make an old acceptor
+answer with its version.
 
 ## Tests
 

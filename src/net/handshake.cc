@@ -92,8 +92,9 @@ size_t Handshake::get_expected_size() const {
 }
 
 void Handshake::append_greeting(std::string& output) {
+  // An acceptor of release 0.1.0 reveals its version only if the initiator's range includes 1.
   Greeting greeting{.magic = kMagic,
-                    .min_version = kWireVersion,
+                    .min_version = expected_peer_ ? uint8_t{1} : kWireVersion,
                     .max_version = kWireVersion,
                     .role = to_number(credential_.get_role()),
                     .lane = to_number(lane_),

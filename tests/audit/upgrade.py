@@ -1,5 +1,7 @@
 """Upgrades a cluster of the previous release one rack at a time, with failovers in between."""
 
+import re
+
 from harness import PICKET, wait_until
 
 from . import client_scenarios, scenarios
@@ -11,8 +13,14 @@ MIXED_VERSION_SCENARIOS = (client_scenarios.isolate_primary_with_own_client,
                            scenarios.partition_rack_with_leader)
 
 
+def read_version_events(cluster):
+    events = cluster.run("events", "--limit", 0).stdout
+    return set(re.findall(rb"the feature version is \d+", events))
+
+
 def upgrade_cluster(injector):
     cluster = injector.cluster
+    old_events = read_version_events(cluster)
     cluster.binary = PICKET
     injector.record_event(scenario="upgrade")
     for rack in range(RACK_COUNT):
@@ -25,5 +33,5 @@ def upgrade_cluster(injector):
             injector.wait_for_writes()
             injector.wait_until_repaired()
         print(f"rack {rack} is upgraded", flush=True)
-    wait_until(lambda: b"the feature version is" in cluster.run("events", "--limit", 0).stdout,
+    wait_until(lambda: read_version_events(cluster) - old_events,
                "the feature version is raised")

@@ -181,6 +181,7 @@ TEST(Handshake, APeerOfWireVersion1LearnsTheSupportedVersions) {
   Handshake initiator(make_credential(kNode), 0, Identity{kNode, 1}, Lane::kData);
   std::string output;
   initiator.start_exchange("", output);
+  EXPECT_THAT(output, testing::StartsWith("PCKT\1\2"));
   std::string_view input = greeting;
   EXPECT_THAT(initiator.consume_input(input, output).message(), HasSubstr("runs release 0.1.0"));
 }
