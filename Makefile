@@ -7,7 +7,8 @@ BUILD_PACKAGES := g++ cmake ninja-build pkgconf ccache mold protobuf-compiler li
   libxxhash-dev nlohmann-json3-dev zlib1g-dev
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3 python3-matplotlib shellcheck
 TEST_PACKAGES := btrfs-progs chromium git iproute2 libclang-rt-19-dev libgtest-dev libgmock-dev \
-  librapidcheck-dev nftables nginx-light openssl prometheus python3-pytest python3-pytest-xdist spin
+  librapidcheck-dev nftables nginx-light openssl prometheus python3-pytest python3-pytest-xdist \
+  spin strace xfsprogs
 PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
 
 # A compiler process may need 1.5 GiB.

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/aligned_memory.h"
+#include "base/log.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -109,12 +110,15 @@ Status create_directory_durably(const fs::path& path) {
 
 Status remove_temporary_files(const std::string& path) {
   std::error_code error;
+  std::error_code removal_error;
   for (fs::directory_iterator entry(path, error), end; !error && entry != end;) {
-    if (entry->path().filename().string().starts_with(kTemporaryPrefix)) {
-      fs::remove(entry->path(), error);
+    if (entry->path().filename().string().starts_with(kTemporaryPrefix) &&
+        !fs::remove(entry->path(), error) && error) {
+      removal_error = error;
     }
-    if (!error) entry.increment(error);
+    entry.increment(error);
   }
+  if (!error) error = removal_error;
   return error ? make_system_error("remove the temporary files of " + path, error.value())
                : Status();
 }
@@ -137,16 +141,22 @@ Result<std::unique_ptr<Directory>> Directory::open(const std::string& path) {
     return Status(StatusCode::kUnavailable,
                   fmt::format("the data directory {} is in use by another process", path));
   }
-  if (Status status = remove_temporary_files(path); !status.ok()) return status;
+  if (const Status status = remove_temporary_files(path); !status.ok()) {
+    log(LogLevel::kWarning, "{}", status.message());
+  }
   auto result =
       std::make_unique<Directory>(fs::absolute(path), *std::move(directory), *std::move(lock));
   // The last process may have ended between a rename and its sync.
   if (Status status = result->sync_directory(); !status.ok()) return status;
+  static_cast<void>(result->query_space());
   return result;
 }
 
 Directory::Directory(std::string path, OpenFile directory, OpenFile lock)
-    : path_(std::move(path)), directory_(std::move(directory)), lock_(std::move(lock)) {}
+    : path_(std::move(path)),
+      directory_(std::move(directory)),
+      lock_(std::move(lock)),
+      ballast_(open_descriptor(".ballast", O_WRONLY | O_CREAT)) {}
 
 Result<std::vector<FileInfo>> Directory::list_files() const {
   std::vector<FileInfo> files;
@@ -156,7 +166,8 @@ Result<std::vector<FileInfo>> Directory::list_files() const {
     if (!name.starts_with('.') && entry->is_regular_file(error)) {
       files.push_back({name, entry->file_size(error)});
     }
-    if (!error) entry.increment(error);
+    // A dangling symbolic link is no file.
+    if (!error || error == std::errc::no_such_file_or_directory) entry.increment(error);
   }
   if (error) return make_system_error("list " + path_, error.value());
   std::ranges::sort(files, {}, &FileInfo::name);
@@ -176,7 +187,7 @@ Descriptor Directory::open_descriptor(const std::string& name, int flags) const 
 
 Result<OpenFile> Directory::open_file(const std::string& name, FileAccess access) const {
   if (Status status = check_name(name); !status.ok()) return status;
-  const std::string path = path_ + "/" + name;
+  const std::string path = get_path(name);
   const int flags = O_NOATIME | (access == FileAccess::kWrite ? O_WRONLY : O_RDONLY) |
                     (access == FileAccess::kBufferedRead ? 0 : O_DIRECT);
   Result<OpenFile> file = describe_file(open_descriptor(name, flags), path);
@@ -187,7 +198,7 @@ Result<OpenFile> Directory::open_file(const std::string& name, FileAccess access
 }
 
 Result<OpenFile> Directory::open_reference(const std::string& name) const {
-  const std::string path = path_ + "/" + name;
+  const std::string path = get_path(name);
   return describe_file(open_descriptor(name, O_PATH), path);
 }
 
@@ -197,7 +208,7 @@ Status Directory::check_identity() const {
 }
 
 Status Directory::check_file(const std::string& name, const OpenFile& file) const {
-  return check_path(path_ + "/" + name, file);
+  return check_path(get_path(name), file);
 }
 
 Status Directory::check_path(const std::string& path, const OpenFile& file) const {
@@ -234,7 +245,10 @@ Status Directory::replace_file(const std::string& name, std::string_view content
 Status Directory::write_new_file(const std::string& name, int flags,
                                  const std::function<int(int)>& write_content) {
   if (Status status = check_name(name); !status.ok()) return status;
-  const std::string temporary_name = fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
+  std::string temporary_name;
+  do {  // The start may have failed to remove one.
+    temporary_name = fmt::format("{}{}", kTemporaryPrefix, ++temporary_file_count_);
+  } while (faccessat(directory_.descriptor.get(), temporary_name.c_str(), F_OK, 0) == 0);
   const Descriptor file = open_descriptor(temporary_name, O_WRONLY | O_CREAT | O_TRUNC | flags);
   int error = file.is_open() ? write_content(file.get()) : errno;
   if (error == 0 &&
@@ -264,10 +278,11 @@ Status Directory::remove_file(const std::string& name) const {
   return sync_directory();
 }
 
-Result<DiskSpace> Directory::query_space() const {
+Result<DiskSpace> Directory::query_space() {
   struct statvfs space{};
   if (fstatvfs(directory_.descriptor.get(), &space) != 0)
     return make_error("query the space of", "");
+  ballast_.refill(space.f_bavail * space.f_frsize);
   return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/disk.h"
+#include "disk/ballast.h"
 #include "io/descriptor.h"
 
 namespace picket {
@@ -53,7 +54,10 @@ class Directory {
   Status replace_file(const std::string& name, std::string_view content);
   Status rename_file(const std::string& from, const std::string& to) const;
   Status remove_file(const std::string& name) const;
-  [[nodiscard]] Result<DiskSpace> query_space() const;
+  // Also refills the ballast.
+  [[nodiscard]] Result<DiskSpace> query_space();
+  Ballast& get_ballast() { return ballast_; }
+  [[nodiscard]] std::string get_path(const std::string& name) const { return path_ + "/" + name; }
 
   // These resolve the directory's path again, as the next process will. They fail if it leads to
   // another directory, or to another or a shorter file. The kernel keeps the path of an open file
@@ -75,6 +79,7 @@ class Directory {
   std::string path_;
   OpenFile directory_;
   OpenFile lock_;
+  Ballast ballast_;
   std::atomic<uint64_t> temporary_file_count_ = 0;
 };
 

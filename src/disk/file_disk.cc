@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "base/log.h"
 #include "base/thread_scheduling.h"
+#include "disk/blocking_read.h"
 #include "disk/fault_injector.h"
 #include "disk/file_cache.h"
 #include "disk/identity_watcher.h"
@@ -26,9 +27,7 @@ constexpr uint64_t kMeanWriteWindow = 16;
 constexpr size_t kSaturatingBulkCount = 4;
 constexpr uint64_t kFillLeadFactor = 4;
 constexpr Duration kFillPause = std::chrono::milliseconds(8);
-// The kernel queues all of a read at once, and other processes' writes to the device then wait
-// behind it. A replay therefore reads this much at a time (journal/disk-io.md).
-constexpr size_t kBlockingReadBytes = size_t{128} << 10;
+constexpr Duration kNoSpaceRetryDelay = std::chrono::milliseconds(200);
 
 using ReadDone = std::function<void(Result<Buffer>)>;
 
@@ -84,7 +83,9 @@ class DirectFileDisk final : public FileDisk {
     start_read(name, offset, length, FileAccess::kDirectRead, std::move(done));
   }
   void query_space(std::function<void(Result<DiskSpace>)> done) override;
-  std::span<char> get_marker() override { return marker_->get_bytes(); }
+  std::span<char> get_marker() override {
+    return marker_ ? marker_->get_bytes() : std::span(private_marker_);
+  }
   Status watch_file(const std::string& name) override { return identity_.watch_file(name); }
   void collect_metrics(MetricSink& sink) const override;
 
@@ -130,6 +131,7 @@ class DirectFileDisk final : public FileDisk {
   void mark_bulk(Transfer& transfer);
   void select_ranges(Transfer& transfer) const;
   static void allocate_read_memory(Transfer& transfer);
+  void wait_for_space(std::unique_ptr<IoRequest> write, const std::string& name, size_t length);
   void fail_later(TransferPointer transfer, Status status);
   void finish_transfer(Transfer& transfer, Status status);
   void change_namespace(const std::vector<std::string>& names, std::function<Status()> change,
@@ -143,7 +145,8 @@ class DirectFileDisk final : public FileDisk {
   uint64_t mean_write_bytes_ = 0;              // A moving average.
   std::atomic<uint64_t> submitted_bytes_ = 0;  // Without extents. Namespace workers read it.
   std::unique_ptr<Directory> directory_;
-  std::unique_ptr<MappedFile> marker_;
+  std::unique_ptr<MappedFile> marker_;  // Null if its file system is full.
+  std::vector<char> private_marker_ = std::vector<char>(marker_ ? 0 : kMarkerBytes);
   std::unordered_set<std::string> synced_names_;
   AlignedBufferPool write_buffers_;
   Counters reads_;
@@ -153,6 +156,9 @@ class DirectFileDisk final : public FileDisk {
   WorkerPool namespace_workers_;
   std::unique_ptr<IoEngine> engine_;
   std::optional<DiskFaultInjector> faults_;
+  std::vector<std::unique_ptr<IoRequest>> writes_without_space_;
+  ScopedTimer space_timer_{reactor_};
+  bool has_logged_no_space_ = false;  // Since the last successful write.
   Lifetime lifetime_;
 };
 
@@ -214,16 +220,14 @@ Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t o
   }
   length = clamp_length(*file, offset, length);
   const auto memory = std::make_shared_for_overwrite<char[]>(length);
-  size_t size = 0;
-  while (size < length) {
-    const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor, memory.get() + size,
-                                                   std::min(length - size, kBlockingReadBytes),
-                                                   static_cast<off_t>(offset + size)));
-    if (count < 0) return directory_->make_error("read", name);
-    if (count == 0) break;
-    size += static_cast<size_t>(count);
-  }
-  return Buffer(memory, {memory.get(), size});
+  const auto read_at = [descriptor](std::span<char> bytes, uint64_t position) {
+    return TEMP_FAILURE_RETRY(
+        pread(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(position)));
+  };
+  const Result<size_t> size =
+      read_with_zero_fill(read_at, directory_->get_path(name), offset, {memory.get(), length});
+  if (!size.ok()) return size.status();
+  return Buffer(memory, {memory.get(), *size});
 }
 
 void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
@@ -359,6 +363,9 @@ void DirectFileDisk::allocate_read_memory(Transfer& transfer) {
 
 void DirectFileDisk::Transfer::on_complete(std::unique_ptr<IoRequest> self, int64_t result) {
   if (result == 0 && is_write) result = -EIO;
+  if (is_write && (result == -ENOSPC || result == -EDQUOT)) {
+    return disk->wait_for_space(std::move(self), name, length - transferred_bytes);
+  }
   if (result < 0) {
     disk->finish_transfer(*this, disk->directory_->make_error(is_write ? "write" : "read", name,
                                                               static_cast<int>(-result)));
@@ -376,6 +383,30 @@ void DirectFileDisk::Transfer::on_complete(std::unique_ptr<IoRequest> self, int6
   disk->engine_->submit_request(std::move(self));
 }
 
+// Repeating such a write is safe, because each attempt writes and syncs all of its bytes.
+void DirectFileDisk::wait_for_space(std::unique_ptr<IoRequest> write, const std::string& name,
+                                    size_t length) {
+  writes_without_space_.push_back(std::move(write));
+  if (writes_without_space_.size() > 1) return;
+  if (!std::exchange(has_logged_no_space_, true)) {
+    log(LogLevel::kWarning,
+        "overwriting {} needs free space, as in a reflinked or sparse file, and there is none",
+        directory_->get_path(name));
+  }
+  const auto has_released = std::make_shared<bool>();
+  namespace_workers_.submit_work(
+      [this, length, has_released] {
+        *has_released = directory_->get_ballast().release_space(length);
+      },
+      [this, has_released] {
+        space_timer_.start(*has_released ? Duration::zero() : kNoSpaceRetryDelay, [this] {
+          for (auto& held : std::exchange(writes_without_space_, {})) {
+            engine_->submit_request(std::move(held));
+          }
+        });
+      });
+}
+
 void DirectFileDisk::fail_later(TransferPointer transfer, Status status) {
   transfer->file = nullptr;  // The callback may outlive the cache.
   reactor_.defer(lifetime_.guard_callback(
@@ -388,6 +419,7 @@ void DirectFileDisk::finish_transfer(Transfer& transfer, Status status) {
   if (transfer.is_write && status.ok())
     status = identity_.confirm_write(transfer.name, transfer.file);
   if (transfer.is_write && !status.ok()) status = identity_.confirm_directory(status);
+  if (transfer.is_write && writes_without_space_.empty()) has_logged_no_space_ = false;
   transfer.file = nullptr;
   bulk_count_ -= transfer.is_bulk ? 1 : 0;
   Counters& counters = transfer.is_write ? writes_ : reads_;
@@ -493,6 +525,12 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(IoLoop& loop, const std::string
   auto locked_directory = Directory::open(directory);
   if (!locked_directory.ok()) return locked_directory.status();
   auto marker = MappedFile::open(get_marker_path(directory, settings), kMarkerBytes);
+  // S14 needs no marker, provided that the next process cannot find an older one.
+  if (marker.status().code() == StatusCode::kNoSpace &&
+      discard_volatile_state(directory, settings).ok()) {
+    log(LogLevel::kWarning, "running without a marker: {}", marker.status().message());
+    marker = std::unique_ptr<MappedFile>();
+  }
   if (!marker.ok()) return marker.status();
   return std::unique_ptr<FileDisk>(std::make_unique<DirectFileDisk>(
       loop, settings, *std::move(locked_directory), *std::move(marker)));

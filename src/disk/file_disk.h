@@ -1,6 +1,7 @@
 // The production Disk: a directory of files, written with O_DIRECT and RWF_DSYNC through io_uring.
 //
 // It keeps no unsynced data: a write is either not yet issued, or on its way to stable storage.
+// A write for which the file system has no space takes it from the ballast, or waits for some.
 // It confirms nothing in a file or directory that its path no longer leads to (identity_watcher.h).
 // Names that start with '.' are reserved for it, and list_files() omits them and subdirectories.
 #pragma once

@@ -31,6 +31,7 @@ class BootedNode {
   }
   void on_durable() { groups_.on_durable(); }
   void on_missing_bodies_change() { recovery_.request_count(); }
+  [[nodiscard]] bool is_committed(GroupId id, Version version) const;
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,
                        std::span<const Buffer> bodies);
   void on_client_request(const Endpoint& client, const proto::ClientRequest& request,

@@ -28,12 +28,16 @@ class NodeProcess final : public Node {
                                             [this](const MapChange& change) { on_new_map(change); },
                                             [this] { on_leader_change(); }})) {
     runtime_.set_handler(this);
+    const auto is_committed = [this](GroupId group, Version version) {
+      return booted_ && booted_->is_committed(group, version);
+    };
     RecoveredState recovered = store_.start({.on_durable = [this] { on_durable(); },
                                              .on_missing_bodies_change =
                                                  [this](GroupId /*group*/) {
                                                    if (booted_) booted_->on_missing_bodies_change();
                                                  },
-                                             .allows_reordering = true});
+                                             .allows_reordering = true,
+                                             .is_committed = is_committed});
     boot_ = std::make_unique<Boot>(runtime_, store_, *monitors_, marker_, identity_,
                                    std::move(recovered));
     repeat_boot_request();

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 #include "store/body_reader.h"
 #include "store/extent_format.h"
+#include "store/segment_selector.h"
 
 namespace picket {
 namespace {
@@ -39,6 +41,7 @@ Buffer join_parts(const std::vector<Buffer>& parts) {
 void CompactionPass::start(uint64_t segment_id, bool scans_index) {
   PICKET_COVER("store_compacted_segment");
   segment_id_ = segment_id;
+  remaining_bytes_ = get_move_bytes(*pool_.find_segment(segment_id));
   is_at_extent_ = is_extent_segment(segment_id);
   // A table that is being installed or removed holds bodies that the pass does not look for.
   table_change_count_ = groups_.get_table_change_count();
@@ -54,6 +57,12 @@ void CompactionPass::start(uint64_t segment_id, bool scans_index) {
     source_ = scans_index ? Source::kIndex : select_source();
     move_bodies(bodies);
   });
+}
+
+// The segment's live bytes fall only once the index has the copies.
+uint64_t CompactionPass::get_remaining_bytes() const {
+  const Segment* segment = pool_.find_segment(segment_id_);
+  return segment == nullptr ? 0 : std::min(remaining_bytes_, get_move_bytes(*segment));
 }
 
 // The cache forgets a replaced row before the index does, so it may list somewhat fewer bytes.
@@ -72,8 +81,17 @@ void CompactionPass::start_step() {
   if (segment == nullptr || segment->get_live_bytes() == 0) {
     return context_.runtime.defer([this] { finish_pass(); });
   }
+  if (is_complete_ && queued_bodies_.empty()) {
+    return writer_.wait_until_written([this] { finish_pass(); });
+  }
+  if (!listener_.has_space() && !PICKET_WEAKENED("store_compact_without_space")) {
+    // An unfinished pass frees nothing, and would take the last space from deletes.
+    PICKET_COVER("store_compaction_ran_out_of_space");
+    is_conclusive_ = false;
+    remaining_bytes_ = 0;
+    return writer_.wait_until_written([this] { finish_pass(); });
+  }
   if (!queued_bodies_.empty()) return move_queued_bodies();
-  if (is_complete_) return writer_.wait_until_written([this] { finish_pass(); });
   if (source_ == Source::kCache) return take_cached_bodies();
   if (source_ == Source::kIndex) return scan_index();
   read_window(*segment);
@@ -186,6 +204,9 @@ void CompactionPass::move_queued_bodies() {
   const TimePoint start_time = context_.runtime.get_time();
   running_move_count_ = 1;
   const auto copy_body = [this](const BodyReference& reference, Buffer bytes) {
+    // As get_move_bytes() counts it.
+    const uint64_t live_bytes = get_live_bytes(reference.object.key().size(), bytes.size());
+    remaining_bytes_ = subtract_saturating(remaining_bytes_, live_bytes + (live_bytes / 8));
     copies_.write_copy(reference, std::move(bytes), [this] { finish_move(); });
   };
   uint64_t byte_count = 0;

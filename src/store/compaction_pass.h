@@ -24,6 +24,8 @@ class CompactionPass {
   struct Listener {
     // Called before each step. Returns the bytes per second that the pass may read or copy.
     std::function<double()> get_rate;
+    // Called before each step. If it returns false, the pass ends early.
+    std::function<bool()> has_space;
     // `is_conclusive`: the pass could be expected to move every body. It may destroy the pass.
     std::function<void(bool is_conclusive)> on_finished;
   };
@@ -41,6 +43,8 @@ class CompactionPass {
   // With `scans_index`, it finds the bodies by a scan of the index, and not in the cache or the
   // segment's frames.
   void start(uint64_t segment_id, bool scans_index);
+  // An upper bound of what the pass has yet to write.
+  [[nodiscard]] uint64_t get_remaining_bytes() const;
 
  private:
   enum class Source : uint8_t { kCache, kFrames, kIndex };
@@ -66,6 +70,7 @@ class CompactionPass {
   Listener listener_;
   uint64_t segment_id_ = 0;
   uint64_t table_change_count_ = 0;
+  uint64_t remaining_bytes_ = 0;
   uint64_t offset_ = 0;
   uint64_t min_length_ = 0;
   std::vector<Buffer> window_parts_;  // The bytes from offset_ on that have been read.

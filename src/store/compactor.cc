@@ -153,9 +153,7 @@ double Compactor::get_rate() const {
 
 uint64_t Compactor::get_reserved_bytes() const {
   uint64_t bytes = 0;
-  for (const auto& [id, pass] : passes_) {
-    if (const Segment* segment = pool_.find_segment(id)) bytes += get_move_bytes(*segment);
-  }
+  for (const auto& [id, pass] : passes_) bytes += pass.get_remaining_bytes();
   return bytes;
 }
 
@@ -182,6 +180,7 @@ SegmentSelector::Limits Compactor::get_limits() const {
 void Compactor::start_pass(uint64_t id) {
   CompactionPass::Listener listener{
       [this, id] { return get_pass_rate(id); },
+      [this] { return get_reserved_bytes() <= pool_.get_writable_bytes(); },
       [this, id](bool is_conclusive) { finish_pass(id, is_conclusive); }};
   const Segment& segment = *pool_.find_segment(id);
   passes_.try_emplace(id, context_, pool_, copies_, writer_, groups_, cache_, std::move(listener))

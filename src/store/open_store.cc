@@ -56,8 +56,10 @@ class SegmentStore final : public Store {
     disk_format::Record record = make_record(disk_format::RECORD_ENTRY, group);
     *record.mutable_entry() = entry;
     record.set_commit_sequence(has_bytes && !body ? entry.object().sequence() : commit_sequence);
-    return parts_->sequencer.append_record(std::move(record),
-                                           has_bytes && body ? std::move(*body) : Buffer());
+    const StorePosition position = parts_->sequencer.append_record(
+        std::move(record), has_bytes && body ? std::move(*body) : Buffer());
+    parts_->pool.reserve_space(parts_->sequencer.get_queued_bytes());
+    return position;
   }
 
   void apply(GroupId group, const proto::LogEntry& entry, const Buffer& body) override {

@@ -76,7 +76,8 @@ disk_format::Checkpoint make_first_checkpoint(const FoundSegments& segments,
   if (is_index_lost) {
     PICKET_COVER("store_lost_index");
     log(LogLevel::kError,
-        "the index is lost: the store starts empty, and keeps its {} segments until it needs space",
+        "the index is lost: the store starts empty, and keeps its {} segments until it is repaired "
+        "or needs space",
         segments.log.size() + segments.extents.size());
     tail.set_frame_number(std::max(state.durable_number(), state.min_index_number()) +
                           kLostIndexGap);
@@ -188,7 +189,10 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
                         : make_first_checkpoint(segments, state, is_index_lost);
   Result<ScannedLog> scanned = scan_log(context.disk, segments.log, checkpoint.tail(), state);
   if (!scanned.ok()) return scanned.status();
-  if (is_index_lost) scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
+  if (is_index_lost) {
+    scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
+    parts.state_file.get_state().clear_index_loss_time_ms();
+  }
 
   load_parts(parts, std::move(segments), scanned->tail, checkpoint, *image);
   const bool has_lost_frames = replay_log(parts, std::move(scanned->items), image->groups);

@@ -8,6 +8,7 @@
 namespace picket {
 namespace {
 
+constexpr const char* kReserveFileName = "store-reserve";
 // Divisors of settings.erase_time.
 constexpr int64_t kRecycleDivisor = 8;
 constexpr int64_t kExpiryDivisor = 2;
@@ -21,12 +22,20 @@ FoundSegments find_segments(const std::vector<FileInfo>& files) {
     if (const std::optional<SegmentName> name = parse_segment_name(file.name)) {
       SegmentMap& segments = is_extent_segment(name->id) ? found.extents : found.log;
       segments[name->id] = {*name, file.name, std::min(file.size, kLargestSegmentBytes)};
+    } else if (file.name == kReserveFileName && file.size <= kLargestSegmentBytes) {
+      found.reserve_file_bytes = file.size;
     }
   }
   return found;
 }
 
-void SegmentFiles::load(SegmentMap& segments, uint64_t first_id) {
+void SegmentFiles::load(FoundSegments& segments, const disk_format::Checkpoint& checkpoint) {
+  load_segments(segments.log, checkpoint.first_segment());
+  load_segments(segments.extents, checkpoint.first_extent_segment());
+  reserve_file_bytes_ = segments.reserve_file_bytes;
+}
+
+void SegmentFiles::load_segments(SegmentMap& segments, uint64_t first_id) {
   while (!segments.empty() && segments.begin()->first < first_id) {
     const Segment& orphan = segments.begin()->second;
     orphans_.push_back({orphan.file_name, orphan.size});
@@ -80,11 +89,15 @@ void SegmentFiles::recycle_file(const Segment& dead, uint64_t id, Done done) {
                         .file_name = format_segment_name(name),
                         .size = dead.size,
                         .creation_time_ms = dead.creation_time_ms};
-  context_.disk.rename_file(dead.file_name, segment.file_name,
-                            [this, segment, done = std::move(done)](const Status& status) {
-                              if (status.ok()) return done(segment);
-                              context_.stop_on_failure("rename a segment", status);
-                            });
+  auto on_renamed = [this, dead, segment, done = std::move(done)](const Status& status) {
+    if (status.ok()) return done(segment);
+    // The new name can need a block of the directory.
+    if (status.code() == StatusCode::kNoSpace) {
+      return remove_file(dead, [done] { done(std::nullopt); });
+    }
+    context_.stop_on_failure("rename a segment", status);
+  };
+  context_.disk.rename_file(dead.file_name, segment.file_name, std::move(on_renamed));
 }
 
 void SegmentFiles::remove_file(const Segment& segment, std::function<void()> done) {
@@ -98,6 +111,50 @@ bool SegmentFiles::remove_orphan(std::function<void()> done) {
   unlink_file(orphans_.front().name, orphans_.front().size, std::move(done));
   orphans_.pop_front();
   return true;
+}
+
+// The new file replaces the old one atomically.
+void SegmentFiles::grow_reserve_file(uint64_t size, std::function<void()> done) {
+  is_changing_reserve_file_ = true;
+  auto on_created = [this, size, done = std::move(done)](const Status& status) {
+    is_changing_reserve_file_ = false;
+    if (status.code() == StatusCode::kNoSpace) {
+      disk_space_.free_bytes = 0;
+    } else if (status.ok()) {
+      const uint64_t added_bytes = size - std::exchange(reserve_file_bytes_, size);
+      disk_space_.free_bytes = subtract_saturating(disk_space_.free_bytes, added_bytes);
+    } else {
+      return context_.stop_on_failure("create its reserve file", status);
+    }
+    done();
+  };
+  context_.disk.create_extent_file(kReserveFileName, size, std::move(on_created));
+}
+
+Segment SegmentFiles::take_reserve_file() {
+  is_changing_reserve_file_ = true;
+  file_bytes_ += reserve_file_bytes_;
+  return {.file_name = kReserveFileName,
+          .size = reserve_file_bytes_,
+          .creation_time_ms = get_wall_time_ms()};
+}
+
+// In both of these, the file's bytes count as writable until they do so in another form.
+void SegmentFiles::remove_reserve_file(std::function<void()> done) {
+  remove_file(take_reserve_file(), [this, done = std::move(done)] {
+    reserve_file_bytes_ = 0;
+    is_changing_reserve_file_ = false;
+    done();
+  });
+}
+
+void SegmentFiles::convert_reserve_file(uint64_t id, Done done) {
+  PICKET_COVER("store_used_reserve_file");
+  recycle_file(take_reserve_file(), id, [this, done = std::move(done)](auto segment) {
+    reserve_file_bytes_ = 0;
+    is_changing_reserve_file_ = false;
+    done(std::move(segment));
+  });
 }
 
 // A file that could not be removed is dead or a spare at the next start.
@@ -123,8 +180,8 @@ uint64_t SegmentFiles::get_unallocated_bytes(uint64_t reclaimed_bytes) const {
   uint64_t bytes =
       subtract_saturating(disk_space_.free_bytes + reclaimed_bytes, get_index_reserve());
   if (const uint64_t limit = context_.settings.capacity_bytes; limit != 0) {
-    bytes = std::min(bytes, subtract_saturating(limit + reclaimed_bytes,
-                                                file_bytes_ + orphaned_bytes_ + index_bytes));
+    const uint64_t used_bytes = file_bytes_ + orphaned_bytes_ + reserve_file_bytes_ + index_bytes;
+    bytes = std::min(bytes, subtract_saturating(limit + reclaimed_bytes, used_bytes));
   }
   return bytes < kSmallestSegmentBytes ? 0 : round_down_to_block(bytes);
 }
@@ -146,6 +203,12 @@ bool SegmentFiles::needs_erasure(const Segment& segment, int64_t wall_time_ms) c
   const int64_t max_age_ms = get_erase_time_ms() / kExpiryDivisor;
   return segment.may_hold_dead_bodies() && (segment.creation_time_ms <= wall_time_ms - max_age_ms ||
                                             segment.creation_time_ms >= wall_time_ms + max_age_ms);
+}
+
+bool SegmentFiles::have_orphans_expired(int64_t index_loss_time_ms) const {
+  const int64_t max_age_ms = get_erase_time_ms() / kRecycleDivisor;
+  return index_loss_time_ms <= get_wall_time_ms() - max_age_ms ||
+         index_loss_time_ms >= get_wall_time_ms() + max_age_ms;
 }
 
 double SegmentFiles::get_erasure_bytes_per_s() const {

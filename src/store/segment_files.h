@@ -20,6 +20,7 @@ inline constexpr uint64_t kLargestSegmentBytes = uint64_t{2} << 30;
 struct FoundSegments {
   SegmentMap log;
   SegmentMap extents;
+  uint64_t reserve_file_bytes = 0;
 };
 
 FoundSegments find_segments(const std::vector<FileInfo>& files);
@@ -32,16 +33,26 @@ class SegmentFiles {
 
   explicit SegmentFiles(StoreContext& context) : context_(context) {}
 
-  // Counts `segments`, and takes out those before `first_id`. These orphans belong to a lost index,
-  // and stay on the disk until their space is needed.
-  void load(SegmentMap& segments, uint64_t first_id);
+  // Counts `segments`, and takes out those before the checkpoint's first ones. These orphans belong
+  // to a lost index, and stay on the disk until remove_orphan().
+  void load(FoundSegments& segments, const disk_format::Checkpoint& checkpoint);
   void query_space(std::function<void()> done);
 
   void create_file(CreateMethod method, uint64_t id, uint64_t size, Done done);
   void recycle_file(const Segment& dead, uint64_t id, Done done);
   void remove_file(const Segment& segment, std::function<void()> done);
+  [[nodiscard]] bool has_orphans() const { return !orphans_.empty(); }
   // Returns false if there is none.
   bool remove_orphan(std::function<void()> done);
+
+  // The reserve file is allocated and never written. It holds space for the bodies in flight, in
+  // case another program fills the file system. One of these three runs at a time.
+  void grow_reserve_file(uint64_t size, std::function<void()> done);
+  void remove_reserve_file(std::function<void()> done);
+  // Renames it to a segment, so its space is never free for that program to take.
+  void convert_reserve_file(uint64_t id, Done done);
+  [[nodiscard]] uint64_t get_reserve_file_bytes() const { return reserve_file_bytes_; }
+  [[nodiscard]] bool is_changing_reserve_file() const { return is_changing_reserve_file_; }
 
   [[nodiscard]] bool has_queried_space() const { return has_queried_space_; }
   [[nodiscard]] uint64_t get_capacity_bytes() const;
@@ -50,7 +61,7 @@ class SegmentFiles {
   [[nodiscard]] uint64_t get_free_bytes() const { return disk_space_.free_bytes; }
   // The index needs free space in the file system to flush and to rewrite its files.
   [[nodiscard]] uint64_t get_index_reserve() const;
-  // Without the orphans.
+  // Without the orphans and the reserve file.
   [[nodiscard]] uint64_t get_file_bytes() const { return file_bytes_; }
   [[nodiscard]] uint64_t get_orphaned_bytes() const { return orphaned_bytes_; }
 
@@ -61,10 +72,14 @@ class SegmentFiles {
   [[nodiscard]] bool needs_erasure(const Segment& segment) const {
     return needs_erasure(segment, get_wall_time_ms());
   }
+  // Orphans stay for an eighth after the loss of their index, which is part of the slack.
+  [[nodiscard]] bool have_orphans_expired(int64_t index_loss_time_ms) const;
   [[nodiscard]] double get_erasure_bytes_per_s() const;
   [[nodiscard]] int64_t get_wall_time_ms() const;
 
  private:
+  void load_segments(SegmentMap& segments, uint64_t first_id);
+  Segment take_reserve_file();
   [[nodiscard]] int64_t get_erase_time_ms() const;
   void unlink_file(const std::string& name, uint64_t size, std::function<void()> done);
 
@@ -72,8 +87,10 @@ class SegmentFiles {
   std::deque<FileInfo> orphans_;
   uint64_t file_bytes_ = 0;
   uint64_t orphaned_bytes_ = 0;
+  uint64_t reserve_file_bytes_ = 0;
   // An assumption until the first query returns. A creation that fails corrects it too.
   DiskSpace disk_space_{uint64_t{1} << 30, uint64_t{1} << 30};
+  bool is_changing_reserve_file_ = false;
   bool is_querying_ = false;
   bool has_queried_space_ = false;
 };

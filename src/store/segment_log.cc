@@ -35,6 +35,27 @@ void SegmentLog::wait_until_durable(std::function<void()> done) {
   waiters_.emplace_back(last_position_, std::move(done));
 }
 
+std::vector<SegmentLog::QueuedRecord> SegmentLog::take_records(
+    const std::function<bool(const disk_format::Record&)>& matches) {
+  std::vector<QueuedRecord> taken;
+  std::deque<QueuedRecord>& records = queues_.at(kOrdered);
+  last_position_ -= records.size();
+  for (QueuedRecord& queued : std::exchange(records, {})) {
+    if (!matches(queued.record)) {
+      ++last_position_;
+      records.push_back(std::move(queued));
+      continue;
+    }
+    for (auto& [position, done] : waiters_) position -= position > last_position_ ? 1 : 0;
+    queued_bytes_ -= queued.bytes;
+    taken.push_back(std::move(queued));
+  }
+  for (; !waiters_.empty() && waiters_.front().first <= tail_.position(); waiters_.pop_front()) {
+    context_.runtime.defer(std::move(waiters_.front().second));
+  }
+  return taken;
+}
+
 void SegmentLog::set_compaction_needs(uint64_t reserved_bytes, bool is_first) {
   compaction_bytes_ = reserved_bytes;
   is_compaction_first_ = is_first;
@@ -92,12 +113,13 @@ bool SegmentLog::start_write() {
           (frame_bytes >= context_.settings.max_write_bytes || bytes > pool_.get_head_space())) {
         break;
       }
-      const bool has_space =
-          bytes + get_reserved_bytes(queue, queued, compaction_reserve) <= writable_bytes &&
-          (!is_first || pool_.ensure_head_space(bytes));
-      if (queue == kCompaction) is_compaction_blocked_ = !has_space;
-      if (!has_space) {
+      const bool is_within_limit =
+          bytes + get_reserved_bytes(queue, queued, compaction_reserve) <= writable_bytes;
+      const bool fits = is_within_limit && (!is_first || pool_.ensure_head_space(bytes));
+      if (queue == kCompaction) is_compaction_blocked_ = !fits;
+      if (!fits) {
         PICKET_COVER("store_record_waited_for_space");
+        if (is_first && queue == kOrdered && report_no_space(queued, is_within_limit)) continue;
         break;
       }
       frame_bytes += queued.bytes;
@@ -117,6 +139,14 @@ bool SegmentLog::start_write() {
   frame.set_position(position);
   write.summary = summarize_frame(frame);
   submit_write(writes_.emplace_back(std::move(write)), std::move(bodies));
+  return true;
+}
+
+// Returns whether `queued` has left the queue.
+bool SegmentLog::report_no_space(const QueuedRecord& queued, bool waits_for_spare) {
+  if (queued.body.empty() || (waits_for_spare && pool_.is_preparing_spare())) return false;
+  if (!listener_.on_no_space(queued.record.group())) return false;
+  pool_.cancel_spare_request();
   return true;
 }
 

@@ -25,6 +25,15 @@ class SegmentLog {
     std::function<void(LocatedFrame&)> on_frame_durable;
     std::function<void()> on_position_durable;
     std::function<bool()> is_paused;
+    // The first record of kOrdered, which is of `group`, has a body and no space for it. Returns
+    // whether the listener has called take_records().
+    std::function<bool(uint32_t group)> on_no_space;
+  };
+  struct QueuedRecord {
+    disk_format::Record record;
+    Buffer body;
+    uint64_t bytes = 0;
+    std::function<void()> done;
   };
   // In order of priority. Only the records of kOrdered have positions.
   enum Queue : uint8_t { kOrdered, kCompaction, kRestore, kQueueCount };
@@ -39,6 +48,10 @@ class SegmentLog {
                      std::function<void()> done);
   // Runs `done` once all records that have a position by now are durable.
   void wait_until_durable(std::function<void()> done);
+  // Removes and returns the matching records of kOrdered that are in no frame yet. No earlier
+  // wait_until_durable() waits for them any more.
+  std::vector<QueuedRecord> take_records(
+      const std::function<bool(const disk_format::Record&)>& matches);
   // Deletes leave `reserved_bytes` free. `is_first` puts kCompaction ahead of kOrdered.
   void set_compaction_needs(uint64_t reserved_bytes, bool is_first);
   void schedule_writes();
@@ -48,18 +61,16 @@ class SegmentLog {
   [[nodiscard]] const std::optional<disk_format::FrameSummary>& get_durable_summary() const {
     return durable_summary_;
   }
+  // Whether a body of kOrdered would probably fit, after the queued records.
+  [[nodiscard]] bool has_space(uint64_t body_bytes) const {
+    return queued_bytes_ + body_bytes + pool_.get_compaction_reserve() < pool_.get_writable_bytes();
+  }
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] uint64_t get_entry_bytes() const { return entry_bytes_; }
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
   [[nodiscard]] const DurationHistogram& get_sync_times() const { return sync_times_; }
 
  private:
-  struct QueuedRecord {
-    disk_format::Record record;
-    Buffer body;
-    uint64_t bytes = 0;
-    std::function<void()> done;
-  };
   struct Write {
     LocatedFrame located;
     std::optional<disk_format::FrameSummary> summary;
@@ -71,6 +82,7 @@ class SegmentLog {
   [[nodiscard]] uint64_t get_reserved_bytes(Queue queue, const QueuedRecord& queued,
                                             uint64_t compaction_reserve) const;
   bool start_write();
+  bool report_no_space(const QueuedRecord& queued, bool waits_for_spare);
   void submit_write(Write& write, std::vector<Buffer> bodies);
   void report_durable_writes();
 

@@ -13,12 +13,15 @@ namespace {
 // Extent segments grow until a store has about this many, or they have the largest size.
 constexpr uint64_t kTargetExtentSegmentCount = 2048;
 constexpr uint64_t kMaxExtentSizeFactor = 16;
+// The reserve file is this many times the longest queue so far, so it grows ahead of a burst.
+constexpr uint64_t kReserveFileFactor = 4;
 
 }  // namespace
 
 void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
                        const disk_format::Checkpoint& checkpoint,
                        const std::map<uint64_t, disk_format::FileRow>& file_rows) {
+  files_.load(segments, checkpoint);
   segments_ = std::move(segments.log);
   extents_ = std::move(segments.extents);
   head_id_ = tail.segment();
@@ -26,8 +29,6 @@ void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
   next_id_ = std::max(head_id_, segments_.empty() ? 1 : segments_.rbegin()->first + 1);
   next_extent_id_ = std::max({next_extent_id_, checkpoint.first_extent_segment(),
                               extents_.empty() ? 0 : extents_.rbegin()->first + 1});
-  files_.load(segments_, checkpoint.first_segment());
-  files_.load(extents_, checkpoint.first_extent_segment());
   segment_bytes_ = files_.get_file_bytes();
   for (SegmentMap* map : {&segments_, &extents_}) {
     for (auto& [id, segment] : *map) {
@@ -139,6 +140,34 @@ bool SegmentPool::ensure_head_space(uint64_t bytes) {
   head_id_ = spare->first;
   head_offset_ = 0;
   return true;
+}
+
+bool SegmentPool::is_preparing_spare() const {
+  return is_busy_ || !files_.has_queried_space() || files_.is_changing_reserve_file();
+}
+
+// The spares take a queue of a fraction of a segment.
+void SegmentPool::reserve_space(uint64_t queued_bytes) {
+  max_queued_bytes_ = std::max(max_queued_bytes_, queued_bytes);
+  if (files_.is_changing_reserve_file() || !files_.has_queried_space()) return;
+  const uint64_t needed_bytes = kReserveFileFactor * std::exchange(max_queued_bytes_, 0);
+  if (needed_bytes <= std::max(files_.get_reserve_file_bytes(), get_segment_size()) ||
+      PICKET_WEAKENED("store_no_reserve_file")) {
+    return;
+  }
+  const uint64_t size =
+      round_down_to_block(std::min({std::bit_ceil(needed_bytes), context_.settings.reserve_bytes,
+                                    files_.get_capacity_bytes() / 4, kLargestSegmentBytes / 2}));
+  // The factor keeps a capacity that changes slightly from replacing the file again and again.
+  if (size <= std::max(files_.get_reserve_file_bytes() * 9 / 8, get_segment_size()) ||
+      files_.get_unallocated_bytes(0) < size + (4 * get_segment_size())) {
+    return;
+  }
+  files_.grow_reserve_file(size, [this] {
+    reserve_space(0);
+    maintain_files();
+    listener_.on_space_change();
+  });
 }
 
 void SegmentPool::advance_head(uint64_t bytes) {
@@ -339,11 +368,17 @@ uint64_t SegmentPool::get_spare_limit() const {
 }
 
 uint64_t SegmentPool::get_writable_bytes() const {
-  return get_head_space() + get_spare_bytes() +
+  return get_head_space() + get_spare_bytes() + files_.get_reserve_file_bytes() +
          files_.get_unallocated_bytes(files_.get_orphaned_bytes());
 }
 
+bool SegmentPool::is_file_system_full() const {
+  return files_.get_free_bytes() < get_segment_size();
+}
+
 uint64_t SegmentPool::get_available_bytes() const {
+  // The allocated files are then all needed, for the bodies in flight and for deletes.
+  if (is_file_system_full() && files_.get_orphaned_bytes() == 0) return 0;
   const uint64_t reserve =
       std::min(context_.settings.reserve_bytes, files_.get_capacity_bytes() / 8);
   return subtract_saturating(get_writable_bytes(), reserve + (2 * get_compaction_reserve()));
@@ -385,7 +420,7 @@ void SegmentPool::maintain_files() {
 void SegmentPool::dispose_of_file(const Segment& file) {
   const uint64_t size = get_segment_size();
   // Another program could take the space of a file that is removed from a full file system.
-  const bool is_disk_full = files_.get_free_bytes() < size;
+  const bool is_disk_full = is_file_system_full();
   const bool has_useful_size =
       (file.size >= size / 2 && file.size <= size * 2) ||
       (file.size >= size / 8 && (is_disk_full || recent_write_bytes_ > 4 * size));
@@ -401,7 +436,7 @@ void SegmentPool::create_spare() {
   uint64_t size = std::max(get_segment_size(), required_bytes_);
   const uint64_t unallocated_bytes = files_.get_unallocated_bytes(0);
   is_busy_ = unallocated_bytes < size && files_.remove_orphan([this] { finish_operation({}); });
-  if (is_busy_) return;
+  if (is_busy_ || (unallocated_bytes < size && use_reserve_file())) return;
   size = std::min(size, unallocated_bytes);
   if (size == 0 || size < required_bytes_) {
     // The spares are all too small for the waiting frame, but their space may add up to enough.
@@ -415,6 +450,21 @@ void SegmentPool::create_spare() {
   const bool is_urgent = required_bytes_ != 0 || get_spare_bytes() == 0;
   files_.create_file(is_urgent ? &Disk::create_file : &Disk::create_spare_file, next_id_, size,
                      std::bind_front(&SegmentPool::finish_operation, this));
+}
+
+// Returns whether a file operation is running. The file is removed if this store is what fills the
+// disk, because segments of the usual size are easier to compact.
+bool SegmentPool::use_reserve_file() {
+  if (files_.is_changing_reserve_file()) return true;
+  if (files_.get_reserve_file_bytes() == 0) return false;
+  if (!is_file_system_full()) {
+    is_busy_ = true;
+    files_.remove_reserve_file([this] { finish_operation({}); });
+  } else if (required_bytes_ != 0) {
+    is_busy_ = true;
+    files_.convert_reserve_file(next_id_, std::bind_front(&SegmentPool::finish_operation, this));
+  }
+  return is_busy_;
 }
 
 void SegmentPool::remove_file(const Segment& file) {

@@ -53,6 +53,11 @@ class SegmentPool {
 
   // Makes get_head_space() at least `bytes`. Fails if no spare is large enough yet.
   bool ensure_head_space(uint64_t bytes);
+  // After that has failed: whether a file operation is running, which may provide the spare.
+  [[nodiscard]] bool is_preparing_spare() const;
+  void cancel_spare_request() { required_bytes_ = 0; }
+  // Grows the reserve file ahead of the `queued_bytes` of bodies that have no space yet.
+  void reserve_space(uint64_t queued_bytes);
   [[nodiscard]] uint64_t get_head_space() const;
   [[nodiscard]] const Segment& get_head() const { return segments_.at(head_id_); }
   [[nodiscard]] uint64_t get_head_offset() const { return head_offset_; }
@@ -123,10 +128,12 @@ class SegmentPool {
   [[nodiscard]] uint64_t get_spare_target() const;
   [[nodiscard]] uint64_t get_spare_limit() const;
   [[nodiscard]] bool has_surplus_spare() const;
+  [[nodiscard]] bool is_file_system_full() const;
   // Starts the next file operation. One runs at a time, so spares appear in the order of their ids.
   void maintain_files();
   void dispose_of_file(const Segment& file);
   void create_spare();
+  bool use_reserve_file();
   void remove_file(const Segment& file);
   void finish_operation(std::optional<Segment> spare);
 
@@ -147,7 +154,8 @@ class SegmentPool {
   uint64_t first_open_id_ = 0;  // 0 during recovery.
   uint64_t next_id_ = 1;
   uint64_t next_extent_id_ = kFirstExtentSegmentId;
-  uint64_t required_bytes_ = 0;  // A frame of this size waits for a spare.
+  uint64_t required_bytes_ = 0;    // A frame of this size waits for a spare.
+  uint64_t max_queued_bytes_ = 0;  // While the reserve file cannot grow.
 
   uint64_t segment_bytes_ = 0;  // The files in segments_ and extents_.
   uint64_t live_bytes_ = 0;

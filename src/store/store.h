@@ -12,6 +12,10 @@
 // each group. All other calls keep their order, and get_durable_position() counts the durable
 // calls, so it still shows whether a disk has lost any.
 //
+// Space: with that option, an append() whose body has no space delays only the later calls of its
+// own group, and every other call overtakes it. It waits until there is space, or the entry is
+// committed (it is then stored without its body), or a later call replaces it (it is then omitted).
+//
 // Failure: after a failed write or sync the store calls Runtime::stop() and confirms nothing more.
 #pragma once
 
@@ -145,6 +149,8 @@ class Store {
     // get_missing_body_count() or is_missing_body_count_exact() of the group may have changed.
     std::function<void(GroupId)> on_missing_bodies_change;
     bool allows_reordering = false;
+    // Whether the group's entry with this version is committed. It must not call the store.
+    std::function<bool(GroupId, Version)> is_committed;
   };
 
   virtual ~Store() = default;
@@ -221,7 +227,7 @@ class Store {
   // get_durable_position() has then advanced. Until `done`, the caller does not append, apply,
   // stage or remove in this group, and reads may see either state. After set_needs_snapshot(), the
   // records that the snapshot lacks are retained with their bodies, for a quarter of the erase
-  // time.
+  // time. No entry of the group may be waiting for space.
   virtual void install_snapshot(GroupId group, const proto::LogBase& base,
                                 std::vector<proto::RequestRecord> requests,
                                 std::function<void()> done) = 0;
@@ -244,7 +250,7 @@ class Store {
   // Space and health.
 
   // Bytes that new bodies may take. The store keeps a reserve beyond this for deletes, peering,
-  // in-flight entries and compaction, and append() uses it; if that runs out too, appends wait.
+  // in-flight entries and compaction, and append() uses it; if that runs out too, bodies wait.
   [[nodiscard]] virtual uint64_t get_available_bytes() const = 0;
   // Sets the rate that compaction may use while space is not short.
   virtual void set_compaction_rate(uint64_t bytes_per_s) = 0;

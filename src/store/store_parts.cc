@@ -24,7 +24,8 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
                  sequencer.on_position_durable();
                  if (listener.on_durable) listener.on_durable();
                },
-           .is_paused = [this] { return writer.is_overloaded(); }}),
+           .is_paused = [this] { return writer.is_overloaded(); },
+           .on_no_space = [this](uint32_t group) { return sequencer.stall_group(group); }}),
       allocator(context, files, pool, [this] { resume_writes(); }),
       extents(context, allocator),
       sequencer(context, log, allocator, extents),
@@ -60,7 +61,7 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
 void StoreParts::start(Store::Listener store_listener) {
   listener = std::move(store_listener);
   context.is_started = true;
-  sequencer.start(listener.allows_reordering);
+  sequencer.start(listener);
   had_lost_segments_ = !pool.get_lost_ids().empty();
   writer.continue_drops();
   on_tick();
@@ -78,6 +79,7 @@ StateFile& StoreParts::update_state_file() {
 
 void StoreParts::on_tick() {
   if (context.has_failed) return;
+  erase_orphans();
   update_state_file().probe_disk();
   pool.on_tick();
   allocator.on_tick();
@@ -85,6 +87,31 @@ void StoreParts::on_tick() {
   copies.on_tick();
   compactor.on_tick();
   context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });
+}
+
+bool StoreParts::is_repaired() const {
+  return !groups.get_checkpoint().damaged() &&
+         std::ranges::none_of(groups.describe_groups(), [this](const RecoveredGroup& group) {
+           const TableId table = groups.find_table(group.group);
+           return group.rolled_back || writer.get_totals(table).missing_count != 0 ||
+                  !writer.is_missing_count_exact(table);
+         });
+}
+
+// S17: until every group is whole again, an orphan may hold the last copy of a body.
+void StoreParts::erase_orphans() {
+  disk_format::State& state = state_file.get_state();
+  if (!files.has_orphans()) return state.clear_index_loss_time_ms();
+  if (state.index_loss_time_ms() == 0) state.set_index_loss_time_ms(files.get_wall_time_ms());
+  if (is_erasing_orphan_ || context.has_failed ||
+      !files.have_orphans_expired(state.index_loss_time_ms()) || !is_repaired()) {
+    return;
+  }
+  PICKET_COVER("store_erased_orphan");
+  is_erasing_orphan_ = files.remove_orphan([this] {
+    is_erasing_orphan_ = false;
+    erase_orphans();
+  });
 }
 
 bool StoreParts::replay_frame(LocatedFrame& located) {
@@ -101,6 +128,7 @@ bool StoreParts::replay_frame(LocatedFrame& located) {
 }
 
 void StoreParts::resume_writes() {
+  sequencer.resume_groups();
   log.schedule_writes();
   extents.start_writes();
 }

@@ -46,12 +46,15 @@ struct StoreParts {
  private:
   void on_tick();
   void resume_writes();
+  [[nodiscard]] bool is_repaired() const;
+  void erase_orphans();
   void on_frame_durable(LocatedFrame& located);
   void on_batch_written();
   void on_index_corruption(const Status& status);
   void report_missing_bodies(GroupId group) const;
 
   bool had_lost_segments_ = false;
+  bool is_erasing_orphan_ = false;
 };
 
 // Frame numbers and positions jump by this much when the index is lost, beyond all earlier ones.

@@ -11,7 +11,8 @@ namespace picket {
 
 struct StoreSettings {
   uint64_t capacity_bytes = 0;  // 0: the file system's.
-  uint64_t reserve_bytes = uint64_t{64} << 20;
+  // The default of write_queue_bytes, and the bodies that arrive before the peers learn of it.
+  uint64_t reserve_bytes = uint64_t{160} << 20;
   // Segment sizes are rounded up to 4 KiB. A larger record gets a segment of its own size.
   // The defaults leave room for the metadata of 2 and of 16 bodies of 4 MiB.
   uint64_t min_segment_bytes = uint64_t{8256} << 10;

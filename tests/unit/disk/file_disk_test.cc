@@ -222,6 +222,14 @@ TEST_P(FileDiskTest, ListsOnlyItsFilesAndReportsSpace) {
   EXPECT_GE(space->capacity_bytes, space->free_bytes);
 }
 
+TEST_P(FileDiskTest, OpensBesideADanglingLinkAndATemporaryFileThatCannotBeRemoved) {
+  std::filesystem::create_symlink("absent", data_path_ + "/link");
+  std::filesystem::create_directories(data_path_ + "/.temporary-1/content");
+  reopen_disk();
+  EXPECT_TRUE(create_file("a", kBlock).ok());
+  EXPECT_EQ(disk_->list_files()->size(), 1);
+}
+
 TEST_P(FileDiskTest, RefusesASecondOwner) {
   EXPECT_THAT(FileDisk::open(*loop_, data_path_, settings_).status().message(),
               HasSubstr("in use by another process"));

@@ -75,6 +75,44 @@ TEST_P(DeletedDataTest, BodiesAreErasedInTimeFromRecycledFilesDespitePowerLosses
   for (const proto::LogEntry& entry : live) expect_body(entry);
 }
 
+TEST_P(DeletedDataTest, SegmentsOfALostIndexAreErasedOnceEveryGroupIsWhole) {
+  const proto::LogEntry orphaned = put_objects(50).front();
+  write_checkpoint();
+  stop_process();
+  index_state = {};
+  ASSERT_TRUE(restart().damaged);
+  const auto expect_to_stay = [&](const char* cause) {
+    world.run_for(settings.erase_time);
+    EXPECT_TRUE(is_on_disk(orphaned)) << cause;
+  };
+  expect_to_stay("the lost groups are unknown");
+  store->set_rolled_back(kOtherGroup, true);
+  store->write_boot_record({.cluster_id = 1});
+  expect_to_stay("a group is rolled back");
+  const proto::LogEntry entry = make_entry(proto::ENTRY_PUT, make_key("a"), {Epoch{2}, 1}, 100);
+  wait_for_position(store->append(kOtherGroup, entry, std::nullopt, 1));
+  store->apply(kOtherGroup, entry, {});
+  store->set_rolled_back(kOtherGroup, false);
+  expect_to_stay("a body is missing");
+  store->restore_body(kOtherGroup, entry.object(), make_body(entry.object()), [] {});
+  world.run_for(2s);
+  EXPECT_FALSE(is_on_disk(orphaned));
+}
+
+TEST_P(DeletedDataTest, SegmentsOfALostIndexStayForAnEighthOfTheTimeDespiteRestarts) {
+  const proto::LogEntry orphaned = put_objects(50).back();
+  write_checkpoint();
+  stop_process();
+  index_state = {};
+  ASSERT_TRUE(restart().damaged);
+  store->write_boot_record({.cluster_id = 1});
+  world.run_for(settings.erase_time / 10);
+  EXPECT_TRUE(is_on_disk(orphaned));
+  restart();
+  world.run_for(settings.erase_time / 10);
+  EXPECT_FALSE(is_on_disk(orphaned));
+}
+
 TEST_P(DeletedDataTest, SegmentsWithoutDeadBodiesAreNotRewritten) {
   put_objects(400);
   write_checkpoint();

@@ -1,0 +1,29 @@
+// The read of a start-up, which continues past unreadable sectors.
+//
+// Every caller verifies checksums, so a block of zeros is harmless where the file holds no data,
+// and is ordinary damage elsewhere. Many such blocks mean that the device has failed, perhaps only
+// for now, and its data must then not be declared damaged.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+
+#include "picket/result.h"
+
+namespace picket {
+
+inline constexpr size_t kMaxUnreadableBlockCount = 64;
+
+// As pread(): returns the byte count, or -1 with errno set.
+using ReadFunction = std::function<ssize_t(std::span<char> bytes, uint64_t offset)>;
+
+// Fills `bytes` from `offset` of the file at `path`, and returns their count, which is lower only
+// at the end of the file. A block that fails with EIO, also when read by itself, becomes zeros.
+Result<size_t> read_with_zero_fill(const ReadFunction& read_at, const std::string& path,
+                                   uint64_t offset, std::span<char> bytes);
+
+}  // namespace picket

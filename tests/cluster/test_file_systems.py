@@ -1,0 +1,188 @@
+"""Real file systems fill up under running servers, or fail some reads."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import PICKET, wait_until
+
+MEBIBYTE = 1 << 20
+PHOTO_BYTES = 1_200_000
+
+
+@pytest.fixture
+def mount_file_system(tmp_path_factory):
+    """List it before `start_cluster`, so that the servers stop first."""
+    directories = []
+
+    def mount(kind, size_mebibytes):
+        parent = tmp_path_factory.mktemp(kind)
+        image, directory = parent / "image", parent / "mounted"
+        directory.mkdir()
+        with image.open("wb") as file:
+            file.truncate(size_mebibytes * MEBIBYTE)
+        options = ["-m", "0"] if kind == "ext4" else []
+        subprocess.run([f"/usr/sbin/mkfs.{kind}", "-q", *options, image], check=True)
+        result = subprocess.run(["mount", "-o", "loop", image, directory], capture_output=True)
+        image.unlink()
+        if result.returncode != 0:
+            pytest.skip(f"needs root, loop devices and the kernel's {kind}: {result.stderr}")
+        directories.append(directory)
+        return directory
+
+    yield mount
+    for directory in directories:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+def move_node(cluster, node, directory):
+    cluster.inject_fault("kill", f"node:{node}", graceful=True)
+    data_dir = Path(cluster.get_process("node", node)["data_dir"])
+    shutil.copytree(data_dir, directory, dirs_exist_ok=True)
+    shutil.rmtree(data_dir)
+    data_dir.symlink_to(directory)
+    cluster.inject_fault("restart", f"node:{node}")
+    cluster.wait_until_clean()
+    return directory
+
+
+def fill_file_system(directory):
+    for block_size in ("1M", "4k"):
+        subprocess.run(["dd", "if=/dev/zero", f"of={directory}/{block_size}", f"bs={block_size}",
+                        "conv=fsync"], capture_output=True)
+
+
+def allocate_all_space(directory):
+    """Takes milliseconds, so the servers get no warning."""
+    with open(directory / "filler", "ab") as file:
+        for step_bytes in (64 * MEBIBYTE, MEBIBYTE, 4096):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step_bytes)
+
+
+def put_photos(cluster, prefix, count):
+    """Returns the paths of the puts that were acknowledged."""
+    body = os.urandom(PHOTO_BYTES)
+    paths = [f"{prefix}{index}" for index in range(count)]
+    with ThreadPoolExecutor(4) as executor:
+        results = executor.map(lambda path: cluster.put(path, body, expected_code=None), paths)
+        return [path for path, result in zip(paths, results) if result.returncode == 0]
+
+
+def delete_all_objects(cluster, buckets):
+    paths = [f"{bucket}/{key}" for bucket in buckets
+             for key in cluster.run("list", bucket).stdout.decode().split()]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda path: cluster.run("delete", path), paths))
+    cluster.wait_for_status(
+        lambda status: all(node["up"] and node["disk"]["object_count"] == 0
+                           for node in status["nodes"]), "every node is up and holds no object")
+    for bucket in buckets:
+        assert cluster.run("list", bucket).stdout == b""
+
+
+def rejoin_node(cluster, wrapper_command, arguments):
+    """Restarts node 0 with another command line. Returns its log once every group is clean."""
+    cluster.inject_fault("kill", "node:0")
+    cluster.wait_until_down(0)
+    command = [PICKET, "node", "--config", cluster.get_process("node", 0)["config"], *arguments]
+    with subprocess.Popen(wrapper_command + command, stderr=subprocess.PIPE, text=True) as node:
+        try:
+            cluster.wait_for_status(
+                lambda status: status["nodes"][0]["up"] or node.poll() is not None, "node 0 is up")
+            assert node.poll() is None, node.stderr.read()
+            cluster.wait_until_clean()
+        finally:
+            node.kill()
+        return node.stderr.read()
+
+
+def test_full_btrfs_stops_no_server(mount_file_system, start_cluster, tmp_path):
+    btrfs_directory = mount_file_system("btrfs", 1024)
+    (tmp_path / "cluster-0").mkdir()
+    (tmp_path / "cluster-0/data").symlink_to(btrfs_directory)
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, settings={
+        "store_reserve_bytes": 24 * MEBIBYTE, "store_min_segment_bytes": 2 * MEBIBYTE,
+        "store_max_segment_bytes": 2 * MEBIBYTE})
+    cluster.run("bucket", "create", "photos")
+    body = os.urandom(MEBIBYTE // 2)
+    for index in range(10):
+        cluster.put(f"photos/{index}", body)
+
+    fill_file_system(btrfs_directory)
+    wait_until(lambda: "are full" in cluster.put("photos/new", body, expected_code=None).stderr,
+               "puts are refused")
+    for index in range(10):
+        assert cluster.get(f"photos/{index}") == body
+        cluster.run("delete", f"photos/{index}")
+    assert [node["up"] for node in cluster.get_status()["nodes"]] == [True] * 3
+
+    (btrfs_directory / "1M").unlink()
+    wait_until(lambda: cluster.put("photos/new", body, expected_code=None).returncode == 0,
+               "puts succeed again")
+
+
+def test_deletes_work_after_every_disk_fills_during_uploads(mount_file_system, start_cluster):
+    cluster = start_cluster(nodes=3, gateways=0)
+    directories = [move_node(cluster, node, mount_file_system("xfs", 900)) for node in range(3)]
+    cluster.run("bucket", "create", "photos")
+    assert len(put_photos(cluster, "photos/", 32)) == 32
+    with subprocess.Popen([PICKET, "bench", "--config", cluster.config, "--phase", "preload",
+                           "--objects", "500", "--size", str(4 * MEBIBYTE), "--concurrency", "32"]):
+        wait_until(lambda: sum(file.stat().st_size for file in directories[0].glob("*-*-*-*"))
+                   > 130 * MEBIBYTE, "the uploads have begun")
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(allocate_all_space, directories))
+    delete_all_objects(cluster, ["photos", "bench"])
+
+
+def test_full_learner_applies_deletes(mount_file_system, start_cluster):
+    cluster = start_cluster(nodes=3, racks=3, gateways=0)
+    cluster.run("bucket", "create", "photos")
+    assert len(put_photos(cluster, "photos/", 350)) == 350
+    (cluster.directory / "data/node-3").symlink_to(mount_file_system("ext4", 200))
+    cluster.start(nodes=4, gateways=0)
+    cluster.wait_for_status(
+        lambda status: status["nodes"][3]["disk"]["live_bytes"] > 50 * MEBIBYTE
+        and status["nodes"][3]["disk"]["free_bytes"] < 2 * MEBIBYTE, "node 3 is full")
+    assert put_photos(cluster, "photos/new-", 400)
+    delete_all_objects(cluster, ["photos"])
+
+
+def test_node_restarts_on_a_full_xfs_after_a_reflink_copy(mount_file_system, start_cluster):
+    cluster = start_cluster(nodes=3, gateways=0, groups=8)
+    directory = move_node(cluster, 0, mount_file_system("xfs", 400))
+    cluster.run("bucket", "create", "photos")
+    assert len(put_photos(cluster, "photos/", 30)) == 30
+    files = [*directory.glob("*-*-*-*"), directory / "store-state", directory / ".ballast"]
+    (directory / "copy").mkdir()
+    subprocess.run(["cp", "-a", "--reflink=always", *files, directory / "copy"], check=True)
+    allocate_all_space(directory)
+    for _ in range(3):
+        cluster.inject_fault("restart", "node:0")
+        cluster.wait_until_clean()
+    delete_all_objects(cluster, ["photos"])
+
+
+def test_node_starts_without_space_for_its_marker(mount_file_system, start_cluster):
+    cluster = start_cluster(nodes=3, gateways=0)
+    directory = mount_file_system("ext4", 8)
+    allocate_all_space(directory)
+    log = rejoin_node(cluster, [], ["--set", f"disk_marker_file={directory}/marker"])
+    assert "running without a marker" in log
+
+
+def test_node_starts_with_unreadable_sectors_in_a_spare_segment(start_cluster):
+    cluster = start_cluster(nodes=3, gateways=0)
+    cluster.run("bucket", "create", "photos")
+    cluster.put("photos/a", b"photo")
+    spare = max(Path(cluster.get_process("node", 0)["data_dir"]).glob("segment-*"))
+    log = rejoin_node(cluster, ["strace", "-D", "-o", os.devnull, "-P", spare,
+                                "-e", "inject=pread64:error=EIO:when=5..7"], [])
+    assert log.count("are unreadable") == 2 and "rolled back" not in log
