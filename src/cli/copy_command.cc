@@ -18,6 +18,7 @@ namespace {
 struct CopyArguments {
   std::string data_directory;
   uint32_t group = 0;
+  uint32_t retained_number = 0;
   std::string output_directory;
 };
 
@@ -48,7 +49,7 @@ std::string_view save_object(StoredCopy& copy, const proto::ObjectRecord& record
 void read_copy(Session& session, const CopyArguments& arguments) {
   const ClusterMap map = fetch_map(session);
   const GroupId group{arguments.group};
-  StoredCopy copy(arguments.data_directory, group);
+  StoredCopy copy(arguments.data_directory, group, arguments.retained_number);
   if (copy.get_cluster_id() != map.cluster_id || arguments.group >= map.groups.size()) {
     throw_error(StatusCode::kInvalidArgument, "{} is of cluster {:x}, which is not cluster {:x}",
                 arguments.data_directory, copy.get_cluster_id(), map.cluster_id);
@@ -93,6 +94,8 @@ void add_copy_command(Command& program, Session& session) {
   session.add_command(program, "read-copy", "List or save the objects of a kept copy")
       .add("DATA_DIR", arguments->data_directory, "The data directory of a stopped node")
       .add("GROUP", arguments->group, "The group's id")
+      .add("--retained", arguments->retained_number,
+           "Read the objects that a rebuild removed from the replica: 1 for the newest rebuild")
       .add("--output", arguments->output_directory,
            "Save each object in this directory, in a file that is named by its version")
       .set_action(session.bind_action(read_copy, arguments));

@@ -26,7 +26,7 @@ void check_data_directory(const std::string& path) {
 
 }  // namespace
 
-StoredCopy::StoredCopy(const std::string& data_directory, GroupId group)
+StoredCopy::StoredCopy(const std::string& data_directory, GroupId group, uint32_t retained_number)
     : group_(group), loop_(get_or_throw(EventLoop::create({}))) {
   check_data_directory(data_directory);
   disk_ = get_or_throw(FileDisk::open(*loop_, data_directory, disk_settings_));
@@ -35,12 +35,29 @@ StoredCopy::StoredCopy(const std::string& data_directory, GroupId group)
   const RecoveredState state =
       store_->start({.on_durable = [] {}, .on_missing_bodies_change = [](GroupId) {}});
   cluster_id_ = state.boot.cluster_id;
+  if (retained_number != 0) {
+    select_retained_copy(state, retained_number);
+    return;
+  }
   const auto found = std::ranges::find(state.groups, group, &RecoveredGroup::group);
   if (found == state.groups.end()) {
     throw_error(StatusCode::kNotFound, "{} holds no copy of group {}", data_directory,
                 to_number(group));
   }
   replay_log(*found);
+}
+
+void StoredCopy::select_retained_copy(const RecoveredState& state, uint32_t retained_number) {
+  std::vector<GroupId> aliases;
+  for (const RetainedCopy& copy : state.retained_copies) {
+    if (copy.group == group_) aliases.push_back(copy.alias);
+  }
+  if (retained_number > aliases.size()) {
+    throw_error(StatusCode::kNotFound,
+                "--retained is {}, but the disk retains {} copies of group {}", retained_number,
+                aliases.size(), to_number(group_));
+  }
+  group_ = aliases[aliases.size() - retained_number];
 }
 
 void StoredCopy::replay_log(const RecoveredGroup& recovered) {

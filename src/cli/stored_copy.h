@@ -18,8 +18,9 @@ namespace picket {
 // Every call blocks, and throws StatusError for a failure.
 class StoredCopy {
  public:
-  // Recovers the store as a starting node does.
-  StoredCopy(const std::string& data_directory, GroupId group);
+  // Recovers the store as a starting node does. A `retained_number` above 0 selects what that
+  // rebuild of the replica removed (S21) instead, counted from the newest.
+  StoredCopy(const std::string& data_directory, GroupId group, uint32_t retained_number);
 
   [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
   // Visits the records in the index, and then those that are only in the log.
@@ -28,6 +29,7 @@ class StoredCopy {
   std::optional<Buffer> read_body(const proto::ObjectRecord& record);
 
  private:
+  void select_retained_copy(const RecoveredState& state, uint32_t retained_number);
   void replay_log(const RecoveredGroup& recovered);
   template <class T>
   T call_store(const std::function<void(Store::Done<T>)>& start_call);

@@ -33,7 +33,7 @@ void GroupTable::load(const disk_format::Checkpoint& checkpoint,
   checkpoint_ = checkpoint;
   checkpoint_.set_format_version(kStoreFormatVersion);
   for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
-    table_groups_[retained.table()] = GroupId{retained.group()};
+    register_retained_table(retained);
   }
   for (auto& [id, image] : groups) {
     Group& group = groups_[id];
@@ -105,6 +105,11 @@ GroupTable::Group& GroupTable::get_group(GroupId id) {
 void GroupTable::register_table(const Group& group) {
   table_groups_[group.row.table()] = group.id;
   group_tables_[group.id] = group.row.table();
+}
+
+void GroupTable::register_retained_table(const disk_format::RetainedTable& retained) {
+  table_groups_[retained.table()] = GroupId{retained.group()};
+  group_tables_[get_alias(retained)] = retained.table();
 }
 
 void GroupTable::mark_dirty(Group& group) {
@@ -324,7 +329,8 @@ void GroupTable::update_body(GroupId id, ObjectOperation::Type type,
                            .done = std::move(table_done)});
   };
   for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
-    if (GroupId{retained.group()} == id) update_table(retained.table(), {});
+    if (GroupId{retained.group()} == id || get_alias(retained) == id)
+      update_table(retained.table(), {});
   }
   const auto found = groups_.find(id);
   if (found == groups_.end()) {
@@ -393,7 +399,7 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
     retained.set_table(retained_table);
     retained.set_group(to_number(id));
     retained.set_creation_time_ms(wall_time_ms);
-    table_groups_[retained_table] = id;
+    register_retained_table(retained);
   }
   --install_count_;
   group.installing_table = 0;
@@ -417,6 +423,7 @@ void GroupTable::drop_retained_tables(
       continue;
     }
     table_groups_.erase(retained->table());
+    group_tables_.erase(get_alias(*retained));
     writer_.drop_table(retained->table());
     ++table_change_count_;
     retained = tables.erase(retained);

@@ -26,6 +26,11 @@ struct BodyReference {
   BodyLocation location;
 };
 
+// The id under which a retained table is read. No map has a group with that id.
+inline GroupId get_alias(const disk_format::RetainedTable& retained) {
+  return GroupId{static_cast<uint32_t>(retained.table()) | (uint32_t{1} << 31)};
+}
+
 struct InstallTables {
   TableId old_table = 0;
   TableId retained_table = 0;  // 0 unless the old table is wrong (S21).
@@ -104,6 +109,7 @@ class GroupTable {
 
   Group& get_group(GroupId id);
   void register_table(const Group& group);
+  void register_retained_table(const disk_format::RetainedTable& retained);
   void mark_dirty(Group& group);
   bool replay_record(disk_format::Record& record, BodyLocation location);
   bool replay_entry(Group& group, disk_format::Record& record, BodyLocation location);

@@ -146,6 +146,9 @@ RecoveredState describe_state(const StoreParts& parts, std::map<GroupId, GroupIm
       checkpoint.damaged(),
       parts.groups.describe_groups()};
   for (const uint32_t peer : boot.peers()) state.peers.push_back(NodeId{peer});
+  for (const disk_format::RetainedTable& retained : checkpoint.retained_tables()) {
+    state.retained_copies.push_back({GroupId{retained.group()}, get_alias(retained)});
+  }
   for (RecoveredGroup& group : state.groups) {
     group.requests = std::move(images[group.group].requests);
     for (RecoveredEntry& entry : group.log) {

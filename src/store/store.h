@@ -67,6 +67,12 @@ struct RecoveredGroup {
   bool needs_snapshot = false;  // set_needs_snapshot() is in force. It implies `rolled_back`.
 };
 
+// S21: the records of a wrong index that its rebuild removed.
+struct RetainedCopy {
+  GroupId group{};
+  GroupId alias{};  // Reads and scans of this group id return them.
+};
+
 struct RecoveredState {
   BootRecord boot;
   StorePosition position = 0;  // The durable position that recovery reached.
@@ -74,7 +80,8 @@ struct RecoveredState {
   // back too. It stays set, across restarts, until the next write_boot_record() is durable.
   bool damaged = false;
   std::vector<RecoveredGroup> groups;
-  std::vector<NodeId> peers;  // As stored with `boot`.
+  std::vector<NodeId> peers;                  // As stored with `boot`.
+  std::vector<RetainedCopy> retained_copies;  // Oldest first.
 };
 
 enum class Caching : uint8_t { kOn, kOff };

@@ -233,3 +233,32 @@ def test_second_process_with_the_id_of_a_running_node_is_refused(start_cluster, 
     assert b"node 0 is already running" in clone.stderr
     current = cluster.wait_until_healthy()["nodes"][0]
     assert (current["host"], current["boot_id"]) == (node["host"], node["boot_id"])
+
+
+def test_objects_that_a_rebuild_removes_can_be_saved(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, groups=1, gateways=0)
+    put_objects(cluster, 1)
+    cluster.wait_until_clean()
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    cluster.put("photos/removed", b"removed")
+    cluster.scrub()
+    cluster.inject_fault("kill", "node:1", graceful=True)
+    cluster.inject_fault("wipe_disk", "node:2")
+    cluster.inject_fault("restart", "node:0")
+    repeat_until_accepted(cluster, "accept-loss", 0, "--confirm-data-loss")
+    cluster.inject_fault("restart", "node:2")
+    wait_until(lambda: cluster.put("photos/later", b"later", *SHORT_TIMEOUT,
+                                   expected_code=None).returncode == 0, "a put succeeds")
+    for index in range(10):
+        cluster.put(f"photos/later-{index}", b"later")
+    cluster.inject_fault("restart", "node:1")
+    cluster.run(*wait_for_command(cluster, "discard-copies"), "--confirm-data-loss")
+    cluster.wait_until_clean()
+    cluster.run("stat", "photos/removed", expected_code=EXIT_NOT_FOUND)
+
+    cluster.inject_fault("kill", "node:1", graceful=True)
+    arguments = ("read-copy", get_data_directory(cluster, 1), 0, "--retained")
+    cluster.run(*arguments, 2, expected_code=EXIT_NOT_FOUND)
+    (item,) = cluster.run_json(*arguments, 1, "--output", tmp_path / "saved")["objects"]
+    assert item["key"] == "removed"
+    assert (tmp_path / "saved" / item["version"]).read_bytes() == b"removed"

@@ -187,6 +187,9 @@ TEST_P(RetainedTableTest, BodiesSurviveCompactionAndRestartsUntilTheyExpire) {
   EXPECT_EQ(get_metric("store_objects"), GetParam() ? 1 : 2);
   for (const proto::LogEntry& entry : entries | std::views::drop(1)) {
     EXPECT_TRUE(is_body_on_disk(entry));
+    const ReadResult result =
+        read_object(recovered.retained_copies.at(0).alias, entry.object().key());
+    EXPECT_EQ(result.body.value().view(), make_body(entry.object()).view());
   }
 
   world.run_for(settings.erase_time - 180s);
