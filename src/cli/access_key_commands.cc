@@ -81,9 +81,9 @@ void add_rights(const AccessKeyArguments& arguments, proto::AccessKey& key) {
     if (!has_prefix(scope)) add_grant(key, proto::RIGHT_CONFIGURE, scope);
   }
   if (key.grants().empty()) {
-    throw_error(
-        StatusCode::kInvalidArgument,
-        "a key needs one of --read, --write, --get, --list, --put, --delete and --configure");
+    throw_error(StatusCode::kInvalidArgument,
+                "a key needs one of --read, --write, --get, --list, --put, --delete, --configure "
+                "and --publish");
   }
   if (is_scoped) return;
   // Gateways of every version understand this form.
@@ -194,9 +194,12 @@ void add_right_options(Command& command, AccessKeyArguments& arguments) {
       .add("--list", scopes[proto::RIGHT_LIST], "It may list them")
       .add("--put", scopes[proto::RIGHT_PUT], "It may upload and replace them")
       .add("--delete", scopes[proto::RIGHT_DELETE], "It may delete them")
-      .add("--configure", scopes[proto::RIGHT_CONFIGURE],
-           "It may set this bucket's CORS rules, policy and lifecycle; '*' also lets it create and "
-           "delete buckets")
+      .add(
+          "--configure", scopes[proto::RIGHT_CONFIGURE],
+          "It may set this bucket's CORS and lifecycle rules, and delete its policy; '*' also lets "
+          "it create and delete buckets")
+      .add("--publish", scopes[proto::RIGHT_PUBLISH],
+           "With --configure and --get, it may set a policy that makes this scope public")
       .add("--read", arguments.read_scopes, "--get and --list")
       .add("--write", arguments.write_scopes, "--put, --delete and, without a prefix, --configure")
       .add("--expires", arguments.expiry, "A time (2031-05-17T00:00:00Z) or a duration (90d, 12h)")

@@ -11,7 +11,9 @@
 #include "cli/output.h"
 #include "cli/output_file.h"
 #include "config/config_file.h"
+#include "gateway/bucket_document.h"
 #include "io/descriptor.h"
+#include "monitor_client/command_kind.h"
 
 namespace picket {
 namespace {
@@ -199,13 +201,44 @@ void delete_bucket(Session& session, const ObjectArguments& arguments) {
   if (session.is_json()) print_json({{"name", arguments.bucket}});
 }
 
+using PublicKeys = std::map<std::string, std::vector<std::string>>;
+
+// Returns what each bucket's policy makes public, or nothing while the monitors do not know that.
+std::optional<PublicKeys> fetch_public_keys(Session& session) {
+  if (session.get_threaded_client().copy_map().feature_version < kDocumentFeatureVersion) {
+    return std::nullopt;
+  }
+  proto::AdminRequest request;
+  request.mutable_list_public_keys();
+  const proto::AdminResult result = session.run_command(request);
+  const ClusterMap map = session.get_threaded_client().copy_map();
+  if (!result.has_documents() && map.bucket_ids.contains(gateway::kConfigurationBucket)) {
+    return std::nullopt;
+  }
+  PublicKeys keys;
+  for (const proto::BucketDocument& policy : result.documents().documents()) {
+    const auto bucket = map.buckets.find(BucketId{policy.bucket_id()});
+    if (bucket == map.buckets.end()) continue;
+    keys[bucket->second.name].assign(policy.public_keys().begin(), policy.public_keys().end());
+  }
+  return keys;
+}
+
 void list_buckets(Session& session, const ObjectArguments& arguments) {
+  const std::vector<BucketInfo> infos = get_or_throw(session.get_client().list_buckets());
+  std::optional<PublicKeys> public_keys = fetch_public_keys(session);
+  if (!public_keys) {
+    fmt::print(stderr, "what is public is not shown until the upgrade from 0.2.0 has finished\n");
+  }
   Json buckets = Json::array();
-  for (const BucketInfo& bucket : get_or_throw(session.get_client().list_buckets())) {
+  for (const BucketInfo& bucket : infos) {
     if (arguments.bucket_filter && bucket.name != *arguments.bucket_filter) continue;
-    buckets.push_back(
-        {{"name", bucket.name}, {"creation_time", format_time(bucket.creation_time)}});
-    if (!session.is_json()) fmt::print("{}\n", bucket.name);
+    const auto keys = public_keys ? (*public_keys)[bucket.name] : std::vector<std::string>();
+    buckets.push_back({{"name", bucket.name},
+                       {"creation_time", format_time(bucket.creation_time)},
+                       {"public", public_keys ? Json(keys) : Json()}});
+    if (session.is_json()) continue;
+    fmt::print("{}{}{:?}\n", bucket.name, keys.empty() ? "" : "  public: ", fmt::join(keys, " "));
   }
   if (arguments.bucket_filter && buckets.empty()) {
     throw_error(StatusCode::kNoBucket, "bucket {:?} does not exist", *arguments.bucket_filter);
@@ -240,7 +273,7 @@ void add_object_commands(Command& program, Session& session) {
   session.add_command(bucket, "delete", "Delete an empty bucket")
       .add("BUCKET", arguments->bucket, "Its name")
       .set_action(bind(delete_bucket));
-  session.add_command(bucket, "list", "List the buckets")
+  session.add_command(bucket, "list", "List the buckets, and what is public in them")
       .add("BUCKET", arguments->bucket_filter, "Only this bucket")
       .set_action(bind(list_buckets));
   session.add_command(bucket, "usage", "Show a bucket's object count and bytes, without a listing")

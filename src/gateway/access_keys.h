@@ -1,8 +1,4 @@
-// One thread's copy of the monitors' access keys.
-//
-// It is refreshed every kRefreshInterval, which bounds how long a revoked key works, and sooner for
-// an unknown id, so that a new key works at once. While the monitors are unreachable, the last copy
-// stays in use.
+// An S3 access key: its rights, and the signatures that it makes.
 #pragma once
 
 #include <functional>
@@ -11,10 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "client/client_core.h"
 #include "gateway/digest.h"
 #include "gateway/rights.h"
-#include "gateway/task.h"
 #include "gateway/text.h"
 
 namespace picket::gateway {
@@ -51,39 +45,6 @@ class AccessKey {
   std::vector<Grant> grants_;
   uint64_t expiry_time_s_;
   std::map<std::string, std::shared_ptr<Hmac>, std::less<>> signing_keys_;
-};
-
-class AccessKeyCache {
- public:
-  static constexpr Duration kRefreshInterval = std::chrono::seconds(2);
-
-  AccessKeyCache(Runtime& runtime, ClientCore& client);
-
-  // Throws S3Error for an unknown id. `id` must stay valid.
-  Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
-
-  [[nodiscard]] bool is_loaded() const { return version_.has_value(); }
-  [[nodiscard]] bool are_monitors_reachable() const { return last_status_.ok(); }
-  [[nodiscard]] Duration get_age() const { return runtime_.get_time() - refresh_time_; }
-
- private:
-  void schedule_refresh();
-  void start_refresh();
-  void load_keys();
-  void finish_refresh(const Status& status);
-
-  Runtime& runtime_;
-  ClientCore& client_;
-  std::map<std::string, std::shared_ptr<AccessKey>, std::less<>> keys_;
-  std::optional<uint64_t> version_;
-  Status last_status_;
-  TimePoint start_time_;    // Of the latest attempt.
-  TimePoint refresh_time_;  // The start of the latest attempt that succeeded.
-  bool is_refreshing_ = false;
-  TimerId timer_{};
-  // At most one for each connection.
-  std::vector<StatusCallback> current_waiters_;
-  std::vector<StatusCallback> next_waiters_;
 };
 
 }  // namespace picket::gateway

@@ -34,10 +34,12 @@ void require_rights(const Exchange& exchange, Rights rights, std::string_view bu
 Task<> authorize_read(Exchange& exchange) {
   const Request& request = exchange.request;
   if (has_rights(exchange, kGetRight, request.bucket, request.key)) co_return;
-  const std::optional<BucketId> id = find_bucket_id(exchange.client, request.bucket);
+  BucketConfiguration& configuration = exchange.services.configuration;
+  const std::string_view bucket = request.bucket;
+  const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);
   if (!id) refuse_read(exchange, request.bucket, request.key);
-  const auto policy = co_await exchange.services.configuration.policies.get_document(*id);
-  if (!policy->allows_read(request.bucket, request.key)) {
+  const DocumentPointer document = co_await configuration.get_document(*id, proto::DOCUMENT_POLICY);
+  if (!document->policy.allows_read(request.bucket, request.key)) {
     refuse_read(exchange, request.bucket, request.key);
   }
   // Otherwise anyone could have a public object served as a script or a page.
@@ -51,9 +53,12 @@ Task<> authorize_read(Exchange& exchange) {
 void check_lookup(const Exchange& exchange, const Status& status, std::string_view bucket,
                   std::string_view key) {
   // The lookup may have followed the name to a new bucket, to which the policy does not apply.
-  if (exchange.public_bucket_id &&
-      exchange.public_bucket_id != find_bucket_id(exchange.client, bucket)) {
-    refuse_read(exchange, bucket, key);
+  if (exchange.public_bucket_id) {
+    const std::optional<BucketId> id = find_bucket_id(exchange.client, bucket);
+    if (!id) refuse_read(exchange, bucket, key);
+    if (id != exchange.public_bucket_id) {
+      throw_s3_error(kServiceUnavailable, "bucket {:?} was replaced during the request", bucket);
+    }
   }
   if (status.code() == StatusCode::kNotFound && !has_rights(exchange, kListRight, bucket, key)) {
     refuse_read(exchange, bucket, key);

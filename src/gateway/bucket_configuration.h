@@ -1,28 +1,46 @@
 // One thread's access to the documents that configure buckets.
+//
+// The monitors store them, and ConfigurationCache has a copy. A write returns only when every fresh
+// copy includes it. What a gateway does not know, it answers with 503 and never with a denial,
+// which a CDN would cache. The tasks throw S3Error.
 #pragma once
 
-#include "gateway/bucket_policy.h"
-#include "gateway/cors.h"
-#include "gateway/document_store.h"
-#include "gateway/lifecycle_rules.h"
+#include "gateway/configuration_cache.h"
+#include "gateway/document_objects.h"
 
 namespace picket::gateway {
 
-struct BucketConfiguration {
-  BucketConfiguration(Runtime& runtime, ClientCore& client)
-      : cors(runtime, client, "cors", ReadFailurePolicy::kUseLastDocument, parse_cors_rules),
-        policies(runtime, client, "policy", ReadFailurePolicy::kFail, parse_bucket_policy),
-        lifecycles(runtime, client, "lifecycle", ReadFailurePolicy::kFail, parse_lifecycle_rules) {}
+class BucketConfiguration {
+ public:
+  BucketConfiguration(Runtime& runtime, ClientCore& client, ConfigurationCache& cache)
+      : runtime_(runtime), client_(client), cache_(cache), objects_(runtime, client) {}
 
-  void discard_documents(BucketId deleted_bucket) {
-    cors.discard_text(deleted_bucket);
-    policies.discard_text(deleted_bucket);
-    lifecycles.discard_text(deleted_bucket);
-  }
+  // Empty only if a fresh map lacks the bucket. `name` must stay valid.
+  Task<std::optional<BucketId>> find_bucket(std::string_view name);
+  // Without a fresh copy, it returns the last CORS rules, the last policy unless the copy is known
+  // to be outdated, and no lifecycle rules.
+  Task<DocumentPointer> get_document(BucketId bucket, proto::DocumentKind kind);
+  // Returns the buckets that have lifecycle rules. It may include deleted ones.
+  Task<std::vector<BucketId>> list_lifecycle_buckets();
 
-  TypedDocumentStore<CorsRules> cors;
-  TypedDocumentStore<BucketPolicy> policies;
-  TypedDocumentStore<LifecycleRules> lifecycles;
+  struct Write {
+    DocumentKey key;
+    std::string text;  // Empty deletes the document.
+    std::string access_key_id;
+    WriteOptions options;  // With is_cancelled.
+  };
+  // The client's map must have been confirmed since the request arrived.
+  Task<> write_document(const Write& write);
+
+ private:
+  // Returns false if the monitors have taken over meanwhile, perhaps without this write.
+  Task<bool> write_object(const Write& write, const Document& document);
+  Task<> send_change(const Write& write, const Document& document);
+
+  Runtime& runtime_;
+  ClientCore& client_;
+  ConfigurationCache& cache_;
+  DocumentObjects objects_;
 };
 
 }  // namespace picket::gateway

@@ -14,7 +14,7 @@ constexpr size_t kMaxConfigurationBytes = size_t{8} << 10;
 // Clients probe a bucket before they use it, so the map answers while the monitors are unreachable.
 Task<Status> probe_bucket(Exchange& exchange) {
   const std::string& bucket = exchange.request.bucket;
-  if (!exchange.services.access_keys.are_monitors_reachable() &&
+  if (!exchange.services.cache.are_monitors_reachable() &&
       exchange.client.get_map().bucket_ids.contains(bucket)) {
     co_return Status();
   }
@@ -97,12 +97,10 @@ Task<> head_bucket(Exchange& exchange) {
 Task<> delete_bucket(Exchange& exchange) {
   require_rights(exchange, kConfigureRight, kEveryBucket, "");
   exchange.require_connected_client();
-  const std::optional<BucketId> id = find_bucket_id(exchange.client, exchange.request.bucket);
   Completion<Status> deletion;
   exchange.client.delete_bucket(exchange.request.bucket, deletion.get_callback());
   const Status status = co_await deletion;
   check_status(status, kNoSuchBucket);
-  if (id) exchange.services.configuration.discard_documents(*id);
   exchange.status = 204;
 }
 

@@ -1,7 +1,6 @@
 // Preflight requests, and the CORS headers of other responses.
 #include <algorithm>
 
-#include "base/log.h"
 #include "gateway/bucket_configuration.h"
 #include "gateway/operations.h"
 
@@ -27,13 +26,12 @@ void add_rule_headers(Exchange& exchange, const CorsRule& rule) {
 
 // Returns whether a rule allows the request.
 Task<bool> apply_rules(Exchange& exchange, std::string_view method, std::string_view headers) {
-  const std::optional<BucketId> id = find_bucket_id(exchange.client, exchange.request.bucket);
-  std::shared_ptr<const CorsRules> rules;
-  try {
-    if (id) rules = co_await exchange.services.configuration.cors.get_document(*id);
-  } catch (const S3Error& error) {
-    log(LogLevel::kDebug, "answering without CORS headers: {}", error.what());
-  }
+  BucketConfiguration& configuration = exchange.services.configuration;
+  const std::string_view bucket = exchange.request.bucket;
+  const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);
+  DocumentPointer document;
+  if (id) document = co_await configuration.get_document(*id, proto::DOCUMENT_CORS);
+  const CorsRules* rules = document ? &document->cors_rules : nullptr;
   // A shared cache must not give a page the response to a request without Origin.
   const bool has_origin = exchange.request.headers.contains("origin");
   if (has_origin || (rules && !rules->empty())) {

@@ -10,6 +10,7 @@
 
 #include "client/client_core.h"
 #include "gateway/access_log.h"
+#include "gateway/bucket_configuration.h"
 #include "gateway/chunk_decoder.h"
 #include "gateway/connection.h"
 #include "gateway/gateway_settings.h"
@@ -18,8 +19,6 @@
 #include "gateway/signature.h"
 
 namespace picket::gateway {
-
-struct BucketConfiguration;
 
 // Smaller bodies are bounded by gateway_max_connections.
 inline constexpr uint64_t kUnreservedBytes = uint64_t{64} << 10;
@@ -41,7 +40,7 @@ struct Services {
   SharedState& shared;
   Runtime& runtime;
   ClientCore& client;
-  AccessKeyCache& access_keys;
+  ConfigurationCache& cache;
   BucketConfiguration& configuration;
 };
 

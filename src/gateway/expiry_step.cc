@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kMillisecond = std::chrono::milliseconds(1);
 constexpr size_t kDeleteConcurrency = 16;
+// From the check of the rules to the last attempt of a delete.
+constexpr Duration kMaxDeleteDelay = std::chrono::seconds(2);
 // Further uploads wait until earlier ones have ended.
 constexpr size_t kMaxTrackedUploadCount = 100'000;
 
@@ -47,9 +49,11 @@ class ExpiryStep {
 
   // Throws unless the name still stands for the bucket, and its rules are still the step's.
   Task<> check_scope() {
-    const auto rules = co_await context_.configuration.lifecycles.get_document(scope_.bucket_id);
-    const bool has_same_rules = find_expiry_ages(*rules, scope_.prefix) == scope_.ages ||
-                                PICKET_WEAKENED("expiry_ignores_rule_changes");
+    const DocumentPointer document =
+        co_await context_.configuration.get_document(scope_.bucket_id, proto::DOCUMENT_LIFECYCLE);
+    const bool has_same_rules =
+        find_expiry_ages(document->lifecycle_rules, scope_.prefix) == scope_.ages ||
+        PICKET_WEAKENED("expiry_ignores_rule_changes");
     if (!has_same_rules || find_bucket_id(context_.client, scope_.bucket) != scope_.bucket_id) {
       throw_s3_error(kConditionConflict, "bucket {:?} or its rules have changed", scope_.bucket);
     }
@@ -121,7 +125,7 @@ class ExpiryStep {
   }
 
   Task<> delete_object(const ObjectInfo& object) {
-    const TimePoint deadline = context_.runtime.get_time() + kDocumentLifetime;
+    const TimePoint deadline = context_.runtime.get_time() + kMaxDeleteDelay;
     co_await check_scope();
     WriteOptions options;
     if (!PICKET_WEAKENED("unconditional_expiry")) options.if_version = object.version;

@@ -21,7 +21,7 @@ struct ExpiryContext {
   ClientCore& client;
   const GatewaySettings& settings;
   AccessLog& access_log;
-  BucketConfiguration configuration{runtime, client};
+  BucketConfiguration& configuration;
   ExpiryCounters counters;
 
   void count_failure(std::string_view message);

@@ -63,7 +63,7 @@ Task<> authenticate_form(Exchange& exchange, const FieldList& fields) {
   } else {
     claim.access_key_id = fields.get_value("awsaccesskeyid");
   }
-  const auto key = co_await exchange.services.access_keys.find_key(claim.access_key_id);
+  const auto key = co_await exchange.services.cache.find_key(claim.access_key_id);
   check_signature(claim.signature,
                   claim.is_v4 ? encode_hex(key->get_signing_key(claim.scope)->sign_message(policy))
                               : key->sign_v2(policy));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "gateway/document_import.h"
 #include "gateway/lifecycle_runner.h"
 #include "gateway/worker.h"
 #include "gateway/xml.h"
@@ -51,7 +52,10 @@ class ThreadedGateway final : public Gateway {
       : loop_(loop),
         shared_{options.settings, options.client_settings},
         client_(ClientCore::create(loop, options.client_settings, options.monitor_addresses)),
-        lifecycle_runner_(loop, *client_, shared_.settings, shared_.access_log),
+        cache_(loop, *client_),
+        configuration_(loop, *client_, cache_),
+        migration_(gateway::migrate_documents(loop, *client_, cache_)),
+        lifecycle_runner_(loop, *client_, shared_.settings, shared_.access_log, configuration_),
         timer_(loop.get_reactor()) {
     const uint64_t thread_count = options.settings.thread_count != 0 ? options.settings.thread_count
                                                                      : get_default_thread_count();
@@ -155,6 +159,9 @@ class ThreadedGateway final : public Gateway {
   EventLoop& loop_;
   gateway::SharedState shared_;
   std::unique_ptr<ClientCore> client_;
+  gateway::ConfigurationCache cache_;
+  gateway::BucketConfiguration configuration_;
+  gateway::Task<> migration_;
   gateway::LifecycleRunner lifecycle_runner_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::optional<Listener> listener_;

@@ -26,6 +26,10 @@ struct LifecycleRule {
   ExpiryAges ages;
 };
 
+inline bool expires_whole_bucket(const LifecycleRule& rule) {
+  return rule.is_enabled && rule.prefix.empty() && rule.ages.object_days;
+}
+
 using LifecycleRules = std::vector<LifecycleRule>;
 
 // Throws S3Error, also for every filter and action that is not implemented.

@@ -1,6 +1,5 @@
 #include "gateway/lifecycle_runner.h"
 
-#include "config/config_file.h"
 #include "gateway/digest.h"
 #include "gateway/s3_error.h"
 #include "gateway/text.h"
@@ -15,8 +14,9 @@ constexpr std::string_view kRecordPrefix = "expiry/";
 }  // namespace
 
 LifecycleRunner::LifecycleRunner(Runtime& runtime, ClientCore& client,
-                                 const GatewaySettings& settings, AccessLog& access_log)
-    : context_{runtime, client, settings, access_log}, task_(run_rounds()) {}
+                                 const GatewaySettings& settings, AccessLog& access_log,
+                                 BucketConfiguration& configuration)
+    : context_{runtime, client, settings, access_log, configuration}, task_(run_rounds()) {}
 
 void LifecycleRunner::collect_metrics(MetricSink& sink) const {
   const ExpiryCounters& counters = context_.counters;
@@ -32,7 +32,7 @@ Task<> LifecycleRunner::run_rounds() {
   while (true) {
     co_await sleep_for(context_.runtime, context_.settings.lifecycle_interval);
     try {
-      if (find_bucket_id(context_.client, kConfigurationBucket)) co_await run_round();
+      co_await run_round();
     } catch (const std::exception& error) {
       context_.count_failure(error.what());
     }
@@ -41,9 +41,10 @@ Task<> LifecycleRunner::run_rounds() {
 
 Task<> LifecycleRunner::run_round() {
   // In this order, the record of a rule that is added meanwhile does not look unused.
-  const std::string record_prefix(kRecordPrefix);
-  const std::vector<std::string> record_keys = co_await list_keys(record_prefix);
+  const std::vector<std::string> record_keys =
+      co_await list_configuration_keys(context_.client, kRecordPrefix);
   const std::map<std::string, ExpiryScope> scopes = co_await list_scopes();
+  if (!scopes.empty()) co_await create_configuration_bucket(context_.client);
   std::erase_if(observations_, [&](const auto& entry) { return !scopes.contains(entry.first); });
   for (const auto& entry : scopes) {
     try {
@@ -61,35 +62,20 @@ Task<> LifecycleRunner::run_round() {
   }
 }
 
-Task<std::vector<std::string>> LifecycleRunner::list_keys(const std::string& prefix) {
-  std::vector<std::string> keys;
-  ListOptions options{.prefix = prefix};
-  do {
-    Completion<Result<ListPage>> listing;
-    context_.client.list(std::string(kConfigurationBucket), options, listing.get_callback());
-    Result<ListPage> result = co_await listing;
-    const ListPage page = take_value(std::move(result));
-    for (const ObjectInfo& object : page.objects) keys.push_back(object.key);
-    options.start_after = page.next_start_after.value_or("");
-  } while (!options.start_after.empty());
-  co_return keys;
-}
-
 Task<std::map<std::string, ExpiryScope>> LifecycleRunner::list_scopes() {
-  auto& store = context_.configuration.lifecycles;
-  const std::string document_prefix = store.get_key_prefix();
-  const std::vector<std::string> keys = co_await list_keys(document_prefix);
+  const std::vector<BucketId> ids = co_await context_.configuration.list_lifecycle_buckets();
   std::map<std::string, ExpiryScope> scopes;
-  for (const std::string& key : keys) {
-    const BucketId id{parse_unsigned<uint64_t>(key.substr(document_prefix.size())).value_or(0)};
-    const auto rules = co_await store.get_document(id);
+  for (const BucketId id : ids) {
+    const DocumentPointer document =
+        co_await context_.configuration.get_document(id, proto::DOCUMENT_LIFECYCLE);
+    const LifecycleRules& rules = document->lifecycle_rules;
     const auto& buckets = context_.client.get_map().buckets;
     const auto bucket = buckets.find(id);
-    for (const LifecycleRule& rule : *rules) {
+    for (const LifecycleRule& rule : rules) {
       if (!rule.is_enabled || bucket == buckets.end()) continue;
       const std::string hash = encode_hex(compute_digest(Algorithm::kSha256, rule.prefix));
       scopes[fmt::format("{}{}/{}", kRecordPrefix, to_number(id), hash)] = {
-          id, bucket->second.name, rule.prefix, find_expiry_ages(*rules, rule.prefix)};
+          id, bucket->second.name, rule.prefix, find_expiry_ages(rules, rule.prefix)};
     }
   }
   co_return scopes;

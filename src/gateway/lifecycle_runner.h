@@ -20,7 +20,7 @@ class LifecycleRunner {
  public:
   // The runtime must run no callback after the runner is destroyed.
   LifecycleRunner(Runtime& runtime, ClientCore& client, const GatewaySettings& settings,
-                  AccessLog& access_log);
+                  AccessLog& access_log, BucketConfiguration& configuration);
 
   void collect_metrics(MetricSink& sink) const;
 
@@ -33,7 +33,6 @@ class LifecycleRunner {
 
   Task<> run_rounds();
   Task<> run_round();
-  Task<std::vector<std::string>> list_keys(const std::string& prefix);
   // Returns the scopes by the keys of their records.
   Task<std::map<std::string, ExpiryScope>> list_scopes();
   Task<> advance_scope(const std::string& record_key, const ExpiryScope& scope);

@@ -8,17 +8,20 @@
 namespace picket::gateway {
 namespace {
 
+constexpr Rights kReadRights = kGetRight | kListRight;
+constexpr Rights kWriteRights = kPutRight | kDeleteRight | kConfigureRight;
+
 struct RightKind {
   proto::Right right;
   std::string_view name;
-  bool is_reading;
 };
 
-constexpr std::array<RightKind, 5> kRightKinds{{{proto::RIGHT_GET, "get", true},
-                                                {proto::RIGHT_LIST, "list", true},
-                                                {proto::RIGHT_PUT, "put", false},
-                                                {proto::RIGHT_DELETE, "delete", false},
-                                                {proto::RIGHT_CONFIGURE, "configure", false}}};
+constexpr auto kRightKinds = std::to_array<RightKind>({{proto::RIGHT_GET, "get"},
+                                                       {proto::RIGHT_LIST, "list"},
+                                                       {proto::RIGHT_PUT, "put"},
+                                                       {proto::RIGHT_DELETE, "delete"},
+                                                       {proto::RIGHT_CONFIGURE, "configure"},
+                                                       {proto::RIGHT_PUBLISH, "publish"}});
 
 }  // namespace
 
@@ -37,8 +40,10 @@ std::string format_rights(Rights rights) {
 std::vector<proto::Grant> list_grants(const proto::AccessKey& key) {
   std::vector<proto::Grant> grants(key.grants().begin(), key.grants().end());
   for (const proto::BucketPermission& permission : key.permissions()) {
+    const Rights rights =
+        (permission.read() ? kReadRights : 0) | (permission.write() ? kWriteRights : 0);
     for (const RightKind& kind : kRightKinds) {
-      if (!(kind.is_reading ? permission.read() : permission.write())) continue;
+      if ((rights & make_rights(kind.right)) == 0) continue;
       proto::Grant& grant = grants.emplace_back();
       grant.set_right(kind.right);
       grant.set_bucket(permission.bucket());

@@ -16,6 +16,7 @@ inline constexpr Rights kListRight = 1U << proto::RIGHT_LIST;
 inline constexpr Rights kPutRight = 1U << proto::RIGHT_PUT;
 inline constexpr Rights kDeleteRight = 1U << proto::RIGHT_DELETE;
 inline constexpr Rights kConfigureRight = 1U << proto::RIGHT_CONFIGURE;
+inline constexpr Rights kPublishRight = 1U << proto::RIGHT_PUBLISH;
 inline constexpr Rights kAnyRight = ~Rights{0};
 
 // Empty for a right that this version does not know.

@@ -97,8 +97,7 @@ Task<> authenticate_request(Exchange& exchange) {
   if (claim.is_presigned && !claim.is_v4) {
     if (const Route* route = match_route(request)) check_v2_url(request, route->parameters);
   }
-  std::shared_ptr<AccessKey> key =
-      co_await exchange.services.access_keys.find_key(claim.access_key_id);
+  std::shared_ptr<AccessKey> key = co_await exchange.services.cache.find_key(claim.access_key_id);
   verify_signature(request, claim, *key);
   exchange.access_key = std::move(key);
   exchange.access_key->check_expiry(exchange.get_wall_time());

@@ -14,10 +14,10 @@ Worker::Worker(SharedState& shared, std::unique_ptr<EventLoop> loop,
     : callbacks_(std::move(callbacks)),
       loop_(std::move(loop)),
       client_(ClientCore::create(*loop_, shared.client_settings, std::move(monitor_addresses))),
-      access_keys_(*loop_, *client_),
-      configuration_(*loop_, *client_),
+      cache_(*loop_, *client_),
+      configuration_(*loop_, *client_, cache_),
       node_probe_(*loop_, *client_),
-      services_{shared, *loop_, *client_, access_keys_, configuration_} {
+      services_{shared, *loop_, *client_, cache_, configuration_} {
   client_->warm_up({});
   run_periodic_work();
   thread_ = std::thread([this] {
@@ -54,8 +54,8 @@ void Worker::start_session(Descriptor socket, const SocketAddress& peer, bool re
 void Worker::run_periodic_work() {
   const TimePoint now = loop_->get_time();
   for (auto& [number, session] : sessions_) session.check_timeout(now);
-  has_access_keys_ = access_keys_.is_loaded();
-  access_key_age_ = access_keys_.get_age();
+  has_access_keys_ = cache_.is_loaded();
+  access_key_age_ = cache_.get_age();
   node_silence_ = node_probe_.get_silence();
   if (callbacks_.on_overrides && overrides_ != client_->get_map().settings) {
     callbacks_.on_overrides(overrides_ = client_->get_map().settings);

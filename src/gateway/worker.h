@@ -49,7 +49,7 @@ class Worker {
   Callbacks callbacks_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<ClientCore> client_;
-  AccessKeyCache access_keys_;
+  ConfigurationCache cache_;
   BucketConfiguration configuration_;
   NodeProbe node_probe_;
   Services services_;

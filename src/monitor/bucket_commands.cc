@@ -14,6 +14,17 @@ proto::AdminResult make_bucket_result(BucketId id, Epoch mark_epoch) {
   return result;
 }
 
+void erase_documents(Draft& draft, BucketId id) {
+  for (const proto::DocumentKind kind :
+       {proto::DOCUMENT_CORS, proto::DOCUMENT_POLICY, proto::DOCUMENT_LIFECYCLE}) {
+    if (!draft.get_tables().documents.contains({id, kind})) continue;
+    proto::BucketDocument erasure;
+    erasure.set_bucket_id(to_number(id));
+    erasure.set_kind(kind);
+    draft.put_document(erasure);
+  }
+}
+
 }  // namespace
 
 CommandResult BucketCommands::create_bucket(const std::string& name) {
@@ -79,6 +90,7 @@ CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
   map.buckets.erase(id);
   map.bucket_ids.erase(name);
   mark_times_.erase(id);
+  erase_documents(view_.get_draft(), id);
   view_.get_draft().add_event(fmt::format("deleted bucket {:?}", name));
   return proto::AdminResult();
 }

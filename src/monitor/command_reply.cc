@@ -16,7 +16,10 @@ bool needs_administrator(const proto::AdminRequest& request) {
 
 Status check_permission(const Endpoint& sender, const proto::AdminRequest& request) {
   if (!needs_administrator(request) || (sender.role == Role::kClient && sender.is_admin)) return {};
-  if (sender.is_gateway && request.has_list_access_keys()) return {};
+  if (sender.is_gateway && (request.has_list_access_keys() || request.has_change_document() ||
+                            request.has_advance_document_import())) {
+    return {};
+  }
   return {StatusCode::kPermissionDenied, "this command needs an administrator's credential"};
 }
 

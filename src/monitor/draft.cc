@@ -77,6 +77,17 @@ void Draft::put_access_key(const proto::AccessKey& key) {
   edit_globals().access_key_version = to_number(next_epoch_);
 }
 
+void Draft::put_document(const proto::BucketDocument& document) {
+  tables_.put_document(document);
+  *change_.add_documents() = document;
+  edit_globals().access_key_version = to_number(next_epoch_);
+}
+
+void Draft::set_document_import(proto::DocumentImport state) {
+  change_.set_document_import(tables_.document_import = state);
+  edit_globals().access_key_version = to_number(next_epoch_);
+}
+
 void Draft::add_event(const std::string& text) {
   log(LogLevel::kInfo, "epoch {}: {}", to_number(get_latest_epoch()), text);
   proto::Event& event = *change_.add_events();

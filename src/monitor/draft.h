@@ -34,6 +34,8 @@ class Draft {
   ClusterMap& edit_globals();
   // The same, for an edit that creates, changes or deletes bucket `id`.
   ClusterMap& edit_bucket(BucketId id);
+  void put_document(const proto::BucketDocument& document);
+  void set_document_import(proto::DocumentImport state);
   void create_groups(size_t group_count);
   // Replaces the empty state. The next change is a snapshot with epoch `next_epoch`.
   void restore(ClusterMap map, MonitorTables tables, Epoch next_epoch);

@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "monitor/command_reply.h"
+#include "monitor/document_commands.h"
 #include "monitor/leader.h"
 #include "monitor/loss_commands.h"
 #include "monitor/recovered_buckets.h"
@@ -26,7 +27,11 @@ proto::CommandReply Leader::make_reply(uint64_t command_id, CommandResult result
 void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& command) {
   const proto::AdminRequest& request = command.request();
   const uint64_t id = command.command_id();
-  if (const Status status = check_permission(sender, request); !status.ok()) {
+  Status status = check_permission(sender, request);
+  if (status.ok() && sender.is_gateway && request.has_list_access_keys()) {
+    status = check_gateway_query(context_.state.get_tables(), request.list_access_keys());
+  }
+  if (!status.ok()) {
     send_reply(runtime_, sender, encode_reply(id, status));
     return;
   }
@@ -77,6 +82,10 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
       for (const auto& [id, key] : view_.get_draft().get_tables().access_keys) {
         *result.add_access_keys() = key;
       }
+      add_documents(view_.get_draft().get_tables(), request.list_access_keys(), result);
+      return result;
+    case Command::kListPublicKeys:
+      add_public_keys(view_.get_draft().get_tables(), result);
       return result;
     case Command::kPreviewLoss:
       return preview_loss(view_, request.preview_loss());
@@ -117,6 +126,11 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return change_setting(view_, request.change_setting(), context_.validate_setting);
     case Command::kPutAccessKey:
       return put_access_key(view_, request.put_access_key());
+    case Command::kChangeDocument:
+      return change_document(view_, request.change_document());
+    case Command::kAdvanceDocumentImport:
+      status_time_.reset();
+      return advance_document_import(view_, request.advance_document_import(), get_status());
     case Command::kRevokeAccessKey:
       return revoke_access_key(view_, request.revoke_access_key().id());
     default:

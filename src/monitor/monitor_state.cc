@@ -22,6 +22,15 @@ void MonitorTables::put_access_key(const proto::AccessKey& key) {
   }
 }
 
+void MonitorTables::put_document(const proto::BucketDocument& document) {
+  const DocumentKey key(BucketId{document.bucket_id()}, document.kind());
+  if (document.epoch() == 0) {
+    documents.erase(key);
+  } else {
+    documents[key] = document;
+  }
+}
+
 void MonitorTables::add_event(const proto::Event& event) {
   events.push_back(event);
   if (events.size() > kMaxEventCount) events.pop_front();
@@ -47,6 +56,8 @@ proto::StateChange encode_state(const ClusterMap& map, const MonitorTables& tabl
     state.add_preferred_primaries(to_number(tables.preferred_primaries[group]));
   }
   for (const auto& [id, key] : tables.access_keys) *state.add_access_keys() = key;
+  for (const auto& [key, document] : tables.documents) *state.add_documents() = document;
+  state.set_document_import(tables.document_import);
   for (const proto::Event& event : tables.events) *state.add_events() = event;
   for (const uint64_t id : tables.reply_order) *state.add_replies() = tables.replies.at(id);
   return state;
@@ -107,6 +118,8 @@ void MonitorState::apply_tables(const proto::StateChange& change) {
     }
   }
   for (const proto::AccessKey& key : change.access_keys()) tables_.put_access_key(key);
+  for (const proto::BucketDocument& document : change.documents()) tables_.put_document(document);
+  tables_.document_import = std::max(tables_.document_import, change.document_import());
   for (const proto::Event& event : change.events()) tables_.add_event(event);
   for (const proto::CommandReply& reply : change.replies()) tables_.add_reply(reply);
 }

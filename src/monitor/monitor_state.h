@@ -14,16 +14,22 @@
 
 namespace picket {
 
+using DocumentKey = std::pair<BucketId, proto::DocumentKind>;
+
 struct MonitorTables {
   uint64_t sequence = 0;                    // Of the last StateChange.
   std::vector<proto::NodeDetails> nodes;    // As long as ClusterMap::nodes.
   std::vector<NodeId> preferred_primaries;  // As long as ClusterMap::groups.
   std::map<std::string, proto::AccessKey> access_keys;
+  // A deleted document stays, without text, as long as its bucket does.
+  std::map<DocumentKey, proto::BucketDocument> documents;
+  proto::DocumentImport document_import = proto::IMPORT_NOT_STARTED;
   std::deque<proto::Event> events;                  // The newest ones.
   std::map<uint64_t, proto::CommandReply> replies;  // The newest ones, by command id.
   std::deque<uint64_t> reply_order;
 
   void put_access_key(const proto::AccessKey& key);
+  void put_document(const proto::BucketDocument& document);
   void add_event(const proto::Event& event);
   void add_reply(const proto::CommandReply& reply);
 };

@@ -89,6 +89,7 @@ void ServerRegistry::on_leader_status(const proto::ClusterStatus& status) {
     const std::chrono::seconds silence(std::min<uint64_t>(gateway.silence_s(), INT32_MAX));
     Entry entry{.time = runtime_.get_time() - silence};
     entry.report.set_version(gateway.version());
+    entry.report.set_feature_version(gateway.feature_version());
     gateways_.try_emplace({gateway.host(), gateway.address()}, std::move(entry));
   }
 }
@@ -147,6 +148,7 @@ void ServerRegistry::add_gateways(proto::ClusterStatus& status) const {
     gateway.set_host(key.first);
     gateway.set_address(key.second);
     gateway.set_version(entry.report.version());
+    gateway.set_feature_version(entry.report.feature_version());
     gateway.set_up(is_recent(entry.time));
     gateway.set_silence_s((runtime_.get_time() - entry.time) / 1s);
     if (!gateway.up() && ++down_count <= kMaxListedGatewayCount) {

@@ -5,11 +5,15 @@
 
 namespace picket {
 
+// From this feature version on, the monitors store the documents that configure buckets.
+inline constexpr uint32_t kDocumentFeatureVersion = 3;
+
 // A query changes nothing, so it may run twice, and its timeout is a definite failure.
 inline bool is_query(const proto::AdminRequest& request) {
   return request.has_sync_map() || request.has_get_status() || request.has_get_group() ||
          request.has_list_events() || request.has_get_scrub() || request.has_check_stop() ||
-         request.has_list_access_keys() || request.has_get_backup() || request.has_preview_loss();
+         request.has_list_access_keys() || request.has_get_backup() || request.has_preview_loss() ||
+         request.has_list_public_keys();
 }
 
 }  // namespace picket

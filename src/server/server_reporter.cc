@@ -81,6 +81,7 @@ ServerReporter::ServerReporter(const ServerConfig& config, CredentialRole role) 
   report_.set_listen_address(config.listen_address);
   report_.set_status_address(config.status_address);
   report_.set_version(PICKET_VERSION);
+  report_.set_feature_version(kFeatureVersion);
   read_certificates();
 }
 

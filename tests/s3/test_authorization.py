@@ -96,7 +96,8 @@ def test_batch_delete_checks_each_key(s3_cluster, s3, bucket, objects):
 
 
 def test_configure_right_gives_no_access_to_objects(clients, s3_cluster, bucket, objects):
-    key = create_key(s3_cluster, "--configure", bucket, "--get", f"{bucket}/out/")
+    key = create_key(s3_cluster, "--configure", bucket, "--get", f"{bucket}/out/",
+                     "--publish", bucket)
     for _, *call in list_object_calls(bucket, "in/"):
         assert key.send_request(*call).status == 403, call
     for prefix, status in (("in/", 403), ("", 403), ("out/", 204)):

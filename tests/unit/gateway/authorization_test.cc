@@ -31,6 +31,7 @@ TEST(AccessKeyTest, PermissionsAreByBucketAndKind) {
     EXPECT_FALSE(key.has_rights(right, "photos2", ""));
     EXPECT_FALSE(key.has_rights(right, kEveryBucket, ""));
   }
+  EXPECT_FALSE(key.has_rights(kPublishRight, "photos", ""));
   EXPECT_FALSE(key.has_rights(kAnyRight, kConfigurationBucket, ""));
 }
 

@@ -1,11 +1,11 @@
-// Lifecycle rules and cached documents on a simulated cluster, with days of one minute.
+// Lifecycle rules on a simulated cluster, with days of one minute.
 #include <fmt/format.h>
 
 #include <list>
 
 #include "base/test_hooks.h"
 #include "gateway/lifecycle_runner.h"
-#include "unit/client_cluster/cluster_fixture.h"
+#include "unit/gateway_cluster/gateway_fixture.h"
 
 namespace picket::gateway {
 namespace {
@@ -17,37 +17,27 @@ constexpr Duration kDay = 60s;
 constexpr Duration kMaxLateness = 10s;
 
 // The background work of one gateway.
-struct SimulatedGateway {
-  SimulatedGateway(sim::SimulatedClient& simulated_client, const GatewaySettings& settings)
-      : client(simulated_client),
-        runner(client.get_process(), client.get_core(), settings, access_log) {}
+struct LifecycleGateway : SimulatedGateway {
+  LifecycleGateway(sim::SimulatedClient& simulated_client, const GatewaySettings& settings)
+      : SimulatedGateway(simulated_client),
+        runner(client.get_process(), client.get_core(), settings, access_log, configuration) {}
 
-  sim::SimulatedClient& client;
   AccessLog access_log{""};
-  BucketConfiguration configuration{client.get_process(), client.get_core()};
   LifecycleRunner runner;
 };
 
-class LifecycleTest : public ClusterTest {
+class LifecycleTest : public GatewayTest {
  protected:
-  LifecycleTest() : ClusterTest({.upload_expiry = 1000h}) {}
+  LifecycleTest() : GatewayTest({.upload_expiry = 1000h}) {}
 
   void SetUp() override {
-    ClusterTest::SetUp();
+    GatewayTest::SetUp();
     for (int index = 0; index < 3; ++index) gateways.emplace_back(cluster.add_client(), settings);
     world.run_for(1s);
-    bucket_id = find_bucket_id(calls->core, sim::kBucket).value_or(BucketId{});
-  }
-
-  template <class Value>
-  Value finish_task(Task<Value> task) {
-    EXPECT_TRUE(world.run_until([&] { return task.await_ready(); }, 1min));
-    return task.await_resume();
   }
 
   void store_rules(const LifecycleRules& rules) {
-    const std::string text = rules.empty() ? "" : format_lifecycle_rules(rules);
-    finish_task(gateways.back().configuration.lifecycles.write_text(bucket_id, text, {}));
+    write_document(proto::DOCUMENT_LIFECYCLE, rules.empty() ? "" : format_lifecycle_rules(rules));
   }
   void store_rule(ExpiryAges ages = {.object_days = 1}) {
     store_rules({{.prefix = "tmp/", .is_enabled = true, .ages = ages}});
@@ -102,27 +92,24 @@ class LifecycleTest : public ClusterTest {
   size_t count_objects_after_rule_removal() {
     start_mass_expiry();
     for (SimulatedGateway& gateway : gateways) gateway.client.get_process().pause();
-    EXPECT_TRUE(BucketCalls(world, calls->core, std::string(kConfigurationBucket))
-                    .remove(fmt::format("lifecycle/{}", to_number(bucket_id)))
-                    .ok());
-    world.run_for(2 * kDocumentLifetime);
+    store_rules({});
     for (SimulatedGateway& gateway : gateways) gateway.client.get_process().resume();
     world.run_for(2 * kDay);
     return count_objects("tmp/");
   }
 
-  bool has_cached_rules_after_removal() {
+  size_t count_objects_after_unseen_rule_removal() {
+    put_objects("tmp/", 20);
     store_rule();
-    auto& cache = gateways.front().configuration.lifecycles;
-    world.run_for(kDocumentLifetime);
-    EXPECT_FALSE(finish_task(cache.get_document(bucket_id))->empty());
+    world.run_for(5s);
+    for (SimulatedGateway& gateway : gateways) disconnect_from_monitors(gateway);
     store_rules({});
-    return !finish_task(cache.get_document(bucket_id))->empty();
+    world.run_for(2 * kDay);
+    return count_objects("tmp/");
   }
 
   GatewaySettings settings{.lifecycle_interval = 1s, .lifecycle_day = kDay};
-  std::list<SimulatedGateway> gateways;
-  BucketId bucket_id{};
+  std::list<LifecycleGateway> gateways;
 };
 
 TEST_F(LifecycleTest, EachObjectExpiresAtItsAgeWhileNewOnesArrive) {
@@ -210,13 +197,13 @@ TEST_F(LifecycleTest, DetectsAStepThatIgnoresRuleChanges) {
   EXPECT_LT(count_objects_after_rule_removal(), 200 - 16);
 }
 
-TEST_F(LifecycleTest, NoCacheHasADocumentOnceItsRemovalHasReturned) {
-  EXPECT_FALSE(has_cached_rules_after_removal());
+TEST_F(LifecycleTest, GatewayWithoutMonitorsAppliesNoRule) {
+  EXPECT_EQ(count_objects_after_unseen_rule_removal(), 20);
 }
 
-TEST_F(LifecycleTest, DetectsAWriteThatReturnsBeforeTheCachesExpire) {
-  test_hooks.weakened_rule = "no_document_lifetime_wait";
-  EXPECT_TRUE(has_cached_rules_after_removal());
+TEST_F(LifecycleTest, DetectsAGatewayThatAppliesAStaleRule) {
+  test_hooks.weakened_rule = "stale_documents";
+  EXPECT_EQ(count_objects_after_unseen_rule_removal(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,120 @@
+#include "gateway/bucket_configuration.h"
+
+#include "base/test_hooks.h"
+#include "gateway/document_import.h"
+#include "gateway/s3_error.h"
+#include "proto/admin.pb.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr int kMaxChangeAttemptCount = 10;
+
+[[noreturn]] void refuse_stale_copy(const ConfigurationCache& cache) {
+  throw_s3_error(kServiceUnavailable,
+                 "the monitors have not confirmed the buckets and their configuration for {} s",
+                 cache.get_age() / std::chrono::seconds(1));
+}
+
+}  // namespace
+
+Task<std::optional<BucketId>> BucketConfiguration::find_bucket(std::string_view name) {
+  const std::optional<BucketId> id = find_bucket_id(client_, name);
+  if (id || !check_bucket_name(name).ok()) co_return id;
+  const bool is_fresh = co_await cache_.wait_until_fresh();
+  if (!is_fresh) refuse_stale_copy(cache_);
+  co_return find_bucket_id(client_, name);
+}
+
+Task<DocumentPointer> BucketConfiguration::get_document(BucketId bucket, proto::DocumentKind kind) {
+  bool is_fresh = cache_.is_fresh();
+  if (!is_fresh) is_fresh = co_await cache_.wait_until_fresh();
+  const bool may_be_stale = kind == proto::DOCUMENT_CORS
+                                ? cache_.is_loaded()
+                                : kind == proto::DOCUMENT_POLICY && !cache_.is_outdated();
+  if (!is_fresh && !may_be_stale && !PICKET_WEAKENED("stale_documents")) refuse_stale_copy(cache_);
+  const DocumentKey key(bucket, kind);
+  DocumentPointer document;
+  if (const auto& documents = cache_.get_documents()) {
+    const auto found = documents->find(key);
+    document = found == documents->end() ? parse_document(kind, {}) : found->second.document;
+  } else {
+    // Only the monitors can tell that no first document has been stored.
+    if (kind != proto::DOCUMENT_CORS) co_await find_bucket(kConfigurationBucket);
+    document = co_await objects_.get_document(key);
+  }
+  if (document->parse_error) {
+    throw_s3_error(kServiceUnavailable, "this gateway does not understand a stored document: {}",
+                   *document->parse_error);
+  }
+  co_return document;
+}
+
+Task<std::vector<BucketId>> BucketConfiguration::list_lifecycle_buckets() {
+  const bool is_fresh = co_await cache_.wait_until_fresh();
+  if (!is_fresh && !PICKET_WEAKENED("stale_documents")) refuse_stale_copy(cache_);
+  std::vector<DocumentKey> keys;
+  if (const auto& documents = cache_.get_documents()) {
+    for (const auto& [key, document] : *documents) keys.push_back(key);
+  } else {
+    keys = co_await list_document_objects(client_);
+  }
+  std::vector<BucketId> buckets;
+  for (const auto& [bucket, kind] : keys) {
+    if (kind == proto::DOCUMENT_LIFECYCLE) buckets.push_back(bucket);
+  }
+  co_return buckets;
+}
+
+Task<> BucketConfiguration::write_document(const Write& write) {
+  if (write.text.size() > kMaxStoredDocumentBytes) {
+    throw_s3_error(kMessageTooLong, "with escapes, the document exceeds {} bytes",
+                   kMaxStoredDocumentBytes);
+  }
+  const DocumentPointer document = parse_document(write.key.second, write.text);
+  bool is_imported = cache_.get_documents().has_value();
+  if (!is_imported) is_imported = co_await import_documents(client_);
+  bool is_written = false;
+  if (!is_imported) is_written = co_await write_object(write, *document);
+  if (!is_written) co_await send_change(write, *document);
+  if (PICKET_WEAKENED("no_document_lifetime_wait")) co_return;
+  const Duration delay =
+      ConfigurationCache::kLifetime + get_drift_margin(ConfigurationCache::kLifetime);
+  co_await sleep_for(runtime_, delay);
+}
+
+Task<bool> BucketConfiguration::write_object(const Write& write, const Document& document) {
+  if (std::ranges::any_of(document.lifecycle_rules, expires_whole_bucket)) {
+    throw_s3_error(kInvalidRequest,
+                   "a rule can expire the whole bucket only once no server of release 0.2.0 runs");
+  }
+  co_await write_document_object(client_, write.key, write.text, write.options);
+  try {
+    // An import that starts after this check reads the new object.
+    const bool is_imported = co_await import_documents(client_);
+    co_return !is_imported;
+  } catch (const S3Error& error) {
+    throw S3Error(kInternalError, error.what());
+  }
+}
+
+// The epoch is taken before the check of the client's connection. So if the client disconnects and
+// makes another change, this one cannot follow it.
+Task<> BucketConfiguration::send_change(const Write& write, const Document& document) {
+  proto::AdminRequest request;
+  proto::DocumentChange& change = *request.mutable_change_document();
+  change = make_document_change(write.key, document);
+  change.set_access_key_id(write.access_key_id);
+  for (int attempt = 0; attempt < kMaxChangeAttemptCount; ++attempt) {
+    change.set_known_epoch(to_number(client_.get_map().epoch));
+    if (write.options.is_cancelled()) {
+      throw_s3_error(kRequestTimeout, "the write was cancelled, because its client disconnected");
+    }
+    const Status status = co_await run_monitor_command(client_, request);
+    if (status.code() != StatusCode::kConditionFailed) co_return check_status(status);
+  }
+  throw_s3_error(kSlowDown, "other changes of the document came first {} times",
+                 kMaxChangeAttemptCount);
+}
+
+}  // namespace picket::gateway

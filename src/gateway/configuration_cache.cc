@@ -1,0 +1,131 @@
+#include "gateway/configuration_cache.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "gateway/s3_error.h"
+#include "proto/admin.pb.h"
+
+namespace picket::gateway {
+namespace {
+
+// Bounds the load that requests with unknown ids put on the monitors.
+constexpr Duration kMinRefreshInterval = std::chrono::milliseconds(100);
+constexpr Duration kFreshnessPollInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+ConfigurationCache::ConfigurationCache(Runtime& runtime, ClientCore& client)
+    : runtime_(runtime), client_(client), refresh_time_(runtime.get_time()) {
+  start_refresh();
+}
+
+Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view id) {
+  auto found = keys_.find(id);
+  if (found != keys_.end()) co_return found->second;
+  if (last_status_.ok() || !is_loaded()) {
+    // A refresh that is under way may have started before the key was created.
+    Completion<Status> refresh;
+    next_waiters_.emplace_back(refresh.get_callback());
+    schedule_refresh();
+    static_cast<void>(co_await refresh);
+    found = keys_.find(id);
+    if (found != keys_.end()) co_return found->second;
+  }
+  if (!last_status_.ok()) {
+    throw_s3_error(kServiceUnavailable, "cannot look up access key {:?}: {}", id,
+                   last_status_.message());
+  }
+  throw_s3_error(kInvalidAccessKeyId, "access key {:?} does not exist", id);
+}
+
+Task<bool> ConfigurationCache::wait_until_fresh() {
+  while (!is_fresh()) {
+    const bool is_late =
+        is_refreshing_ && runtime_.get_time() - start_time_ >= kLifetime - kRefreshInterval;
+    if (is_late || !last_status_.ok()) co_return false;
+    co_await sleep_for(runtime_, kFreshnessPollInterval);
+  }
+  co_return true;
+}
+
+void ConfigurationCache::schedule_refresh() {
+  if (is_refreshing_) return;
+  const Duration interval =
+      next_waiters_.empty() && is_loaded() ? kRefreshInterval : kMinRefreshInterval;
+  runtime_.cancel_timer(timer_);
+  timer_ =
+      runtime_.start_timer(std::max(Duration::zero(), start_time_ + interval - runtime_.get_time()),
+                           [this] { start_refresh(); });
+}
+
+void ConfigurationCache::start_refresh() {
+  is_refreshing_ = true;
+  start_time_ = runtime_.get_time();
+  current_waiters_ = std::exchange(next_waiters_, {});
+  proto::AdminRequest request;
+  request.mutable_sync_map();
+  client_.run_command(request, [this](const Result<proto::AdminResult>& result) {
+    // Such monitors may be waiting for `monitor rebuild`.
+    if (result.ok() && client_.get_map().epoch == Epoch{}) {
+      return finish_refresh({StatusCode::kUnavailable, "the monitors have no cluster map yet"});
+    }
+    if (!result.ok() || !is_outdated()) return finish_refresh(result.status());
+    load_configuration(documents_ ? version_.value_or(0) : 0);
+  });
+}
+
+void ConfigurationCache::load_configuration(uint64_t known_epoch) {
+  proto::AdminRequest request;
+  request.mutable_list_access_keys()->set_includes_documents(true);
+  request.mutable_list_access_keys()->set_known_epoch(known_epoch);
+  const uint64_t version = client_.get_map().access_key_version;
+  client_.run_command(request, [this, version](const Result<proto::AdminResult>& result) {
+    if (!result.ok()) return finish_refresh(result.status());
+    if (!result->has_documents()) {
+      documents_.reset();
+    } else if (!update_documents(result->documents())) {
+      return load_configuration(0);
+    }
+    keys_.clear();
+    for (const proto::AccessKey& key : result->access_keys()) {
+      keys_[key.id()] = std::make_shared<AccessKey>(key);
+    }
+    version_ = version;
+    finish_refresh({});
+  });
+}
+
+bool ConfigurationCache::update_documents(const proto::DocumentList& list) {
+  Documents documents;
+  for (const proto::BucketDocument& entry : list.documents()) {
+    const DocumentKey key(BucketId{entry.bucket_id()}, entry.kind());
+    if (!entry.text().empty()) {
+      documents[key] = {entry.epoch(), parse_document(entry.kind(), entry.text())};
+    } else if (documents_ && documents_->contains(key) &&
+               documents_->at(key).epoch == entry.epoch()) {
+      documents[key] = documents_->at(key);
+    } else {
+      return false;
+    }
+  }
+  documents_ = std::move(documents);
+  return true;
+}
+
+void ConfigurationCache::finish_refresh(const Status& status) {
+  if (!status.ok() && last_status_.ok()) {
+    log(LogLevel::kWarning, "cannot refresh the access keys and documents: {}", status.message());
+  }
+  if (status.ok()) refresh_time_ = start_time_;
+  last_status_ = status;
+  is_refreshing_ = false;
+  std::vector<StatusCallback> waiters = std::exchange(current_waiters_, {});
+  // After a failure, the others do not wait for a second timeout.
+  if (!status.ok())
+    std::ranges::move(std::exchange(next_waiters_, {}), std::back_inserter(waiters));
+  schedule_refresh();
+  for (const StatusCallback& waiter : waiters) waiter(status);
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,74 @@
+// One thread's copy of the monitors' access keys and bucket documents.
+//
+// It is refreshed every kRefreshInterval, which bounds how long a revoked key works, and sooner for
+// an unknown id, so that a new key works at once. While the monitors are unreachable, the last copy
+// stays.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "gateway/access_keys.h"
+#include "gateway/bucket_document.h"
+#include "gateway/task.h"
+
+namespace picket::gateway {
+
+class ConfigurationCache {
+ public:
+  static constexpr Duration kRefreshInterval = std::chrono::seconds(2);
+  // The copy and the client's map are fresh while they include every change older than this.
+  static constexpr Duration kLifetime = std::chrono::seconds(3);
+
+  struct StoredDocument {
+    uint64_t epoch = 0;
+    DocumentPointer document;
+  };
+  using Documents = std::map<DocumentKey, StoredDocument>;
+
+  // The runtime must run no callback after the cache is destroyed.
+  ConfigurationCache(Runtime& runtime, ClientCore& client);
+
+  // Throws S3Error for an unknown id. `id` must stay valid.
+  Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
+  // Empty until the monitors have imported the documents of release 0.2.0.
+  [[nodiscard]] const std::optional<Documents>& get_documents() const { return documents_; }
+
+  [[nodiscard]] bool is_loaded() const { return version_.has_value(); }
+  [[nodiscard]] bool is_fresh() const { return is_loaded() && get_age() < kLifetime; }
+  // Returns is_fresh(), after waiting for a refresh that is not late yet, as after a pause.
+  Task<bool> wait_until_fresh();
+  // Whether the map, which nodes also supply, shows a change that the copy lacks.
+  [[nodiscard]] bool is_outdated() const {
+    return version_ != client_.get_map().access_key_version;
+  }
+  [[nodiscard]] bool are_monitors_reachable() const { return last_status_.ok(); }
+  [[nodiscard]] Duration get_age() const { return runtime_.get_time() - refresh_time_; }
+
+ private:
+  void schedule_refresh();
+  void start_refresh();
+  // The monitors omit the text of the documents up to `known_epoch`.
+  void load_configuration(uint64_t known_epoch);
+  // Fails if the copy lacks an omitted text, as after a rebuild of the monitors from a backup.
+  bool update_documents(const proto::DocumentList& list);
+  void finish_refresh(const Status& status);
+
+  Runtime& runtime_;
+  ClientCore& client_;
+  std::map<std::string, std::shared_ptr<AccessKey>, std::less<>> keys_;
+  std::optional<Documents> documents_;
+  std::optional<uint64_t> version_;
+  Status last_status_;
+  TimePoint start_time_;    // Of the latest attempt.
+  TimePoint refresh_time_;  // The start of the latest attempt that succeeded.
+  bool is_refreshing_ = false;
+  TimerId timer_{};
+  // At most one for each connection.
+  std::vector<StatusCallback> current_waiters_;
+  std::vector<StatusCallback> next_waiters_;
+};
+
+}  // namespace picket::gateway

@@ -1,0 +1,85 @@
+#include "gateway/document_import.h"
+
+#include "base/log.h"
+#include "gateway/document_objects.h"
+#include "gateway/s3_error.h"
+#include "monitor_client/command_kind.h"
+
+namespace picket::gateway {
+namespace {
+
+Task<> import_document(ClientCore& client, DocumentKey key) {
+  Completion<Result<DocumentObject>> read;
+  read_document_object(client, key, read.get_callback());
+  Result<DocumentObject> result = co_await read;
+  const DocumentObject object = take_value(std::move(result));
+  if (object.document->text.empty()) co_return;
+  proto::AdminRequest request;
+  proto::DocumentChange& change = *request.mutable_change_document();
+  change = make_document_change(key, *object.document);
+  change.set_is_import(true);
+  change.set_has_disabled_rules(object.has_disabled_rules);
+  if (change.ByteSizeLong() > kMaxStoredDocumentBytes) {
+    log(LogLevel::kWarning, "a document of bucket {} exceeds {} bytes, and is not imported",
+        to_number(key.first), kMaxStoredDocumentBytes);
+    co_return;
+  }
+  const Status status = co_await run_monitor_command(client, request);
+  if (status.code() != StatusCode::kNoBucket) check_status(status);
+}
+
+Task<> delete_objects(ClientCore& client) {
+  const std::vector<DocumentKey> keys = co_await list_document_objects(client);
+  const std::string no_text;
+  const WriteOptions options;
+  for (const DocumentKey& key : keys) co_await write_document_object(client, key, no_text, options);
+}
+
+}  // namespace
+
+Task<Status> run_monitor_command(ClientCore& client, const proto::AdminRequest& request) {
+  Completion<Result<proto::AdminResult>> command;
+  client.run_command(request, command.get_callback());
+  const Result<proto::AdminResult> result = co_await command;
+  co_return result.status();
+}
+
+Task<bool> import_documents(ClientCore& client) {
+  proto::AdminRequest request;
+  request.mutable_sync_map();
+  Status status = co_await run_monitor_command(client, request);
+  check_status(status);
+  if (client.get_map().feature_version < kDocumentFeatureVersion) co_return false;
+  request.set_advance_document_import(proto::IMPORT_STARTED);
+  status = co_await run_monitor_command(client, request);
+  if (status.code() == StatusCode::kConditionFailed) co_return false;
+  check_status(status);
+  const std::vector<DocumentKey> keys = co_await list_document_objects(client);
+  for (const DocumentKey& key : keys) co_await import_document(client, key);
+  request.set_advance_document_import(proto::IMPORT_FINISHED);
+  status = co_await run_monitor_command(client, request);
+  check_status(status);
+  co_return true;
+}
+
+Task<> migrate_documents(Runtime& runtime, ClientCore& client, const ConfigurationCache& cache) {
+  while (true) {
+    try {
+      bool is_imported = cache.get_documents().has_value();
+      if (!is_imported) is_imported = co_await import_documents(client);
+      if (is_imported) {
+        // Until then, a fresh copy may still refer to the objects.
+        const Duration delay = 2 * ConfigurationCache::kLifetime;
+        co_await sleep_for(runtime, delay);
+        co_await delete_objects(client);
+        co_return;
+      }
+    } catch (const S3Error& error) {
+      log(LogLevel::kInfo, "the import of the buckets' documents will be repeated: {}",
+          error.what());
+    }
+    co_await sleep_for(runtime, ConfigurationCache::kRefreshInterval);
+  }
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,137 @@
+#include "gateway/document_objects.h"
+
+#include <array>
+
+#include "config/config_file.h"
+#include "gateway/s3_error.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr Duration kObjectLifetime = std::chrono::seconds(2);
+// An object in use is read again at this age, so that no request waits for it.
+constexpr Duration kRefreshAge = kObjectLifetime / 2;
+// Indexed by DocumentKind.
+constexpr std::array<std::string_view, 3> kKeyPrefixes{"cors/", "policy/", "lifecycle/"};
+
+std::string make_object_key(DocumentKey key) {
+  return fmt::format("{}{}", kKeyPrefixes[key.second], to_number(key.first));
+}
+
+DocumentObject parse_object(proto::DocumentKind kind, std::string_view text) {
+  const DocumentPointer document = parse_document(kind, std::string(text));
+  LifecycleRules rules = document->lifecycle_rules;
+  if (std::ranges::none_of(rules, expires_whole_bucket)) return {document};
+  for (LifecycleRule& rule : rules) {
+    if (expires_whole_bucket(rule)) rule.is_enabled = false;
+  }
+  return {parse_document(kind, format_lifecycle_rules(rules)), true};
+}
+
+}  // namespace
+
+Task<> create_configuration_bucket(ClientCore& client) {
+  if (find_bucket_id(client, kConfigurationBucket)) co_return;
+  Completion<Status> creation;
+  client.create_bucket(std::string(kConfigurationBucket), creation.get_callback());
+  const Status status = co_await creation;
+  if (status.code() != StatusCode::kAlreadyExists) check_status(status);
+}
+
+Task<std::vector<std::string>> list_configuration_keys(ClientCore& client,
+                                                       std::string_view prefix) {
+  std::vector<std::string> keys;
+  if (!find_bucket_id(client, kConfigurationBucket)) co_return keys;
+  ListOptions options{.prefix = std::string(prefix)};
+  do {
+    Completion<Result<ListPage>> listing;
+    client.list(std::string(kConfigurationBucket), options, listing.get_callback());
+    Result<ListPage> result = co_await listing;
+    const ListPage page = take_value(std::move(result));
+    for (const ObjectInfo& object : page.objects) keys.push_back(object.key);
+    options.start_after = page.next_start_after.value_or("");
+  } while (!options.start_after.empty());
+  co_return keys;
+}
+
+Task<std::vector<DocumentKey>> list_document_objects(ClientCore& client) {
+  std::vector<DocumentKey> keys;
+  for (size_t kind = 0; kind < kKeyPrefixes.size(); ++kind) {
+    const std::string_view prefix = kKeyPrefixes[kind];
+    const std::vector<std::string> names = co_await list_configuration_keys(client, prefix);
+    for (const std::string& name : names) {
+      const auto id = parse_unsigned<uint64_t>(name.substr(prefix.size()));
+      if (id) keys.emplace_back(BucketId{*id}, static_cast<proto::DocumentKind>(kind));
+    }
+  }
+  co_return keys;
+}
+
+Task<> write_document_object(ClientCore& client, DocumentKey key, const std::string& text,
+                             const WriteOptions& options) {
+  const std::string bucket(kConfigurationBucket);
+  if (text.empty()) {
+    Completion<Status> removal;
+    client.remove(bucket, make_object_key(key), options, removal.get_callback());
+    const Status status = co_await removal;
+    if (status.code() != StatusCode::kNoBucket) check_status(status);
+    co_return;
+  }
+  co_await create_configuration_bucket(client);
+  Completion<Result<Version>> write;
+  client.put(bucket, make_object_key(key), Buffer::copy_from(text), options, write.get_callback());
+  const Result<Version> version = co_await write;
+  check_status(version.status());
+}
+
+void read_document_object(ClientCore& client, DocumentKey key, Callback<DocumentObject> done) {
+  client.get(std::string(kConfigurationBucket), make_object_key(key), {},
+             [key, done = std::move(done)](const Result<Object>& object) {
+               if (object.ok()) return done(parse_object(key.second, object->body.view()));
+               const StatusCode code = object.status().code();
+               const bool is_absent =
+                   code == StatusCode::kNotFound || code == StatusCode::kNoBucket;
+               is_absent ? done(parse_object(key.second, {})) : done(object.status());
+             });
+}
+
+Task<DocumentPointer> DocumentObjects::get_document(DocumentKey key) {
+  // Asking the monitors for the missing bucket would make every request depend on them.
+  if (!find_bucket_id(client_, kConfigurationBucket)) co_return parse_document(key.second, {});
+  const TimePoint now = runtime_.get_time();
+  const bool may_be_stale = key.second == proto::DOCUMENT_CORS;
+  Entry& entry = entries_[key];
+  while (true) {
+    const bool is_due = now > entry.attempt_time + kRefreshAge;
+    const bool is_unreadable = entry.has_failed || (entry.is_reading && is_due);
+    if (entry.document &&
+        (now < entry.read_time + kObjectLifetime || (may_be_stale && is_unreadable))) {
+      if (is_due) refresh_entry(key, entry);
+      co_return entry.document;
+    }
+    Completion<Status> refresh;
+    entry.waiters.emplace_back(refresh.get_callback());
+    refresh_entry(key, entry);
+    const Status status = co_await refresh;
+    if (!status.ok() && !(may_be_stale && entry.document)) {
+      throw_s3_error(kServiceUnavailable, "cannot read the bucket's document {}: {}",
+                     make_object_key(key), status.message());
+    }
+  }
+}
+
+void DocumentObjects::refresh_entry(DocumentKey key, Entry& entry) {
+  if (std::exchange(entry.is_reading, true)) return;
+  entry.attempt_time = runtime_.get_time();
+  read_document_object(client_, key, [&entry](const Result<DocumentObject>& object) {
+    if (object.ok()) {
+      entry.document = object->document;
+      entry.read_time = entry.attempt_time;
+    }
+    entry.is_reading = false;
+    entry.has_failed = !object.ok();
+    for (const StatusCallback& waiter : std::exchange(entry.waiters, {})) waiter(object.status());
+  });
+}
+
+}  // namespace picket::gateway

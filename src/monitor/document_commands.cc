@@ -1,0 +1,144 @@
+#include "monitor/document_commands.h"
+
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+#include "monitor_client/command_kind.h"
+
+namespace picket {
+namespace {
+
+// All documents fit in one reply, beside the access keys.
+constexpr size_t kMaxTotalDocumentBytes = size_t{32} << 20;
+constexpr int kMaxEventKeyCount = 10;
+constexpr size_t kMaxEventFieldBytes = 256;
+
+size_t count_other_bytes(const MonitorTables& tables, const DocumentKey& excluded_key) {
+  size_t byte_count = 0;
+  for (const auto& [key, document] : tables.documents) {
+    if (key != excluded_key) byte_count += document.text().size();
+  }
+  return byte_count;
+}
+
+std::string describe_public_keys(const proto::BucketDocument& policy) {
+  if (policy.public_keys().empty()) return "nothing is public";
+  std::string text = "everyone may read";
+  for (int index = 0; index < std::min(policy.public_keys_size(), kMaxEventKeyCount); ++index) {
+    text += fmt::format(" {:?}", policy.public_keys(index).substr(0, kMaxEventFieldBytes));
+  }
+  const int omitted_count = policy.public_keys_size() - kMaxEventKeyCount;
+  return omitted_count > 0 ? fmt::format("{} and {} more", text, omitted_count) : text;
+}
+
+std::string describe_change(const proto::DocumentChange& change, const std::string& bucket) {
+  const proto::BucketDocument& document = change.document();
+  const bool is_policy = document.kind() == proto::DOCUMENT_POLICY;
+  const char* name = document.kind() == proto::DOCUMENT_CORS ? "CORS rules" : "lifecycle rules";
+  std::string text = fmt::format(
+      "{} the {} of bucket {:?}",
+      change.is_import()
+          ? "imported"
+          : fmt::format("access key {:?} {}", change.access_key_id().substr(0, kMaxEventFieldBytes),
+                        document.text().empty() ? "deleted" : "set"),
+      is_policy ? "policy" : name, bucket);
+  if (is_policy) text += ": " + describe_public_keys(document);
+  if (change.has_disabled_rules()) {
+    text +=
+        ", and disabled those that expire the whole bucket, because release 0.2.0 may have "
+        "dropped their prefix; put them again if they are intended";
+  }
+  return text;
+}
+
+}  // namespace
+
+CommandResult change_document(ClusterView& view, const proto::DocumentChange& change) {
+  const MonitorTables& tables = view.get_draft().get_tables();
+  proto::BucketDocument document = change.document();
+  const DocumentKey key(BucketId{document.bucket_id()}, document.kind());
+  if (!proto::DocumentKind_IsValid(document.kind())) {
+    return Status(StatusCode::kInvalidArgument, "the kind of the document is unknown");
+  }
+  if (change.is_import() && tables.document_import == proto::IMPORT_FINISHED &&
+      !PICKET_WEAKENED("late_document_import")) {
+    return proto::AdminResult();
+  }
+  if (tables.document_import <
+      (change.is_import() ? proto::IMPORT_STARTED : proto::IMPORT_FINISHED)) {
+    return Status(StatusCode::kUnavailable, "the buckets' documents have not been imported yet");
+  }
+  const auto bucket = view.get_map().buckets.find(key.first);
+  if (bucket == view.get_map().buckets.end()) {
+    return Status(StatusCode::kNoBucket, "the bucket has been deleted");
+  }
+  const auto stored = tables.documents.find(key);
+  const bool is_stored = stored != tables.documents.end();
+  if (change.is_import()) {
+    if (is_stored && stored->second.text() == document.text()) return proto::AdminResult();
+  } else if (is_stored && stored->second.epoch() > change.known_epoch()) {
+    return Status(StatusCode::kConditionFailed, "another change of the document came first");
+  } else if (!document.text().empty() &&
+             count_other_bytes(tables, key) + document.text().size() > kMaxTotalDocumentBytes) {
+    return Status(StatusCode::kNoSpace,
+                  fmt::format("the policies and rules of all buckets may have {} bytes in total",
+                              kMaxTotalDocumentBytes));
+  }
+  const std::string event = describe_change(change, bucket->second.name);
+  document.set_epoch(to_number(view.get_draft().get_next_epoch()));
+  view.get_draft().put_document(document);
+  view.get_draft().add_event(event);
+  return proto::AdminResult();
+}
+
+CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state,
+                                      const proto::ClusterStatus& status) {
+  const proto::DocumentImport current_state = view.get_draft().get_tables().document_import;
+  if (state <= current_state) return proto::AdminResult();
+  if (!proto::DocumentImport_IsValid(state) || state != current_state + 1) {
+    return Status(StatusCode::kInvalidArgument, "the import of documents has not started");
+  }
+  if (state == proto::IMPORT_STARTED && (view.get_map().feature_version < kDocumentFeatureVersion ||
+                                         std::ranges::any_of(
+                                             status.gateways(),
+                                             [](const proto::GatewayStatus& gateway) {
+                                               return gateway.up() && gateway.feature_version() <
+                                                                          kDocumentFeatureVersion;
+                                             }))) {
+    return Status(StatusCode::kConditionFailed, "a server of release 0.2.0 is still running");
+  }
+  view.get_draft().set_document_import(state);
+  return proto::AdminResult();
+}
+
+Status check_gateway_query(const MonitorTables& tables, const proto::ConfigurationQuery& query) {
+  if (query.includes_documents() || tables.document_import == proto::IMPORT_NOT_STARTED) return {};
+  return {StatusCode::kPermissionDenied,
+          fmt::format("the cluster requires gateways of feature version {}: upgrade this one",
+                      kDocumentFeatureVersion)};
+}
+
+void add_documents(const MonitorTables& tables, const proto::ConfigurationQuery& query,
+                   proto::AdminResult& result) {
+  if (!query.includes_documents() || tables.document_import != proto::IMPORT_FINISHED) return;
+  proto::DocumentList& list = *result.mutable_documents();
+  for (const auto& [key, document] : tables.documents) {
+    if (document.text().empty()) continue;
+    proto::BucketDocument& entry = *list.add_documents();
+    entry.set_bucket_id(document.bucket_id());
+    entry.set_kind(document.kind());
+    entry.set_epoch(document.epoch());
+    if (document.epoch() > query.known_epoch()) entry.set_text(document.text());
+  }
+}
+
+void add_public_keys(const MonitorTables& tables, proto::AdminResult& result) {
+  if (tables.document_import != proto::IMPORT_FINISHED) return;
+  proto::DocumentList& list = *result.mutable_documents();
+  for (const auto& [key, document] : tables.documents) {
+    if (document.public_keys().empty()) continue;
+    (*list.add_documents() = document).clear_text();
+  }
+}
+
+}  // namespace picket

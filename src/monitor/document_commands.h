@@ -1,0 +1,20 @@
+// The commands on the documents that configure buckets: policies, CORS rules and lifecycle rules.
+#pragma once
+
+#include "monitor/admin_commands.h"
+
+namespace picket {
+
+CommandResult change_document(ClusterView& view, const proto::DocumentChange& change);
+// The import starts only while `status` shows no running gateway that still uses the objects.
+CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state,
+                                      const proto::ClusterStatus& status);
+
+// Once the import has started, refuses a gateway that would go on using the objects.
+Status check_gateway_query(const MonitorTables& tables, const proto::ConfigurationQuery& query);
+// These two add nothing before the import has finished.
+void add_documents(const MonitorTables& tables, const proto::ConfigurationQuery& query,
+                   proto::AdminResult& result);
+void add_public_keys(const MonitorTables& tables, proto::AdminResult& result);
+
+}  // namespace picket

@@ -1,0 +1,163 @@
+"""Who may publish, what operators see of it, and public reads while servers are down."""
+
+import subprocess
+
+import pytest
+
+from harness import PICKET, run_picket, wait_until
+from s3_harness import (Gateway, create_key, make_public_policy, send_unsigned_request,
+                        start_small_cluster)
+
+CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
+              b"<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
+PREFLIGHT = {"origin": "https://photos.example", "access-control-request-method": "GET"}
+
+
+def put_policy(gateway, *resources, bucket="bucket"):
+    policy = make_public_policy(*(f"{bucket}/{resource}" for resource in resources))
+    return gateway.send_request("PUT", f"/{bucket}?policy", policy.encode())
+
+
+def get_anonymously(gateway, key):
+    return send_unsigned_request("GET", f"{gateway.endpoint}/bucket/{key}")
+
+
+def read_events(cluster):
+    return cluster.run("events", "--limit", 0).stdout.decode()
+
+
+def format_expiry_rule(filter_element):
+    return (f"<LifecycleConfiguration><Rule>{filter_element}<Status>Enabled</Status><Expiration>"
+            "<Days>1</Days></Expiration></Rule></LifecycleConfiguration>").encode()
+
+
+def test_publishing_needs_its_own_right_and_is_shown(s3_cluster, bucket):
+    def list_bucket():
+        entry, = s3_cluster.run_json("bucket", "list", bucket)["buckets"]
+        return entry["public"], s3_cluster.run("bucket", "list", bucket).stdout.decode()
+
+    options = ("--read", bucket, "--write", bucket)
+    owner = create_key(s3_cluster, *options)
+    publisher = create_key(s3_cluster, *options, "--publish", f"{bucket}/small/")
+    for key, resource in ((owner, "small/*"), (publisher, "*")):
+        response = put_policy(key, resource, bucket=bucket)
+        assert response.status == 403 and b"lacks the right publish" in response.body
+    assert list_bucket() == ([], f"{bucket}\n")
+    assert put_policy(publisher, "small/*", "small/a\nb", bucket=bucket).status == 204
+    assert list_bucket() == (["small/*", "small/a\nb"],
+                             f'{bucket}  public: "small/*" "small/a\\nb"\n')
+    assert owner.send_request("DELETE", f"/{bucket}?policy").status == 204
+    assert list_bucket() == ([], f"{bucket}\n")
+    events = read_events(s3_cluster)
+    assert (f'access key "{publisher.access_key}" set the policy of bucket "{bucket}": '
+            'everyone may read "small/*" "small/a\\nb"') in events
+    assert f'"{owner.access_key}" deleted the policy of bucket "{bucket}"' in events
+
+
+@pytest.mark.fault
+def test_gateway_without_monitors_denies_nothing_that_it_does_not_know(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster)
+    assert gateway.send_request("PUT", "/bucket/key", b"body").status == 200
+    assert put_policy(gateway, "key").status == 204
+    cluster.inject_fault("kill", "monitor:0")
+    wait_until(lambda: send_unsigned_request("GET", f"{gateway.endpoint}/new/key").status == 503,
+               "an unknown bucket gets 503")
+    assert [get_anonymously(gateway, key).status for key in ("key", "other")] == [200, 403]
+
+    cluster.inject_fault("kill", "gateway:0")
+    command = [PICKET, "gateway", "--config", cluster.get_process("gateway", 0)["config"]]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        def is_listening():
+            try:
+                gateway.connect().close()
+            except ConnectionRefusedError:
+                return False
+            return True
+
+        try:
+            wait_until(is_listening, "the gateway listens")
+            assert get_anonymously(gateway, "key").status == 503
+            url = f"{gateway.endpoint}/bucket/key"
+            assert send_unsigned_request("OPTIONS", url, headers=PREFLIGHT).status == 503
+            cluster.inject_fault("restart", "monitor:0")
+            wait_until(lambda: get_anonymously(gateway, "key").status != 503, "it has a map")
+            assert get_anonymously(gateway, "key").body == b"body"
+        finally:
+            process.kill()
+
+
+@pytest.mark.fault
+def test_configuration_needs_no_group(start_cluster):
+    cluster = start_cluster(nodes=9, monitors=1, groups=64)
+    gateway = Gateway.from_cluster(cluster)
+    keys = [str(index) for index in range(20)]
+    for path in ("/bucket", *(f"/bucket/{key}" for key in keys)):
+        assert gateway.send_request("PUT", path).status == 200
+    assert put_policy(gateway, "*").status == 204
+    assert gateway.send_request("PUT", "/bucket?cors", CORS_RULES).status == 200
+    members = cluster.run_json("locate", "bucket/0")["members"]
+    for node in set(range(9)) - set(members):
+        cluster.inject_fault("kill", f"node:{node}")
+    cluster.inject_fault("restart", "gateway:0")
+    response = send_unsigned_request("GET", f"{gateway.endpoint}/bucket/0", headers=PREFLIGHT)
+    assert (response.status, response.headers["access-control-allow-origin"]) == (200, "*")
+    assert gateway.send_request("DELETE", "/bucket?policy").status == 204
+    assert get_anonymously(gateway, "0").status == 403
+
+
+@pytest.mark.fault
+def test_backup_of_the_monitors_has_the_documents(start_cluster, tmp_path):
+    cluster, gateway = start_small_cluster(start_cluster)
+    for key in "ab":
+        assert gateway.send_request("PUT", f"/bucket/{key}").status == 200
+    assert put_policy(gateway, "a").status == 204
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    assert put_policy(gateway, "b").status == 204
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
+    wait_until(lambda: [get_anonymously(gateway, key).status for key in "ab"] == [200, 403],
+               "the running gateway applies the backup's policy")
+
+
+@pytest.mark.fault
+def test_upgrade_imports_the_documents_and_disables_a_misread_rule(start_cluster, previous_binary):
+    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
+                            settings={"gateway_threads": 1})
+    old_gateway, new_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
+    rule = format_expiry_rule('<Filter Prefix="incoming/"/>')
+    for call in (("/bucket",), ("/bucket/a",), ("/bucket/b",), ("/bucket?lifecycle", rule)):
+        assert old_gateway.send_request("PUT", *call).status == 200
+    assert put_policy(old_gateway, "a").status == 204
+    cluster.binary = PICKET
+    publisher = create_key(cluster, "--read=bucket", "--write=bucket", "--publish=bucket")
+    publisher.endpoint = new_gateway.endpoint
+    for target in ("gateway:1", "monitor:0", "node:0", "node:1", "node:2"):
+        cluster.inject_fault("restart", target, binary=PICKET, graceful=True)
+    wait_until(lambda: "the feature version is 3" in read_events(cluster), "the version rises")
+
+    def list_statuses(gateway):
+        return [get_anonymously(gateway, key).status for key in "ab"]
+
+    def list_public_keys():
+        return cluster.run_json("bucket", "list", "bucket")["buckets"][0]["public"]
+
+    # While the old gateway runs, each gateway applies the other's changes.
+    assert put_policy(new_gateway, "*").status == 403
+    assert put_policy(publisher, "*").status == 204
+    assert list_statuses(old_gateway) == [200, 200]
+    assert put_policy(old_gateway, "b").status == 204
+    assert list_statuses(new_gateway) == [403, 200]
+    assert list_public_keys() is None
+    assert b"Disabled" in new_gateway.send_request("GET", "/bucket?lifecycle").body
+
+    cluster.inject_fault("restart", "gateway:0", binary=PICKET, graceful=True)
+    wait_until(lambda: list_public_keys() == ["b"], "the documents are imported")
+    wait_until(lambda: not cluster.run("list", "picket.gateway").stdout, "the objects are deleted")
+    assert list_statuses(old_gateway) == list_statuses(new_gateway) == [403, 200]
+    assert b"Disabled" in new_gateway.send_request("GET", "/bucket?lifecycle").body
+    assert "disabled those that expire the whole bucket" in read_events(cluster)
+    rule = format_expiry_rule("<Filter/>")
+    assert new_gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
+    assert b"Enabled" in new_gateway.send_request("GET", "/bucket?lifecycle").body

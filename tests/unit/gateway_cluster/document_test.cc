@@ -1,0 +1,146 @@
+// The distribution of buckets' documents, and their import from release 0.2.0's objects.
+#include <fmt/format.h>
+
+#include "gateway/document_import.h"
+#include "gateway/s3_error.h"
+#include "unit/gateway_cluster/gateway_fixture.h"
+
+namespace picket::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string make_policy(std::string_view prefix) {
+  return fmt::format(R"({{"Statement": {{"Effect": "Allow", "Principal": "*", "Action": )"
+                     R"("s3:GetObject", "Resource": "arn:aws:s3:::photos/{}*"}}}})",
+                     prefix);
+}
+
+class DocumentTest : public GatewayTest {
+ protected:
+  void SetUp() override {
+    GatewayTest::SetUp();
+    reader.emplace(cluster.add_client());
+  }
+
+  // Returns the reader's text of the document, or the code of its error.
+  std::string read_document(proto::DocumentKind kind = proto::DOCUMENT_POLICY) {
+    try {
+      return finish_task(reader->configuration.get_document(bucket_id, kind))->text;
+    } catch (const S3Error& error) {
+      return std::string(error.get_kind().code);
+    }
+  }
+
+  void write_object(proto::DocumentKind kind, const std::string& text) {
+    const WriteOptions options;
+    finish_task(write_document_object(calls->core, {bucket_id, kind}, text, options));
+  }
+
+  Status send_change(const std::string& policy, bool is_import, Epoch known_epoch) {
+    proto::AdminRequest request;
+    proto::DocumentChange& change = *request.mutable_change_document();
+    change = make_document_change({bucket_id, proto::DOCUMENT_POLICY},
+                                  *parse_document(proto::DOCUMENT_POLICY, policy));
+    change.set_is_import(is_import);
+    change.set_known_epoch(to_number(known_epoch));
+    return finish_task(run_monitor_command(calls->core, request));
+  }
+
+  size_t count_stale_reads_after_writes() {
+    size_t stale_count = 0;
+    for (const std::string& policy : {make_policy("a"), make_policy("b"), std::string()}) {
+      write_document(proto::DOCUMENT_POLICY, policy);
+      stale_count += read_document() == policy ? 0 : 1;
+    }
+    return stale_count;
+  }
+
+  std::string read_policy_after_late_import() {
+    write_document(proto::DOCUMENT_POLICY, "");
+    EXPECT_TRUE(send_change(make_policy(""), true, {}).ok());
+    world.run_for(ConfigurationCache::kLifetime);
+    return read_document();
+  }
+
+  void kill_monitors() {
+    for (sim::MonitorServer& monitor : cluster.get_monitors()) monitor.kill();
+    world.run_for(2 * ConfigurationCache::kLifetime);
+  }
+
+  std::optional<SimulatedGateway> reader;
+};
+
+TEST_F(DocumentTest, EveryCopyHasAWriteOnceItHasReturned) {
+  EXPECT_EQ(count_stale_reads_after_writes(), 0);
+}
+
+TEST_F(DocumentTest, DetectsAWriteThatReturnsBeforeTheCopiesExpire) {
+  test_hooks.weakened_rule = "no_document_lifetime_wait";
+  EXPECT_GT(count_stale_reads_after_writes(), 0);
+}
+
+TEST_F(DocumentTest, WithoutMonitorsThePolicyStaysAndNothingElseIsAssumed) {
+  write_document(proto::DOCUMENT_POLICY, make_policy(""));
+  kill_monitors();
+  EXPECT_EQ(read_document(), make_policy(""));
+  EXPECT_EQ(read_document(proto::DOCUMENT_CORS), "");
+  EXPECT_EQ(read_document(proto::DOCUMENT_LIFECYCLE), "ServiceUnavailable");
+  EXPECT_THROW(finish_task(reader->configuration.find_bucket("unknown")), S3Error);
+  for (sim::MonitorServer& monitor : cluster.get_monitors()) monitor.start();
+  world.run_for(20s);
+  EXPECT_EQ(finish_task(reader->configuration.find_bucket("unknown")), std::nullopt);
+  EXPECT_EQ(read_document(), make_policy(""));
+}
+
+TEST_F(DocumentTest, GatewayThatLearnsOfAChangeFromTheNodesUsesNoPolicy) {
+  write_document(proto::DOCUMENT_POLICY, make_policy(""));
+  disconnect_from_monitors(*reader);
+  write_document(proto::DOCUMENT_POLICY, "");
+  EXPECT_EQ(make_calls(reader->client).stat("key").status().code(), StatusCode::kNotFound);
+  world.run_for(1s);
+  EXPECT_EQ(read_document(), "ServiceUnavailable");
+}
+
+TEST_F(DocumentTest, LateChangeDoesNotFollowALaterDelete) {
+  write_document(proto::DOCUMENT_CORS, "");
+  const Epoch known_epoch = cluster.get_map().epoch;
+  write_document(proto::DOCUMENT_POLICY, "");
+  EXPECT_EQ(send_change(make_policy(""), false, known_epoch).code(), StatusCode::kConditionFailed);
+}
+
+TEST_F(DocumentTest, LateImportChangesNothing) { EXPECT_EQ(read_policy_after_late_import(), ""); }
+
+TEST_F(DocumentTest, DetectsALateImport) {
+  test_hooks.weakened_rule = "late_document_import";
+  EXPECT_NE(read_policy_after_late_import(), "");
+}
+
+TEST_F(DocumentTest, ObjectsApplyUntilTheyAreImportedAndARuleForTheWholeBucketNeverDoes) {
+  LifecycleRules rules{{.prefix = "a/", .is_enabled = true, .ages = {.object_days = 1}},
+                       {.is_enabled = true, .ages = {.upload_days = 1}},
+                       {.is_enabled = true, .ages = {.object_days = 1}}};
+  const std::string stored_rules = format_lifecycle_rules(rules);
+  write_object(proto::DOCUMENT_LIFECYCLE, stored_rules);
+  write_object(proto::DOCUMENT_POLICY, make_policy(""));
+  rules.back().is_enabled = false;
+  const auto check_documents = [&] {
+    EXPECT_EQ(read_document(), make_policy(""));
+    EXPECT_EQ(read_document(proto::DOCUMENT_LIFECYCLE), format_lifecycle_rules(rules));
+  };
+  world.run_for(ConfigurationCache::kLifetime);
+  check_documents();
+  const Task<> migration =
+      migrate_documents(writer->client.get_process(), writer->client.get_core(), writer->cache);
+  while (!migration.await_ready()) {
+    check_documents();
+    world.run_for(100ms);
+  }
+  EXPECT_THAT(finish_task(list_document_objects(calls->core)), testing::IsEmpty());
+  check_documents();
+  write_document(proto::DOCUMENT_LIFECYCLE, stored_rules);
+  EXPECT_EQ(read_document(proto::DOCUMENT_LIFECYCLE), stored_rules);
+}
+
+}  // namespace
+}  // namespace picket::gateway
