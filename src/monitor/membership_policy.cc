@@ -151,6 +151,7 @@ void MembershipPolicy::start_moves() {
   std::array<std::vector<GroupId>, kReplicaCount + 1> groups_by_copy_count;
   for (const GroupId group : planner_.get_misplaced_groups()) {
     const GroupRecord& record = view_.get_map().get_group(group);
+    planner_.avoid_kept_copies(group);
     // Its last report may have arrived while the plan was not current.
     if (!record.learners.empty()) view_.mark_group_dirty(group);
     const bool lost_target = std::ranges::any_of(planner_.get_target(group).nodes, [&](NodeId id) {

@@ -43,6 +43,41 @@ const std::vector<GroupId>& Planner::get_misplaced_groups() {
   return misplaced_groups_;
 }
 
+std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_node) const {
+  const ClusterMap& map = view_.get_map();
+  const std::vector<Member> replicas = list_replicas(map.get_group(group));
+  const auto get_cost = [&](NodeId id) {
+    return std::pair(
+        !contains_node(replicas, id),
+        static_cast<double>(view_.get_node(id).groups.size()) / map.get_node(id).weight);
+  };
+  std::optional<NodeId> best;
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeRecord& record = map.get_node(id);
+    const bool shares_rack = std::ranges::any_of(get_target(group).nodes, [&](NodeId other) {
+      return other != kNoNode && other != replaced_node && map.get_node(other).rack == record.rack;
+    });
+    if (!record.up || !record.in || record.weight == 0 || shares_rack ||
+        view_.has_kept_copy(group, id)) {
+      continue;
+    }
+    if (!best || get_cost(id) < get_cost(*best)) best = id;
+  }
+  return best;
+}
+
+void Planner::avoid_kept_copies(GroupId group) {
+  GroupPlacement& target = targets_[to_number(group)];
+  for (NodeId& node : target.nodes) {
+    if (node == kNoNode || !view_.has_kept_copy(group, node)) continue;
+    const std::optional<NodeId> substitute = find_substitute(group, node);
+    if (!substitute) continue;
+    if (target.primary == node) target.primary = *substitute;
+    node = *substitute;
+    view_.get_draft().set_preferred_primary(group, target.primary);
+  }
+}
+
 // A learner counts in place of the member that it is going to replace.
 GroupPlacement Planner::get_expected_placement(GroupId group) const {
   const ClusterMap& map = view_.get_map();
@@ -135,6 +170,7 @@ void Planner::adopt_job(Job& job) {
   misplaced_groups_.clear();
   for (uint32_t index = 0; index < targets_.size(); ++index) {
     const GroupId group{index};
+    avoid_kept_copies(group);
     draft.set_preferred_primary(group, targets_[index].primary);
     if (!has_target_members(group) || !view_.get_map().get_group(group).learners.empty() ||
         !view_.get_map().get_group(group).next_members.empty()) {

@@ -30,6 +30,9 @@ class Planner {
   }
   // Drops the groups that have all of their targets as members, and returns the rest.
   const std::vector<GroupId>& get_misplaced_groups();
+  // A node with a kept copy of `group` cannot hold a replica of it (S17). This replaces such a
+  // target with a node in a rack that the other two targets are not in, if there is one.
+  void avoid_kept_copies(GroupId group);
 
  private:
   struct Job {
@@ -41,6 +44,7 @@ class Planner {
 
   [[nodiscard]] bool has_target_members(GroupId group) const;
   [[nodiscard]] GroupPlacement get_expected_placement(GroupId group) const;
+  [[nodiscard]] std::optional<NodeId> find_substitute(GroupId group, NodeId replaced_node) const;
   void start_job();
   void adopt_job(Job& job);
 

@@ -173,8 +173,6 @@ def test_kept_copy_outlasts_repeated_commands_and_can_be_saved(start_cluster, tm
     cluster.inject_fault("restart", f"node:{survivor}")
     repeat_until_accepted(cluster, "accept-loss", 0, "--confirm-data-loss")
     repeat_until_accepted(cluster, "node", "lost", f"node:{lost}")
-    # Placement may otherwise choose the keeper, which cannot be a member while it has the copy.
-    cluster.run("node", "out", f"node:{keeper}")
     cluster.inject_fault("restart", f"node:{keeper}")
     cluster.wait_until_clean()
     wait_for_command(cluster, "discard-copies")
