@@ -63,3 +63,17 @@ Batching made the tail worse by itself, presumably because the socket blocked le
 build also has some unrelated changes to the cluster. The second thread costs 5 to 7% more CPU
 for a 1 MiB PUT, and does not shorten it; one 16 MiB PUT went from 172 to 230 MiB/s to 198 to 268, and
 one GET from 281 to 460 MiB/s to 384 to 556.
+
+## Slow uploads
+
+An upload reserved 8 MiB with its header, so 128 phones that had sent 64 KiB each made every photo upload fail.
+A buffer now grows fourfold as it fills. That alone cannot meet T17: 5,000 uploaders of 1.2 MB photos hold 3 GB on
+average before a chunk is complete.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for memory | Uploads with half a chunk each fill the budget, and none can finish. |
+| Chunks of 64 KiB for slow uploads | The object stays fragmented for its whole life, and each chunk is a replicated write. |
+| Spool a slow upload's chunk to a local file while memory is short (built) | 5,000 of 5,000 served in 872 MiB, with 3.7 cores (one run of 22 s, `tools/measure_viewers.py --upload-bytes 1200000`) |
+
+In that run, on a machine with a load average of 20 to 35, the p99 of photo reads rose from 2.4 to 58 ms.

@@ -2,11 +2,14 @@
 """Streams videos to slow viewers through one S3 gateway, and times photo reads beside them.
 
 Each viewer starts at its own offset of a video, reads at a fixed rate, and verifies every byte.
+With --upload-bytes, the clients instead upload one object after another at that rate.
 """
 
 import argparse
 import base64
 import contextlib
+import functools
+import hashlib
 import hmac
 import json
 import os
@@ -44,7 +47,7 @@ class Viewer:
     header: bytes = b""
     is_served: bool = True
 
-    def read_due_bytes(self, video: bytes) -> None:
+    def transfer_due_bytes(self, video: bytes) -> None:
         due_bytes = int((time.monotonic() - self.start_time) * BYTES_PER_S)
         with contextlib.suppress(BlockingIOError, ssl.SSLWantReadError):
             while self.is_served and self.byte_count < due_bytes:
@@ -58,41 +61,88 @@ class Viewer:
         self.is_served &= due_bytes - self.byte_count < PLAYER_BUFFER_S * BYTES_PER_S
 
 
+@functools.cache
 def make_video() -> bytes:
     return random.Random(0).randbytes(VIDEO_BYTES)
 
 
-def start_viewer(s3: system.Json, tls: ssl.SSLContext | None, duration_s: float) -> Viewer:
-    path = f"/videos/{random.randrange(VIDEO_COUNT)}"
-    offset = random.randrange(VIDEO_BYTES // 2 - int(duration_s * BYTES_PER_S))
+@dataclass
+class Uploader:
+    connection: socket.socket
+    start_time: float
+    header: bytes
+    body_bytes: int
+    byte_count: int = 0
+    answered_count: int = 0
+    is_served: bool = True
+
+    def transfer_due_bytes(self, video: bytes) -> None:
+        due_bytes = int((time.monotonic() - self.start_time) * BYTES_PER_S)
+        request_bytes = len(self.header) + self.body_bytes
+        with contextlib.suppress(BlockingIOError, ssl.SSLWantReadError):
+            response = self.connection.recv(65536)
+            self.answered_count += response.count(make_etag(self.body_bytes))
+            self.is_served &= bool(response) and b"<Error>" not in response
+        with contextlib.suppress(BlockingIOError, ssl.SSLWantWriteError):
+            while self.is_served and self.byte_count < due_bytes:
+                offset = self.byte_count % request_bytes - len(self.header)
+                end = min(self.body_bytes, offset + due_bytes - self.byte_count)
+                body = memoryview(video)[offset:end]
+                self.byte_count += self.connection.send(self.header if offset < 0 else body)
+        required_bytes = due_bytes - PLAYER_BUFFER_S * BYTES_PER_S
+        self.is_served &= self.byte_count > required_bytes
+        self.is_served &= self.answered_count >= required_bytes // request_bytes
+
+
+@functools.cache
+def make_etag(body_bytes: int) -> bytes:
+    return hashlib.md5(make_video()[:body_bytes]).hexdigest().encode()
+
+
+def format_request_line(s3: system.Json, method: str, path: str) -> str:
     expiry = int(time.time()) + 3600
-    digest = hmac.digest(s3["secret_key"].encode(), f"GET\n\n\n{expiry}\n{path}".encode(), "sha1")
+    message = f"{method}\n\n\n{expiry}\n{path}"
+    digest = hmac.digest(s3["secret_key"].encode(), message.encode(), "sha1")
     query = urllib.parse.urlencode(
         dict(AWSAccessKeyId=s3["access_key"], Expires=expiry, Signature=base64.b64encode(digest))
     )
+    return f"{method} {path}?{query} HTTP/1.1\r\n"
+
+
+def start_client(
+    s3: system.Json, tls: ssl.SSLContext | None, duration_s: float, upload_bytes: int
+) -> Viewer | Uploader:
     url = urllib.parse.urlsplit(s3["endpoints"][0])
     connection = socket.create_connection((url.hostname, url.port))
     if tls:
         connection = tls.wrap_socket(connection, server_hostname=url.hostname)
-    connection.sendall(f"GET {path}?{query} HTTP/1.1\r\nRange: bytes={offset}-\r\n\r\n".encode())
     connection.setblocking(False)
+    if upload_bytes:
+        line = format_request_line(s3, "PUT", f"/videos/upload-{random.randrange(VIDEO_COUNT)}")
+        header = f"{line}Content-Length: {upload_bytes}\r\n\r\n".encode()
+        return Uploader(connection, time.monotonic(), header, upload_bytes)
+    line = format_request_line(s3, "GET", f"/videos/{random.randrange(VIDEO_COUNT)}")
+    offset = random.randrange(VIDEO_BYTES // 2 - int(duration_s * BYTES_PER_S))
+    connection.sendall(f"{line}Range: bytes={offset}-\r\n\r\n".encode())
     return Viewer(connection, time.monotonic(), offset)
 
 
-def count_served_viewers(s3: system.Json, viewer_count: int, duration_s: float) -> int:
+def count_served_viewers(
+    s3: system.Json, viewer_count: int, duration_s: float, upload_bytes: int
+) -> int:
     random.seed()
     video = make_video()
     tls = ssl.create_default_context() if s3["endpoints"][0].startswith("https") else None
-    viewers: list[Viewer] = []
+    viewers: list[Viewer | Uploader] = []
     start_time = time.monotonic()
     for tick in range(int(duration_s / READ_INTERVAL_S) * viewer_count):
         time.sleep(max(0, start_time + tick * READ_INTERVAL_S / viewer_count - time.monotonic()))
         if len(viewers) < min(viewer_count, tick * READ_INTERVAL_S / RAMP_S):
-            viewers.append(start_viewer(s3, tls, duration_s))
+            viewers.append(start_client(s3, tls, duration_s, upload_bytes))
         if tick % viewer_count < len(viewers):
             viewer = viewers[tick % viewer_count]
             if time.monotonic() > viewer.start_time + READ_INTERVAL_S / 2:
-                viewer.read_due_bytes(video)
+                viewer.transfer_due_bytes(video)
     for viewer in viewers:
         viewer.connection.close()
     return sum(viewer.is_served for viewer in viewers)
@@ -111,7 +161,8 @@ def measure_figures(cluster: PicketCluster, options: argparse.Namespace) -> list
     alone = cluster.run_client(*bench)
     pids = [cluster.list_pids(role=role) for role in ("gateway", "node")]
     with ProcessPoolExecutor(options.processes) as executor:
-        arguments = (s3, options.viewers // options.processes, RAMP_S + options.duration + 8)
+        duration_s = RAMP_S + options.duration + 8
+        arguments = (s3, options.viewers // options.processes, duration_s, options.upload_bytes)
         jobs = [executor.submit(count_served_viewers, *arguments) for _ in range(options.processes)]
         time.sleep(RAMP_S + 3)
         start_time, start_cpu_s = time.monotonic(), list(map(system.get_cpu_seconds, pids))
@@ -137,6 +188,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--viewers", type=int, default=5000, help="at 1 Mbit/s each (default: 5000)")
+    add("--upload-bytes", type=int, default=0, help="upload objects of this size, up to 64 MiB")
     add("--processes", type=int, default=5, help="that share the viewers equally (default: 5)")
     add("--duration", type=float, default=30, help="seconds of each photo run (default: 30)")
     add("--tls", action="store_true", help="use HTTPS, and TLS inside the cluster")

@@ -1,22 +1,24 @@
-// Collects an upload's bytes in blocks of one chunk, which are digested and sent without a copy.
+// Collects an upload's bytes in blocks of whole chunks, which are digested and sent without a copy.
 //
-// The request reserves memory only for the blocks that exist: one for a slow client, and several
-// for a fast one. If no further block fits, the upload waits for one of its own to be stored.
+// Memory follows the bytes: a block's buffer grows fourfold when it is full, and is charged for as
+// long as it exists. A slow upload would still hold a chunk for half a minute, so while memory is
+// short it collects its block in a spool file, and takes memory only to store it.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "gateway/background_verifier.h"
+#include "gateway/spool_file.h"
 #include "gateway/storage.h"
 
 namespace picket::gateway {
 
-// The constructor and the tasks throw S3Error.
+// The tasks throw S3Error.
 class BlockWriter {
  public:
-  // Writes the exchange's key, or a part of it. It admits the request.
+  // Writes the exchange's key, or a part of it.
   BlockWriter(Exchange& exchange, const StoreRequest& request, uint64_t max_size);
 
   Task<> add_bytes(std::string_view bytes);
@@ -26,24 +28,55 @@ class BlockWriter {
   Task<Status> commit(const WriteOptions& options);
 
  private:
-  [[nodiscard]] Buffer share_block() const { return {block_, *block_}; }
+  // It never reallocates, so another thread may read its bytes while more are appended.
+  struct Storage {
+    Storage(SharedState& shared, std::string account_name)
+        : account(std::move(account_name)),
+          reservation(shared.transfer_budget, account),
+          spool_reservation(shared.spool_budget, account) {}
+
+    std::string account;
+    MemoryReservation reservation;
+    MemoryReservation spool_reservation;
+    std::unique_ptr<char[]> bytes;
+    size_t capacity = 0;
+    size_t size = 0;
+  };
+
+  [[nodiscard]] Buffer share_buffer() const {
+    return {buffer_, {buffer_->bytes.get(), buffer_->size}};
+  }
+  [[nodiscard]] size_t get_block_size() const { return spool_.get_size() + buffer_->size; }
+  [[nodiscard]] bool is_slow() const;
+  [[nodiscard]] bool should_spool() const;
+
+  void start_block(size_t chunk_count);
+  // Returns null if the budget has no room.
+  [[nodiscard]] std::shared_ptr<Storage> allocate_storage(size_t capacity, bool is_for_spool) const;
+  // Makes room in the buffer, by growing it or by moving its bytes to the spool file.
+  Task<> extend_buffer();
+  // Returns false if the upload must stay in memory.
+  Task<bool> spool_buffer();
+  // Brings the whole block into the buffer, and digests it.
+  Task<> complete_block();
   Task<> digest_new_bytes();
   Task<> write_block();
-  // Sizes the reservation for the blocks that exist and the one being filled.
-  bool update_reservation();
+  // Fails once `start_time` is gateway_transfer_timeout_ms ago.
+  Task<> wait_for_memory(TimePoint start_time);
 
   Exchange& exchange_;
+  SharedState& shared_ = exchange_.services.shared;
+  Runtime& runtime_ = exchange_.services.runtime;
   std::shared_ptr<ObjectWriter> writer_;  // Null for an object that one put() stores.
-  uint64_t block_bytes_;
-  uint64_t max_size_;
-  MemoryReservation reservation_;
+  uint64_t remaining_bytes_;              // An upper bound, from the start of the block.
   BackgroundVerifier verifier_;
-  // It never reallocates, so another thread may read its bytes while more are appended.
-  std::shared_ptr<std::string> block_ = std::make_shared<std::string>();
-  size_t digested_bytes_ = 0;  // Of `block_`.
-  // The writer of an object keeps the first block until the second shows that it is chunked.
-  bool needs_two_blocks_ = false;
-  std::vector<std::weak_ptr<const std::string>> written_blocks_;
+  SpoolFile spool_;  // The start of the block, which `buffer_` continues.
+  bool can_spool_ = true;
+  std::shared_ptr<Storage> buffer_;
+  size_t block_limit_ = 0;
+  TimePoint block_start_time_;
+  bool follows_fast_block_ = false;
+  size_t digested_bytes_ = 0;  // Of the block.
 };
 
 }  // namespace picket::gateway

@@ -66,7 +66,7 @@ Task<std::string_view> Exchange::read_body_bytes() {
   while (get_unread_bytes() > 0) {
     const std::string_view bytes = take_body_bytes();
     if (!bytes.empty() || get_unread_bytes() == 0) co_return bytes;
-    const uint64_t expected_bytes = has_large_input_buffer_ ? get_unread_bytes() : 1;
+    const uint64_t expected_bytes = has_large_input_buffer_ ? get_unread_bytes() : 0;
     const Connection::Reception reception = co_await connection_.receive_bytes(expected_bytes);
     if (reception == Connection::Reception::kTimeout) {
       throw_s3_error(kRequestTimeout, "the body arrived at less than 64 KiB in {} ms",

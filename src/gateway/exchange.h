@@ -25,13 +25,20 @@ inline constexpr uint64_t kUnreservedBytes = uint64_t{64} << 10;
 
 // What the threads of one gateway share.
 struct SharedState {
+  // Above this use of the transfer budget, slow uploads are spooled.
+  [[nodiscard]] uint64_t get_spool_threshold_bytes() const { return settings.buffer_bytes / 4; }
+
   GatewaySettings settings;
   ClientSettings client_settings;
   std::vector<std::string> domains;
   std::atomic<HttpsContext> https;
   MemoryBudget transfer_budget{settings.buffer_bytes};
+  // The part of the transfer budget that spooled blocks may take while they are stored.
+  MemoryBudget spool_budget{settings.buffer_bytes / 4};
   MemoryBudget read_ahead_budget{settings.read_ahead_bytes};
   AccessLog access_log{settings.access_log_file};
+  std::atomic<uint64_t> spooled_bytes = 0;
+  std::atomic<uint64_t> spool_failure_count = 0;
   std::atomic<bool> is_draining = false;
 };
 
@@ -54,8 +61,8 @@ class Exchange {
   // Raises this request's share of gateway_buffer_bytes to `byte_count`, or throws SlowDown.
   void reserve_memory(uint64_t byte_count);
   [[noreturn]] void refuse_for_memory() const;
-  // For a body whose memory the request has reserved.
-  void use_large_input_buffer() { has_large_input_buffer_ = true; }
+  // For a body that arrives fast, and for which the request has reserved memory.
+  void set_large_input_buffer(bool is_large) { has_large_input_buffer_ = is_large; }
 
   // Returns the next bytes of the HTTP body, which are valid until the next call, or nothing at the
   // end. Throws S3Error for a truncated body.

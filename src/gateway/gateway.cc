@@ -1,9 +1,8 @@
 #include "gateway/gateway.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
+#include "base/thread_scheduling.h"
 #include "gateway/document_import.h"
 #include "gateway/lifecycle_runner.h"
 #include "gateway/worker.h"
@@ -20,10 +19,8 @@ constexpr Duration kMaxNodeSilence = std::chrono::seconds(5);
 
 // The other half is for the kernel's network work and for nodes on the same host.
 uint64_t get_default_thread_count() {
-  constexpr int kMaxDefaultThreadCount = 8;
-  cpu_set_t cores;
-  const int core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  return std::clamp(core_count / 2, 1, kMaxDefaultThreadCount);
+  constexpr uint64_t kMaxDefaultThreadCount = 8;
+  return std::clamp<uint64_t>(count_available_cores() / 2, 1, kMaxDefaultThreadCount);
 }
 
 void refuse_connection(const Descriptor& socket, uint64_t limit) {
@@ -124,6 +121,10 @@ class ThreadedGateway final : public Gateway {
                      static_cast<double>(refused_count_), {});
     sink.add_gauge("gateway_reserved_bytes", "The part of gateway_buffer_bytes that is in use.",
                    static_cast<double>(shared_.transfer_budget.get_reserved_bytes()), {});
+    sink.add_counter("gateway_spooled_bytes_total", "Bytes of slow uploads that waited in a file.",
+                     static_cast<double>(shared_.spooled_bytes), {});
+    sink.add_counter("gateway_spool_failures_total", "Failed writes and reads of those files.",
+                     static_cast<double>(shared_.spool_failure_count), {});
     sink.add_gauge("gateway_read_ahead_bytes",
                    "The part of gateway_read_ahead_bytes that is in use.",
                    static_cast<double>(shared_.read_ahead_budget.get_reserved_bytes()), {});

@@ -23,10 +23,12 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
       "The private key of gateway_tls_certificate_file (PEM).");
   add("access_log_file", access_log_file, any_text,
       "The file to which a JSON line is appended for each request. Empty: none.");
+  add("spool_directory", spool_directory, any_text,
+      "Where slow uploads wait while memory is short, in files without a name.");
   add("max_connections", max_connections, 1, 1'000'000,
       "Open S3 connections above which new ones are refused.");
   add("buffer_bytes", buffer_bytes, uint64_t{32} << 20, uint64_t{1} << 40,
-      "Memory for uploads and whole objects above 64 KiB. Further requests get SlowDown.");
+      "Memory for uploads and whole objects above 64 KiB.");
   add("read_ahead_bytes", read_ahead_bytes, uint64_t{32} << 20, uint64_t{1} << 40,
       "Memory for reading ahead of fast downloads. Further ones read 64 KiB at a time.");
   add("header_timeout_ms", header_timeout, 100, kMaxTimeoutMs,

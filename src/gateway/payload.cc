@@ -83,12 +83,12 @@ Task<std::string> read_document(Exchange& exchange, const ExpectedDigests& expec
     if (size > max_bytes) throw_s3_error(kMessageTooLong, "the body exceeds {} bytes", max_bytes);
   };
   if (payload.get_max_size() != UINT64_MAX) check_size(payload.get_max_size());
-  exchange.reserve_memory(kMemoryPerByte * std::min<uint64_t>(payload.get_max_size(), max_bytes));
   std::string document;
   while (true) {
     const std::string_view bytes = co_await payload.read_bytes();
     if (bytes.empty()) break;
     check_size(document.size() + bytes.size());
+    exchange.reserve_memory(kMemoryPerByte * (document.size() + bytes.size()));
     verifier.add_bytes(bytes);
     document += bytes;
   }

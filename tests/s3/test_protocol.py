@@ -243,27 +243,23 @@ def test_log_level_changes_without_a_restart(start_cluster):
                and '"GET" "/bucket/key": 404' in log.read_text(), "the gateway logs requests")
 
 
-def test_overload_of_one_bucket_gets_slow_down(start_cluster):
+def test_stalled_uploads_keep_out_nothing_but_connections(start_cluster):
     cluster, gateway = start_small_cluster(start_cluster, gateway_buffer_bytes=32 * MIB,
                                            gateway_max_connections=8)
-    headers = {"content-length": 100 * MIB, "expect": "100-continue"}
+    process = cluster.get_process("gateway", 0)
     with contextlib.ExitStack() as uploads:
-        for _ in range(3):  # Each takes two chunks, and a bucket three quarters of the budget.
+        for _ in range(5):  # A bucket may hold three quarters of the budget.
             upload = uploads.enter_context(gateway.connect())
-            upload.sendall(gateway.sign_header("PUT", "/bucket/first", headers))
-            assert upload.recv(100).startswith(b"HTTP/1.1 100 ")
-        response = gateway.send_bytes(gateway.sign_header("PUT", "/bucket/second", headers))
-        assert (response.status, response.code) == (503, "SlowDown")
-        assert gateway.send_request("PUT", "/bucket/small", b"body").status == 200
+            header = gateway.sign_header("PUT", "/bucket/first", {"content-length": 4 * MIB})
+            upload.sendall(header + bytes(3 * MIB))
         assert gateway.send_request("PUT", "/other").status == 200
-        assert gateway.send_request("PUT", "/other/photo", bytes(4 * MIB)).status == 200
-        assert gateway.send_request("GET", "/other/photo").body == bytes(4 * MIB)
+        for path in ("/bucket/photo", "/other/photo"):
+            assert gateway.send_request("PUT", path, bytes(4 * MIB)).status == 200
+            assert gateway.send_request("GET", path).body == bytes(4 * MIB)
         connections = [gateway.connect() for _ in range(20)]
         assert read_response(connections[-1]).code == "SlowDown"
     for connection in connections:
         connection.close()
-    process = cluster.get_process("gateway", 0)
     wait_until(lambda: read_metrics(process)["picket_gateway_connections"] == 0, "all are closed")
     assert gateway.send_request("PUT", "/bucket/third", bytes(30 * MIB)).status == 200
-    name = 'picket_gateway_requests_total{operation="PutObject",status="503"}'
-    wait_until(lambda: read_metrics(process).get(name) == 1, "the refusal is counted")
+    wait_until(lambda: read_metrics(process)["picket_gateway_reserved_bytes"] == 0, "all is free")

@@ -1,7 +1,12 @@
 """Slow clients hold little of the gateway's memory, and do not keep others from being served."""
 
 import contextlib
+import hashlib
 import socket
+import time
+from pathlib import Path
+
+import pytest
 
 from harness import wait_until
 from s3_harness import (MIB, make_bytes, read_metrics, read_peak_rss_mib, read_response,
@@ -74,25 +79,76 @@ def test_viewer_that_slows_down_returns_its_read_ahead(start_cluster):
         assert received + viewer.read(len(video) - len(received)) == video
 
 
+def start_uploads(stack, gateway, count, body, sent_bytes):
+    uploads = [stack.enter_context(gateway.connect()) for _ in range(count)]
+    for index, upload in enumerate(uploads):
+        header = gateway.sign_header("PUT", f"/bucket/{index}", {"content-length": len(body)})
+        upload.sendall(header + body[:sent_bytes])
+    return uploads
+
+
+def test_uploads_are_charged_for_what_has_arrived(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster)
+    process, photo = cluster.get_process("gateway", 0), make_bytes(MIB)
+    with contextlib.ExitStack() as stack:
+        start_uploads(stack, gateway, 128, bytes(20 * MIB), 100_000)
+        wait_until(lambda: read_metrics(process)["picket_gateway_reserved_bytes"] == 128 * MIB / 4,
+                   "each upload holds 256 KiB")
+        for index in range(20):
+            assert gateway.send_request("PUT", f"/bucket/photo-{index}", photo).status == 200
+        assert read_metrics(process)["picket_gateway_spooled_bytes_total"] == 0
+
+
 def test_slow_uploads_hold_one_chunk_each(start_cluster):
-    cluster, gateway = start_small_cluster(start_cluster, gateway_buffer_bytes=48 * MIB)
+    cluster, gateway = start_small_cluster(start_cluster)
     body = make_bytes(20 * MIB)
     process = cluster.get_process("gateway", 0)
     with contextlib.ExitStack() as stack:
-        uploads = [stack.enter_context(gateway.connect()) for _ in range(6)]
-        offsets = [9 * MIB] * len(uploads)
-        for index, upload in enumerate(uploads):
-            header = gateway.sign_header("PUT", f"/bucket/{index}", {"content-length": len(body)})
-            upload.sendall(header + body[:offsets[index]])
-
-            def is_one_chunk_each():
-                upload.sendall(body[offsets[index]:offsets[index] + 1])
-                offsets[index] += 1
-                reserved_bytes = read_metrics(process)["picket_gateway_reserved_bytes"]
-                return reserved_bytes == (index + 1) * 4 * MIB
-
-            wait_until(is_one_chunk_each, "the stored chunks are released")
-        for upload, offset in zip(uploads, offsets):
-            upload.sendall(body[offset:])
+        uploads = start_uploads(stack, gateway, 6, body, 11 * MIB)
+        wait_until(lambda: read_metrics(process)["picket_gateway_reserved_bytes"] == 6 * 4 * MIB,
+                   "the stored chunks are released")
+        for upload in uploads:
+            upload.sendall(body[11 * MIB:])
             assert read_response(upload).status == 200
     assert gateway.send_request("GET", "/bucket/5").body == body
+
+
+@pytest.mark.parametrize("count, size", [(100, 1_200_000), (10, 13 * MIB + 1)])
+def test_slow_uploads_beyond_the_budget_are_spooled(start_cluster, tmp_path, count, size):
+    spool_directory = tmp_path / "spool"
+    spool_directory.mkdir()
+    cluster, gateway = start_small_cluster(start_cluster, gateway_buffer_bytes=32 * MIB,
+                                           gateway_spool_directory=str(spool_directory))
+    process, body, photo = cluster.get_process("gateway", 0), make_bytes(size), make_bytes(MIB, 1)
+    step_bytes = size // 12
+    with contextlib.ExitStack() as stack:
+        uploads = start_uploads(stack, gateway, count, body, 0)
+        for offset in range(0, size, step_bytes):
+            time.sleep(step_bytes / 2_000_000)
+            for upload in uploads:
+                upload.sendall(body[offset:offset + step_bytes])
+            assert gateway.send_request("PUT", "/bucket/photo", photo).status == 200
+        etag = f'"{hashlib.md5(body).hexdigest()}"'
+        assert [read_response(upload).headers["etag"] for upload in uploads] == [etag] * count
+    for index in range(count):
+        assert gateway.send_request("GET", f"/bucket/{index}").body == body
+    assert read_metrics(process)["picket_gateway_spooled_bytes_total"] > 0
+    descriptors = Path(f"/proc/{process['pid']}/fd").iterdir()
+    assert not [path for path in descriptors if spool_directory in path.resolve().parents]
+
+
+def test_uploads_stay_in_memory_without_a_spool_directory(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster, gateway_buffer_bytes=32 * MIB,
+                                           gateway_spool_directory="/absent")
+    process, body = cluster.get_process("gateway", 0), make_bytes(MIB)
+    with contextlib.ExitStack() as stack:
+        uploads = start_uploads(stack, gateway, 12, body, MIB // 2)
+        time.sleep(0.5)
+        for upload in uploads:
+            upload.sendall(body[MIB // 2:-1])
+        wait_until(lambda: read_metrics(process)["picket_gateway_spool_failures_total"] > 0,
+                   "an upload tries to spool")
+        for upload in uploads:
+            upload.sendall(body[-1:])
+            assert read_response(upload).status == 200
+    assert gateway.send_request("GET", "/bucket/11").body == body
