@@ -16,12 +16,16 @@ Json summarize_histograms(const HistogramsByKind& histograms) {
   for (size_t kind = 0; kind < histograms.size(); ++kind) {
     const Histogram& histogram = histograms[kind];
     if (kind > static_cast<size_t>(RequestKind::kPut) && histogram.get_count() == 0) continue;
-    summary[std::string(kRequestKindNames[kind])] = {{"count", histogram.get_count()},
-                                                     {"error_count", histogram.failure_count},
-                                                     {"p50_ms", histogram.get_quantile_ms(0.5)},
-                                                     {"p99_ms", histogram.get_quantile_ms(0.99)},
-                                                     {"p999_ms", histogram.get_quantile_ms(0.999)},
-                                                     {"max_ms", histogram.get_quantile_ms(1)}};
+    Histogram served = histogram;
+    served.failure_count = 0;
+    summary[std::string(kRequestKindNames[kind])] = {
+        {"count", histogram.get_count()},
+        {"error_count", histogram.failure_count},
+        {"p50_ms", histogram.get_quantile_ms(0.5)},
+        {"p99_ms", histogram.get_quantile_ms(0.99)},
+        {"p999_ms", histogram.get_quantile_ms(0.999)},
+        {"max_ms", histogram.get_quantile_ms(1)},
+        {"served_p99_ms", served.get_quantile_ms(0.99)}};
   }
   return summary;
 }

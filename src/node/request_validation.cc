@@ -17,9 +17,10 @@ std::string_view find_write_error(const proto::WriteRequest& write,
   if (get_key_space(object.key()) == KeySpace::kReclaim) return "a reclaim record cannot be put";
   if (object.attributes().size() > kMaxAttributeBytes) return "the metadata exceeds 16 KiB";
   if (write.omits_body()) return {};
-  const std::string_view body = bodies.empty() ? std::string_view() : bodies.front().view();
+  const Buffer no_body;
+  const Buffer& body = bodies.empty() ? no_body : bodies.front();
   if (body.size() > kMaxBodyBytes) return "the body exceeds 4 MiB";
-  if (body.size() != object.size() || compute_checksum(body) != object.checksum()) {
+  if (body.size() != object.size() || get_checksum(body) != object.checksum()) {
     return "the body does not match its size and checksum";
   }
   const std::string& consumed_key = write.consumed_key();

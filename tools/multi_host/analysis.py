@@ -151,17 +151,22 @@ class Analysis:
         yield from list_t1_figures("other primaries: ", report["unaffected"])
         hot_reads = report["hot"]["get"]
         yield Figure("hot reads per second", hot_reads["count"] / report["duration_s"])
-        yield Figure("hot GET p99 (ms)", hot_reads["p99_ms"])
+        limit_ms = get_limit_ms(report["unaffected"]["get"]["p99_ms"], 2)
+        yield Figure("hot GET p99 (ms)", hot_reads["p99_ms"], limit_ms)
         yield from self._list_common_figures(stage.start_s, stage.end_s, report)
 
     def _list_rate_figures(self, event: Event) -> Figures:
         report = self._results.get_window(event.start_s, event.end_s)
         for kind in KINDS:
-            yield Figure(f"{kind.upper()} p99 (ms)", report[kind]["p99_ms"])
+            yield Figure(f"served {kind.upper()} p99 (ms)", report[kind]["served_p99_ms"], 300)
             yield Figure(f"{kind.upper()} p99.9 (ms)", report[kind]["p999_ms"])
+        counts = [second["completed_count"] for second in report["seconds"][1:]]
+        best = max(statistics.mean(counts[index:index + 5]) for index in range(len(counts) - 4))
+        share = 100 * statistics.mean(counts) / best
+        yield Figure("goodput (% of its best 5 s)", share, minimum=90)
         yield from self._list_common_figures(event.start_s, event.end_s, report)
-        after = self._results.get_window(event.end_s + 5, event.end_s + 10)
-        yield from list_p99_figures("5 s after its end", [after], self._steady, 2)
+        after = self._results.get_window(event.end_s + 1, event.end_s + 6)
+        yield from list_p99_figures("from 1 s after its end", [after], self._steady, 2)
 
     def _list_slow_disk_figures(self, event: Event) -> Figures:
         assert event.node is not None
@@ -185,8 +190,9 @@ class Analysis:
         end_s = min(fault_s + 10, event.end_s)
         report = self._results.get_window(fault_s, end_s)
         yield Figure("fault took effect at (s)", fault_s)
-        yield Figure("GET p99.9, first 10 s (ms)", report["get"]["p999_ms"], 50)
-        limit_ms = 300 if event.with_leader else 150
+        limit_ms = get_limit_ms(self._steady["get"]["p999_ms"], 2)
+        yield Figure("GET p99.9, first 10 s (ms)", report["get"]["p999_ms"], limit_ms)
+        limit_ms = self._steady["put"]["p999_ms"] + (200 if event.with_leader else 100)
         yield Figure("PUT p99.9, first 10 s (ms)", report["put"]["p999_ms"], limit_ms)
         # The report has only each group's longest outage, so the slowest writes are beside it.
         yield Figure("last write outage ends after (s)", find_outage_end(report, fault_s, 1), 1)

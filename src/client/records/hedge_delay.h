@@ -1,7 +1,7 @@
 // How long a read waits for its primary before it is hedged. See journal/hedging.md.
 //
-// A hedge at the 98th percentile ends too late to lower the 99th. One at the 90th does, but adds a
-// fifth to the requests, so it is used only while bodies are small and few requests are in flight.
+// A hedge at the 98th percentile ends too late to lower the 99th. One at the 95th does, but adds a
+// tenth to the requests, so it is used only while bodies are small and few requests are in flight.
 #pragma once
 
 #include <cstddef>

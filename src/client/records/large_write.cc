@@ -10,8 +10,7 @@ LargeWrite::Step LargeWrite::choose_step(NodeId primary) {
   if (!acquire_transfer()) return Step::kWait;
   const TimePoint now = dispatcher_.get_time();
   transfer_->assign_node(primary, now);
-  if (!std::exchange(has_attempted_, true) &&
-      now < dispatcher_.get_node_state(primary).overload_end) {
+  if (!std::exchange(has_attempted_, true) && dispatcher_.get_limiter().is_congested(primary)) {
     PICKET_COVER("client_write_asks_first");
     return Step::kQuery;
   }

@@ -1,7 +1,7 @@
 // Decides when a write may send a large body. See journal/large-bodies.md.
 //
-// The body waits for the client's write window. Only a first attempt to a node that has not been
-// overloaded sends it unasked. Every other attempt is a query (WriteRequest.omits_body), so neither
+// The body waits for the client's write window. Only a first attempt to a node that is not
+// congested sends it unasked. Every other attempt is a query (WriteRequest.omits_body), so neither
 // a resend nor a refusal costs the body's bytes.
 #pragma once
 

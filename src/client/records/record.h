@@ -35,7 +35,7 @@ struct ReadSpec {
   // Its body is used if the record still has its version. Not combined with `range`.
   std::shared_ptr<const Record> cached;
   std::shared_ptr<Transfer> transfer;  // If set, the body's share of the read window.
-  bool is_hot = false;
+  bool is_popular = false;             // It has waited for another read of the same bytes.
 };
 
 // Fails with kNotFound only if the key has no record.

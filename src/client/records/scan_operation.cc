@@ -285,8 +285,7 @@ class ScanOperation final : public Operation {
                                   fmt::format("node {} rejected the listing: {:?}",
                                               to_number(source.node), reply.error())));
     }
-    if (reply.status() == proto::REPLY_OVERLOADED && dispatcher_.get_settings().overload_backoff &&
-        !dispatcher_.take_retry_token()) {
+    if (reply.status() == proto::REPLY_OVERLOADED && dispatcher_.get_limiter().is_overloaded()) {
       return finish(done_, Status(StatusCode::kOverloaded,
                                   fmt::format("node {} is overloaded", to_number(source.node))));
     }

@@ -1,4 +1,4 @@
-// The budgets that keep retries and hedged reads from amplifying overload.
+// The budgets that keep hedged reads from amplifying overload.
 #pragma once
 
 #include <algorithm>
@@ -16,7 +16,6 @@ class TokenBucket {
 
   // A negative number records a cost that could not be refused.
   void deposit(double tokens) { tokens_ = std::clamp(tokens_ + tokens, -capacity_, capacity_); }
-  void drain() { tokens_ = 0; }
 
   // Fails unless `reserve` would be left.
   [[nodiscard]] bool take_tokens(TimePoint now, double tokens, double reserve = 0) {

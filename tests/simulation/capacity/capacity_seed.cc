@@ -43,7 +43,7 @@ constexpr double kMaxRequestsPerCall = 1.3;
 
 struct CapacityPlan {
   CapacityOptions options;
-  double utilization = 0;  // Of the busiest host, if no key is hot.
+  double utilization = 0;  // Of the busiest host.
   Load load;
   Trigger trigger{};
   Duration trigger_duration{};
@@ -178,7 +178,10 @@ SeedResult run_capacity_seed(uint64_t seed, TranscriptLevel transcript_level) {
     return {.violations = {"P5: " + status.message()}};
   }
   const Duration start_time = cluster.get_time();
-  plan.load.factor = cluster.measure_load_factor(plan.utilization);
+  // The hot keys add to their members' load, so a second trial has them.
+  plan.load.factor = cluster.measure_load_factor(plan.utilization / 2);
+  cluster.set_load(plan.load);
+  plan.load.factor *= plan.utilization / cluster.summarize(cluster.run_for(1s)).max_utilization;
   cluster.set_load(plan.load);
   cluster.run_for(kWarmUpDuration);
   const DurationRange steady_period = cluster.run_for(kMeasuredDuration);

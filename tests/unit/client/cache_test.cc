@@ -8,6 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
+bool is_read_of_popular_key(const FakeRequest& request) {
+  return request.message.read().key().ends_with("\1a");
+}
+
 struct CacheFixture {
   explicit CacheFixture(const FakeClusterOptions& options = {}) : cluster(options) {
     cluster.store_object("a", "first");
@@ -26,8 +30,7 @@ struct CacheFixture {
     }
     cluster.world.run_for(1s);
     EXPECT_EQ(cluster.client->get_in_flight_count(), 0);
-    return cluster.count_requests(
-        [](const FakeRequest& request) { return request.message.read().key().ends_with("\1a"); });
+    return cluster.count_requests(is_read_of_popular_key);
   }
 
   FakeCluster cluster;
@@ -74,14 +77,23 @@ TEST(CacheTest, EvictsTheLeastRecentlyUsedObjects) {
   EXPECT_EQ(fixture.cluster.client->get_counters().cache_hit_count, 1);
 }
 
-TEST(HotKeyTest, ValidationsArePaced) {
-  EXPECT_LT(CacheFixture({.node_count = 600, .group_count = 600}).run_hot_workload(), 250);
+TEST(HotKeyTest, IsPacedOnlyWhileItsNodeIsBusy) {
+  CacheFixture fixture(
+      {.node_count = 600, .group_count = 600, .settings = {.hedged_reads = false}});
+  const size_t idle_count = fixture.run_hot_workload();
+  EXPECT_GT(idle_count, 1500) << "for 2,000 reads";
+  fixture.cluster.handler = [&](const FakeRequest& request) {
+    FakeResponse response = fixture.cluster.serve(request);
+    if (is_read_of_popular_key(request)) response.delay = 10ms;
+    return response;
+  };
+  // Sharing alone would leave one request for each 10 ms of the 2 s.
+  EXPECT_LT(fixture.run_hot_workload() - idle_count, 100);
 }
 
 TEST(HotKeyTest, EachReadHasItsOwnValidationWithoutSharing) {
-  CacheFixture fixture({.node_count = 600,
-                        .group_count = 600,
-                        .settings = {.share_validations = false, .spread_hot_reads = false}});
+  CacheFixture fixture(
+      {.node_count = 600, .group_count = 600, .settings = {.share_validations = false}});
   EXPECT_EQ(fixture.run_hot_workload(), 2000);
 }
 
@@ -90,9 +102,11 @@ TEST(HotKeyTest, LargeBodiesAreSpreadOverTheReplicasWithoutTheCache) {
   fixture.cluster.store_object("a", std::string(kMinBulkBodyBytes, 'x'));
   fixture.run_hot_workload();
   ASSERT_EQ(fixture.body_counts.size(), 3);
+  size_t total_count = 0;
+  for (const auto& [node, count] : fixture.body_counts) total_count += count;
   for (const auto& [node, count] : fixture.body_counts) {
-    EXPECT_GT(count, 400);
-    EXPECT_LT(count, 1100);
+    EXPECT_GT(count, total_count * 20 / 100);
+    EXPECT_LT(count, total_count * 55 / 100);
   }
 }
 
@@ -102,10 +116,6 @@ void run_popular_workload(CacheFixture& fixture, Duration duration) {
     fixture.calls.start_get(index % 50 == 0 ? "a" : "absent" + std::to_string(index));
     fixture.cluster.world.run_for(1ms);
   }
-}
-
-bool is_read_of_popular_key(const FakeRequest& request) {
-  return request.message.read().key().ends_with("\1a");
 }
 
 TEST(HotKeyTest, ASaturatedGroupGetsFewerRequestsForAPopularKey) {

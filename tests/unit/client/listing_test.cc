@@ -111,7 +111,8 @@ TEST(ListingTest, SilentPrimaryIsAnErrorUntilItsGroupHasMoved) {
   BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
   for (int index = 0; index < 50; ++index) cluster.store_object(std::to_string(index), "");
   cluster.handler = [&](const FakeRequest& request) -> std::optional<FakeResponse> {
-    if (request.node == 0 && request.message.list().groups(0) == 0) return std::nullopt;
+    if (request.node == 0 && request.message.has_list() && request.message.list().groups(0) == 0)
+      return std::nullopt;
     return cluster.serve(request);
   };
   const Status status = calls.list().status();

@@ -19,7 +19,9 @@ class ReadTest : public testing::Test {
   // The primary is silent, and `edit` changes the replies of the backups.
   void silence_primary(const std::function<void(uint32_t node, FakeResponse&)>& edit = {}) {
     cluster.handler = [this, edit](const FakeRequest& request) -> Response {
-      if (request.is_read(proto::READ_PRIMARY)) return std::nullopt;
+      const bool is_probe =
+          request.message.operation_case() == proto::ClientRequest::OPERATION_NOT_SET;
+      if (request.is_read(proto::READ_PRIMARY) || is_probe) return std::nullopt;
       FakeResponse response = cluster.serve(request);
       if (edit) edit(request.node, response);
       return response;

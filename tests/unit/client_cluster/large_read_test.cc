@@ -34,6 +34,7 @@ class LargeReadTest : public LinkTest {
 TEST_F(LargeReadTest, HealthyReadIsOneRequest) {
   // A connection's first request takes a quorum (S18), and may be hedged.
   client->get_core().warm_up({});
+  world.run_for(1s);
   run_load(20, 1s, make_photo_reads());
   size_t request_count = 0;
   cluster.on_message = [&](const sim::MessageView& message) {
@@ -75,13 +76,22 @@ TEST_F(LargeReadTest, BodyInEveryAttemptIsDetected) {
   EXPECT_GT(run_load(100, 3s, make_photo_reads()).counts[StatusCode::kUnavailable], 0);
 }
 
+// Each client asks for 384 Mbit/s, and together they need more than one node's link for their
+// shared reads.
 TEST_F(LargeReadTest, HotPhotoUsesTheLinksOfAllItsReplicas) {
   for (sim::NodeServer& node : cluster.get_nodes()) limit_link(node.get_host(), 100);
-  const LoadResult result = run_load(40, 10s, [&](size_t /*index*/, const StatusCallback& done) {
-    client->get_core().get(sim::kBucket, "0", {},
-                           [done](const Result<Object>& object) { done(object.status()); });
+  std::vector<sim::SimulatedClient*> readers(8);
+  for (auto*& reader : readers) reader = &cluster.add_client({{"client_cache_bytes", "0"}});
+  size_t body_count = 0;
+  cluster.on_message = [&](const sim::MessageView& message) {
+    body_count += select_lane(message.bodies) == Lane::kBulk ? 1 : 0;
+  };
+  const LoadResult result = run_load(320, 10s, [&](size_t index, const StatusCallback& done) {
+    readers[index % readers.size()]->get_core().get(
+        sim::kBucket, "0", {}, [done](const Result<Object>& object) { done(object.status()); });
   });
-  EXPECT_GT(result.timely_success_count * kPhotoBytes, 10 * 150 * kBytesPerMegabit);
+  EXPECT_EQ(result.get_failure_count(), 0);
+  EXPECT_GT(body_count * kPhotoBytes, 10 * 150 * kBytesPerMegabit);
 }
 
 TEST_F(LargeReadTest, BurstOnASlowLinkIsServedOrRefused) {

@@ -7,7 +7,6 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/storage_key.h"
-#include "client/records/route_table.h"
 #include "map/map_codec.h"
 
 namespace picket {
@@ -28,7 +27,6 @@ class FakeCluster::Node final : public MessageHandler {
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override {
     if (!envelope.has_client_request()) return;
-    if (envelope.client_request().tag() == RouteTable::kProbeTag) return;
     cluster_.requests.push_back({id_, envelope.client_request(),
                                  bodies.empty() ? Buffer() : bodies.front(),
                                  cluster_.world.get_time()});

@@ -1,0 +1,39 @@
+// Tells an overload from a caller with bounded concurrency. See journal/flow-control.md.
+//
+// Both keep a standing queue. But a closed loop starts a request only when another has ended, so
+// its number of requests in progress has a plateau, whereas that of an overload keeps growing. Each
+// round of refusals needs new growth, so a caller that was misjudged while it started is refused no
+// further.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/types.h"
+
+namespace picket {
+
+class OverloadDetector {
+ public:
+  // The peak of each `step_time` is the level that the next step of growth must exceed.
+  explicit OverloadDetector(Duration step_time) : step_time_(step_time) {}
+
+  // Call several times in each `step_time` while requests wait. Returns whether to refuse the ones
+  // that have waited long.
+  [[nodiscard]] bool update_level(TimePoint now, size_t request_count);
+  [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_; }
+
+ private:
+  void start_plateau(TimePoint now, size_t request_count, bool is_base);
+
+  Duration step_time_;
+  TimePoint update_time_ = TimePoint::min();
+  TimePoint plateau_end_;
+  TimePoint overload_end_ = TimePoint::min();
+  size_t level_ = 0;
+  size_t base_level_ = 0;  // When the queue formed, or after the last refusals.
+  bool is_base_ = false;   // The current plateau sets `base_level_`.
+  uint32_t step_count_ = 0;
+};
+
+}  // namespace picket

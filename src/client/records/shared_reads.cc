@@ -1,0 +1,100 @@
+#include "client/records/shared_reads.h"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <tuple>
+
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The pause is this multiple of the queueing delay above kTolerableDelay.
+constexpr int kPauseFactor = 4;
+constexpr Duration kTolerableDelay = 2ms;
+constexpr Duration kMaxPause = 20ms;
+
+auto get_requested_bytes(const ReadSpec& spec) {
+  const ByteRange range = spec.range.value_or(ByteRange{});
+  return std::tuple(spec.include_body, spec.range.has_value(), range.offset, range.length);
+}
+
+}  // namespace
+
+void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
+                       Callback<Record> done) {
+  if (!dispatcher_.get_settings().share_validations || PICKET_WEAKENED("no_shared_reads")) {
+    return send_read_(std::move(spec), deadline, std::move(done));
+  }
+  uint64_t id = key_hash;
+  boost::hash_combine(id, get_requested_bytes(spec));
+  const auto [item, is_first] = queues_.try_emplace(id);
+  if (is_first) {
+    return send_read_(std::move(spec), deadline,
+                      [this, id, done = std::move(done)](Result<Record> result) {
+                        send_batch(id);
+                        done(std::move(result));
+                      });
+  }
+  if (!item->second) item->second = std::make_unique<Queue>(spec);
+  Queue& queue = *item->second;
+  if (queue.spec.key != spec.key || get_requested_bytes(queue.spec) != get_requested_bytes(spec)) {
+    return send_read_(std::move(spec), deadline, std::move(done));
+  }
+  if (Status status = dispatcher_.admit_request(queue.next_batch.size()); !status.ok()) {
+    return dispatcher_.defer_result(std::move(done), std::move(status));
+  }
+  PICKET_COVER("client_read_waits_for_earlier_one");
+  const bool joins_sent = PICKET_WEAKENED("share_earlier_validation") && !queue.sent_batch.empty();
+  (joins_sent ? queue.sent_batch : queue.next_batch).push_back({deadline, std::move(done)});
+}
+
+void SharedReads::send_batch(uint64_t id) {
+  const auto found = queues_.find(id);
+  if (!found->second || found->second->next_batch.empty()) {
+    queues_.erase(found);
+    return;
+  }
+  Queue& queue = *found->second;
+  queue.sent_batch = std::exchange(queue.next_batch, {});
+  queue.send_time = dispatcher_.get_time();
+  queue.spec.is_popular = true;
+  dispatcher_.get_counters().shared_read_count += queue.sent_batch.size() - 1;
+  // The read is admitted in place of its first waiter.
+  dispatcher_.release_request();
+  send_read_(queue.spec,
+             std::ranges::min_element(queue.sent_batch, {}, &Waiter::deadline)->deadline,
+             [this, id](const Result<Record>& result) { on_batch_result(id, result); });
+}
+
+void SharedReads::on_batch_result(uint64_t id, const Result<Record>& result) {
+  Queue& queue = *queues_.find(id)->second;
+  Batch batch = std::exchange(queue.sent_batch, {});
+  for (size_t index = 1; index < batch.size(); ++index) dispatcher_.release_request();
+  const TimePoint now = dispatcher_.get_time();
+  const auto is_expired = [now](const Waiter& waiter) { return waiter.deadline <= now; };
+  // A timeout ends only the waiters whose own deadline has passed.
+  if (!result.ok() && std::ranges::any_of(batch, is_expired)) {
+    for (Waiter& waiter : std::exchange(batch, {})) {
+      const bool is_repeated = !is_expired(waiter) && dispatcher_.admit_request().ok();
+      (is_repeated ? queue.next_batch : batch).push_back(std::move(waiter));
+    }
+  }
+  // One late read has met a stall or a write, and two have met a queue.
+  const Duration latency = now - queue.send_time;
+  const Duration delay = std::min(latency, std::exchange(queue.previous_latency, latency)) -
+                         dispatcher_.get_limiter().get_base_latency();
+  if (batch.size() > 1 && result.ok() && delay > kTolerableDelay) {
+    PICKET_COVER("client_paces_popular_key");
+    dispatcher_.get_runtime().start_timer(
+        std::min(kPauseFactor * (delay - kTolerableDelay), kMaxPause),
+        [this, id] { send_batch(id); });
+  } else {
+    send_batch(id);
+  }
+  for (const Waiter& waiter : batch) waiter.done(result);
+}
+
+}  // namespace picket

@@ -1,0 +1,115 @@
+// The rules of the client's flow control, one at a time. A parameter of true weakens the rule.
+#include <gtest/gtest.h>
+
+#include "base/test_hooks.h"
+#include "unit/client/fake/fake_cluster.h"
+#include "unit/client/simulated_calls.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FlowControl : public testing::TestWithParam<bool> {
+ protected:
+  using Read = std::shared_ptr<PendingCall<Result<Object>>>;
+
+  void start_cluster(const char* rule, const FakeClusterOptions& options) {
+    cluster.emplace(options);
+    calls.emplace(cluster->world, *cluster->client, FakeCluster::kBucket);
+    for (int index = 0; index < 300; ++index)
+      ASSERT_EQ(calls->get(std::to_string(index)).status().code(), StatusCode::kNotFound);
+    cluster->requests.clear();
+    if (GetParam()) test_hooks.weakened_rule = rule;
+  }
+  void TearDown() override { test_hooks.weakened_rule = {}; }
+
+  // Each node in `service_times` answers its requests one after another.
+  void limit_nodes(std::map<uint32_t, Duration> service_times) {
+    cluster->handler = [this,
+                        service_times = std::move(service_times)](const FakeRequest& request) {
+      FakeResponse response = cluster->serve(request);
+      if (const auto found = service_times.find(request.node); found != service_times.end()) {
+        Duration& end_time = busy_end_times_[request.node];
+        end_time = std::max(end_time, cluster->world.get_time()) + found->second;
+        response.delay = end_time - cluster->world.get_time();
+      }
+      return response;
+    };
+  }
+
+  // Reads new keys, and returns how many of them were refused.
+  size_t run_reads(size_t count, Duration gap) {
+    std::vector<Read> reads(count);
+    for (Read& read : reads) {
+      read = calls->start_get("key" + std::to_string(key_count_++));
+      cluster->world.run_for(gap);
+    }
+    return std::ranges::count_if(reads, [&](const Read& read) {
+      return finish_call(cluster->world, read).status().code() == StatusCode::kOverloaded;
+    });
+  }
+
+  const ClientCounters& get_counters() { return cluster->client->get_counters(); }
+
+  std::optional<FakeCluster> cluster;
+  std::optional<BucketCalls> calls;
+
+ private:
+  std::map<uint32_t, Duration> busy_end_times_;
+  size_t key_count_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(IsWeakened, FlowControl, testing::Bool());
+
+TEST_P(FlowControl, NothingIsResentWhileItIsQueuedAtALiveNode) {
+  start_cluster("resend_while_queued", {.settings = {.hedged_reads = false}});
+  limit_nodes({{0, 5ms}, {1, 5ms}, {2, 5ms}});
+  EXPECT_EQ(run_reads(200, {}), 0);
+  EXPECT_EQ(get_counters().retry_count > 0, GetParam());
+}
+
+TEST_P(FlowControl, CongestedBackupsGetNoHedge) {
+  start_cluster("hedge_without_room", {});
+  cluster->handler = [this](const FakeRequest& request) {
+    FakeResponse response =
+        request.node == 0 ? cluster->serve(request) : make_refusal(proto::REPLY_OVERLOADED);
+    if (request.node == 0) response.delay = 5ms;
+    return response;
+  };
+  EXPECT_EQ(run_reads(5, 10ms), 0);
+  EXPECT_EQ(get_counters().hedge_count > 1, GetParam());
+}
+
+TEST_P(FlowControl, CallsWaitForTheHandoverOfOneSlowNode) {
+  start_cluster("refuse_before_handover",
+                {.node_count = 12, .group_count = 12, .settings = {.hedged_reads = false}});
+  limit_nodes({{0, 10ms}});
+  EXPECT_EQ(run_reads(4000, 500us) > 0, GetParam());
+}
+
+TEST_P(FlowControl, SilentNodeLeavesRoomForTheOthers) {
+  start_cluster("no_backlog_limit", {.node_count = 12,
+                                     .group_count = 12,
+                                     .settings = {.max_in_flight = 300, .hedged_reads = false}});
+  cluster->handler = [this](const FakeRequest& request) -> std::optional<FakeResponse> {
+    if (request.node == 0) return std::nullopt;
+    return cluster->serve(request);
+  };
+  // A twelfth of the reads are for the silent node.
+  EXPECT_EQ(run_reads(12'000, 500us) > 1000, GetParam());
+}
+
+TEST_P(FlowControl, PopularKeyHasOneReadInFlight) {
+  start_cluster("no_shared_reads", {.settings = {.hedged_reads = false}});
+  limit_nodes({{0, 1ms}, {1, 1ms}, {2, 1ms}});
+  std::vector<Read> reads(100);
+  for (Read& read : reads) read = calls->start_get("popular");
+  for (const Read& read : reads)
+    EXPECT_EQ(finish_call(cluster->world, read).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(cluster->count_requests(
+                [](const FakeRequest& request) { return request.message.has_read(); }),
+            GetParam() ? 100 : 2);
+}
+
+}  // namespace
+}  // namespace picket
