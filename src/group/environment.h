@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "group/group_settings.h"
@@ -30,6 +32,7 @@ class Gauges {
   // Whether a body of this size travels ahead of its entry.
   [[nodiscard]] virtual bool is_staged_size(uint64_t size_bytes) const = 0;
   [[nodiscard]] virtual bool can_stage_to(const std::vector<NodeId>& receivers) const = 0;
+  [[nodiscard]] virtual BulkProgress get_bulk_progress(NodeId peer) const = 0;
   // Charges the background budget for a snapshot, or returns false if it must wait.
   virtual bool admit_snapshot() = 0;
 };
@@ -44,6 +47,12 @@ struct GroupCounters {
   uint64_t revocation_count = 0;
 };
 
+// The bodies that the groups of this node have sent to one peer.
+struct PeerWindow {
+  uint64_t unacknowledged_bytes = 0;
+  std::optional<TimePoint> overflow_time;  // Since when it exceeds replication_window_bytes.
+};
+
 struct Environment {
   const GroupSettings& settings;
   const ClusterMap& map;
@@ -54,7 +63,8 @@ struct Environment {
   TimePoint boot_lease_expiry;      // S10: when all that an earlier process granted has ended.
   TimePoint boot_key_lease_expiry;  // The same for its key leases.
 
-  // Reservations hold these two.
+  // Reservations hold these three.
+  std::map<NodeId, PeerWindow> peer_windows;
   uint64_t uncommitted_bytes = 0;  // Of the groups that this node is primary for.
   uint64_t snapshot_transfer_count = 0;
   Ticket last_ticket{};

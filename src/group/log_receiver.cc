@@ -10,8 +10,7 @@
 namespace picket {
 namespace {
 
-constexpr uint32_t kPageTimeoutFactor = 5;  // A multiple of retransmit_timeout.
-constexpr uint32_t kMaxPageAttemptCount = 5;
+constexpr uint32_t kMaxPageRetryCount = 2;
 constexpr uint64_t kSequenceLimit = uint64_t{1} << 62;  // Arithmetic below it cannot overflow.
 
 bool is_valid_record(const proto::ObjectRecord& record) {
@@ -52,7 +51,7 @@ bool LogReceiver::is_valid_append(const proto::Append& append,
     previous = version;
     if (!expects_body(append, entry)) continue;
     if (bodies.empty() || bodies.front().size() != entry.object().size() ||
-        compute_checksum(bodies.front().view()) != entry.object().checksum()) {
+        get_checksum(bodies.front()) != entry.object().checksum()) {
       return false;
     }
     bodies = bodies.subspan(1);
@@ -131,12 +130,11 @@ void LogReceiver::on_snapshot_offer(const proto::SnapshotOffer& offer, bool is_u
   transfer_->request.set_transfer_id((to_number(environment_.boot_id) << 32) +
                                      to_number(environment_.make_ticket()));
   output_.reset_staging(replica_.get_id());
+  page_timer_.start(replica_.get_time());
   request_page();
 }
 
 void LogReceiver::request_page() {
-  transfer_->request_time = replica_.get_time();
-  ++transfer_->attempt_count;
   *replica_.add_message(source_, Delivery::kData).mutable_snapshot_request() = transfer_->request;
 }
 
@@ -206,7 +204,7 @@ void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
   if (!page.records().empty()) transfer.request.set_start_after(page.records().rbegin()->key());
   transfer.staging_ticket = environment_.make_ticket();
   transfer.has_last_page = page.is_last();
-  transfer.attempt_count = 0;
+  page_timer_.record_answer(replica_.get_time());
   output_.stage_records(replica_.get_id(), *transfer.staging_ticket,
                         {page.records().begin(), page.records().end()});
 }
@@ -214,6 +212,7 @@ void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {
 void LogReceiver::on_records_staged(Ticket ticket) {
   if (!transfer_ || transfer_->staging_ticket != ticket) return;
   transfer_->staging_ticket.reset();
+  page_timer_.start(replica_.get_time());
   transfer_->has_last_page ? install_snapshot() : request_page();
 }
 
@@ -232,9 +231,9 @@ void LogReceiver::on_snapshot_installed() {
 
 void LogReceiver::on_tick() {
   if (!transfer_ || transfer_->staging_ticket) return;
-  const Duration timeout = environment_.settings.retransmit_timeout * kPageTimeoutFactor;
-  if (replica_.get_time() - transfer_->request_time < timeout) return;
-  if (transfer_->attempt_count >= kMaxPageAttemptCount) {
+  if (!page_timer_.take_expiry(replica_.get_time(), environment_.settings.retransmit_timeout))
+    return;
+  if (page_timer_.get_retry_count() > kMaxPageRetryCount) {
     transfer_.reset();
   } else {
     request_page();

@@ -17,6 +17,7 @@
 
 #include "group/replica.h"
 #include "group/reservation.h"
+#include "group/retry_timer.h"
 
 namespace picket {
 
@@ -50,8 +51,6 @@ class LogReceiver {
     IndexChecksum checksum;  // Of the records that have arrived.
     std::optional<Ticket> staging_ticket;
     bool has_last_page = false;
-    TimePoint request_time;
-    uint32_t attempt_count = 0;
   };
 
   [[nodiscard]] bool is_valid_append(const proto::Append& append,
@@ -68,6 +67,7 @@ class LogReceiver {
   std::function<void()> on_position_change_;
   uint64_t matched_sequence_ = 0;
   std::unique_ptr<Transfer> transfer_;
+  RetryTimer page_timer_{5, 40};  // The source closes a transfer that is idle for longer.
   bool is_installing_ = false;
 };
 

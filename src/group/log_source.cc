@@ -37,7 +37,7 @@ std::optional<uint64_t> LogSource::match_or_offer_snapshot(NodeId receiver,
 }
 
 proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequence,
-                                       uint64_t last_sequence) {
+                                       uint64_t last_sequence, bool omits_bodies) {
   const GroupLog& log = replica_.get_log();
   last_sequence =
       std::min(last_sequence, previous_sequence + environment_.settings.append_batch_entries);
@@ -50,7 +50,7 @@ proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequen
     const proto::ObjectRecord& object = slot.entry.object();
     entry_bytes += kEntryOverheadBytes + object.key().size() + object.attributes().size() +
                    slot.entry.consumed_key().size();
-    if (slot.body) {
+    if (slot.body && !omits_bodies) {
       bodies_.push_back(*slot.body);
       body_bytes += slot.body->size();
     } else if (slot.entry.type() == proto::ENTRY_PUT) {

@@ -23,8 +23,9 @@ class LogSource {
                                                   const proto::LogPosition& position,
                                                   uint64_t round, bool is_urgent);
   // Sends one batch of the entries in (previous_sequence, last_sequence], which may be empty, and
-  // returns the Append for the caller to complete.
-  proto::Append& send_entries(NodeId receiver, uint64_t previous_sequence, uint64_t last_sequence);
+  // returns the Append for the caller to complete. With `omits_bodies`, the entries are committed.
+  proto::Append& send_entries(NodeId receiver, uint64_t previous_sequence, uint64_t last_sequence,
+                              bool omits_bodies = false);
 
   void on_snapshot_request(NodeId sender, const proto::SnapshotRequest& request);
   void on_snapshot_read(Ticket snapshot, const Result<RecordPage>& records);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kIdleNoticeInterval = std::chrono::seconds(3);
 // A follower that acknowledges nothing for this long no longer counts as caught up.
 constexpr Duration kLagTimeout = std::chrono::seconds(2);
+// A burst may exceed a peer's window for this long without costing it any body.
+constexpr Duration kMaxOverflowTime = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -28,9 +30,11 @@ uint64_t Replicator::append_entry(proto::LogEntry entry, std::optional<Buffer> b
       std::max(entry.modified_time_us(), replica_.get_log().get_modified_time_us()));
   replica_.append_entry(std::move(entry), std::move(body), 0);
   const TimePoint now = replica_.get_time();
+  if (replica_.get_log().get_commit_sequence() + 1 == sequence) commit_time_ = now;
   for (Follower& follower : followers_) {
     if (follower.progress.durable_sequence() + 1 == sequence) {
-      follower.progress_time = follower.probe_time = now;
+      follower.progress_time = now;
+      follower.probe_timer.start(now);
     }
     send_new_entries(follower);
   }
@@ -63,7 +67,7 @@ void Replicator::update_followers() {
         followers_.emplace_back(member, environment_.map.get_node(member.node).boot_id);
     restart_stream(follower);
     follower.sent_sequence = last_sequence;
-    follower.progress_time = follower.notice_time = follower.probe_time;
+    follower.progress_time = follower.notice_time = replica_.get_time();
     if (last_sequence >= activation_sequence_) send_append(follower, last_sequence, last_sequence);
   }
 }
@@ -73,7 +77,8 @@ void Replicator::restart_stream(Follower& follower) {
   follower.sent_sequence.reset();
   follower.catch_up_sequence =
       std::max(activation_sequence_, replica_.get_log().get_last_sequence());
-  follower.probe_time = replica_.get_time();
+  follower.probe_timer.start(replica_.get_time());
+  follower.sent_bodies.clear();
 }
 
 void Replicator::on_map() {
@@ -90,29 +95,86 @@ void Replicator::on_map() {
   if (has_unrecorded_failure) append_entry({}, std::nullopt);
 }
 
-void Replicator::send_new_entries(Follower& follower) {
-  if (!follower.sent_sequence || follower.is_paused) return;
+// The lane also holds the bodies that are staged ahead of their entries, and those of earlier
+// rounds.
+uint64_t Replicator::get_backlog_bytes(NodeId node) const {
+  if (node == environment_.self.node) return environment_.gauges.get_queued_bytes();
+  return std::max(environment_.peer_windows[node].unacknowledged_bytes,
+                  environment_.gauges.get_bulk_progress(node).queued_bytes);
+}
+
+bool Replicator::is_bypassed(const Follower& follower) {
+  const GroupSettings& settings = environment_.settings;
+  const uint64_t backlog_bytes = get_backlog_bytes(follower.member.node);
+  std::optional<TimePoint>& overflow_time =
+      environment_.peer_windows[follower.member.node].overflow_time;
+  if (backlog_bytes <= settings.replication_window_bytes) {
+    overflow_time.reset();
+    return false;
+  }
+  const TimePoint now = replica_.get_time();
+  if (!overflow_time) overflow_time = now;
   const GroupLog& log = replica_.get_log();
+  const bool is_commit_late = log.get_commit_sequence() < log.get_last_sequence() &&
+                              now - commit_time_ >= settings.retransmit_timeout &&
+                              contains_member(list_voters(replica_.get_record()), follower.member);
+  const auto is_far_ahead = [&](Member member) {
+    const Follower* other = find_follower(member);
+    return (member == environment_.self || (other != nullptr && !other->needs_snapshot())) &&
+           2 * get_backlog_bytes(member.node) < backlog_bytes;
+  };
+  return now - *overflow_time >= kMaxOverflowTime && !PICKET_WEAKENED("replicate_without_window") &&
+         (!is_commit_late || PICKET_WEAKENED("bypass_needed_backup")) &&
+         has_quorum(replica_.get_record(), is_far_ahead);
+}
+
+std::vector<NodeId> Replicator::list_body_receivers() {
+  std::vector<NodeId> receivers;
+  for (const Follower& follower : followers_) {
+    if (!is_bypassed(follower)) receivers.push_back(follower.member.node);
+  }
+  return receivers;
+}
+
+void Replicator::send_new_entries(Follower& follower) {
+  const GroupLog& log = replica_.get_log();
+  if (!follower.sent_sequence || follower.is_paused ||
+      *follower.sent_sequence == log.get_last_sequence()) {
+    return;
+  }
+  const bool omits_bodies = is_bypassed(follower);
+  if (omits_bodies) PICKET_COVER("slow_follower_bypassed");
   uint64_t& sent_sequence = *follower.sent_sequence;
   // Before its first acknowledgement, a follower's window starts at the activation entry.
   const uint64_t window_start = follower.progress.durable_sequence() != 0
                                     ? follower.progress.durable_sequence()
                                     : follower.catch_up_sequence;
-  const uint64_t limit = std::min(log.get_last_sequence(),
-                                  window_start + environment_.settings.replication_window_entries);
+  const uint64_t limit =
+      std::min(omits_bodies ? log.get_commit_sequence() : log.get_last_sequence(),
+               window_start + environment_.settings.replication_window_entries);
   // If the log was trimmed past the follower, the next probe leads to a snapshot.
   while (sent_sequence < limit && sent_sequence >= log.get_base_sequence()) {
-    sent_sequence = send_append(follower, sent_sequence, limit);
+    sent_sequence = send_append(follower, sent_sequence, limit, omits_bodies);
   }
 }
 
 uint64_t Replicator::send_append(Follower& follower, uint64_t previous_sequence,
-                                 uint64_t last_sequence) {
+                                 uint64_t last_sequence, bool omits_bodies) {
   proto::Append& append =
-      source_.send_entries(follower.member.node, previous_sequence, last_sequence);
+      source_.send_entries(follower.member.node, previous_sequence, last_sequence, omits_bodies);
   append.set_round(follower.round);
   fill_watermarks(follower, *append.mutable_watermarks());
-  return previous_sequence + append.entries_size();
+  const uint64_t end_sequence = previous_sequence + append.entries_size();
+  uint64_t body_bytes = 0;
+  for (const proto::LogEntry& entry : append.entries()) {
+    if (entry.object().sequence() > append.bodiless_sequence()) body_bytes += entry.object().size();
+  }
+  if (body_bytes != 0) {
+    PeerWindow& window = environment_.peer_windows[follower.member.node];
+    follower.sent_bodies.emplace_back(end_sequence,
+                                      Reservation(window.unacknowledged_bytes, body_bytes));
+  }
+  return end_sequence;
 }
 
 void Replicator::fill_watermarks(const Follower& follower, proto::Watermarks& watermarks) const {
@@ -162,7 +224,10 @@ void Replicator::on_progress(Follower& follower, const proto::Progress& progress
   follower.progress.set_missing_body_count(progress.missing_body_count());
   const TimePoint now = replica_.get_time();
   if (progress.durable_sequence() > previous_sequence) {
-    follower.progress_time = follower.probe_time = now;
+    follower.progress_time = now;
+    follower.probe_timer.record_answer(now);
+    std::erase_if(follower.sent_bodies,
+                  [&](const auto& sent) { return sent.first <= progress.durable_sequence(); });
     follower.is_paused = false;
     if (follower.sent_sequence.value_or(0) < progress.durable_sequence()) {
       follower.sent_sequence = progress.durable_sequence();
@@ -180,12 +245,14 @@ void Replicator::on_rejection(Follower& follower, const proto::AppendRejected& r
   follower.progress.Clear();
   follower.sent_sequence = source_.match_or_offer_snapshot(
       follower.member.node, rejection.position(), follower.round, is_needed_for_quorum(follower));
+  // The rejection was an answer, and the next probe repeats the offer of a snapshot.
+  if (follower.needs_snapshot()) follower.probe_timer.record_answer(replica_.get_time());
   if (follower.sent_sequence) {
     follower.is_paused = true;
     const uint64_t limit = replica_.get_log().get_last_sequence();
     follower.sent_sequence = send_append(follower, *follower.sent_sequence, limit);
   }
-  update_flags(follower, follower.probe_time);
+  update_flags(follower, replica_.get_time());
 }
 
 // Whether no entry can commit until `follower`, or another voter, has installed a snapshot.
@@ -228,7 +295,11 @@ void Replicator::update_commit() {
                                 : compute_quorum_value(replica_.get_record(), get_durable_sequence);
   if (sequence < activation_sequence_) return;
   const bool was_active = is_active();
-  replica_.advance_commit(sequence);
+  if (sequence > replica_.get_log().get_commit_sequence()) {
+    commit_time_ = replica_.get_time();
+    replica_.advance_commit(sequence);
+    for (Follower& follower : followers_) send_new_entries(follower);
+  }
   if (was_active) return;
   update_own_flags();
   // Tells the followers at once that they are caught up, so that they can answer hedged reads.
@@ -290,9 +361,10 @@ void Replicator::on_tick() {
     update_flags(follower, now);
     const uint64_t durable_sequence = follower.progress.durable_sequence();
     replicated_sequence = std::min(replicated_sequence, durable_sequence);
-    if (durable_sequence < log.get_last_sequence() && now - follower.probe_time >= timeout) {
+    send_new_entries(follower);
+    if (durable_sequence < log.get_last_sequence() &&
+        follower.probe_timer.take_expiry(now, timeout)) {
       // A follower that has the entries acknowledges them; one that lost any rejects the probe.
-      follower.probe_time = now;
       const uint64_t sequence = std::max(follower.sent_sequence.value_or(log.get_last_sequence()),
                                          log.get_base_sequence());
       send_append(follower, sequence, sequence);

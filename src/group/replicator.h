@@ -3,6 +3,9 @@
 //
 // Only an entry of this interval is committed by counting replicas; its predecessors follow. The
 // primary's own disk is one voter among three, so it delays nothing when it is slow.
+//
+// A follower that has been behind by more than replication_window_bytes, while the others commit
+// without it, is bypassed: it gets only committed entries, without their bodies (S5).
 #pragma once
 
 #include <cstdint>
@@ -11,6 +14,8 @@
 
 #include "group/log_source.h"
 #include "group/replica.h"
+#include "group/reservation.h"
+#include "group/retry_timer.h"
 
 namespace picket {
 
@@ -25,7 +30,10 @@ class Replicator {
     bool is_paused = false;  // After a rejection, until the first batch is acknowledged.
     uint64_t catch_up_sequence = 0;
     TimePoint progress_time;  // When it last advanced, or had nothing outstanding.
-    TimePoint probe_time;
+    // A probe carries no entry. Entries are sent again only after the follower has rejected one.
+    RetryTimer probe_timer{1, 8};
+    // The share of its PeerWindow of each append with bodies, by the append's last sequence.
+    std::vector<std::pair<uint64_t, Reservation>> sent_bodies;
     TimePoint notice_time;
     proto::Progress progress;
     bool caught_up = false;  // These two are what the monitors were told.
@@ -56,6 +64,8 @@ class Replicator {
 
   // The replicas that are up, other than this one.
   [[nodiscard]] const std::vector<Follower>& get_followers() const { return followers_; }
+  // The followers that a new entry's body should be sent to.
+  [[nodiscard]] std::vector<NodeId> list_body_receivers();
   // Makes every follower report its progress, and its digest, with its next heartbeat.
   void request_progress();
   // Makes `member` replace its state with a snapshot.
@@ -68,7 +78,10 @@ class Replicator {
   Follower* find_follower(Member member);
   void update_followers();
   void send_new_entries(Follower& follower);
-  uint64_t send_append(Follower& follower, uint64_t previous_sequence, uint64_t last_sequence);
+  [[nodiscard]] uint64_t get_backlog_bytes(NodeId node) const;
+  [[nodiscard]] bool is_bypassed(const Follower& follower);
+  uint64_t send_append(Follower& follower, uint64_t previous_sequence, uint64_t last_sequence,
+                       bool omits_bodies = false);
   void send_notice(Follower& follower);
   void fill_watermarks(const Follower& follower, proto::Watermarks& watermarks) const;
   void on_progress(Follower& follower, const proto::Progress& progress);
@@ -89,6 +102,7 @@ class Replicator {
   uint64_t accepted_scan_sequence_ = 0;
   uint64_t replicated_sequence_ = 0;  // Durable on every replica that is not retired.
   size_t replica_count_ = 0;          // Of those replicas, up or not.
+  TimePoint commit_time_;  // When the commit position last advanced, or was at the log's end.
   std::vector<Follower> followers_;
   bool caught_up_ = false;
   bool complete_ = false;

@@ -14,7 +14,8 @@ constexpr uint64_t kMaxQueuedBytes = uint64_t{32} << 20;
 constexpr Duration kCheckInterval = 100ms;
 // A write goes on without an acknowledgement once no byte has left for this long.
 constexpr Duration kProgressTimeout = 300ms;
-// A staged body that no message has named by then is forgotten. BodyInbox keeps it for longer.
+// A body is forgotten this long after it has arrived without being named, or after its lane has
+// become idle without an acknowledgement. BodyInbox keeps it for longer.
 constexpr Duration kRetentionTime = 500ms;
 
 }  // namespace
@@ -40,38 +41,62 @@ void BodyStager::stage_body(const Buffer& body, uint64_t checksum,
       return;
     }
   }
-  Transfer& transfer = transfers_.emplace_back(++last_body_id_, checksum, body);
+  Transfer& transfer = start_transfer(body, receivers);
+  transfer.checksum = checksum;
   transfer.callbacks.push_back(std::move(on_staged));
+}
+
+BodyStager::Transfer& BodyStager::start_transfer(const Buffer& body,
+                                                 const std::vector<NodeId>& receivers) {
+  Transfer& transfer = transfers_.emplace_back(++last_body_id_, 0, body);
   transfer.progress_time = runtime_.get_time();
   for (const NodeId node : receivers) {
     transfer.receivers.push_back({node, map_.get_node(node).boot_id,
-                                  runtime_.get_bulk_progress(make_endpoint(node)).sent_bytes});
+                                  runtime_.get_bulk_progress(make_endpoint(node)).sent_bytes,
+                                  transfer.progress_time});
     send_body_(node, transfer.body_id, body);
   }
   schedule_check();
+  return transfer;
 }
 
 uint64_t BodyStager::take_body_id(NodeId receiver, const Buffer& body) {
-  const auto is_receiver = [&](const Receiver& entry) {
-    return entry.node == receiver && entry.boot_id == map_.get_node(receiver).boot_id;
-  };
   for (auto transfer = transfers_.begin(); transfer != transfers_.end(); ++transfer) {
     if (transfer->body.data() != body.data() || transfer->body.size() != body.size() ||
-        !transfer->callbacks.empty() || std::erase_if(transfer->receivers, is_receiver) == 0) {
+        !transfer->callbacks.empty()) {
       continue;
     }
+    const auto entry = std::ranges::find(transfer->receivers, receiver, &Receiver::node);
+    if (entry == transfer->receivers.end() || entry->boot_id != map_.get_node(receiver).boot_id) {
+      continue;
+    }
+    if (std::exchange(entry->is_named, true)) {
+      if (PICKET_WEAKENED("resend_queued_body")) continue;
+      PICKET_COVER("queued_body_named_again");
+    }
     const uint64_t body_id = transfer->body_id;
+    if (entry->is_received) transfer->receivers.erase(entry);
     if (transfer->receivers.empty()) transfers_.erase(transfer);
     return body_id;
   }
-  send_body_(receiver, ++last_body_id_, body);
-  return last_body_id_;
+  Transfer& transfer = start_transfer(body, {receiver});
+  transfer.receivers.front().is_named = true;
+  return transfer.body_id;
 }
 
 void BodyStager::on_body_received(NodeId receiver, uint64_t body_id) {
-  finish_transfers([&](const Transfer& transfer) {
-    return transfer.body_id <= body_id &&
-           std::ranges::count(transfer.receivers, receiver, &Receiver::node) > 0;
+  for (auto transfer = transfers_.begin();
+       transfer != transfers_.end() && transfer->body_id <= body_id;) {
+    const auto entry = std::ranges::find(transfer->receivers, receiver, &Receiver::node);
+    if (entry != transfer->receivers.end()) {
+      entry->is_received = true;
+      if (entry->is_named) transfer->receivers.erase(entry);
+    }
+    const bool is_done = transfer->receivers.empty() && transfer->callbacks.empty();
+    transfer = is_done ? transfers_.erase(transfer) : std::next(transfer);
+  }
+  finish_transfers([](const Transfer& transfer) {
+    return std::ranges::any_of(transfer.receivers, &Receiver::is_received);
   });
 }
 
@@ -83,18 +108,23 @@ void BodyStager::schedule_check() {
 void BodyStager::check_progress() {
   is_check_scheduled_ = false;
   const TimePoint now = runtime_.get_time();
-  transfers_.remove_if([now](const Transfer& transfer) {
-    return transfer.callbacks.empty() && now - transfer.progress_time > kRetentionTime;
-  });
   for (Transfer& transfer : transfers_) {
-    if (transfer.callbacks.empty()) continue;
     for (Receiver& receiver : transfer.receivers) {
-      const uint64_t sent_bytes =
-          runtime_.get_bulk_progress(make_endpoint(receiver.node)).sent_bytes;
-      if (std::exchange(receiver.sent_bytes, sent_bytes) != sent_bytes)
-        transfer.progress_time = now;
+      if (receiver.is_received) continue;
+      const BulkProgress lane = runtime_.get_bulk_progress(make_endpoint(receiver.node));
+      const bool has_sent = std::exchange(receiver.sent_bytes, lane.sent_bytes) != lane.sent_bytes;
+      if (has_sent || lane.queued_bytes != 0) receiver.progress_time = now;
+      if (has_sent && !transfer.callbacks.empty()) transfer.progress_time = now;
     }
+    if (!transfer.callbacks.empty()) continue;
+    std::erase_if(transfer.receivers, [&](const Receiver& receiver) {
+      return now - std::max(transfer.progress_time, receiver.progress_time) > kRetentionTime ||
+             receiver.boot_id != map_.get_node(receiver.node).boot_id;
+    });
   }
+  transfers_.remove_if([](const Transfer& transfer) {
+    return transfer.receivers.empty() && transfer.callbacks.empty();
+  });
   finish_transfers(
       [now](const Transfer& transfer) { return now - transfer.progress_time >= kProgressTimeout; });
   schedule_check();

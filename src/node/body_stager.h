@@ -35,7 +35,8 @@ class BodyStager {
   // one of them has it, or none makes progress. The messages must then carry `staged_body`.
   void stage_body(const Buffer& body, uint64_t checksum, const std::vector<NodeId>& receivers,
                   StagedCallback on_staged);
-  // Returns the id by which one message to `receiver` names `body`. Sends it if it is not staged.
+  // Returns the id by which a message to `receiver` names `body`. Sends the body, unless it is
+  // staged and not yet named, or still on its way.
   uint64_t take_body_id(NodeId receiver, const Buffer& body);
   // The lane keeps its order, so this covers the lower ids too.
   void on_body_received(NodeId receiver, uint64_t body_id);
@@ -45,16 +46,21 @@ class BodyStager {
     NodeId node{};
     BootId boot_id{};
     uint64_t sent_bytes = 0;  // Of its bulk lane, at the previous check.
+    TimePoint progress_time;  // When that lane last held or sent a byte before this body arrived.
+    bool is_named = false;
+    bool is_received = false;
   };
   struct Transfer {
     uint64_t body_id = 0;
     uint64_t checksum = 0;
     Buffer body;
-    std::vector<Receiver> receivers;  // Those to which no message has named the body yet.
+    std::vector<Receiver>
+        receivers;  // Without those that have the body and a message that names it.
     std::vector<StagedCallback> callbacks;
     TimePoint progress_time;
   };
 
+  Transfer& start_transfer(const Buffer& body, const std::vector<NodeId>& receivers);
   void schedule_check();
   void check_progress();
   // Runs the callbacks of the transfers that `is_finished` selects.

@@ -62,6 +62,9 @@ class GroupDriver final : public Output, public Gauges {
   [[nodiscard]] bool has_every_body(GroupId group) const override;
   [[nodiscard]] bool is_staged_size(uint64_t size_bytes) const override;
   [[nodiscard]] bool can_stage_to(const std::vector<NodeId>& receivers) const override;
+  [[nodiscard]] BulkProgress get_bulk_progress(NodeId peer) const override {
+    return context_.runtime.get_bulk_progress(make_endpoint(peer));
+  }
   bool admit_snapshot() override { return context_.budget.admit_snapshot(); }
 
  private:

@@ -89,6 +89,7 @@ class RecordingNode final : public Output, public Gauges {
   [[nodiscard]] bool can_stage_to(const std::vector<NodeId>& /*receivers*/) const override {
     return true;
   }
+  [[nodiscard]] BulkProgress get_bulk_progress(NodeId /*peer*/) const override { return {}; }
   bool admit_snapshot() override { return true; }
 
  private:
