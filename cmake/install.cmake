@@ -26,6 +26,8 @@ set_target_properties(picket PROPERTIES INSTALL_RPATH $ORIGIN/../${CMAKE_INSTALL
 set_target_properties(picket_shared PROPERTIES INSTALL_RPATH $ORIGIN/picket)
 # CMake pads the build tree's RPATH with empty entries, which mean the working directory.
 set_target_properties(picket picket_shared PROPERTIES BUILD_WITH_INSTALL_RPATH ON)
+# A build with OPENSSL_ROOT_DIR would otherwise load the system's OpenSSL, which has the same name.
+set_target_properties(picket picket_shared PROPERTIES INSTALL_RPATH_USE_LINK_PATH ON)
 target_link_options(picket PRIVATE LINKER:--disable-new-dtags)
 target_link_options(picket_shared PRIVATE LINKER:--disable-new-dtags)
 
