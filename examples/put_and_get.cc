@@ -29,9 +29,10 @@ int main(int argc, char** argv) {
 
   const auto first = client->put("examples", "greeting.txt", picket::Buffer::copy_from("Hello"));
   if (!first.ok()) return report_failure("put", first.status());
+  // With the colon, S3 serves the entry as a content header, and not as user metadata.
   const auto second =
       client->put("examples", "greeting.txt", picket::Buffer::copy_from("Hello, Picket"),
-                  {.if_version = *first, .metadata = {{"content-type", "text/plain"}}});
+                  {.if_version = *first, .metadata = {{":content-type", "text/plain"}}});
   if (!second.ok()) return report_failure("replace", second.status());
 
   const auto object = client->get("examples", "greeting.txt");

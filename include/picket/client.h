@@ -187,6 +187,7 @@ struct ClientOptions {
 // The asynchronous client. It is thread-safe. Each callback runs exactly once, on the client's own
 // thread, never before the call returns to that thread, and must not block; it may start further
 // calls. Destroying the client waits for the calls in progress. Release writers and readers first.
+// In the child of a fork(), a call's callback receives kInvalidArgument before the call returns.
 class Client {
  public:
   // Returns once the cluster map is known.

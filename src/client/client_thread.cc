@@ -1,13 +1,33 @@
 #include "client/client_thread.h"
 
+#include <pthread.h>
+
 #include "base/check.h"
 #include "base/log.h"
 #include "proto/admin.pb.h"
 
 namespace picket {
+namespace {
+
+// Is greater in a child than in its parent. Unlike getpid(), it costs no system call.
+uint32_t get_fork_depth() {
+  static uint32_t depth = 0;
+  static const int error = pthread_atfork(nullptr, nullptr, [] { ++depth; });
+  PICKET_CHECK(error == 0);
+  return depth;
+}
+
+}  // namespace
+
+std::shared_ptr<ClientThread> ClientThread::create(std::unique_ptr<ClientLoop> client_loop) {
+  return {new ClientThread(std::move(client_loop)), [](const ClientThread* thread) {
+            if (!thread->is_inherited()) delete thread;
+          }};
+}
 
 ClientThread::ClientThread(std::unique_ptr<ClientLoop> client_loop)
-    : client_loop_(std::move(client_loop)),
+    : fork_depth_(get_fork_depth()),
+      client_loop_(std::move(client_loop)),
       loop_(client_loop_->get_loop()),
       core_(client_loop_->get_core()),
       thread_([this] {
@@ -15,7 +35,15 @@ ClientThread::ClientThread(std::unique_ptr<ClientLoop> client_loop)
         if (!status.ok()) log(LogLevel::kError, "the client stopped: {}", status.message());
       }) {}
 
+bool ClientThread::is_inherited() const { return fork_depth_ != get_fork_depth(); }
+
+Status ClientThread::make_fork_error() {
+  return {StatusCode::kInvalidArgument,
+          "the client was connected before fork(): connect a new one in this process"};
+}
+
 void ClientThread::stop() {
+  if (is_inherited()) return;
   PICKET_CHECK(std::this_thread::get_id() != thread_.get_id());
   loop_.post([this] { stop_when_idle(loop_.get_time() + std::chrono::seconds(1)); });
   thread_.join();
@@ -30,6 +58,11 @@ void ClientThread::stop_when_idle(TimePoint background_deadline) {
 }
 
 void ClientThread::post(std::function<void(ClientCore&)> work) {
+  if (is_inherited()) {
+    // Leaked: `work` may own a stream, whose destructor would use the loop.
+    std::ignore = std::make_unique<decltype(work)>(std::move(work)).release();
+    return;
+  }
   loop_.post([this, work = std::move(work)] { work(core_); });
 }
 
@@ -70,6 +103,7 @@ void ClientThread::wait_for_map(StatusCallback done) {
 
 void ClientThread::run_command(const proto::AdminRequest& request,
                                Callback<proto::AdminResult> done) {
+  if (is_inherited()) return done(make_fork_error());
   loop_.post([this, request, done = std::move(done)] {
     const auto pending = std::make_shared<Callback<proto::AdminResult>>(done);
     watch_for_denial(pending);

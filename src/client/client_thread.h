@@ -1,4 +1,7 @@
 // The thread of a ThreadedClient. It runs a ClientLoop, and takes calls from any thread.
+//
+// The child of a fork() lacks the thread, and shares the loop's epoll instance and sockets with its
+// parent. It must therefore neither use nor destroy the loop, or anything that refers to it.
 #pragma once
 
 #include <atomic>
@@ -14,14 +17,16 @@ namespace picket {
 
 class ClientThread {
  public:
-  explicit ClientThread(std::unique_ptr<ClientLoop> client_loop);
+  // In a forked child, releasing the last reference destroys nothing.
+  static std::shared_ptr<ClientThread> create(std::unique_ptr<ClientLoop> client_loop);
   // Waits for the calls in progress and, briefly, for aborts. Nothing that is posted later runs.
   void stop();
 
   // Runs `start(core, callback)` on the thread once the map is known, and passes the callback's
-  // outcome to `done`.
+  // outcome to `done`. In a forked child, `done` receives an error before this returns.
   template <class Outcome, class Start>
   void call(std::function<void(Outcome)> done, Start start) {
+    if (is_inherited()) return done(make_fork_error());
     ++call_count_;
     loop_.post([this, done = std::move(done), start = std::move(start)]() mutable {
       auto callback = [this, done = std::move(done)](Outcome outcome) {
@@ -44,12 +49,16 @@ class ClientThread {
   void post(std::function<void(ClientCore&)> work);
 
  private:
+  explicit ClientThread(std::unique_ptr<ClientLoop> client_loop);
+
+  static Status make_fork_error();
   static Status get_status(const Status& status) { return status; }
   template <class T>
   static Status get_status(const Result<T>& result) {
     return result.status();
   }
 
+  [[nodiscard]] bool is_inherited() const;
   [[nodiscard]] bool has_map() const { return core_.get_map().epoch != Epoch{}; }
   [[nodiscard]] Status add_connect_error(const Status& failure) const;
   void wait_for_map(StatusCallback done);
@@ -58,6 +67,7 @@ class ClientThread {
   void watch_for_denial(std::shared_ptr<std::function<void(Outcome)>> pending);
   void stop_when_idle(TimePoint background_deadline);
 
+  const uint32_t fork_depth_;
   const std::unique_ptr<ClientLoop> client_loop_;
   EventLoop& loop_;
   ClientCore& core_;

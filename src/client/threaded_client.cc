@@ -95,7 +95,7 @@ class ThreadedReader final : public ObjectReader {
 class ForwardingClient final : public ThreadedClient {
  public:
   explicit ForwardingClient(std::unique_ptr<ClientLoop> client_loop)
-      : thread_(std::make_shared<ClientThread>(std::move(client_loop))) {}
+      : thread_(ClientThread::create(std::move(client_loop))) {}
   ~ForwardingClient() override { thread_->stop(); }
 
   Status wait_for_map() {
