@@ -1,12 +1,25 @@
 """Fixtures for the tests that run real processes."""
 
+import ctypes
+import os
 import shutil
+import subprocess
 
 import pytest
 
 pytest.register_assert_rewrite("harness")
 
 from harness import PICKET, Cluster  # noqa: E402
+
+CLONE_NEWNET = 0x40000000
+ROOT_FIXTURES = {"mount_file_system", "network_namespace"}
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if ROOT_FIXTURES.intersection(item.fixturenames):
+            item.add_marker("root")
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -16,6 +29,17 @@ def pytest_runtest_makereport(item):
         report.outcome = "failed"
         report.longrepr = f"a test that cannot run counts as failed: {report.longrepr}"
     item.has_failed = getattr(item, "has_failed", False) or report.failed
+
+
+@pytest.fixture
+def network_namespace():
+    """Gives this thread, and the processes that it starts, a loopback interface of their own."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net", "rb") as original:
+        assert libc.unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+        subprocess.run("ip link set lo mtu 9000 up".split(), check=True)
+        yield
+        assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture

@@ -112,7 +112,6 @@ PlannedServer plan_server(DeploymentState& state, const InventoryHost& host,
   const size_t known_count = state.servers[role].size();
   const size_t id = find_or_append(state.servers[role], host.name + "/" + config_name);
   const uint64_t port = role == "gateway" ? host.gateway_port : host.base_port + port_offset;
-  const std::string any_host = host.address.starts_with('[') ? "[::]" : "0.0.0.0";
   const DeployedServer server{
       .role = role,
       .id = id,
@@ -128,7 +127,7 @@ PlannedServer plan_server(DeploymentState& state, const InventoryHost& host,
           &host,
           {{"id", fmt::to_string(id)},
            {"listen_address",
-            fmt::format("{}:{}", host.listen_host.empty() ? any_host : host.listen_host, port)},
+            fmt::format("{}:{}", host.listen_host.empty() ? "[::]" : host.listen_host, port)},
            {"status_address", server.status_address}}};
 }
 

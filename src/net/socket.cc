@@ -1,5 +1,6 @@
 #include "net/socket.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <linux/pkt_sched.h>
 #include <netdb.h>
@@ -58,16 +59,19 @@ bool SocketAddress::is_loopback() const {
 
 std::string SocketAddress::format_host() const {
   std::array<char, NI_MAXHOST> host{};
+  if (const uint32_t ipv4_address = get_ipv4_address(); ipv4_address != 0) {
+    return inet_ntop(AF_INET, &ipv4_address, host.data(), host.size());
+  }
   getnameinfo(get_pointer(), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
   return host.data();
 }
 
 std::string SocketAddress::format_address() const {
-  if (storage.ss_family == AF_INET) {
-    return fmt::format("{}:{}", format_host(), ntohs(convert_address<sockaddr_in>(*this).sin_port));
-  }
-  return fmt::format("[{}]:{}", format_host(),
-                     ntohs(convert_address<sockaddr_in6>(*this).sin6_port));
+  const std::string host = format_host();
+  const uint16_t port =
+      ntohs(storage.ss_family == AF_INET ? convert_address<sockaddr_in>(*this).sin_port
+                                         : convert_address<sockaddr_in6>(*this).sin6_port);
+  return fmt::format("{}:{}", host.find(':') == std::string::npos ? host : "[" + host + "]", port);
 }
 
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup) {
@@ -104,11 +108,18 @@ SocketAddress get_local_address(const Descriptor& socket) {
 }
 
 Result<Descriptor> open_listener(const std::string& address) {
-  const auto addresses = resolve_address(address, NameLookup::kAllowDns);
+  auto addresses = resolve_address(address, NameLookup::kAllowDns);
   if (!addresses.ok()) return addresses.status();
-  const SocketAddress& local = addresses->front();
-  Descriptor socket = open_socket(local);
+  Descriptor socket = open_socket(addresses->front());
+  if (!socket.is_open() && errno == EAFNOSUPPORT && address.starts_with("[::]:")) {
+    addresses =
+        resolve_address("0.0.0.0" + address.substr(address.rfind(':')), NameLookup::kNumericOnly);
+    if (!addresses.ok()) return addresses.status();
+    socket = open_socket(addresses->front());
+  }
   if (!socket.is_open()) return make_system_error("open a socket for " + address);
+  const SocketAddress& local = addresses->front();
+  set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);  // Overrides net.ipv6.bindv6only.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (bind(socket.get(), local.get_pointer(), local.size) != 0 ||
       listen(socket.get(), SOMAXCONN) != 0) {

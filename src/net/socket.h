@@ -24,6 +24,7 @@ struct SocketAddress {
   // In network byte order, or 0 for an IPv6 address that is not IPv4-mapped.
   [[nodiscard]] uint32_t get_ipv4_address() const;
   [[nodiscard]] bool is_loopback() const;
+  // An IPv4-mapped address is formatted as IPv4, so a peer has one name on every listener.
   [[nodiscard]] std::string format_host() const;
   // "host:port", with an IPv6 host in brackets.
   [[nodiscard]] std::string format_address() const;
@@ -37,7 +38,8 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
 
 SocketAddress get_local_address(const Descriptor& socket);
 
-// Both return non-blocking sockets. open_listener() may block on DNS.
+// Both return non-blocking sockets. open_listener() may block on DNS. The host "[::]" accepts IPv4
+// and IPv6, or only IPv4 if the kernel lacks IPv6.
 Result<Descriptor> open_listener(const std::string& address);
 // Returns the errno of an immediate failure, or 0 with the connection in progress. `source` is used
 // if it can reach `target`.

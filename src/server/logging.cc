@@ -4,6 +4,11 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
+#include <exception>
+
+#include "base/exit_deadline.h"
+
 namespace picket {
 namespace {
 
@@ -19,6 +24,12 @@ AsyncLogging::AsyncLogging(const std::string& level) {
 }
 
 AsyncLogging::~AsyncLogging() {
+  // The deadline also covers the message that main() prints for an exception.
+  if (std::uncaught_exceptions() > 0) {
+    set_exit_deadline([](int) { std::_Exit(EXIT_FAILURE); });
+  } else {
+    set_exit_deadline([](int) { std::_Exit(EXIT_SUCCESS); });
+  }
   // The logger outlives the thread that shutdown() joins, so that TSan sees the order of the two.
   const auto logger = spdlog::default_logger();
   spdlog::shutdown();

@@ -6,7 +6,8 @@
 
 namespace picket {
 
-// Logs asynchronously while it exists. Destruction writes the queued lines.
+// Logs asynchronously while it exists. Destruction writes the queued lines, and must be the
+// server's last step: it sets the process's exit deadline, in case standard error is blocked.
 class AsyncLogging {
  public:
   explicit AsyncLogging(const std::string& level);

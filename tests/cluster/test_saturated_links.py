@@ -1,30 +1,14 @@
 """Uploads saturate the nodes' links, and small requests do not queue behind them."""
 
-import ctypes
-import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-CLONE_NEWNET = 0x40000000
 LINK_MBIT = 200
 PHOTO_BYTES = 1_200_000
 
 
 def run_tool(command):
     subprocess.run(command.split(), check=True)
-
-
-@pytest.fixture
-def network_namespace():
-    """Gives this thread, and the processes that it starts, a loopback interface of their own."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    with open("/proc/thread-self/ns/net", "rb") as original:
-        assert libc.unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
-        run_tool("ip link set lo mtu 9000 up")
-        yield
-        assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
 def limit_uplinks(addresses):
