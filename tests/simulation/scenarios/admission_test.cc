@@ -1,4 +1,5 @@
 // What a node admits: the bounds on its queues, and deadlines that it cannot honor.
+#include "proto/attributes.pb.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace picket::sim {
@@ -56,6 +57,33 @@ TEST_F(Admission, DeadlineThatIsTooFarAheadMayBeRetried) {
   request.set_deadline_ns(request.deadline_ns() + kMaxRequestTimeout.count());
   p->get_node().on_message(client->get_process().get_identity(), write, bodies);
   EXPECT_TRUE(client->wait_for(put).is_ok());
+}
+
+// The primary adds a modification time to the attributes, and backups enforce their limit.
+TEST_F(Admission, AttributesOfTheLargestSizeAreReplicated) {
+  start_cluster();
+  proto::Envelope write;
+  std::vector<Buffer> bodies;
+  drop_messages({.condition = [&](const MessageView& message) {
+    if (!message.envelope.client_request().has_write()) return false;
+    write = message.envelope;
+    bodies.assign(message.bodies.begin(), message.bodies.end());
+    return true;
+  }});
+  const Call& put = client->start_put("key");
+  run_for(1ms);
+  clear_message_rules();
+  proto::ObjectRecord& object = *write.mutable_client_request()->mutable_write()->mutable_object();
+  proto::Attributes attributes;
+  ASSERT_TRUE(attributes.ParseFromString(object.attributes()));
+  attributes.clear_modified_time_us();
+  std::string& padding = *attributes.add_metadata()->mutable_value();
+  while (attributes.ByteSizeLong() < kMaxAttributeBytes) padding += 'x';
+  ASSERT_EQ(attributes.ByteSizeLong(), kMaxAttributeBytes);
+  object.set_attributes(attributes.SerializeAsString());
+  p->get_node().on_message(client->get_process().get_identity(), write, bodies);
+  EXPECT_TRUE(client->wait_for(put).is_ok());
+  put_object("key");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Hosts that are frozen together with their monotonic clocks (S18).
+#include "base/test_hooks.h"
 #include "jobs/reclaimer.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -154,6 +155,14 @@ class FrozenClient : public Scenario {
 TEST_F(FrozenClient, AppliesItsPutOnce) {
   start_cluster();
   expect_single_application([] {});
+}
+
+// The weakened rule makes the primary ignore origins, as one of feature version 2 does.
+TEST_F(FrozenClient, AppliesItsPutOnceDuringAnUpgrade) {
+  start_cluster({.settings = {{"max_feature_version", "2"}}});
+  const std::string rule = std::exchange(test_hooks.weakened_rule, "accept_expired_origin");
+  expect_single_application([] {});
+  test_hooks.weakened_rule = rule;
 }
 
 TEST_F(FrozenClient, AppliesItsPutOnceAlthoughEveryNodeHasRestarted) {

@@ -35,6 +35,21 @@ TEST(RequestTable, KeepsRecordsBeyondTheLongestTimeoutAndUntilApplied) {
   EXPECT_TRUE(table.find_result({7, 102}));
 }
 
+// Otherwise the first write to an idle group would make the table refuse the other pending ones.
+TEST(RequestTable, KeepsAnOldRecordUntilItsSuccessorIsOld) {
+  RequestTable table = make_table(1);
+  const TimePoint now(std::chrono::hours(1));
+  proto::LogEntry entry;
+  entry.set_type(proto::ENTRY_DELETE);
+  entry.set_origin_bound_ns(1);
+  set_version(*entry.mutable_object(), {Epoch{2}, 2});
+  table.add_entry(entry, now);
+  EXPECT_EQ(table.expire_records(2, now + kMaxRequestTimeout), 0);
+  EXPECT_FALSE(table.may_have_expired({Epoch{1}, 5}));
+  EXPECT_EQ(table.expire_records(2, now + 2 * kMaxRequestTimeout), 1);
+  EXPECT_TRUE(table.may_have_expired({Epoch{1}, 5}));
+}
+
 TEST(RequestTable, KnowsWhichOriginsMayHaveExpired) {
   RequestTable table = make_table(3);
   EXPECT_FALSE(table.may_have_expired({Epoch{1}, 5}));
