@@ -17,6 +17,8 @@ class FlowControl : public testing::TestWithParam<bool> {
   void start_cluster(const char* rule, const FakeClusterOptions& options) {
     cluster.emplace(options);
     calls.emplace(cluster->world, *cluster->client, FakeCluster::kBucket);
+    for (int index = 0; index < 100; ++index)
+      ASSERT_TRUE(calls->put("old" + std::to_string(index), "").ok());
     for (int index = 0; index < 300; ++index)
       ASSERT_EQ(calls->get(std::to_string(index)).status().code(), StatusCode::kNotFound);
     cluster->requests.clear();
@@ -68,6 +70,25 @@ TEST_P(FlowControl, NothingIsResentWhileItIsQueuedAtALiveNode) {
   EXPECT_EQ(get_counters().retry_count > 0, GetParam());
 }
 
+TEST_P(FlowControl, NodeThatIsAlwaysLateIsNotProbed) {
+  start_cluster("probe_busy_node", {.node_count = 12, .group_count = 12});
+  cluster->handler = [this](const FakeRequest& request) {
+    FakeResponse response = cluster->serve(request);
+    if (request.node == 0) response.delay = 70ms;
+    return response;
+  };
+  // The second half of the writes shows the usual delay's effect.
+  for (int index = 0; index < 480; ++index) {
+    if (index == 240) cluster->requests.clear();
+    ASSERT_TRUE(calls->put(std::to_string(index), "").ok());
+    ASSERT_EQ(calls->get("absent" + std::to_string(index)).status().code(), StatusCode::kNotFound);
+  }
+  const size_t probe_count = cluster->count_requests([](const FakeRequest& request) {
+    return request.message.operation_case() == proto::ClientRequest::OPERATION_NOT_SET;
+  });
+  EXPECT_EQ(probe_count > 0, GetParam());
+}
+
 TEST_P(FlowControl, CongestedBackupsGetNoHedge) {
   start_cluster("hedge_without_room", {});
   cluster->handler = [this](const FakeRequest& request) {
@@ -82,9 +103,15 @@ TEST_P(FlowControl, CongestedBackupsGetNoHedge) {
 
 TEST_P(FlowControl, CallsWaitForTheHandoverOfOneSlowNode) {
   start_cluster("refuse_before_handover",
-                {.node_count = 12, .group_count = 12, .settings = {.hedged_reads = false}});
+                {.node_count = 6, .group_count = 6, .settings = {.hedged_reads = false}});
   limit_nodes({{0, 10ms}});
   EXPECT_EQ(run_reads(4000, 500us) > 0, GetParam());
+}
+
+TEST_P(FlowControl, GrowingQueueIsRefusedUnlessSheddingIsOff) {
+  start_cluster("", {.settings = {.shed_load = !GetParam()}});
+  limit_nodes({{0, 2ms}, {1, 2ms}, {2, 2ms}});
+  EXPECT_EQ(run_reads(3000, 300us) == 0, GetParam());
 }
 
 TEST_P(FlowControl, SilentNodeLeavesRoomForTheOthers) {
