@@ -113,6 +113,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.recovered_body_count = report.recovered_body_count();
   node.recovered_bytes = report.recovered_bytes();
   node.disk = report.disk();
+  node.load = report.load();
   node.scrub = report.scrub();
   if (std::exchange(node.is_stopping, report.stopping()) != report.stopping() || !was_heard) {
     mark_groups_dirty(id);
@@ -148,8 +149,13 @@ bool ClusterView::accept_peer_reports(const proto::NodeReport& report) {
   for (const proto::Suspect& peer : report.stalled_peers() | std::views::filter(is_current)) {
     stalled_peers.push_back(NodeId{peer.node()});
   }
+  for (const NodeId peer : node.stalled_peers) {
+    if (std::ranges::count(stalled_peers, peer) == 0) get_node(peer).answer_time = time_;
+  }
   const bool has_new_stalls = replace_peers(kStall, id, std::move(stalled_peers));
-  return replace_peers(kSuspicion, id, std::move(suspects)) || has_new_stalls;
+  if (!replace_peers(kSuspicion, id, std::move(suspects))) return has_new_stalls;
+  mark_groups_dirty(id);
+  return true;
 }
 
 bool ClusterView::replace_peers(Relation relation, NodeId reporter, std::vector<NodeId> peers) {
@@ -159,7 +165,6 @@ bool ClusterView::replace_peers(Relation relation, NodeId reporter, std::vector<
   for (const NodeId peer : old_peers) std::erase(get_node(peer).*relation.reporters, reporter);
   for (const NodeId peer : peers) (get_node(peer).*relation.reporters).push_back(reporter);
   old_peers = std::move(peers);
-  mark_groups_dirty(reporter);
   return true;
 }
 
@@ -230,6 +235,7 @@ void ClusterView::reset_node(NodeId id) {
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
   node.disk.Clear();
+  node.load.Clear();
   node.scrub.Clear();
   node.idle_replicas.clear();
   node.contest.reset();
@@ -242,9 +248,26 @@ Duration ClusterView::get_silence(NodeId id) const {
   return node.is_refusing ? Duration::max() : time_ - node.heard_time;
 }
 
+// A handover counts as two failures, which limits a group to three failovers in five minutes.
 Duration ClusterView::get_backoff(NodeId id) const {
-  const uint32_t count = std::min(draft_.get_details(id).flap_count(), kMaxFlapCount);
+  const NodeObservation& node = get_node(id);
+  const uint32_t handover_count = node.handover_count + (node.is_backing_off ? 1 : 0);
+  const uint32_t count =
+      std::min(draft_.get_details(id).flap_count() + 2 * handover_count, kMaxFlapCount);
   return count == 0 ? 0s : settings_.flap_backoff * (1 << (2 * (count - 1)));
+}
+
+void ClusterView::begin_backoff(NodeId id) {
+  NodeObservation& node = get_node(id);
+  node.is_backing_off = true;
+  node.backoff_end_time = time_ + get_backoff(id);
+}
+
+void ClusterView::end_backoff(NodeId id) {
+  NodeObservation& node = get_node(id);
+  node.is_backing_off = false;
+  node.backoff_end_time = time_;
+  ++node.handover_count;
 }
 
 bool ClusterView::is_active(GroupId id) const {

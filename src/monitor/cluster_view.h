@@ -33,6 +33,7 @@ struct NodeObservation {
   uint64_t recovered_body_count = 0;
   uint64_t recovered_bytes = 0;
   proto::DiskReport disk;
+  proto::LoadReport load;
   proto::ScrubReport scrub;
   std::vector<NodeId> suspects;           // Sorted.
   std::vector<NodeId> accusers;           // The nodes that list this one among their suspects.
@@ -41,23 +42,27 @@ struct NodeObservation {
   std::vector<NodeId> stall_reporters;    // The nodes that list this one among their stalled_peers.
   std::map<NodeId, Duration> late_peers;  // With their round-trip times.
 
-  // What the detectors conclude from the other nodes' reports.
-  std::optional<TimePoint> stall_time;  // Since when it has been stalled.
-  bool is_handing_over = false;         // It is stalled, and the budget has allowed a handover.
-  bool has_slow_link = false;
-  bool is_demotion_withheld = false;  // It is slow, but the cap on demotions is reached.
+  TimePoint answer_time;  // When one of its stall_reporters last heard from it.
+
+  // What the detectors conclude from the reports.
+  std::optional<TimePoint> stall_time;  // Since when no stall_reporter has heard from it.
+  bool is_handing_over = false;         // It has stalled for long enough.
+  bool has_room = true;                 // Its messages do not wait in a queue.
+  bool is_demotion_withheld = false;    // It is slow, but the cap on demotions is reached.
 
   std::map<GroupId, proto::ReplicaPosition> idle_replicas;
   Epoch idle_replicas_epoch{};  // Of the map under which they were listed.
   // When a process whose boot must wait first asked for it, and its nonce.
   std::optional<std::pair<TimePoint, uint64_t>> contest;
 
-  TimePoint heard_time;        // Also set when the term starts, and after a stall.
-  bool is_refusing = false;    // Its host refused a connection since then.
-  TimePoint grace_end_time;    // Until then its links may still be cold.
-  TimePoint transition_time;   // When it last went up or down, or the term started.
-  TimePoint backoff_end_time;  // Until then it gets no primary role that another node can take.
-  TimePoint hold_end_time;     // It stays down until then, unless a group needs it.
+  TimePoint heard_time;         // Also set when the term starts, and after a stall.
+  bool is_refusing = false;     // Its host refused a connection since then.
+  TimePoint grace_end_time;     // Until then its links may still be cold.
+  TimePoint transition_time;    // When it last went up or down, or the term started.
+  TimePoint backoff_end_time;   // Until then it gets no primary role that another node can take.
+  bool is_backing_off = false;  // That time follows a handover, and HealthEvaluator ends it.
+  uint32_t handover_count = 0;  // Of such backoffs that have recently ended.
+  TimePoint hold_end_time;      // It stays down until then, unless a group needs it.
   TimePoint maintenance_end_time;
   Epoch up_epoch{};  // Reports made before this map say nothing of the node's replicas.
 
@@ -148,8 +153,11 @@ class ClusterView {
   [[nodiscard]] bool has_recent_report(NodeId node) const {
     return get_map().get_node(node).up && is_heard(node) && get_node(node).has_reported;
   }
-  // How long `node` is denied the primary role after it comes up. Grows with each recent failure.
+  // How long `node` is denied the primary role. Grows with each recent failure and handover.
   [[nodiscard]] Duration get_backoff(NodeId node) const;
+  // `node` loses primary roles although it is up. A further call restarts the same backoff.
+  void begin_backoff(NodeId node);
+  void end_backoff(NodeId node);
   [[nodiscard]] bool is_in_maintenance(NodeId node) const {
     return draft_.get_details(node).maintenance_remaining_ms() > 0;
   }

@@ -144,14 +144,12 @@ std::optional<std::string> FailureDetector::find_failure(NodeId id) const {
   if (!view_.is_heard(id)) return find_silent_failure(id);
   const NodeObservation& node = view_.get_node(id);
   if (node.accusers.empty()) return std::nullopt;
-  const bool discounts = view_.get_settings().discount_accusers;
   const Accusations accusations = count_accusations(view_, id, [&](NodeId accuser) {
-    return view_.get_map().get_node(accuser).up &&
-           !(discounts && accuses_most_peers(view_.get_node(accuser)));
+    return view_.get_map().get_node(accuser).up && !accuses_most_peers(view_.get_node(accuser));
   });
   if (!accusations.spans_racks) return std::nullopt;
   const uint32_t divisor = kAccuserShareDivisor * (view_.get_map().get_node(id).up ? 1 : 2);
-  if (discounts && (accusations.count * divisor < node.peer_count || is_needed_for_quorum(id))) {
+  if (accusations.count * divisor < node.peer_count || is_needed_for_quorum(id)) {
     PICKET_COVER("accusations_discounted");
     return std::nullopt;
   }

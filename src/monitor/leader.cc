@@ -61,10 +61,8 @@ void Leader::add_periodic_tasks() {
   const FailoverTimings& timings = context_.settings;
   periodic_tasks_.push_back({[&timings] { return timings.heartbeat_interval; },
                              [this] { probe_silent_nodes(); }, view_.get_time()});
-  periodic_tasks_.push_back({[&timings] { return timings.get_report_interval(); },
-                             [this] { slow_link_detector_.update_nodes(); }, view_.get_time()});
-  add_task(SlowDiskDetector::kSampleInterval, [this] { slow_disk_detector_.update_nodes(); });
-  add_task(500ms, [this] { demotion_policy_.restore_nodes(); });
+  periodic_tasks_.push_back({[&timings] { return timings.get_leader_step_interval(); },
+                             [this] { health_evaluator_.update_nodes(); }, view_.get_time()});
   add_task(MembershipPolicy::kMoveInterval, [this] { membership_policy_.start_moves(); });
   add_task(PrimaryPolicy::kReturnInterval, [this] { primary_policy_.return_primaries(); });
   add_task(250ms, [this] { run_node_timers(view_); });

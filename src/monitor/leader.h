@@ -11,11 +11,10 @@
 #include "base/lifetime.h"
 #include "monitor/admin_commands.h"
 #include "monitor/failure_detector.h"
+#include "monitor/health_evaluator.h"
 #include "monitor/map_publisher.h"
 #include "monitor/membership_policy.h"
 #include "monitor/rebuilder.h"
-#include "monitor/slow_disk_detector.h"
-#include "monitor/slow_link_detector.h"
 #include "monitor/stall_detector.h"
 #include "monitor/status_reporter.h"
 
@@ -98,9 +97,7 @@ class Leader {
   ClusterView view_;
   FailureDetector failure_detector_{view_};
   StallDetector stall_detector_{view_};
-  DemotionPolicy demotion_policy_{view_};
-  SlowDiskDetector slow_disk_detector_{view_, demotion_policy_};
-  SlowLinkDetector slow_link_detector_{view_, demotion_policy_};
+  HealthEvaluator health_evaluator_{view_};
   Planner planner_{view_};
   PrimaryPolicy primary_policy_{view_};
   MembershipPolicy membership_policy_{view_, planner_, primary_policy_};

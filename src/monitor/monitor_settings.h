@@ -23,21 +23,15 @@ struct MonitorSettings : FailoverTimings {
   // All are on by default. Switch one off (false, or 0) only to measure what it gains.
 
   // journal/failure-detection.md.
-  bool discount_accusers = true;  // Off: two nodes that lose input get peers marked down.
-  bool replace_unreachable_primaries = true;         // Off: a partial partition can stop a group.
   Duration flap_backoff = std::chrono::seconds(10);  // 0: every flap costs a failover.
   uint64_t primary_returns_per_s = 16;  // 0: all of a node's primaries move back at once.
 
-  // journal/fast-handover.md. 0: writes wait for a failed primary until it is marked down.
-  double fast_handover_fraction = 0.1;
-
-  // journal/slow-disk-detection.md and journal/slow-node-detection.md.
+  // journal/health-model.md.
   bool demote_slow_disks = true;  // Off: a slow disk is masked, but stays primary.
   Duration slow_disk_tail_floor = std::chrono::milliseconds(100);
   Duration slow_disk_median_floor = std::chrono::milliseconds(20);
   double slow_disk_ratio = 5;
   double slow_disk_max_fraction = 0.1;
-  Duration slow_disk_restore_delay = std::chrono::seconds(60);
   Duration slow_disk_drain_delay = std::chrono::minutes(30);
 
   // journal/placement.md.

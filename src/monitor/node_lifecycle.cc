@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// flap_count is reset once a node has stayed up for this many times flap_backoff after its backoff.
+// A node's failures are forgotten this many times flap_backoff after its backoff.
 constexpr int kFlapMemoryFactor = 60;
 constexpr double kMaxFillAfterMarkOut = 0.85;
 // A disk that returns after this many others were used in its place is not reinstated, unless a
@@ -351,9 +351,9 @@ void run_node_timers(ClusterView& view) {
       draft.edit_details(id).set_maintenance_remaining_ms(0);
       draft.add_event(fmt::format("the maintenance of node {} has expired", to_number(id)));
     }
-    if (record.up && draft.get_details(id).flap_count() > 0 &&
-        now - node.backoff_end_time >= kFlapMemoryFactor * settings.flap_backoff) {
-      draft.edit_details(id).set_flap_count(0);
+    if (record.up && now - node.backoff_end_time >= kFlapMemoryFactor * settings.flap_backoff) {
+      view.get_node(id).handover_count = 0;
+      if (draft.get_details(id).flap_count() > 0) draft.edit_details(id).set_flap_count(0);
     }
   }
   mark_out_failed_nodes(view);

@@ -31,7 +31,7 @@ PrimaryPolicy::Fitness PrimaryPolicy::get_fitness(NodeId id) const {
   const proto::NodeDetails& details = view_.get_draft().get_details(id);
   if (node.is_stopping) return Fitness::kStopping;
   if (record.slow || view_.is_in_maintenance(id)) return Fitness::kImpaired;
-  if (!record.in || node.has_slow_link || view_.get_time() < node.backoff_end_time ||
+  if (!record.in || node.is_backing_off || view_.get_time() < node.backoff_end_time ||
       (details.has_primary_affinity() && details.primary_affinity() == 0)) {
     return Fitness::kAvoided;
   }
@@ -47,6 +47,20 @@ bool PrimaryPolicy::reaches_quorum(const GroupRecord& record, NodeId node) const
 
 bool PrimaryPolicy::is_responsive(NodeId id) const {
   return view_.is_heard(id) && !view_.get_node(id).stall_time;
+}
+
+bool PrimaryPolicy::can_lead(const GroupRecord& record, Member member) const {
+  const size_t count = std::ranges::count_if(record.members, [&](Member other) {
+    return view_.is_available(other) && !view_.get_node(other.node).stall_time &&
+           has_working_link(view_, member.node, other.node) &&
+           is_link_responsive(view_, member.node, other.node);
+  });
+  return view_.is_available(member) && is_responsive(member.node) &&
+         2 * count > record.members.size();
+}
+
+bool PrimaryPolicy::has_room(NodeId id) const {
+  return view_.get_node(id).has_room || PICKET_WEAKENED("move_roles_without_room");
 }
 
 template <class Predicate>
@@ -86,8 +100,8 @@ void PrimaryPolicy::update_group(GroupId group) {
   const Member primary = *std::ranges::find(record.members, record.primary, &Member::node);
   if (!view_.is_available(primary)) {
     replace_failed_primary(group, view_.get_map().is_retired(primary));
-  } else if (!replace_stalled_primary(group) && !replace_unreachable_primary(group)) {
-    replace_impaired_primary(group);
+  } else {
+    replace_running_primary(group);
   }
   if (record.primary != get_preferred_primary(view_, group)) displaced_groups_.insert(group);
 }
@@ -104,84 +118,50 @@ void PrimaryPolicy::replace_failed_primary(GroupId group, bool is_retired) {
   set_primary(group, *successor);
 }
 
-// The successor needs both backups for its quorum.
-bool PrimaryPolicy::replace_stalled_primary(GroupId group) {
+// A primary that cannot serve yields to any member that can. One that is merely impaired yields to
+// a fitter member that has caught up, and a slow one only if that member has room.
+void PrimaryPolicy::replace_running_primary(GroupId group) {
   const GroupRecord& record = view_.get_map().get_group(group);
-  if (!view_.get_node(record.primary).is_handing_over) return false;
-  const auto successor = find_successor(group, [&](Member member) {
-    return record.members.size() == kReplicaCount &&
-           std::ranges::all_of(record.members, [&](Member other) {
-             return other.node == record.primary ||
-                    (view_.is_available(other) && is_responsive(other.node) &&
-                     has_working_link(view_, member.node, other.node) &&
-                     is_link_responsive(view_, member.node, other.node));
-           });
-  });
-  if (!successor) return false;
-  PICKET_COVER("stalled_primary_replaced");
-  set_primary(group, *successor);
-  return true;
-}
-
-bool PrimaryPolicy::replace_unreachable_primary(GroupId group) {
-  const GroupRecord& record = view_.get_map().get_group(group);
+  GroupObservation& observation = view_.get_group(group);
   const NodeId primary = record.primary;
-  if (!view_.get_settings().replace_unreachable_primaries || reaches_quorum(record, primary)) {
-    return false;
-  }
+  const Fitness fitness = get_fitness(primary);
+  const bool is_stalled = view_.get_node(primary).is_handing_over;
+  const bool is_cut_off = !reaches_quorum(record, primary);
+  const bool has_report = observation.interval_epoch == record.interval_epoch;
+  // S21: its index is wrong, or it cannot copy the newest log.
+  const bool needs_repair = has_report && observation.requests_handover;
+  const bool must_yield = is_stalled || is_cut_off || needs_repair;
+  if (!must_yield && fitness < Fitness::kImpaired) return;
+  const bool is_active = view_.is_active(group);
+  const bool is_stuck = has_report && !is_active &&
+                        (needs_repair || fitness == Fitness::kStopping ||
+                         view_.get_time() - observation.interval_start_time >= kActivationTimeout);
+  const bool needs_room = fitness == Fitness::kImpaired && !view_.is_in_maintenance(primary);
   const auto successor = find_successor(group, [&](Member member) {
-    return view_.is_available(member) && is_responsive(member.node) &&
-           reaches_quorum(record, member.node);
+    return can_lead(record, member) &&
+           (is_stalled || is_cut_off || is_stuck || view_.is_caught_up(group, member)) &&
+           (must_yield ||
+            (get_fitness(member.node) < fitness && (!needs_room || has_room(member.node))));
   });
-  if (!successor) return false;
-  PICKET_COVER("unreachable_primary_replaced");
+  if (!successor) return;
   set_primary(group, *successor);
-  if (view_.is_heard(primary) && view_.get_time() >= view_.get_node(primary).backoff_end_time &&
-      view_.get_settings().flap_backoff > 0s) {
-    // Not a flap count: if the node goes down a moment later, that is the same failure.
-    view_.get_node(primary).backoff_end_time = view_.get_time() + view_.get_settings().flap_backoff;
+  if (needs_repair && is_active) observation.return_time = view_.get_time() + kRepairDelay;
+  if (is_stalled) {
+    PICKET_COVER("stalled_primary_replaced");
+  } else if (is_cut_off) {
+    PICKET_COVER("unreachable_primary_replaced");
+    if (view_.get_node(primary).is_backing_off || !view_.is_heard(primary)) return;
+    view_.begin_backoff(primary);
     view_.get_draft().add_event(
         fmt::format("node {} loses primary roles: it is cut off from the backups of group {}",
                     to_number(primary), to_number(group)));
   }
-  return true;
-}
-
-void PrimaryPolicy::replace_impaired_primary(GroupId group) {
-  const GroupRecord& record = view_.get_map().get_group(group);
-  GroupObservation& observation = view_.get_group(group);
-  const bool is_active = view_.is_active(group);
-  if (is_active && observation.requests_handover && hand_over(group)) {
-    observation.return_time = view_.get_time() + kRepairDelay;
-    return;
-  }
-  // S21: the primary cannot copy the newest log, so another member must lead.
-  if (!is_active && observation.requests_handover &&
-      observation.interval_epoch == record.interval_epoch) {
-    const auto successor = find_successor(group, [&](Member member) {
-      return view_.is_available(member) && is_responsive(member.node) &&
-             reaches_quorum(record, member.node);
-    });
-    if (successor) return set_primary(group, *successor);
-  }
-  const Fitness fitness = get_fitness(record.primary);
-  if (fitness < Fitness::kImpaired) return;
-  const bool is_stuck = !is_active && observation.interval_epoch == record.interval_epoch &&
-                        (fitness == Fitness::kStopping ||
-                         view_.get_time() - observation.interval_start_time >= kActivationTimeout);
-  const auto successor = find_successor(group, [&](Member member) {
-    return view_.is_available(member) && is_responsive(member.node) &&
-           get_fitness(member.node) < fitness && reaches_quorum(record, member.node) &&
-           (is_stuck || view_.is_caught_up(group, member));
-  });
-  if (successor) set_primary(group, *successor);
 }
 
 bool PrimaryPolicy::hand_over(GroupId group) {
   const auto successor = find_successor(group, [&](Member member) {
-    return view_.is_caught_up(group, member) && is_responsive(member.node) &&
-           get_fitness(member.node) != Fitness::kStopping &&
-           reaches_quorum(view_.get_map().get_group(group), member.node);
+    return can_lead(view_.get_map().get_group(group), member) &&
+           view_.is_caught_up(group, member) && get_fitness(member.node) != Fitness::kStopping;
   });
   if (successor) set_primary(group, *successor);
   return successor.has_value();
@@ -191,10 +171,13 @@ bool PrimaryPolicy::hand_over(GroupId group) {
 bool PrimaryPolicy::can_return(GroupId group, NodeId preferred) const {
   const GroupRecord& record = view_.get_map().get_group(group);
   const Member member{preferred, view_.get_map().get_node(preferred).incarnation};
-  return get_fitness(preferred) == Fitness::kFit && record.next_members.empty() &&
-         view_.get_time() >= view_.get_group(group).return_time && view_.is_active(group) &&
-         contains_member(record.members, member) && view_.is_complete(group, member) &&
-         std::ranges::all_of(record.members, [&](Member other) {
+  const bool has_longer_queue =
+      !has_room(preferred) && view_.get_node(preferred).load.queue_delay_us() >
+                                  view_.get_node(record.primary).load.queue_delay_us();
+  return get_fitness(preferred) == Fitness::kFit && !has_longer_queue &&
+         record.next_members.empty() && view_.get_time() >= view_.get_group(group).return_time &&
+         view_.is_active(group) && contains_member(record.members, member) &&
+         view_.is_complete(group, member) && std::ranges::all_of(record.members, [&](Member other) {
            return view_.is_caught_up(group, other) && is_responsive(other.node) &&
                   has_working_link(view_, preferred, other.node);
          });

@@ -28,17 +28,17 @@ class PrimaryPolicy {
 
   [[nodiscard]] Fitness get_fitness(NodeId node) const;
   [[nodiscard]] bool reaches_quorum(const GroupRecord& record, NodeId node) const;
-  // Whether a group whose primary still serves may be given to `node`.
   [[nodiscard]] bool is_responsive(NodeId node) const;
+  // Whether `member` would have a quorum at once. A running primary yields to no other.
+  [[nodiscard]] bool can_lead(const GroupRecord& record, Member member) const;
+  [[nodiscard]] bool has_room(NodeId node) const;
   [[nodiscard]] bool can_return(GroupId group, NodeId preferred) const;
   template <class Predicate>
   [[nodiscard]] std::optional<NodeId> find_successor(GroupId group,
                                                      const Predicate& is_allowed) const;
   void set_primary(GroupId group, NodeId node);
   void replace_failed_primary(GroupId group, bool is_retired);
-  bool replace_stalled_primary(GroupId group);
-  bool replace_unreachable_primary(GroupId group);
-  void replace_impaired_primary(GroupId group);
+  void replace_running_primary(GroupId group);
 
   ClusterView& view_;
   std::set<GroupId> displaced_groups_;  // Their primary may not be the preferred one.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <set>
 
 #include "base/test_hooks.h"
@@ -12,17 +13,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kRefillTime = 60s;
 // The peers that are asked to probe a node are in this many racks, which leaves one to spare.
 constexpr size_t kProbingRackCount = 3;
-constexpr double kMinBudget = 3;
-constexpr size_t kMinSharedStallCount = 3;
-// If more nodes than this share, and than the largest rack, stall at once, none is an outlier.
+// If more nodes than this share, and than the largest rack, stall at once, none is an outlier. Nor
+// is a single node while this share has handed over already.
 constexpr size_t kOutlierShareDivisor = 3;
-// The first backoff, as a multiple of flap_backoff. It is long because a narrow link looks healthy
-// without the roles. A handover within the same time after a backoff quadruples the next one.
-constexpr int kBackoffFactor = 6;
-constexpr unsigned kMaxRepeatCount = 2;
+// A stall is a rack's if this many of its nodes, and this share, have stalled.
+constexpr size_t kMinSharedStallCount = 3;
+constexpr size_t kSharedStallDivisor = 3;
+constexpr Duration kNoiseLifetime = 60s;
+// Of probe_timeout. A stall that lasts longer is a failure even if it ends, and raises no limit.
+constexpr int kMaxNoiseFactor = 3;
 
 bool reports_stall(const ClusterView& view, NodeId reporter, NodeId node) {
   return view.is_heard(reporter) &&
@@ -33,19 +34,6 @@ bool reports_stall(const ClusterView& view, NodeId reporter, NodeId node) {
 
 bool is_link_responsive(const ClusterView& view, NodeId first, NodeId second) {
   return !reports_stall(view, first, second) && !reports_stall(view, second, first);
-}
-
-StallDetector::ClusterSize StallDetector::measure_cluster() const {
-  std::map<uint32_t, size_t> rack_sizes;
-  ClusterSize size;
-  for (const NodeId id : view_.get_node_ids()) {
-    const NodeRecord& record = view_.get_map().get_node(id);
-    if (!record.in) continue;
-    ++size.node_count;
-    size.largest_rack_size = std::max(size.largest_rack_size, ++rack_sizes[record.rack]);
-  }
-  size.rack_count = rack_sizes.size();
-  return size;
 }
 
 // With fewer than three racks, both backups of a group may be in the same one.
@@ -61,69 +49,102 @@ bool StallDetector::is_stalled(NodeId id, bool needs_two_racks) const {
 }
 
 std::vector<NodeId> StallDetector::find_stalled_nodes() {
+  const TimePoint now = view_.get_time();
+  const ClusterMap& map = view_.get_map();
+  for (auto& [id, rack] : racks_) rack.node_count = rack.stalled_count = 0;
   std::vector<NodeId> stalled_nodes;
-  std::optional<bool> needs_two_racks;
   for (const NodeId id : view_.get_node_ids()) {
+    const NodeObservation& node = view_.get_node(id);
+    if (node.stall_time || node.stall_reporters.size() >= 2) stalled_nodes.push_back(id);
+  }
+  if (stalled_nodes.empty()) return {};
+  size_t rack_count = 0;
+  for (const NodeRecord& record : map.nodes) {
+    if (record.in && racks_[record.rack].node_count++ == 0) ++rack_count;
+  }
+  std::erase_if(stalled_nodes, [&](NodeId id) {
     NodeObservation& node = view_.get_node(id);
-    const bool is_up = view_.get_map().get_node(id).up;
-    if (!is_up && std::exchange(histories_[to_number(id)].is_charged, false)) {
-      spent_token_count_ = std::max(0.0, spent_token_count_ - 1);
-    }
-    if (is_up && node.stall_reporters.size() >= 2 && !view_.is_starting(id)) {
-      if (!needs_two_racks) needs_two_racks = measure_cluster().rack_count >= kReplicaCount;
-      if (is_stalled(id, *needs_two_racks)) {
-        if (!node.stall_time) node.stall_time = view_.get_time();
-        stalled_nodes.push_back(id);
-        continue;
+    Rack& rack = racks_[map.get_node(id).rack];
+    if (node.stall_time && node.answer_time > *node.stall_time) {
+      const Duration duration = node.answer_time - *std::exchange(node.stall_time, now);
+      if (duration <= kMaxNoiseFactor * view_.get_settings().probe_timeout &&
+          (duration >= rack.noise || now - rack.noise_time > kNoiseLifetime)) {
+        rack.noise = duration;
+        rack.noise_time = now;
       }
+    }
+    if (map.get_node(id).up && !view_.is_starting(id) &&
+        is_stalled(id, rack_count >= kReplicaCount)) {
+      node.stall_time = node.stall_time.value_or(now);
+      ++rack.stalled_count;
+      return false;
     }
     node.is_handing_over = false;
     // It may be the successor that another group waits for.
     if (std::exchange(node.stall_time, std::nullopt)) view_.mark_groups_dirty(id);
-  }
+    return true;
+  });
   return stalled_nodes;
 }
 
-void StallDetector::refill_budget(double capacity) {
-  const Duration elapsed = view_.get_time() - std::exchange(refill_time_, view_.get_time());
-  spent_token_count_ = std::max(0.0, spent_token_count_ - capacity * (1.0 * elapsed / kRefillTime));
+// The noisiest rack is left out, so that one bad node or rack hides no other failure.
+Duration StallDetector::compute_min_silence(NodeId id) const {
+  const MonitorSettings& settings = view_.get_settings();
+  const Duration max_noise = kMaxNoiseFactor * settings.probe_timeout;
+  // The probes may wait in its queue. If it is not merely busy, HealthEvaluator demotes it.
+  const NodeObservation& node = view_.get_node(id);
+  if ((!node.has_room || node.load.has_new_queue()) && !PICKET_WEAKENED("hand_over_queued_node"))
+    return 2 * max_noise;
+  std::array<Duration, 2> noises{};
+  for (const auto& [rack_id, rack] : racks_) {
+    if (view_.get_time() - rack.noise_time > kNoiseLifetime) continue;
+    noises = {std::max(noises[0], rack.noise), std::clamp(rack.noise, noises[1], noises[0])};
+  }
+  if (noises[1] == 0s || PICKET_WEAKENED("ignore_stall_noise")) return 0s;
+  return std::min(noises[1] + settings.probe_timeout / 2, max_noise);
 }
 
 bool StallDetector::update_nodes() {
-  const MonitorSettings& settings = view_.get_settings();
-  histories_.resize(view_.get_map().nodes.size());
   has_waiting_node_ = false;
   const std::vector<NodeId> stalled_nodes = find_stalled_nodes();
-  if (stalled_nodes.empty() || settings.fast_handover_fraction == 0) return false;
-  const ClusterSize size = measure_cluster();
-  if (stalled_nodes.size() >
-      std::max(size.largest_rack_size, size.node_count / kOutlierShareDivisor)) {
+  if (stalled_nodes.empty()) return false;
+  size_t node_count = 0;
+  size_t largest_rack_size = 0;
+  for (const auto& [id, rack] : racks_) {
+    node_count += rack.node_count;
+    largest_rack_size = std::max(largest_rack_size, rack.node_count);
+  }
+  const size_t max_outlier_count = std::max(largest_rack_size, node_count / kOutlierShareDivisor);
+  if (stalled_nodes.size() > max_outlier_count) {
     PICKET_COVER("stalled_nodes_are_no_outliers");
     return false;
   }
-  const double capacity =
-      std::max(kMinBudget, settings.fast_handover_fraction * static_cast<double>(size.node_count));
-  refill_budget(capacity);
-  std::map<uint32_t, size_t> stalled_counts;  // By rack.
-  for (const NodeId id : stalled_nodes) ++stalled_counts[view_.get_map().get_node(id).rack];
+  const size_t backoff_count = std::ranges::count_if(view_.get_node_ids(), [this](NodeId id) {
+    return view_.get_node(id).is_backing_off && !view_.get_node(id).stall_time;
+  });
   bool has_begun = false;
   for (const NodeId id : stalled_nodes) {
-    const NodeObservation& node = view_.get_node(id);
+    NodeObservation& node = view_.get_node(id);
     if (node.is_handing_over || node.primary_count == 0) continue;
-    // A reserve of one rack is kept for stalls that last or that a rack shares, so that noise
-    // cannot delay a real failover.
-    const bool can_use_reserve =
-        stalled_counts[view_.get_map().get_node(id).rack] >= kMinSharedStallCount ||
-        view_.get_time() - node.stall_time.value_or(view_.get_time()) >= settings.probe_timeout;
-    const double reserve = can_use_reserve ? static_cast<double>(size.largest_rack_size) : 0;
-    if (spent_token_count_ + 1 > capacity + reserve) {
-      PICKET_COVER("fast_handover_budget_spent");
-      has_waiting_node_ |= !can_use_reserve;
-      continue;
+    const uint32_t rack_id = view_.get_map().get_node(id).rack;
+    const Rack& rack = racks_[rack_id];
+    if (rack.stalled_count <
+        std::max(kMinSharedStallCount, rack.node_count / kSharedStallDivisor)) {
+      if (backoff_count > max_outlier_count && !PICKET_WEAKENED("hand_over_without_limit"))
+        continue;
+      if (view_.get_time() - node.stall_time.value_or(view_.get_time()) < compute_min_silence(id)) {
+        PICKET_COVER("stall_is_within_noise");
+        has_waiting_node_ = true;
+        continue;
+      }
     }
-    begin_handover(id);
-    probe_rack(view_.get_map().get_node(id).rack);
-    has_begun = true;
+    node.is_handing_over = has_begun = true;
+    view_.begin_backoff(id);
+    view_.mark_groups_dirty(id);
+    view_.get_draft().add_event(
+        fmt::format("node {} loses its primary roles: it does not answer the probes of {} peers",
+                    to_number(id), node.stall_reporters.size()));
+    probe_rack(rack_id);
   }
   return has_begun;
 }
@@ -131,7 +152,7 @@ bool StallDetector::update_nodes() {
 // Under light traffic, the other nodes of a failed rack would be found one by one, each at the cost
 // of an epoch.
 void StallDetector::probe_rack(uint32_t rack) {
-  TimePoint& next_time = next_probe_times_[rack];
+  TimePoint& next_time = racks_[rack].next_probe_time;
   if (view_.get_time() < next_time) return;
   next_time = view_.get_time() + view_.get_settings().report_timeout;
   const ClusterMap& map = view_.get_map();
@@ -153,28 +174,6 @@ void StallDetector::probe_rack(uint32_t rack) {
   for (const auto& [prober, request] : requests) {
     view_.get_runtime().send(make_endpoint(prober), Lane::kControl, request, {});
   }
-}
-
-void StallDetector::begin_handover(NodeId id) {
-  const Duration backoff = kBackoffFactor * view_.get_settings().flap_backoff;
-  const TimePoint now = view_.get_time();
-  History& history = histories_[to_number(id)];
-  if (!history.backoff_end_time || now - *history.backoff_end_time >= backoff) {
-    history.repeat_count = 0;
-  } else if (now >= *history.backoff_end_time) {
-    history.repeat_count = std::min(history.repeat_count + 1, kMaxRepeatCount);
-  }
-  history.backoff_end_time = now + backoff * (1 << (2 * history.repeat_count));
-  history.is_charged = true;
-  ++spent_token_count_;
-
-  NodeObservation& node = view_.get_node(id);
-  node.is_handing_over = true;
-  node.backoff_end_time = std::max(node.backoff_end_time, *history.backoff_end_time);
-  view_.mark_groups_dirty(id);
-  view_.get_draft().add_event(
-      fmt::format("node {} loses its primary roles: it does not answer the probes of {} peers",
-                  to_number(id), node.stall_reporters.size()));
 }
 
 }  // namespace picket

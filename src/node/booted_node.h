@@ -10,11 +10,9 @@
 #include "node/body_recovery.h"
 #include "node/boot.h"
 #include "node/hosted_groups.h"
-#include "node/peer_prober.h"
 #include "node/peer_router.h"
 #include "node/request_forwarder.h"
 #include "node/request_router.h"
-#include "node/round_trip_tracker.h"
 #include "node/scrubber.h"
 
 namespace picket {
@@ -36,18 +34,20 @@ class BootedNode {
                        std::span<const Buffer> bodies);
   void on_client_request(const Endpoint& client, const proto::ClientRequest& request,
                          std::span<const Buffer> bodies) {
+    // Probes follow from a delay, so they must not explain it.
+    if (request.operation_case() != proto::ClientRequest::OPERATION_NOT_SET) {
+      delays_.count_message(bodies);
+    }
     request_router_.on_request(client, request, bodies);
   }
   void on_forward_request(const Endpoint& client, const proto::ForwardRequest& request,
                           std::span<const Buffer> bodies);
-  void on_probe_request(const proto::ProbeRequest& request) {
-    for (const uint32_t node : request.nodes()) prober_.send_probe(NodeId{node});
-  }
+  void on_probe_request(const proto::ProbeRequest& request) { watcher_.on_probe_request(request); }
   // A reply to a request that this node has forwarded, or to its probe.
   void on_node_reply(NodeId sender, const proto::ClientReply& reply,
                      std::span<const Buffer> bodies);
   void on_connection_lost(NodeId node) { forwarder_.on_connection_lost(node); }
-  void on_connection_refused(NodeId node);
+  void on_connection_refused(NodeId node) { watcher_.on_connection_refused(node); }
   void shut_down();
   // The node only waits for the monitors to store its StopRecord. It must get no more events.
   [[nodiscard]] bool has_stopped() const { return stop_record_.has_value(); }
@@ -61,6 +61,7 @@ class BootedNode {
   void run_periodically(Duration interval, void (BootedNode::*task)());
   void schedule_tick();
   void on_tick();
+  void send_heartbeats();
   void update_relays();
   void update_background_work();
   void send_report_if_due();
@@ -72,11 +73,10 @@ class BootedNode {
   const NodeSettings& settings_;
   MonitorClient& monitors_;
   LeaseTable leases_;
+  DelayTracker delays_;
   PeerOutbox peers_;
   ClientOutbox clients_;
   PeerWatcher watcher_;
-  PeerProber prober_;
-  RoundTripTracker round_trips_;
   BackgroundBudget budget_;
   NodeContext context_;
   HostedGroups groups_;

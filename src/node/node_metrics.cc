@@ -55,7 +55,7 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
               "Clients' requests and probes passed on to another node.",
               forwarder_.get_forwarded_count());
   add_counter("node_probes_total", "Probes sent to peers whose reads were hedged.",
-              prober_.get_probe_count());
+              watcher_.get_probe_count());
   add_counter("node_recovered_bytes_total", "Bytes of bodies fetched from other nodes.",
               recovery_.get_recovered_bytes());
   add_counter("node_background_pauses_total",

@@ -14,11 +14,12 @@ constexpr size_t kMessageOverheadBytes = 64;
 }  // namespace
 
 PeerOutbox::PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-                       const ClusterMap& map, LeaseTable& leases)
+                       const ClusterMap& map, LeaseTable& leases, DelayTracker& delays)
     : runtime_(runtime),
       store_(store),
       map_(map),
       leases_(leases),
+      delays_(delays),
       arena_block_(kArenaBlockBytes),
       arena_(arena_block_.data(), arena_block_.size()),
       stager_(runtime, settings, map, std::bind_front(&PeerOutbox::send_staged_body, this)) {}
@@ -62,8 +63,11 @@ proto::GroupMessage& PeerOutbox::add_message(NodeId receiver, Delivery delivery,
   return message;
 }
 
-void PeerOutbox::send_heartbeat(NodeId receiver) {
+void PeerOutbox::send_heartbeat(NodeId receiver, Duration max_gap, Duration interval) {
   Peer& peer = get_peer(receiver);
+  const TimePoint now = runtime_.get_time();
+  if (peer.send_time > now - max_gap && peer.heartbeat_time > now - max_gap - interval) return;
+  peer.send_time = peer.heartbeat_time = now;
   send_envelope(peer, Lane::kControl, peer.heartbeat, {});
   peer.heartbeat.mutable_peer()->Clear();
 }
@@ -82,6 +86,7 @@ void PeerOutbox::acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint
 void PeerOutbox::send_staged_body(NodeId receiver, uint64_t body_id, const Buffer& body) {
   proto::Envelope envelope;
   envelope.mutable_peer()->set_staged_body_id(body_id);
+  delays_.on_body_sent(receiver, body_id, runtime_.get_time());
   send_envelope(get_peer(receiver), Lane::kBulk, envelope, {&body, 1});
 }
 
@@ -106,6 +111,12 @@ PeerOutbox::Batch& PeerOutbox::open_batch(Peer& peer, Lane lane) {
 void PeerOutbox::send_batch(Peer& peer, Lane lane) {
   Batch& batch = peer.batches[to_number(lane)];
   if (batch.envelope == nullptr) return;
+  if (lane != Lane::kBackground) {
+    has_activity_ = true;
+    peer.send_time = runtime_.get_time();
+    batch.envelope->mutable_peer()->mutable_messages()->MergeFrom(peer.heartbeat.peer().messages());
+    peer.heartbeat.mutable_peer()->Clear();
+  }
   send_envelope(peer, lane, *batch.envelope, batch.bodies);
   batch.envelope = nullptr;
   batch.bodies.clear();

@@ -12,6 +12,7 @@
 #include "group/lease_table.h"
 #include "group/output.h"
 #include "node/body_stager.h"
+#include "node/delay_tracker.h"
 #include "proto/envelope.pb.h"
 #include "store/store.h"
 
@@ -20,13 +21,18 @@ namespace picket {
 class PeerOutbox {
  public:
   PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-             const ClusterMap& map, LeaseTable& leases);
+             const ClusterMap& map, LeaseTable& leases, DelayTracker& delays);
 
   // Returns a message to fill at once. `bodies` travel with it; `size_bytes` estimates the rest.
   proto::GroupMessage& add_message(NodeId receiver, Delivery delivery, GroupId group,
                                    Epoch interval_epoch, std::span<const Buffer> bodies = {},
                                    size_t size_bytes = 0);
-  void send_heartbeat(NodeId receiver);
+  // Any batch carries what a heartbeat does, so this sends one only if `receiver` has had no
+  // message for `max_gap`, or, because the data lane may be blocked, no heartbeat for `interval`
+  // longer.
+  void send_heartbeat(NodeId receiver, Duration max_gap, Duration interval);
+  // Whether a batch has left since the last call.
+  bool take_activity() { return std::exchange(has_activity_, false); }
   // Sends a stamp at the end of this loop iteration, and so the newest grant too.
   void send_stamp(NodeId receiver, bool reply_requested);
   void acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id);
@@ -43,6 +49,8 @@ class PeerOutbox {
     BootId boot_id{};  // The process that the queued messages were created for.
     std::array<Batch, 3> batches;
     proto::Envelope heartbeat;
+    TimePoint heartbeat_time = TimePoint::min();
+    TimePoint send_time = TimePoint::min();  // Of the last heartbeat or batch.
   };
 
   Peer& get_peer(NodeId node);
@@ -57,10 +65,12 @@ class PeerOutbox {
   const Store& store_;
   const ClusterMap& map_;
   LeaseTable& leases_;
+  DelayTracker& delays_;
   std::vector<char> arena_block_;
   google::protobuf::Arena arena_;
   std::map<NodeId, Peer> peers_;
   std::vector<std::pair<Peer*, Lane>> open_batches_;
+  bool has_activity_ = false;
   BodyStager stager_;
 };
 

@@ -2,45 +2,55 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/test_hooks.h"
 
 namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The timeout is split into this many timers, so that a stall of this process ends at most one.
+constexpr int kChecksPerProbeTimeout = 3;
+// While this node's own queue is long, every peer is late. Both timeouts then grow by this many
+// times that delay.
+constexpr int kQueueDelayFactor = 3;
+// Up to a tenth of all reads are hedged, so it takes two within this time to cause a probe. Under
+// light traffic a second one may be far off, so once in this time a single one suffices.
+constexpr Duration kHedgeWindow = 100ms;
+// A busy node's reads are hedged all the time, and it must not be probed all the time.
+constexpr Duration kMinProbeGap = 200ms;
+// A timer that is late by this fraction of the heartbeat interval causes no extra heartbeat.
+constexpr int kTimerJitterDivisor = 40;
+// Two copies exceed the burst of a link that is policed to 10 Mbit/s. The backlog counts from
+// kTestAllowance later, so that a link of 50 Mbit/s passes.
+constexpr size_t kTestBodyBytes = size_t{1} << 20;
+constexpr Duration kTestAllowance = 300ms;
+
+}  // namespace
+
+PeerWatcher::Peer* PeerWatcher::find_peer(NodeId node) {
+  const auto found = peers_.find(node);
+  return found == peers_.end() ? nullptr : &found->second;
+}
 
 void PeerWatcher::set_peers(const std::set<NodeId>& nodes) {
+  for (auto& [node, peer] : peers_) {
+    if (nodes.contains(node) && peer.boot_id == map_.get_node(node).boot_id) continue;
+    end_probe(peer);
+    set_flag(peer.is_suspect, false);
+  }
   const auto is_removed = [&](const auto& item) { return !nodes.contains(item.first); };
   peers_.erase(std::remove_if(peers_.begin(), peers_.end(), is_removed), peers_.end());
   for (const NodeId node : nodes) {
     Peer& peer = peers_[node];
     const BootId boot_id = map_.get_node(node).boot_id;
-    if (peer.boot_id == boot_id) continue;
-    set_suspect(peer, false);
-    peer = {boot_id, runtime_.get_time(), peer.was_ever_heard};
+    if (peer.boot_id != boot_id) peer = {boot_id, runtime_.get_time(), peer.was_ever_heard};
   }
 }
 
-void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now) {
-  const auto found = peers_.find(sender);
-  if (found == peers_.end() || BootId{message.boot_id()} != found->second.boot_id) return;
-  Peer& peer = found->second;
-  peer.heard_time = now;
-  peer.was_ever_heard = true;
-  peer.available_bytes = message.available_bytes();
-  set_suspect(peer, false);
-}
-
-void PeerWatcher::on_connection_refused(NodeId node) {
-  const auto found = peers_.find(node);
-  if (found == peers_.end() || found->second.is_suspect) return;
-  set_suspect(found->second, true);
-}
-
-bool PeerWatcher::has_heard(NodeId node) const {
-  const auto found = peers_.find(node);
-  return found != peers_.end() && found->second.was_ever_heard;
-}
-
 std::vector<NodeId> PeerWatcher::list_responsive_peers() const {
-  const TimePoint oldest_time = runtime_.get_time() - 2 * settings_.timings.heartbeat_interval;
+  const TimePoint oldest_time = runtime_.get_time() - 2 * timings_.heartbeat_interval;
   std::vector<NodeId> nodes;
   nodes.reserve(peers_.size());
   for (const auto& [node, peer] : peers_) {
@@ -51,42 +61,146 @@ std::vector<NodeId> PeerWatcher::list_responsive_peers() const {
   return nodes;
 }
 
-void PeerWatcher::send_heartbeats() {
-  for (const auto& [node, peer] : peers_) outbox_.send_heartbeat(node);
-}
-
-void PeerWatcher::check_timeouts(Duration tick_delay) {
-  const TimePoint now = runtime_.get_time();
-  const bool has_stalled = tick_delay > settings_.timings.heartbeat_interval;
-  if (has_stalled) PICKET_COVER("node_loop_stalled");
-  for (auto& [node, peer] : peers_) {
-    if (has_stalled) peer.heard_time = now;
-    const Duration timeout = peer.was_ever_heard
-                                 ? settings_.timings.get_peer_timeout()
-                                 : std::max(settings_.timings.get_peer_timeout(),
-                                            settings_.timings.first_contact_timeout);
-    if (now - peer.heard_time > timeout) set_suspect(peer, true);
-  }
-}
-
-void PeerWatcher::set_suspect(Peer& peer, bool is_suspect) {
-  if (std::exchange(peer.is_suspect, is_suspect) == is_suspect) return;
-  has_suspect_change_ = true;
-}
-
 uint64_t PeerWatcher::get_available_bytes(NodeId node) const {
   const auto found = peers_.find(node);
   return found == peers_.end() ? UINT64_MAX : found->second.available_bytes;
 }
 
-void PeerWatcher::fill_report(proto::NodeReport& report) const {
+void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now) {
+  if (delays_.needs_report()) schedule_report();
+  Peer* peer = find_peer(sender);
+  if (peer == nullptr) return;
+  end_probe(*peer);
+  if (BootId{message.boot_id()} != peer->boot_id) return;
+  peer->heard_time = now;
+  peer->was_ever_heard = true;
+  peer->available_bytes = message.available_bytes();
+  set_flag(peer->is_suspect, false);
+}
+
+void PeerWatcher::on_reply(NodeId sender) {
+  if (Peer* peer = find_peer(sender)) end_probe(*peer);
+}
+
+void PeerWatcher::on_connection_refused(NodeId node) {
+  if (Peer* peer = find_peer(node)) set_flag(peer->is_suspect, true);
+}
+
+void PeerWatcher::on_hedged_read(NodeId primary) {
+  Peer* peer = find_peer(primary);
+  if (peer == nullptr) return;
+  const TimePoint now = runtime_.get_time();
+  const std::optional<TimePoint> previous_time = std::exchange(peer->hedge_time, now);
+  const bool is_repeat = previous_time && now - *previous_time <= kHedgeWindow;
+  if (now < peer->next_probe_time || (!is_repeat && now < next_single_probe_time_)) return;
+  if (!is_repeat) next_single_probe_time_ = now + kHedgeWindow;
+  peer->next_probe_time = now + kMinProbeGap;
+  send_probe(primary);
+}
+
+void PeerWatcher::on_probe_request(const proto::ProbeRequest& request) {
+  for (const uint32_t node : request.nodes()) send_probe(NodeId{node});
+  if (request.tests_bandwidth()) send_test_body();
+}
+
+void PeerWatcher::send_probe(NodeId node) {
+  if (!start_probe_timeout(node)) return;
+  ++probe_count_;
+  // A request without an operation.
+  proto::Envelope envelope;
+  envelope.mutable_client_request();
+  runtime_.send(make_endpoint(node), Lane::kData, envelope, {});
+}
+
+bool PeerWatcher::start_probe_timeout(NodeId node) {
+  Peer* peer = find_peer(node);
+  if (peer == nullptr || !peer->was_ever_heard || peer->probe_time || !map_.get_node(node).up) {
+    return false;
+  }
+  peer->probe_time = runtime_.get_time();
+  schedule_probe_check(node, 1);
+  return true;
+}
+
+// end_probe() cancels the timer before the peer is removed.
+void PeerWatcher::schedule_probe_check(NodeId node, int check_count) {
+  const Duration interval = timings_.probe_timeout / kChecksPerProbeTimeout;
+  peers_.at(node).probe_timer = runtime_.start_timer(interval, [=, this] {
+    const Duration extension =
+        PICKET_WEAKENED("fixed_probe_timeout") ? 0s : kQueueDelayFactor * delays_.get_queue_delay();
+    if (check_count < kChecksPerProbeTimeout + extension / interval) {
+      return schedule_probe_check(node, check_count + 1);
+    }
+    PICKET_COVER("peer_stalled");
+    set_flag(peers_.at(node).is_stalled, true);
+  });
+}
+
+void PeerWatcher::end_probe(Peer& peer) {
+  peer.hedge_time.reset();
+  if (!std::exchange(peer.probe_time, std::nullopt)) return;
+  runtime_.cancel_timer(peer.probe_timer);
+  set_flag(peer.is_stalled, false);
+}
+
+// No message names the body, so its receivers acknowledge it and then discard it.
+void PeerWatcher::send_test_body() {
+  std::vector<NodeId> receivers = list_responsive_peers();
+  if (receivers.size() < 2) return;
+  const size_t first_index = runtime_.get_random() % (receivers.size() - 1);
+  receivers = {receivers[first_index], receivers[first_index + 1]};
+  PICKET_COVER("bandwidth_tested");
+  const Buffer body = Buffer::from_string(std::string(kTestBodyBytes, '\0'));
+  outbox_.get_stager().stage_body(body, compute_checksum(body.view()), receivers,
+                                  [](const Buffer&) {});
+  delays_.extend_last_body(kTestAllowance);
+}
+
+void PeerWatcher::send_heartbeats(Duration period) {
+  const Duration interval = timings_.heartbeat_interval;
+  const Duration max_gap = interval - period + interval / kTimerJitterDivisor;
+  for (const auto& [node, peer] : peers_) outbox_.send_heartbeat(node, max_gap, interval);
+}
+
+void PeerWatcher::check_timeouts(Duration tick_delay) {
+  const TimePoint now = runtime_.get_time();
+  const bool has_stalled = tick_delay > timings_.heartbeat_interval;
+  if (has_stalled) PICKET_COVER("node_loop_stalled");
+  const Duration timeout =
+      timings_.get_peer_timeout() +
+      std::min(kQueueDelayFactor * delays_.get_queue_delay(), timings_.get_peer_timeout());
+  for (auto& [node, peer] : peers_) {
+    if (has_stalled) peer.heard_time = now;
+    if (now - peer.heard_time >
+        (peer.was_ever_heard ? timeout : std::max(timeout, timings_.first_contact_timeout))) {
+      set_flag(peer.is_suspect, true);
+    }
+  }
+  if (delays_.needs_report()) schedule_report();
+}
+
+void PeerWatcher::set_flag(bool& flag, bool value) {
+  if (std::exchange(flag, value) != value) schedule_report();
+}
+
+void PeerWatcher::schedule_report() {
+  if (std::exchange(is_report_due_, true)) return;
+  runtime_.defer([this] {
+    if (is_report_due_) send_report_();
+  });
+}
+
+void PeerWatcher::fill_report(proto::NodeReport& report) {
+  is_report_due_ = false;
+  delays_.fill_report(report, runtime_.get_time());
   report.set_peer_count(peers_.size());
   for (const auto& [node, peer] : peers_) {
-    if (!peer.is_suspect) continue;
-    proto::Suspect& suspect = *report.add_suspects();
-    suspect.set_node(to_number(node));
-    suspect.set_boot_id(to_number(peer.boot_id));
-    suspect.set_was_heard(peer.was_ever_heard);
+    proto::Suspect entry;
+    entry.set_node(to_number(node));
+    entry.set_boot_id(to_number(peer.boot_id));
+    entry.set_was_heard(peer.was_ever_heard);
+    if (peer.is_suspect) *report.add_suspects() = entry;
+    if (peer.is_stalled) *report.add_stalled_peers() = entry;
   }
 }
 

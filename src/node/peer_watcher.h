@@ -1,42 +1,60 @@
-// Watches the nodes that share a group with this one, and keeps the list of those that seem dead.
-// The only evidence is silence and refused connections, never a slow disk or a client's timeout.
+// Watches the nodes that share a group with this one, and reports those that are silent. The only
+// evidence is silence and refused connections, never a slow disk or a client's timeout.
+//
+// A peer is a suspect once it misses its heartbeats. It has stalled, much sooner, if it sends
+// nothing on any connection after a probe. A peer is probed when clients' requests suggest that it
+// is late, so this needs no faster heartbeats. See journal/fast-handover.md.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <set>
 #include <vector>
 
+#include "node/delay_tracker.h"
 #include "node/node_settings.h"
 #include "node/peer_outbox.h"
-#include "proto/report.pb.h"
+#include "proto/envelope.pb.h"
 
 namespace picket {
 
 class PeerWatcher {
  public:
+  // `send_report` runs, in a later event, when the leader must learn of a change at once.
   PeerWatcher(Runtime& runtime, const NodeSettings& settings, const ClusterMap& map,
-              PeerOutbox& outbox)
-      : runtime_(runtime), settings_(settings), map_(map), outbox_(outbox) {}
+              PeerOutbox& outbox, DelayTracker& delays, std::function<void()> send_report)
+      : runtime_(runtime),
+        timings_(settings.timings),
+        map_(map),
+        outbox_(outbox),
+        delays_(delays),
+        send_report_(std::move(send_report)) {}
 
   // Call after every new map.
   void set_peers(const std::set<NodeId>& nodes);
-  void on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now);
-  void on_connection_refused(NodeId node);
   [[nodiscard]] bool is_peer(NodeId node) const { return peers_.contains(node); }
-  // Whether `node` is a peer that has sent this process a message.
-  [[nodiscard]] bool has_heard(NodeId node) const;
   // The peers that are up and were heard within two heartbeats, in the order of their ids.
   [[nodiscard]] std::vector<NodeId> list_responsive_peers() const;
-
-  void send_heartbeats();
-  // `tick_delay` is how late this call is. A node whose own loop stalled accuses no one for it.
-  void check_timeouts(Duration tick_delay);
-  // Whether the list of suspects changed since the last call.
-  bool take_suspect_change() { return std::exchange(has_suspect_change_, false); }
-
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const;
-  void fill_report(proto::NodeReport& report) const;
+  [[nodiscard]] uint64_t get_probe_count() const { return probe_count_; }
+
+  void on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now);
+  // A reply to a probe, or to a request that this node has forwarded.
+  void on_reply(NodeId sender);
+  void on_connection_refused(NodeId node);
+  // A client has asked this node because `primary` was late.
+  void on_hedged_read(NodeId primary);
+  // This node has forwarded a client's probe to `node`, which serves as its own.
+  void on_forwarded_probe(NodeId node) { start_probe_timeout(node); }
+  void on_probe_request(const proto::ProbeRequest& request);
+
+  // Sends those that would be overdue at the next call, which comes after `period`.
+  void send_heartbeats(Duration period);
+  // `tick_delay` is how late this call is. A node whose own loop stalled suspects no one for it.
+  void check_timeouts(Duration tick_delay);
+  void fill_report(proto::NodeReport& report);
 
  private:
   struct Peer {
@@ -44,17 +62,34 @@ class PeerWatcher {
     TimePoint heard_time;
     bool was_ever_heard = false;
     bool is_suspect = false;
+    bool is_stalled = false;
     uint64_t available_bytes = UINT64_MAX;
+    std::optional<TimePoint> hedge_time;  // Of a hedged read that no message has followed.
+    std::optional<TimePoint> probe_time;  // Of a probe that no message has followed.
+    TimePoint next_probe_time;
+    TimerId probe_timer{};
   };
 
-  void set_suspect(Peer& peer, bool is_suspect);
+  Peer* find_peer(NodeId node);
+  void set_flag(bool& flag, bool value);
+  void schedule_report();
+  // Does nothing if `node` is no running peer, or has an unanswered probe.
+  void send_probe(NodeId node);
+  bool start_probe_timeout(NodeId node);
+  void schedule_probe_check(NodeId node, int check_count);
+  void end_probe(Peer& peer);
+  void send_test_body();
 
   Runtime& runtime_;
-  const NodeSettings& settings_;
+  const FailoverTimings& timings_;
   const ClusterMap& map_;
   PeerOutbox& outbox_;
+  DelayTracker& delays_;
+  std::function<void()> send_report_;
   boost::container::flat_map<NodeId, Peer> peers_;
-  bool has_suspect_change_ = false;
+  TimePoint next_single_probe_time_;
+  bool is_report_due_ = false;
+  uint64_t probe_count_ = 0;
 };
 
 }  // namespace picket

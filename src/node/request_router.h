@@ -11,7 +11,7 @@
 
 #include "node/hosted_groups.h"
 #include "node/node_settings.h"
-#include "node/peer_prober.h"
+#include "node/peer_watcher.h"
 #include "node/read_handler.h"
 #include "node/read_relay.h"
 
@@ -20,13 +20,14 @@ namespace picket {
 class RequestRouter {
  public:
   RequestRouter(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
-                BodyRecovery& recovery, RelayPlanner& planner, ReadRelay& relay, PeerProber& prober)
+                BodyRecovery& recovery, RelayPlanner& planner, ReadRelay& relay,
+                PeerWatcher& watcher)
       : context_(context),
         settings_(settings),
         groups_(groups),
         planner_(planner),
         relay_(relay),
-        prober_(prober),
+        watcher_(watcher),
         reads_(context, groups, recovery, planner) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
@@ -70,7 +71,7 @@ class RequestRouter {
   HostedGroups& groups_;
   RelayPlanner& planner_;
   ReadRelay& relay_;
-  PeerProber& prober_;
+  PeerWatcher& watcher_;
   ReadHandler reads_;
   std::deque<HeldRequest> held_;
   uint64_t held_bytes_ = 0;

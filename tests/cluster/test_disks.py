@@ -185,7 +185,7 @@ def test_full_disks_refuse_puts_but_restart_read_and_delete(start_cluster):
 
 
 def test_slow_disk_is_demoted_and_restored(start_cluster):
-    cluster = start_cluster(settings={"slow_disk_restore_delay_ms": 2000})
+    cluster = start_cluster(settings={"flap_backoff_ms": 500})
     load = cluster.start_load()
     cluster.inject_fault("slow_disk", "node:1", fsync_delay_ms=1000, read_delay_ms=1000)
     cluster.wait_for_status(

@@ -93,7 +93,7 @@ Status CapacityCluster::store_keys() {
   const auto stored_count = std::make_shared<size_t>(0);
   for (size_t index = 0; index < key_count; ++index) {
     clients_[index % clients_.size()]->get_core().put(
-        kBucket, fmt::format("cold{}", index), draw_body(), {},
+        kBucket, fmt::format("cold{}", index), make_body(options_.cold_object_bytes), {},
         [stored_count](const Result<Version>& result) { *stored_count += result.ok() ? 1 : 0; });
     get_world().run_for(Duration(1ms) / cluster_.get_nodes().size());
   }
@@ -193,12 +193,15 @@ const std::string& CapacityCluster::draw_hot_key() {
   return hot_keys_[std::ranges::lower_bound(hot_weight_sums_, weight) - hot_weight_sums_.begin()];
 }
 
-// All bodies share one buffer.
 Buffer CapacityCluster::draw_body() {
   Random& random = get_world().get_random();
-  const size_t size = random.draw_bool(load_.large_write_fraction)
-                          ? random.draw_integer(load_.min_large_bytes, load_.max_large_bytes)
-                          : kSmallBodyBytes;
+  return make_body(random.draw_bool(load_.large_write_fraction)
+                       ? random.draw_integer(load_.min_large_bytes, load_.max_large_bytes)
+                       : kSmallBodyBytes);
+}
+
+// All bodies share one buffer.
+Buffer CapacityCluster::make_body(size_t size) {
   if (body_.size() < size) {
     body_ = Buffer::from_string(std::string(size, 'x'));
   }

@@ -28,6 +28,7 @@ struct CapacityOptions {
   uint32_t client_count = 150;
   size_t hot_key_count = 3;  // They share no node, as far as the cluster's size allows.
   size_t cold_keys_per_node = 100;
+  size_t cold_object_bytes = 100;
   SettingValues settings;
   HostCapacity capacity;
   // Each host is drawn for both. A weak one's packets cost `weak_cost_factor` times as much.
@@ -98,6 +99,7 @@ class CapacityCluster {
   void start_call(SimulatedClient& client, CallKind kind, std::function<void(bool is_ok)> done);
   const std::string& draw_hot_key();
   Buffer draw_body();
+  Buffer make_body(size_t size);
 
   CapacityOptions options_;
   Cluster cluster_;

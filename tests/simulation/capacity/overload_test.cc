@@ -43,7 +43,8 @@ TEST_P(Overload, KeepsItsGoodputAndEndsWithinASecond) {
   EXPECT_GE(overload.goodput, busy.goodput);
   EXPECT_LE(overload.all_calls.get_latency(0.99), 300ms);
   EXPECT_LE(overload.all_calls.max_error_latency, 1s);
-  EXPECT_EQ(overload.down_count + overload.demotion_count, 0);
+  const PeriodSummary total = cluster.summarize({busy_period.minimum, later_period.maximum});
+  EXPECT_EQ(total.down_count + total.demotion_count + total.handover_count, 0);
   expect_normal(cluster.summarize(later_period), steady);
 }
 
@@ -75,6 +76,8 @@ TEST(PopularKey, IsServedByItsRelaysWhileItIsReplaced) {
   const PeriodSummary summary = cluster.summarize(period);
   SCOPED_TRACE(format_summary(summary));
   EXPECT_EQ(total.all_calls.error_count, 0);
+  const GroupId group = cluster.get_cluster().find_group(cluster.get_hot_key(0));
+  EXPECT_EQ(total.primary_change_counts[to_number(group)], 0);
   EXPECT_LE(summary.get_calls(CallKind::kHotRead).get_latency(0.99), 100ms);
   EXPECT_LE(summary.get_calls(CallKind::kColdRead).get_latency(0.99), 50ms);
 }

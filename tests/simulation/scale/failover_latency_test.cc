@@ -81,7 +81,7 @@ INSTANTIATE_TEST_SUITE_P(
 TEST_P(DegradedNode, LosesItsRolesWithinThreeSecondsAndThenCostsNoLatency) {
   start_cluster(
       {.object_size = 6 << 10,
-       .settings = {{"fast_handover_fraction", GetParam().has_fast_handover ? "0.1" : "0"}}});
+       .settings = {{"probe_timeout_ms", GetParam().has_fast_handover ? "60" : "60000"}}});
   const DurationRange steady{get_time(), get_time() + 2s};
   run_for(2s);
   cluster->get_network().set_link_conditions(get_host(0), GetParam().conditions);
@@ -158,7 +158,6 @@ TEST_P(StallingHosts, CauseFewHandoversAndNoMarkDown) {
   fmt::print("{} stalls, {} handovers; p99.9: read {:.1f} ms, write {:.1f} ms\n", stall_count,
              handover_count, to_ms(get_latency(Kind::kRead, period)),
              to_ms(get_latency(Kind::kAnyWrite, period)));
-  // The budget is 3 at once, and 3 a minute.
   EXPECT_LE(handover_count, 4);
   // A handover costs no request more than the stall itself would have.
   EXPECT_LE(get_latency(Kind::kAnyWrite, period), 100ms);

@@ -13,7 +13,8 @@ bool is_staged_body(const MessageView& message) {
 class BulkLane : public Scenario {
  protected:
   void SetUp() override {
-    start_cluster();
+    // The tests limit the primary's links, and it must keep its role.
+    start_cluster({.settings = {{"demote_slow_disks", "false"}}});
     run_for(100ms);
   }
 

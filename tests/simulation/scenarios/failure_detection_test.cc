@@ -207,20 +207,23 @@ TEST_F(Probing, BackupThatStallsItselfReportsNoPeer) {
   EXPECT_EQ(report_count, 0);
 }
 
-TEST_F(Probing, TimeoutRisesOnlyWhileSeveralRacksStall) {
-  start_cluster({.group_count = 12, .settings = {{"fast_handover_fraction", "0"}}});
-  const size_t& report_count = count_messages({.from = c, .condition = is_stall_report});
-  const auto is_stall_reported = [&](NodeServer& node) {
-    const size_t previous_count = report_count;
-    stall_primary(node, 110ms);
-    return report_count > previous_count;
-  };
-  EXPECT_TRUE(is_stall_reported(*p));
-  EXPECT_TRUE(is_stall_reported(*p));
-  EXPECT_TRUE(is_stall_reported(*b));
-  EXPECT_FALSE(is_stall_reported(*p));
-  run_for(11s);
-  EXPECT_TRUE(is_stall_reported(*p));
+TEST_F(Probing, TimeoutGrowsWhileEveryPeerIsLate) {
+  start_cluster();
+  run_for(1s);
+  for (const NodeServer* from : {p, b, c}) {
+    for (const NodeServer* to : {p, b, c}) {
+      get_network().set_delay(from->get_host(), to->get_host(), 60ms);
+    }
+  }
+  run_for(1s);
+  const size_t& report_count = count_messages({.condition = is_stall_report});
+  for (int index = 0; index < 10; ++index) {
+    stall_primary(*p, 30ms);
+    run_for(30ms);
+  }
+  EXPECT_EQ(report_count, 0);
+  stall_primary(*p, 700ms);
+  EXPECT_GT(report_count, 0);
 }
 
 TEST_F(FailureDetection, GroupsActivateWithoutANewEpochAfterOneLossOfEachMessageKind) {

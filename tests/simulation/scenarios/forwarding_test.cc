@@ -114,7 +114,7 @@ TEST_F(Forwarding, PrimaryThatIsOnlySlowGetsNoWriteTwice) {
 }
 
 TEST_F(Forwarding, LateReadsCauseFewProbesOfABusyPrimary) {
-  start_cluster({.settings = {{"fast_handover_fraction", "0"}, {"demote_slow_disks", "false"}}});
+  start_cluster({.settings = {{"probe_timeout_ms", "60000"}, {"demote_slow_disks", "false"}}});
   std::vector<SimulatedClient*> readers;
   for (int index = 0; index < 20; ++index) {
     readers.push_back(&add_client());

@@ -221,8 +221,8 @@ TEST_F(CommandTest, GroupThatActivatesBetweenTwoSamplesIsNotBlocked) {
 
 TEST_F(CommandTest, ReportsASlowDiskThatTheCapKeepsFromDemotion) {
   for (const uint32_t id : {0, 1}) {
-    nodes[id].report_template.mutable_disk()->set_sync_median_us(300'000);
-    nodes[id].report_template.mutable_disk()->set_sync_max_us(300'000);
+    nodes[id].report_template.mutable_disk()->set_sync_median_us(30'000);
+    nodes[id].report_template.mutable_disk()->set_sync_max_us(150'000);
     world.run_for(20s);
   }
   EXPECT_THAT(get_status().problems(), Contains("node 0 is demoted as slow"));

@@ -1,4 +1,7 @@
 // What the leader does with reports of stalled and of late peers.
+#include <ranges>
+
+#include "base/test_hooks.h"
 #include "monitor_harness.h"
 
 namespace picket::test {
@@ -28,11 +31,25 @@ class PeerReportTest : public Harness {
     }
   }
 
+  void TearDown() override { test_hooks.weakened_rule.clear(); }
+
   void clear_reports() {
     for (ScriptedNode& node : nodes) {
       node.report_template.clear_stalled_peers();
       node.report_template.clear_late_peers();
     }
+  }
+
+  void set_load(uint32_t node, uint32_t messages_per_s, Duration queue_delay = {}) {
+    proto::LoadReport& load = *nodes[node].report_template.mutable_load();
+    load.set_messages_per_s(messages_per_s);
+    load.set_queue_delay_us(queue_delay / 1us);
+  }
+
+  void start_loaded_cluster() {
+    start_cluster(make_racks(5, 4), 200);
+    for (uint32_t node = 0; node < nodes.size(); ++node) set_load(node, 1000);
+    world.run_for(10s);
   }
 
   // Returns whether `node` lost its primary roles to a stall that lasted for `duration`.
@@ -88,25 +105,53 @@ TEST_F(FastHandoverTest, MovesNothingWhenMostNodesSeemStalled) {
   EXPECT_EQ(map.epoch, epoch);
 }
 
-TEST_F(FastHandoverTest, ShortStallsSpendTheBudgetButNotTheReserveForARack) {
+TEST_F(FastHandoverTest, AStallMustOutlastThoseThatEndedInTwoRacks) {
   start_cluster(make_racks(5, 4), 200);
-  size_t handover_count = 0;
-  for (const uint32_t node : {1, 2, 3, 6, 7, 8, 11, 12}) {
-    handover_count += stall_node(node, 50ms) ? 1 : 0;
-  }
-  EXPECT_EQ(handover_count, 3);
+  for (const uint32_t node : {1, 6, 2}) EXPECT_TRUE(stall_node(node, 100ms));
+  EXPECT_FALSE(stall_node(3, 100ms));
+  test_hooks.weakened_rule = "ignore_stall_noise";
+  EXPECT_TRUE(stall_node(8, 100ms));
+  test_hooks.weakened_rule.clear();
+  EXPECT_TRUE(stall_node(3, 250ms));
+  world.run_for(61s);
+  EXPECT_TRUE(stall_node(7, 50ms));
+}
+
+TEST_F(FastHandoverTest, NoiseDelaysNoRack) {
+  start_cluster(make_racks(5, 4), 200);
+  for (const uint32_t node : {1, 2}) ASSERT_TRUE(stall_node(node, 150ms));
   for (const uint32_t node : {0, 5, 10, 15}) report_stall(node, {18, 19});
   world.run_for(60ms);
   for (const uint32_t node : {0, 5, 10, 15}) EXPECT_EQ(count_primaries(node), 0);
-  clear_reports();
-  EXPECT_FALSE(stall_node(13, 2s));
 }
 
-TEST_F(FastHandoverTest, AStallThatLastsUsesTheReserve) {
-  start_cluster(make_racks(5, 4), 200);
-  for (const uint32_t node : {1, 2, 3}) ASSERT_TRUE(stall_node(node, 50ms));
-  EXPECT_FALSE(stall_node(6, 50ms));
-  EXPECT_TRUE(stall_node(6, 150ms));
+class LongStallTest : public PeerReportTest {
+ protected:
+  // Returns how many nodes hand over if each stalls for longer than noise does.
+  size_t count_handovers() {
+    start_cluster(make_racks(5, 4), 200);
+    return std::ranges::count_if(std::views::iota(0U, 15U),
+                                 [this](uint32_t node) { return stall_node(node, 400ms); });
+  }
+};
+
+TEST_F(LongStallTest, HandoversStopOnceAThirdOfTheNodesHaveNotHelped) {
+  EXPECT_EQ(count_handovers(), 7);
+  for (const uint32_t node : {0, 5, 10, 15}) report_stall(node, {18, 19});
+  EXPECT_TRUE(wait_until([&] { return count_primaries(15) == 0; }, 70ms));
+}
+
+TEST_F(LongStallTest, EveryNodeHandsOverWithoutThatRule) {
+  test_hooks.weakened_rule = "hand_over_without_limit";
+  EXPECT_EQ(count_handovers(), 15);
+}
+
+TEST_F(FastHandoverTest, ABusyNodeHandsOverOnlyAfterALongSilence) {
+  start_loaded_cluster();
+  set_load(0, 2000, 50ms);
+  world.run_for(2s);
+  EXPECT_FALSE(stall_node(0, 300ms));
+  EXPECT_TRUE(stall_node(0, 450ms));
 }
 
 TEST_F(FastHandoverTest, ARackWhoseHostsRefuseConnectionsOneByOneGoesDownInOneEpoch) {
@@ -125,7 +170,7 @@ TEST_F(FastHandoverTest, ARackWhoseHostsRefuseConnectionsOneByOneGoesDownInOneEp
   EXPECT_EQ(to_number(map.epoch), to_number(epoch) + 1);
 }
 
-TEST_F(FastHandoverTest, RealFailuresCostNoBudget) {
+TEST_F(FastHandoverTest, TheHandoverOfAFailureLengthensNoBackoff) {
   start_cluster(make_racks(5, 4), 200);
   for (const uint32_t node : {0, 5, 10, 15}) {
     nodes[node].host.cut_power();
@@ -135,13 +180,12 @@ TEST_F(FastHandoverTest, RealFailuresCostNoBudget) {
   clear_reports();
   for (const uint32_t node : {0, 5, 10, 15}) nodes[node].start();
   ASSERT_TRUE(wait_until([&] { return count_up_nodes() == 20; }, 2s));
-  world.run_for(1s);
-  EXPECT_TRUE(stall_node(1, 50ms));
+  EXPECT_TRUE(wait_until([&] { return count_primaries(0) > 0; }, settings.flap_backoff + 2s));
 }
 
-TEST_F(FastHandoverTest, RolesReturnAfterAMinuteAndLaterAfterEachRepeat) {
+TEST_F(FastHandoverTest, RolesReturnAfterABackoffThatGrowsWithARepeat) {
   start_cluster(make_racks(5, 4), 200);
-  for (const Duration backoff : {60s, 240s}) {
+  for (const Duration backoff : {40s, 640s}) {
     ASSERT_TRUE(stall_node(0, 100ms));
     world.run_for(backoff - 1s);
     EXPECT_EQ(count_primaries(0), 0);
@@ -159,7 +203,7 @@ TEST_F(SlowLinkTest, DemotesANodeThatStaysLateAndRestoresIt) {
   world.run_for(2min);
   EXPECT_TRUE(map.nodes[1].slow);
   clear_reports();
-  world.run_for(settings.slow_disk_restore_delay - 5s);
+  world.run_for(4 * settings.flap_backoff - 1s);
   EXPECT_TRUE(map.nodes[1].slow);
   EXPECT_TRUE(wait_until([&] { return count_primaries(1) > 0; }, 10s));
 }
@@ -179,28 +223,55 @@ TEST_F(SlowLinkTest, DemotesNobodyForOneReporterShortStallsOneStallOrACommonDela
   EXPECT_EQ(map.epoch, epoch);
 }
 
-TEST_F(SlowLinkTest, ARecoveredNodeYieldsItsSlotUnderTheCap) {
+TEST_F(SlowLinkTest, HalfOfTheSlotsAreKeptForSevereOutliers) {
   start_cluster(make_racks(5, 2), 100);
-  report_late_messages(1);
+  report_late_messages(1, 100);
   ASSERT_TRUE(wait_until([&] { return map.nodes[1].slow; }, 3s));
-  nodes[3].report_template.mutable_disk()->set_sync_max_us(300'000);
+  report_late_messages(5, 100);
   world.run_for(20s);
-  EXPECT_FALSE(map.nodes[3].slow);
-  clear_reports();
-  EXPECT_TRUE(wait_until([&] { return map.nodes[3].slow; }, 12s));
-  EXPECT_FALSE(map.nodes[1].slow);
-}
-
-TEST_F(SlowLinkTest, AMuchSlowerNodeTakesTheSlotAndNeitherKeepsItsRoles) {
-  start_cluster(make_racks(5, 2), 100);
-  report_late_messages(1);
-  ASSERT_TRUE(wait_until([&] { return map.nodes[1].slow; }, 3s));
+  EXPECT_FALSE(map.nodes[5].slow);
+  EXPECT_THAT(get_status().problems(), testing::Contains(testing::HasSubstr("5 is slow, but not")));
   nodes[3].report_template.mutable_disk()->set_sync_max_us(5'000'000);
   EXPECT_TRUE(wait_until([&] { return map.nodes[3].slow; }, 2s));
   const Epoch epoch = map.epoch;
   world.run_for(1min);
-  EXPECT_FALSE(map.nodes[1].slow);
+  EXPECT_TRUE(map.nodes[1].slow);
   EXPECT_EQ(map.epoch, epoch);
+}
+
+TEST_F(SlowLinkTest, DemotesALateNodeOnlyIfItsLoadDoesNotExplainTheDelay) {
+  start_loaded_cluster();
+  set_load(1, 1300, 200ms);
+  set_load(3, 900, 200ms);
+  report_late_messages(1);
+  report_late_messages(3);
+  EXPECT_TRUE(wait_until([&] { return map.nodes[3].slow; }, 3s));
+  world.run_for(1min);
+  EXPECT_FALSE(map.nodes[1].slow);
+}
+
+class RoomTest : public PeerReportTest, public testing::WithParamInterface<bool> {};
+
+// The parameter is whether the rule is weakened.
+INSTANTIATE_TEST_SUITE_P(Rule, RoomTest, testing::Bool());
+
+TEST_P(RoomTest, RolesMoveAndReturnOnlyToANodeWithRoom) {
+  test_hooks.weakened_rule = GetParam() ? "move_roles_without_room" : "";
+  start_loaded_cluster();
+  const auto set_queue_delays = [this](Duration delay) {
+    for (uint32_t node = 0; node < nodes.size(); ++node) set_load(node, 1000, delay);
+  };
+  set_queue_delays(20ms);
+  nodes[1].report_template.mutable_disk()->set_sync_max_us(5'000'000);
+  ASSERT_TRUE(wait_until([&] { return map.nodes[1].slow; }, 3s));
+  EXPECT_EQ(wait_until([&] { return count_primaries(1) == 0; }, 5s), GetParam());
+  set_queue_delays(0ms);
+  ASSERT_TRUE(wait_until([&] { return count_primaries(1) == 0; }, 1s));
+  nodes[1].report_template.mutable_disk()->set_sync_max_us(3000);
+  set_load(1, 1000, 9ms);
+  EXPECT_EQ(wait_until([&] { return count_primaries(1) > 0; }, 1min), GetParam());
+  set_load(1, 1000);
+  EXPECT_TRUE(wait_until([&] { return count_primaries(1) > 0; }, 2s));
 }
 
 TEST_F(SlowLinkTest, ANodeThatIsDownTakesNoSlotUnderTheCap) {

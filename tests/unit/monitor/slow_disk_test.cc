@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/test_hooks.h"
 #include "monitor_harness.h"
 
 namespace picket::test {
@@ -52,7 +53,7 @@ class SlowDiskTest : public Harness {
 };
 
 TEST_F(SlowDiskTest, DetectsOnePercentOfLateSyncs) {
-  settings.slow_disk_restore_delay = 1s;
+  settings.flap_backoff = 250ms;
   start_cluster(make_racks(3, 2), 6);
   EXPECT_LE(measure_tail_detection(1.26, 100).back(), 10s);
   EXPECT_LE(measure_tail_detection(0.4, 100)[75], 10s);
@@ -69,7 +70,7 @@ TEST_F(SlowDiskTest, DemotesByHandoverAndRestoresSlowly) {
   EXPECT_THAT(get_status().problems(), testing::Contains("node 0 is demoted as slow"));
 
   get_disk(0).set_read_median_us(0);
-  world.run_for(settings.slow_disk_restore_delay - 5s);
+  world.run_for(4 * settings.flap_backoff - 1s);
   EXPECT_TRUE(map.nodes[0].slow);
   EXPECT_TRUE(wait_until([&] { return count_primaries(0) > 0; }, 10s));
 }
@@ -107,6 +108,9 @@ TEST_F(SlowDiskTest, DemotesOnlyTheOutlierWhileEveryDiskHasRareLateSyncs) {
   EXPECT_EQ(count_slow_nodes(), 0);
   add_tail(0, 1.26);
   EXPECT_TRUE(wait_until([&] { return map.nodes[0].slow; }, 30s));
+  test_hooks.weakened_rule = "ignore_chance_of_outliers";
+  EXPECT_TRUE(wait_until([&] { return count_slow_nodes() > 1; }, 30s));
+  test_hooks.weakened_rule.clear();
 }
 
 TEST_F(SlowDiskTest, CountsOneLongStallOnce) {

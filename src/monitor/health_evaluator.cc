@@ -1,0 +1,341 @@
+#include "monitor/health_evaluator.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/median.h"
+#include "base/test_hooks.h"
+#include "monitor/node_lifecycle.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::microseconds;
+
+// How the outliers of one kind of signal are counted.
+struct CountingRule {
+  // The delay must stay above the limit for this long, by when the other nodes have reported on
+  // the same period.
+  Duration settle_time;
+  Duration overlap;                  // One late operation shows in the reports for this long.
+  Duration max_gap;                  // On average, between the outliers that are counted together.
+  std::array<size_t, 2> min_counts;  // By severity.
+};
+constexpr CountingRule kDiskRule{400ms, 1400ms, 10s, {3, 2}};
+constexpr CountingRule kMessageRule{0ms, 850ms, 1100ms, {3, 3}};
+constexpr CountingRule kQueueRule{900ms, 900ms, 1500ms, {1, 1}};
+constexpr CountingRule kBacklogRule{0ms, 400ms, 1s, {1, 1}};
+
+struct SignalType {
+  const char* description;
+  const CountingRule& rule;
+  Duration MonitorSettings::* floor;
+  double floor_factor = 1;
+};
+// A busy host stalls for 30 ms many times in a row, and then shows neither signal of its messages.
+const std::array<SignalType, 8> kSignalTypes{{
+    {"its slowest sync took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
+    {"its median sync took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
+    {"its slowest read took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
+    {"its median read took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
+    {"round trips to several peers took", kMessageRule, &MonitorSettings::slow_link_floor, 3},
+    {"round trips to most peers took", kMessageRule, &MonitorSettings::slow_link_floor},
+    {"its messages were queued for", kQueueRule, &MonitorSettings::slow_link_floor, 0.4},
+    {"its large writes waited for", kBacklogRule, &MonitorSettings::slow_disk_tail_floor},
+}};
+
+// The median of fewer operations varies like a maximum, so only the limit for maxima applies.
+constexpr uint32_t kMinMedianOperationCount = 16;
+// One reporter never suffices, because it may be the cause.
+constexpr size_t kMinReporterCount = 2;
+// An operation that was in flight during a pause or a partition lasted as long as that did.
+constexpr Duration kIgnoredTimeAfterSilence = 2s;
+constexpr Duration kPeakPeriod = 1s;
+constexpr Duration kHangThreshold = 2s;
+// Where many nodes have had an outlier within the window, it takes more of them, so that at most
+// this many nodes are expected to reach the count by chance.
+constexpr double kMaxChanceCount = 0.1;
+constexpr Duration kChanceWindow = 20s;
+constexpr size_t kMaxOutlierCount = 8;
+
+// A node has room while its queue is shorter than this.
+constexpr Duration kMaxQueueDelay = 8ms;
+// It is busy if its load exceeds its own average and that of the median node with room: one of them
+// by the first ratio, and the other by the second.
+constexpr double kHighBusyRatio = 1.2;
+constexpr double kLowBusyRatio = 1.05;
+constexpr Duration kUsualLoadPeriod = 1s;
+// A queue draws probes, which displace the requests that caused it. So a node with this many times
+// the median load stays busy until it has room, or for this long.
+constexpr double kSurgeRatio = 1.5;
+constexpr Duration kSurgeMemory = 10s;
+
+// A slow node stays so for this long after its last outlier, whatever flap_backoff is.
+constexpr Duration kMinDemotionTime = 2s;
+constexpr Duration kBandwidthTestTime = 1500ms;
+constexpr Duration kWithheldDemotionLifetime = 10s;
+
+// The delay that `share` of a node's peers report, of which only the late ones are in `delays`.
+Duration find_reported_delay(std::vector<Duration>& delays, uint32_t peer_count, double share) {
+  const size_t count =
+      std::max(kMinReporterCount, static_cast<size_t>(std::ceil(share * peer_count)));
+  if (delays.size() < count) return {};
+  std::ranges::sort(delays, std::greater());
+  return delays[count - 1];
+}
+
+double get_load(const ClusterView& view, NodeId id) {
+  const double weight = view.get_map().get_node(id).weight;
+  return view.get_node(id).load.messages_per_s() / (weight > 0 ? weight : 1);
+}
+
+}  // namespace
+
+void HealthEvaluator::update_nodes() {
+  histories_.resize(view_.get_map().nodes.size());
+  reporting_nodes_.clear();
+  for (const NodeId id : view_.get_node_ids()) {
+    if (view_.has_recent_report(id)) {
+      reporting_nodes_.push_back(id);
+    } else {
+      histories_[to_number(id)].silent_time = view_.get_time();
+    }
+    end_backoff_if_due(id);
+    // Its remaining groups wait for a successor that answers, or that has room.
+    const NodeObservation& node = view_.get_node(id);
+    if (node.primary_count > 0 && (node.is_handing_over || view_.get_map().get_node(id).slow)) {
+      view_.mark_groups_dirty(id);
+    }
+  }
+  update_loads();
+  measure_delays();
+  for (uint8_t signal = 0; signal < kSignalCount; ++signal) judge_signal(Signal{signal});
+}
+
+void HealthEvaluator::update_loads() {
+  const TimePoint now = view_.get_time();
+  const double weight =
+      std::min(1.0, 1.0 * (now - std::exchange(update_time_, now)) / kUsualLoadPeriod);
+  std::vector<double> loads;
+  for (const NodeId id : reporting_nodes_) {
+    NodeObservation& node = view_.get_node(id);
+    node.has_room = microseconds(node.load.queue_delay_us()) < kMaxQueueDelay;
+    if (!node.has_room) continue;
+    if (microseconds(node.load.backlog_us()) >= view_.get_settings().slow_disk_tail_floor) continue;
+    double& usual_load = histories_[to_number(id)].usual_load;
+    usual_load += (loads.emplace_back(get_load(view_, id)) - usual_load) * weight;
+  }
+  const double median_load = compute_median(std::move(loads));
+  for (const NodeId id : reporting_nodes_) {
+    History& history = histories_[to_number(id)];
+    const auto [low_load, high_load] = std::minmax(median_load, history.usual_load);
+    const double load = get_load(view_, id);
+    const NodeObservation& node = view_.get_node(id);
+    if (node.has_room && !node.load.has_new_queue()) {
+      history.surge_end_time = {};
+    } else if (load > kSurgeRatio * median_load) {
+      history.surge_end_time = now + kSurgeMemory;
+    }
+    history.is_busy = (now < history.surge_end_time ||
+                       load > std::max(kHighBusyRatio * low_load, kLowBusyRatio * high_load)) &&
+                      !PICKET_WEAKENED("demote_busy_node");
+  }
+}
+
+void HealthEvaluator::measure_delays() {
+  const TimePoint now = view_.get_time();
+  std::vector<std::vector<Duration>> round_trips(histories_.size());
+  for (const NodeId reporter : reporting_nodes_) {
+    for (const auto& [id, time] : view_.get_node(reporter).late_peers) {
+      round_trips[to_number(id)].push_back(time);
+    }
+  }
+  const bool starts_period = now >= period_end_time_;
+  if (starts_period) period_end_time_ = now + kPeakPeriod;
+  const auto get_median = [](uint32_t count, uint32_t median_us) {
+    return microseconds(count >= kMinMedianOperationCount ? median_us : 0);
+  };
+  for (const NodeId id : reporting_nodes_) {
+    const NodeObservation& node = view_.get_node(id);
+    const std::array<Duration, kSignalCount> delays{
+        microseconds(node.disk.sync_max_us()),
+        get_median(node.disk.sync_count(), node.disk.sync_median_us()),
+        microseconds(node.disk.read_max_us()),
+        get_median(node.disk.read_count(), node.disk.read_median_us()),
+        find_reported_delay(round_trips[to_number(id)], node.peer_count, 0.15),
+        find_reported_delay(round_trips[to_number(id)], node.peer_count, 2.0 / 3),
+        microseconds(node.load.queue_delay_us()),
+        microseconds(PICKET_WEAKENED("ignore_backlog") ? 0 : node.load.backlog_us())};
+    History& history = histories_[to_number(id)];
+    const bool is_ignored =
+        history.silent_time && now - *history.silent_time < kIgnoredTimeAfterSilence;
+    for (size_t index = 0; index < kSignalCount; ++index) {
+      SignalHistory& signal = history.signals[index];
+      signal.delay = is_ignored ? 0s : delays[index];
+      if (starts_period) signal.peaks = {0s, signal.peaks[0]};
+      signal.peaks[0] = std::max(signal.peaks[0], signal.delay);
+    }
+  }
+}
+
+// Each node counts with its recent peak, so a stall that hits most of them at about the same time
+// makes none of them an outlier.
+Duration HealthEvaluator::compute_limit(Signal signal) const {
+  if (reporting_nodes_.size() < kReplicaCount) return Duration::max();
+  std::vector<Duration> peaks;
+  peaks.reserve(reporting_nodes_.size());
+  for (const NodeId id : reporting_nodes_) {
+    peaks.push_back(std::ranges::max(histories_[to_number(id)].signals[signal].peaks));
+  }
+  const MonitorSettings& settings = view_.get_settings();
+  const SignalType& type = kSignalTypes[signal];
+  return std::chrono::duration_cast<Duration>(
+      std::max(settings.*type.floor * type.floor_factor,
+               compute_median(std::move(peaks)) * settings.slow_disk_ratio));
+}
+
+void HealthEvaluator::judge_signal(Signal signal) {
+  const Duration limit = compute_limit(signal);
+  std::vector<NodeId> outliers;
+  std::array<size_t, kSeverityCount> affected_counts{};
+  for (const NodeId id : reporting_nodes_) {
+    if (record_outlier(id, signal, limit)) outliers.push_back(id);
+    for (const Severity severity : {kMild, kSevere}) {
+      const auto& times = histories_[to_number(id)].signals[signal].outlier_times[severity];
+      affected_counts[severity] +=
+          !times.empty() && view_.get_time() - times.back() <= kChanceWindow ? 1 : 0;
+    }
+  }
+  const bool is_disk = signal < kLatestMessages;
+  for (const NodeId id : outliers) {
+    const History& history = histories_[to_number(id)];
+    const Duration delay = history.signals[signal].delay;
+    const bool is_severe = (is_disk && delay >= kHangThreshold) ||
+                           (signal == kBacklog && history.is_tested) ||
+                           is_repeated(id, signal, kSevere, affected_counts[kSevere]);
+    if (!is_severe && !is_repeated(id, signal, kMild, affected_counts[kMild])) continue;
+    demote_node(id, is_severe ? kSevere : kMild,
+                fmt::format("{} {} ms, and the limit set by its peers is {} ms",
+                            kSignalTypes[signal].description, delay / 1ms, limit / 1ms));
+    if (is_disk) drain_node(id);
+  }
+}
+
+bool HealthEvaluator::record_outlier(NodeId id, Signal signal, Duration limit) {
+  const TimePoint now = view_.get_time();
+  SignalHistory& history = histories_[to_number(id)].signals[signal];
+  const bool is_disk = signal < kLatestMessages;
+  if (history.delay < limit || (!is_disk && histories_[to_number(id)].is_busy)) {
+    history.excess_time.reset();
+    return false;
+  }
+  const CountingRule& rule = kSignalTypes[signal].rule;
+  history.excess_time = history.excess_time.value_or(now);
+  if (now - *history.excess_time < rule.settle_time) return false;
+  // A disk also reports the operations that are unfinished.
+  const Duration overlap = rule.overlap + (is_disk ? history.delay : 0s);
+  for (const Severity severity : {kMild, kSevere}) {
+    std::vector<TimePoint>& times = history.outlier_times[severity];
+    if (history.delay / (severity + 1) < limit) break;
+    if (!times.empty() && now - times.back() < overlap) continue;
+    if (times.size() == kMaxOutlierCount) times.erase(times.begin());
+    times.push_back(now);
+  }
+  return true;
+}
+
+// Each further outlier of a healthy node is taken to be as likely as the first one of its peers.
+// Those include the slow nodes, so each demotion that only moves a delay needs more evidence.
+bool HealthEvaluator::is_repeated(NodeId id, Signal signal, Severity severity,
+                                  size_t affected_count) const {
+  const CountingRule& rule = kSignalTypes[signal].rule;
+  const auto node_count = static_cast<double>(reporting_nodes_.size());
+  const double probability = (static_cast<double>(affected_count) - 1) / node_count;
+  size_t count = rule.min_counts[severity];
+  while (count < kMaxOutlierCount &&
+         (node_count * std::pow(probability, count) > kMaxChanceCount) &&
+         !PICKET_WEAKENED("ignore_chance_of_outliers")) {
+    ++count;
+  }
+  const auto& times = histories_[to_number(id)].signals[signal].outlier_times[severity];
+  return times.size() >= count && view_.get_time() - times.back() <= rule.max_gap &&
+         times.back() - times[times.size() - count] <= rule.max_gap * (count - 1);
+}
+
+// Half of the slots are kept for severe outliers. A node that is down has no roles in any case, so
+// it takes no slot.
+void HealthEvaluator::demote_node(NodeId id, Severity severity, const std::string& reason) {
+  const MonitorSettings& settings = view_.get_settings();
+  if (!settings.demote_slow_disks) return;
+  History& history = histories_[to_number(id)];
+  history.confirmed_time = view_.get_time();
+  if (!view_.get_map().get_node(id).slow) {
+    size_t node_count = 0;
+    size_t slow_count = 0;
+    for (const NodeRecord& record : view_.get_map().nodes) {
+      node_count += record.in ? 1 : 0;
+      slow_count += record.in && record.up && record.slow ? 1 : 0;
+    }
+    const size_t slot_count = std::max<size_t>(
+        2, static_cast<size_t>(settings.slow_disk_max_fraction * static_cast<double>(node_count)));
+    const bool is_withheld = slow_count >= (severity == kSevere ? slot_count : slot_count / 2);
+    view_.get_node(id).is_demotion_withheld = is_withheld;
+    if (is_withheld && !view_.get_node(id).is_backing_off) return;
+    if (!is_withheld) {
+      PICKET_COVER("slow_node_demoted");
+      view_.get_draft().edit_node(id).slow = true;
+      view_.get_draft().add_event(fmt::format("node {} is slow: {}", to_number(id), reason));
+      view_.mark_groups_dirty(id);
+    }
+  }
+  history.is_tested = false;
+  view_.begin_backoff(id);
+}
+
+void HealthEvaluator::drain_node(NodeId id) {
+  const Duration delay = view_.get_settings().slow_disk_drain_delay;
+  const std::optional<TimePoint>& slow_time = histories_[to_number(id)].slow_time;
+  if (delay > 0s && slow_time && view_.get_time() - *slow_time >= delay &&
+      view_.get_map().get_node(id).in && !view_.is_in_maintenance(id) &&
+      check_spare_capacity(view_, {&id, 1}).ok()) {
+    mark_node_out(view_, id, proto::OUT_SLOW,
+                  fmt::format("its disk has been slow for {} s", delay / 1s));
+  }
+}
+
+// A narrow link looks healthy once its node has no primary roles, so it is tested first.
+void HealthEvaluator::end_backoff_if_due(NodeId id) {
+  const MonitorSettings& settings = view_.get_settings();
+  const TimePoint now = view_.get_time();
+  const NodeRecord& record = view_.get_map().get_node(id);
+  NodeObservation& node = view_.get_node(id);
+  History& history = histories_[to_number(id)];
+  history.slow_time = record.slow ? history.slow_time.value_or(now) : std::optional<TimePoint>();
+  if (now - history.confirmed_time >= kWithheldDemotionLifetime) node.is_demotion_withheld = false;
+  // An earlier leader demoted it.
+  if (record.slow && !node.is_backing_off) view_.begin_backoff(id);
+  // The handover was part of this failure, which has its own backoff.
+  if (!record.up && !record.slow) node.is_backing_off = history.is_tested = false;
+  if (!node.is_backing_off || !view_.has_recent_report(id)) return;
+  if (settings.demote_slow_disks || !record.slow) {
+    if (now < node.backoff_end_time || now - history.confirmed_time < kMinDemotionTime) return;
+    if (!history.is_tested && settings.flap_backoff > 0s &&
+        !PICKET_WEAKENED("return_without_bandwidth_test")) {
+      history.is_tested = true;
+      node.backoff_end_time = now + kBandwidthTestTime;
+      proto::Envelope request;
+      request.mutable_probe_request()->set_tests_bandwidth(true);
+      return view_.get_runtime().send(make_endpoint(id), Lane::kControl, request, {});
+    }
+  }
+  history.is_tested = false;
+  view_.end_backoff(id);
+  if (!record.slow) return;
+  view_.get_draft().edit_node(id).slow = false;
+  view_.get_draft().add_event(fmt::format("node {} is no longer slow", to_number(id)));
+}
+
+}  // namespace picket

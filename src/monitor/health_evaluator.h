@@ -1,0 +1,78 @@
+// Decides which nodes are slow, whatever the cause, and when a node's primary roles may return.
+//
+// Each signal is a delay that is attributed to one node, and all take the same test: the delay is
+// far above the median node's, more often than chance explains. A node whose messages are late
+// because it has more load than before, and than the others, is busy and not slow: the load would
+// move with its roles. See journal/health-model.md.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+class HealthEvaluator {
+ public:
+  explicit HealthEvaluator(ClusterView& view) : view_(view), update_time_(view.get_time()) {}
+
+  // Call several times in each report interval.
+  void update_nodes();
+
+ private:
+  enum Signal : uint8_t {
+    kSlowestSync,
+    kMedianSync,
+    kSlowestRead,
+    kMedianRead,
+    kLatestMessages,  // What 15% of the node's peers report.
+    kMostMessages,    // What two thirds of them report.
+    kQueueDelay,
+    kBacklog,
+    kSignalCount
+  };
+  // An outlier is severe at twice its limit.
+  enum Severity : uint8_t { kMild, kSevere, kSeverityCount };
+
+  struct SignalHistory {
+    Duration delay{};
+    std::array<Duration, 2> peaks{};       // Of the current period and the one before.
+    std::optional<TimePoint> excess_time;  // Since when `delay` has been above the limit.
+    // When the last few outliers of at least each severity began.
+    std::array<std::vector<TimePoint>, kSeverityCount> outlier_times;
+  };
+  struct History {
+    std::array<SignalHistory, kSignalCount> signals;
+    double usual_load = 0;  // Its average while the node had room.
+    TimePoint surge_end_time;
+    bool is_busy = false;                  // It has more load than usual, and than the others.
+    std::optional<TimePoint> silent_time;  // When the node was last down or not heard.
+    std::optional<TimePoint> slow_time;    // Since when it has been marked slow.
+    TimePoint confirmed_time;              // When an outlier last called for its demotion.
+    bool is_tested = false;                // Its bandwidth, at the end of this backoff.
+  };
+
+  void update_loads();
+  void measure_delays();
+  void judge_signal(Signal signal);
+  [[nodiscard]] Duration compute_limit(Signal signal) const;
+  // Returns whether `delay` is an outlier now.
+  bool record_outlier(NodeId node, Signal signal, Duration limit);
+  // Whether the node's outliers are too many for chance, if `affected_count` nodes have had one.
+  [[nodiscard]] bool is_repeated(NodeId node, Signal signal, Severity severity,
+                                 size_t affected_count) const;
+  void demote_node(NodeId node, Severity severity, const std::string& reason);
+  void drain_node(NodeId node);
+  void end_backoff_if_due(NodeId node);
+
+  ClusterView& view_;
+  std::vector<History> histories_;
+  std::vector<NodeId> reporting_nodes_;
+  TimePoint update_time_;
+  TimePoint period_end_time_;
+};
+
+}  // namespace picket

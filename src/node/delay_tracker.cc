@@ -1,0 +1,177 @@
+#include "node/delay_tracker.h"
+
+#include <algorithm>
+
+#include "base/median.h"
+#include "base/runtime.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::microseconds;
+
+// A round trip is late if it is this many times the longest one of the median peer.
+constexpr int kLateRatio = 3;
+// The clocks' drift would distort the sample of an older echo.
+constexpr Duration kMaxEchoAge = 500ms;
+// In each window, so that the base follows a longer path within minutes.
+constexpr Duration kBaseRoundTripIncrease = 50us;
+// Samples by time, so that the messages that one stall has held back count once.
+constexpr Duration kSampleInterval = 10ms;
+constexpr uint64_t kBytesPerMessage = uint64_t{16} << 10;
+// A body that is still unacknowledged then was lost, or has been reported for long enough.
+constexpr Duration kMaxBodyAge = 2s;
+constexpr Duration kMinLoadPeriod = 100ms;
+// Both are below the delays on which the leader acts, so it knows by then which nodes share one.
+constexpr Duration kUrgentQueueDelay = 15ms;
+constexpr Duration kUrgentBacklog = 50ms;
+
+// Such a message is slow by its size or by design.
+bool is_transfer(const proto::PeerMessage& message, std::span<const Buffer> bodies) {
+  return select_lane(bodies) == Lane::kBulk ||
+         std::ranges::any_of(message.messages(), [](const proto::GroupMessage& item) {
+           return item.has_body_reply() || item.has_snapshot_page();
+         });
+}
+
+uint32_t compute_rate(uint64_t count, Duration period) {
+  return static_cast<uint32_t>(static_cast<double>(count) * (1.0s / period));
+}
+
+}  // namespace
+
+void DelayTracker::SharedDelay::add_sample(NodeId sender, Duration delay) {
+  const auto end = samples_.begin() + static_cast<ptrdiff_t>(sample_count_);
+  auto slot = std::ranges::find(samples_.begin(), end, sender, &std::pair<NodeId, Duration>::first);
+  if (slot == samples_.end()) {
+    --slot;
+  } else if (slot == end) {
+    ++sample_count_;
+  }
+  std::shift_right(samples_.begin(), slot + 1, 1);
+  samples_[0] = {sender, delay};
+}
+
+Duration DelayTracker::SharedDelay::get_delay() const {
+  if (sample_count_ < 2) return {};
+  return std::ranges::min(std::span(samples_).first(sample_count_), {},
+                          &std::pair<NodeId, Duration>::second)
+      .second;
+}
+
+void DelayTracker::count_message(std::span<const Buffer> bodies) {
+  ++window_.load;
+  for (const Buffer& body : bodies) window_.load += body.size() / kBytesPerMessage;
+}
+
+void DelayTracker::on_peer_message(NodeId sender, const proto::PeerMessage& message,
+                                   std::span<const Buffer> bodies, TimePoint now) {
+  update_sent_bodies(sender, message.received_body_id(), now);
+  const Duration echo_age = microseconds(message.echo_age_us());
+  const TimePoint stamp{Duration(message.echo_stamp_ns())};
+  if (!message.has_echo_age_us() || BootId{message.echo_boot_id()} != boot_id_ ||
+      echo_age > kMaxEchoAge || stamp > now || stamp < now - 1min) {
+    return;
+  }
+  const Duration time = std::max(now - stamp - echo_age, Duration());
+  if (message.staged_body_id() != 0) {
+    transfer_time_.add_sample(sender, time);
+    longest_transfer_time_ = std::max(longest_transfer_time_, transfer_time_.get_delay());
+  }
+  if (is_transfer(message, bodies)) return;
+  Duration& longest_time = longest_round_trips_[sender];
+  longest_time = std::max(longest_time, time);
+  base_round_trip_ = std::min(base_round_trip_, time);
+  round_trip_.add_sample(sender, time);
+  if (now < next_sample_time_) return;
+  next_sample_time_ = now + kSampleInterval;
+  window_.queue_delays.push_back(get_queue_delay());
+}
+
+Duration DelayTracker::get_queue_delay() const {
+  return std::max(round_trip_.get_delay(), base_round_trip_) - base_round_trip_;
+}
+
+void DelayTracker::on_body_sent(NodeId receiver, uint64_t body_id, TimePoint now) {
+  if (sent_bodies_.empty() || sent_bodies_.back().body_id != body_id) {
+    sent_bodies_.push_back({body_id, now});
+  }
+  sent_bodies_.back().receivers.push_back(receiver);
+}
+
+void DelayTracker::extend_last_body(Duration allowance) {
+  if (!sent_bodies_.empty()) sent_bodies_.back().start_time += allowance;
+}
+
+// The bulk lane keeps its order, so an acknowledgement covers the lower ids too.
+void DelayTracker::update_sent_bodies(NodeId receiver, uint64_t received_body_id, TimePoint now) {
+  const auto has_receiver = [receiver](const SentBody& body) {
+    return std::ranges::find(body.receivers, receiver) != body.receivers.end();
+  };
+  if (received_body_id != 0) {
+    std::erase_if(sent_bodies_, [&](const SentBody& body) {
+      return body.body_id <= received_body_id && has_receiver(body);
+    });
+  }
+  const auto oldest = std::ranges::find_if(sent_bodies_, [&](const SentBody& body) {
+    return body.receivers.size() >= 2 && has_receiver(body);
+  });
+  if (oldest != sent_bodies_.end()) oldest->wait = now - oldest->start_time;
+}
+
+// A stall of this host delays everything once, so a backlog must show in two ticks in a row.
+void DelayTracker::on_tick(bool has_long_write_queue, TimePoint now) {
+  short_queue_time_ = has_long_write_queue ? std::min(short_queue_time_, now) : now;
+  Duration backlog = std::max(now - short_queue_time_, std::exchange(longest_transfer_time_, {}));
+  std::erase_if(sent_bodies_,
+                [now](const SentBody& body) { return now - body.start_time > kMaxBodyAge; });
+  for (const SentBody& body : sent_bodies_) backlog = std::max(backlog, body.wait);
+  window_.backlog =
+      std::max(window_.backlog, std::min(backlog, std::exchange(tick_backlog_, backlog)));
+}
+
+// A node that is slow itself sees every peer as slow, and so reports none.
+void DelayTracker::end_window(Duration floor, TimePoint now) {
+  const Window window = std::exchange(window_, {});
+  const Duration period = now - std::exchange(window_start_time_, now);
+  last_window_.set_messages_per_s(compute_rate(window.load, std::max(period, kMinLoadPeriod)));
+  last_window_.set_queue_delay_us(compute_median(window.queue_delays) / 1us);
+  last_window_.set_backlog_us(window.backlog / 1us);
+  late_peers_.clear();
+  if (longest_round_trips_.empty()) return;
+  base_round_trip_ += kBaseRoundTripIncrease;
+  std::vector<Duration> times;
+  times.reserve(longest_round_trips_.size());
+  for (const auto& [node, time] : longest_round_trips_) times.push_back(time);
+  const Duration limit = std::max(floor, compute_median(std::move(times)) * kLateRatio);
+  for (const auto& [node, time] : longest_round_trips_) {
+    if (time > limit) late_peers_.emplace_back(node, time);
+  }
+  std::ranges::sort(late_peers_);
+  longest_round_trips_.clear();
+}
+
+bool DelayTracker::needs_report() const {
+  return (!reported_.has_new_queue() && get_queue_delay() >= kUrgentQueueDelay) ||
+         window_.backlog >=
+             std::max<Duration>(kUrgentBacklog, 2 * microseconds(reported_.backlog_us()));
+}
+
+// The load and the backlog are those of the last window, unless the current one's are higher.
+void DelayTracker::fill_report(proto::NodeReport& report, TimePoint now) {
+  const Duration period = std::max(now - window_start_time_, kMinLoadPeriod);
+  reported_.set_messages_per_s(
+      std::max(last_window_.messages_per_s(), compute_rate(window_.load, period)));
+  reported_.set_queue_delay_us(last_window_.queue_delay_us());
+  reported_.set_has_new_queue(get_queue_delay() >= kUrgentQueueDelay);
+  reported_.set_backlog_us(std::max<int64_t>(last_window_.backlog_us(), window_.backlog / 1us));
+  *report.mutable_load() = reported_;
+  for (const auto& [node, time] : late_peers_) {
+    proto::LatePeer& peer = *report.add_late_peers();
+    peer.set_node(to_number(node));
+    peer.set_round_trip_ms(time / 1ms);
+  }
+}
+
+}  // namespace picket
