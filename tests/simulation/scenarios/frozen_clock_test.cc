@@ -157,14 +157,6 @@ TEST_F(FrozenClient, AppliesItsPutOnce) {
   expect_single_application([] {});
 }
 
-// The weakened rule makes the primary ignore origins, as one of feature version 2 does.
-TEST_F(FrozenClient, AppliesItsPutOnceDuringAnUpgrade) {
-  start_cluster({.settings = {{"max_feature_version", "2"}}});
-  const std::string rule = std::exchange(test_hooks.weakened_rule, "accept_expired_origin");
-  expect_single_application([] {});
-  test_hooks.weakened_rule = rule;
-}
-
 TEST_F(FrozenClient, AppliesItsPutOnceAlthoughEveryNodeHasRestarted) {
   start_cluster();
   expect_single_application([this] {
@@ -176,6 +168,42 @@ TEST_F(FrozenClient, AppliesItsPutOnceAlthoughEveryNodeHasRestarted) {
     }
     run_for(3s);
   });
+}
+
+// The weakened rule makes the primaries ignore origins, as those of feature version 2 do.
+class FrozenClientInUpgrade : public FrozenClient {
+ protected:
+  void SetUp() override {
+    start_cluster({.settings = {{"max_feature_version", "2"}}});
+    previous_rule_ = std::exchange(test_hooks.weakened_rule, "accept_expired_origin");
+  }
+
+  void TearDown() override {
+    test_hooks.weakened_rule = previous_rule_;
+    FrozenClient::TearDown();
+  }
+
+ private:
+  std::string previous_rule_;
+};
+
+TEST_F(FrozenClientInUpgrade, AppliesItsPutOnce) {
+  expect_single_application([] {});
+}
+
+TEST_F(FrozenClientInUpgrade, AppliesItsPutOnceAlthoughThePrimaryHasChanged) {
+  expect_single_application([this] {
+    p->kill();
+    wait_for_failover(*p);
+  });
+}
+
+TEST_F(FrozenClientInUpgrade, LearnsALoggedResultFromTheNextPrimary) {
+  SimulatedClient& writer = add_client();
+  const Call& put = start_put_and_freeze(writer, 100);
+  p->kill();
+  writer.get_process().resume();
+  EXPECT_TRUE(writer.wait_for(put).is_ok());
 }
 
 // The backups first hear from the writer after the stop.

@@ -97,6 +97,7 @@ FakeCluster::FakeCluster(const FakeClusterOptions& options)
     : handler([this](const FakeRequest& request) { return serve(request); }),
       records_(options.group_count) {
   map.cluster_id = 1;
+  map.feature_version = kFeatureVersion;
   map.epoch = Epoch{1};
   map.buckets[kBucketId] = {.name = kBucket};
   map.last_bucket_id = kBucketId;
