@@ -30,3 +30,11 @@ one flag was wrong on paper: an attempt that failed half-way could bring back a 
 0.2.0 stored its own rendering of a lifecycle rule, in which `<Filter Prefix="incoming/"/>` had become an empty
 prefix. Nothing tells it from an intended rule. Keeping it deletes a bucket, and disabling it costs space, so
 every stored rule that expires a whole bucket is disabled, with an event.
+
+## What a review found
+
+- A rebuild put a backup's deleted lifecycle rule and policy back in force. Both are now suspended, unless a running
+  node's map has the backup's version. CORS rules grant no access, and stay.
+- Keys had no freshness check at all: a gateway that was paused or cut off accepted a revoked key. They now follow the
+  policy's rule. A late refresh counts as an outage only if a timer saw it while the process was running.
+- A gateway of 0.2.0 that missed the import still acknowledged changes. The monitors now refuse all its commands.

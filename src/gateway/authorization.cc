@@ -40,7 +40,11 @@ Task<> authorize_read(Exchange& exchange) {
   if (!id) refuse_read(exchange, request.bucket, request.key);
   const DocumentPointer document = co_await configuration.get_document(*id, proto::DOCUMENT_POLICY);
   if (!document->policy.allows_read(request.bucket, request.key)) {
+    if (!exchange.access_key) configuration.require_fresh_copy();
     refuse_read(exchange, request.bucket, request.key);
+  }
+  if (document->is_suspended) {
+    throw_s3_error(kServiceUnavailable, "the bucket's policy is suspended until it is put again");
   }
   // Otherwise anyone could have a public object served as a script or a page.
   if (std::ranges::any_of(request.query,

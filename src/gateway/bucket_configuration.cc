@@ -10,29 +10,28 @@ namespace {
 
 constexpr int kMaxChangeAttemptCount = 10;
 
-[[noreturn]] void refuse_stale_copy(const ConfigurationCache& cache) {
-  throw_s3_error(kServiceUnavailable,
-                 "the monitors have not confirmed the buckets and their configuration for {} s",
-                 cache.get_age() / std::chrono::seconds(1));
-}
-
 }  // namespace
+
+void BucketConfiguration::require_fresh_copy() const {
+  if (cache_.is_fresh() || PICKET_WEAKENED("stale_documents")) return;
+  cache_.refuse_request();
+}
 
 Task<std::optional<BucketId>> BucketConfiguration::find_bucket(std::string_view name) {
   const std::optional<BucketId> id = find_bucket_id(client_, name);
   if (id || !check_bucket_name(name).ok()) co_return id;
-  const bool is_fresh = co_await cache_.wait_until_fresh();
-  if (!is_fresh) refuse_stale_copy(cache_);
+  co_await cache_.wait_for_refresh(false);
+  require_fresh_copy();
   co_return find_bucket_id(client_, name);
 }
 
 Task<DocumentPointer> BucketConfiguration::get_document(BucketId bucket, proto::DocumentKind kind) {
-  bool is_fresh = cache_.is_fresh();
-  if (!is_fresh) is_fresh = co_await cache_.wait_until_fresh();
-  const bool may_be_stale = kind == proto::DOCUMENT_CORS
-                                ? cache_.is_loaded()
-                                : kind == proto::DOCUMENT_POLICY && !cache_.is_outdated();
-  if (!is_fresh && !may_be_stale && !PICKET_WEAKENED("stale_documents")) refuse_stale_copy(cache_);
+  // After a freeze that stopped the clock, only the map shows that a rule may have been removed.
+  const bool is_lifecycle = kind == proto::DOCUMENT_LIFECYCLE;
+  if (is_lifecycle || !cache_.is_fresh()) co_await cache_.wait_for_refresh(is_lifecycle);
+  const bool may_be_stale =
+      kind == proto::DOCUMENT_CORS ? cache_.is_loaded() : !is_lifecycle && !cache_.is_outdated();
+  if (!may_be_stale) require_fresh_copy();
   const DocumentKey key(bucket, kind);
   DocumentPointer document;
   if (const auto& documents = cache_.get_documents()) {
@@ -51,8 +50,8 @@ Task<DocumentPointer> BucketConfiguration::get_document(BucketId bucket, proto::
 }
 
 Task<std::vector<BucketId>> BucketConfiguration::list_lifecycle_buckets() {
-  const bool is_fresh = co_await cache_.wait_until_fresh();
-  if (!is_fresh && !PICKET_WEAKENED("stale_documents")) refuse_stale_copy(cache_);
+  co_await cache_.wait_for_refresh(true);
+  require_fresh_copy();
   std::vector<DocumentKey> keys;
   if (const auto& documents = cache_.get_documents()) {
     for (const auto& [key, document] : *documents) keys.push_back(key);

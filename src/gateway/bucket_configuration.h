@@ -20,6 +20,7 @@ class BucketConfiguration {
   // Without a fresh copy, it returns the last CORS rules, the last policy unless the copy is known
   // to be outdated, and no lifecycle rules.
   Task<DocumentPointer> get_document(BucketId bucket, proto::DocumentKind kind);
+  void require_fresh_copy() const;
   // Returns the buckets that have lifecycle rules. It may include deleted ones.
   Task<std::vector<BucketId>> list_lifecycle_buckets();
 

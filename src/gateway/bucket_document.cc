@@ -4,14 +4,16 @@
 
 namespace picket::gateway {
 
-DocumentPointer parse_document(proto::DocumentKind kind, std::string text) {
+DocumentPointer parse_document(proto::DocumentKind kind, std::string text, bool is_suspended) {
   static const auto kAbsentDocument = std::make_shared<const Document>();
   if (text.empty()) return kAbsentDocument;
   const auto document = std::make_shared<Document>();
+  document->is_suspended = is_suspended;
   try {
     if (kind == proto::DOCUMENT_CORS) document->cors_rules = parse_cors_rules(text);
     if (kind == proto::DOCUMENT_POLICY) document->policy = parse_bucket_policy(text);
-    if (kind == proto::DOCUMENT_LIFECYCLE) document->lifecycle_rules = parse_lifecycle_rules(text);
+    if (kind == proto::DOCUMENT_LIFECYCLE && !is_suspended)
+      document->lifecycle_rules = parse_lifecycle_rules(text);
   } catch (const S3Error& error) {
     document->parse_error = error.what();
   }

@@ -24,6 +24,7 @@ using DocumentKey = std::pair<BucketId, proto::DocumentKind>;
 struct Document {
   std::string text;
   std::optional<std::string> parse_error;
+  bool is_suspended = false;  // As in proto::BucketDocument. It then has no lifecycle rules.
   CorsRules cors_rules;
   BucketPolicy policy;
   LifecycleRules lifecycle_rules;
@@ -31,7 +32,8 @@ struct Document {
 using DocumentPointer = std::shared_ptr<const Document>;
 
 // Does not throw.
-DocumentPointer parse_document(proto::DocumentKind kind, std::string text);
+DocumentPointer parse_document(proto::DocumentKind kind, std::string text,
+                               bool is_suspended = false);
 // Returns the command that stores `document`.
 proto::DocumentChange make_document_change(DocumentKey key, const Document& document);
 

@@ -11,6 +11,10 @@ namespace {
 
 // Bounds the load that requests with unknown ids put on the monitors.
 constexpr Duration kMinRefreshInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxRefreshTime =
+    ConfigurationCache::kLifetime - ConfigurationCache::kRefreshInterval;
+// A timer that is later than this shows that the process was paused.
+constexpr Duration kMaxTimerDelay = std::chrono::milliseconds(500);
 constexpr Duration kFreshnessPollInterval = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -21,6 +25,8 @@ ConfigurationCache::ConfigurationCache(Runtime& runtime, ClientCore& client)
 }
 
 Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view id) {
+  if (!is_fresh()) co_await wait_for_refresh(false);
+  if (is_loaded() && !has_usable_keys()) refuse_request();
   auto found = keys_.find(id);
   if (found != keys_.end()) co_return found->second;
   if (last_status_.ok() || !is_loaded()) {
@@ -39,20 +45,35 @@ Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view i
   throw_s3_error(kInvalidAccessKeyId, "access key {:?} does not exist", id);
 }
 
-Task<bool> ConfigurationCache::wait_until_fresh() {
-  while (!is_fresh()) {
-    const bool is_late =
-        is_refreshing_ && runtime_.get_time() - start_time_ >= kLifetime - kRefreshInterval;
-    if (is_late || !last_status_.ok()) co_return false;
+Task<> ConfigurationCache::wait_for_refresh(bool needs_current) {
+  while ((!is_fresh() || (needs_current && is_outdated())) && !are_monitors_silent_) {
+    follow_map();
     co_await sleep_for(runtime_, kFreshnessPollInterval);
   }
-  co_return true;
+}
+
+void ConfigurationCache::follow_map() {
+  if (is_outdated()) schedule_refresh();
+}
+
+void ConfigurationCache::refuse_request() const {
+  throw_s3_error(kServiceUnavailable,
+                 "the monitors have not confirmed the keys, buckets and policies for {} s",
+                 get_age() / std::chrono::seconds(1));
+}
+
+void ConfigurationCache::watch_refresh() {
+  const TimePoint due_time = runtime_.get_time() + kMaxRefreshTime;
+  timer_ = runtime_.start_timer(kMaxRefreshTime, [this, due_time] {
+    if (runtime_.get_time() - due_time > kMaxTimerDelay) return watch_refresh();
+    are_monitors_silent_ = true;
+  });
 }
 
 void ConfigurationCache::schedule_refresh() {
   if (is_refreshing_) return;
   const Duration interval =
-      next_waiters_.empty() && is_loaded() ? kRefreshInterval : kMinRefreshInterval;
+      next_waiters_.empty() && !is_outdated() ? kRefreshInterval : kMinRefreshInterval;
   runtime_.cancel_timer(timer_);
   timer_ =
       runtime_.start_timer(std::max(Duration::zero(), start_time_ + interval - runtime_.get_time()),
@@ -63,6 +84,7 @@ void ConfigurationCache::start_refresh() {
   is_refreshing_ = true;
   start_time_ = runtime_.get_time();
   current_waiters_ = std::exchange(next_waiters_, {});
+  watch_refresh();
   proto::AdminRequest request;
   request.mutable_sync_map();
   client_.run_command(request, [this](const Result<proto::AdminResult>& result) {
@@ -101,7 +123,8 @@ bool ConfigurationCache::update_documents(const proto::DocumentList& list) {
   for (const proto::BucketDocument& entry : list.documents()) {
     const DocumentKey key(BucketId{entry.bucket_id()}, entry.kind());
     if (!entry.text().empty()) {
-      documents[key] = {entry.epoch(), parse_document(entry.kind(), entry.text())};
+      documents[key] = {entry.epoch(),
+                        parse_document(entry.kind(), entry.text(), entry.is_suspended())};
     } else if (documents_ && documents_->contains(key) &&
                documents_->at(key).epoch == entry.epoch()) {
       documents[key] = documents_->at(key);
@@ -118,6 +141,10 @@ void ConfigurationCache::finish_refresh(const Status& status) {
     log(LogLevel::kWarning, "cannot refresh the access keys and documents: {}", status.message());
   }
   if (status.ok()) refresh_time_ = start_time_;
+  // A failure that took longer without being seen as late is a timeout during a pause.
+  are_monitors_silent_ =
+      !status.ok() && (are_monitors_silent_ ||
+                       runtime_.get_time() - start_time_ < kMaxRefreshTime + kMaxTimerDelay);
   last_status_ = status;
   is_refreshing_ = false;
   std::vector<StatusCallback> waiters = std::exchange(current_waiters_, {});

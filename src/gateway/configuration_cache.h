@@ -2,7 +2,8 @@
 //
 // It is refreshed every kRefreshInterval, which bounds how long a revoked key works, and sooner for
 // an unknown id, so that a new key works at once. While the monitors are unreachable, the last copy
-// stays.
+// stays in use, until a node's map shows that they have changed something: without a quorum they
+// cannot, so only a gateway that is cut off from them stops serving.
 #pragma once
 
 #include <map>
@@ -38,18 +39,25 @@ class ConfigurationCache {
 
   [[nodiscard]] bool is_loaded() const { return version_.has_value(); }
   [[nodiscard]] bool is_fresh() const { return is_loaded() && get_age() < kLifetime; }
-  // Returns is_fresh(), after waiting for a refresh that is not late yet, as after a pause.
-  Task<bool> wait_until_fresh();
+  // Waits until the copy is fresh, and with `needs_current` not outdated, or the monitors are
+  // silent.
+  Task<> wait_for_refresh(bool needs_current);
+  // Call it periodically. It starts a refresh if the copy is outdated.
+  void follow_map();
   // Whether the map, which nodes also supply, shows a change that the copy lacks.
   [[nodiscard]] bool is_outdated() const {
     return version_ != client_.get_map().access_key_version;
   }
+  [[nodiscard]] bool has_usable_keys() const { return is_fresh() || !is_outdated(); }
+  // Throws the S3Error for a copy that is not fresh.
+  [[noreturn]] void refuse_request() const;
   [[nodiscard]] bool are_monitors_reachable() const { return last_status_.ok(); }
   [[nodiscard]] Duration get_age() const { return runtime_.get_time() - refresh_time_; }
 
  private:
   void schedule_refresh();
   void start_refresh();
+  void watch_refresh();
   // The monitors omit the text of the documents up to `known_epoch`.
   void load_configuration(uint64_t known_epoch);
   // Fails if the copy lacks an omitted text, as after a rebuild of the monitors from a backup.
@@ -65,7 +73,9 @@ class ConfigurationCache {
   TimePoint start_time_;    // Of the latest attempt.
   TimePoint refresh_time_;  // The start of the latest attempt that succeeded.
   bool is_refreshing_ = false;
-  TimerId timer_{};
+  // Since the last success, a refresh has failed or was late while this thread was running.
+  bool are_monitors_silent_ = false;
+  TimerId timer_{};  // Starts the next refresh, or watches the current one.
   // At most one for each connection.
   std::vector<StatusCallback> current_waiters_;
   std::vector<StatusCallback> next_waiters_;

@@ -54,7 +54,8 @@ void Worker::start_session(Descriptor socket, const SocketAddress& peer, bool re
 void Worker::run_periodic_work() {
   const TimePoint now = loop_->get_time();
   for (auto& [number, session] : sessions_) session.check_timeout(now);
-  has_access_keys_ = cache_.is_loaded();
+  cache_.follow_map();
+  has_access_keys_ = cache_.has_usable_keys();
   access_key_age_ = cache_.get_age();
   node_silence_ = node_probe_.get_silence();
   if (callbacks_.on_overrides && overrides_ != client_->get_map().settings) {

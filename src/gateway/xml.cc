@@ -66,10 +66,14 @@ void check_characters(std::string_view document) {
   }
 }
 
-void check_attributes(const pugi::xml_node& node) {
+// A "<" in a value, which is not well-formed, would hide the text after it from check_characters().
+void check_attributes(const pugi::xml_node& node, std::string_view supported_names) {
   for (const pugi::xml_attribute& attribute : node.attributes()) {
     const std::string_view name = attribute.name();
-    if (name == "xmlns" || name.starts_with("xmlns:")) continue;
+    if (is_listed(supported_names, name) &&
+        std::string_view(attribute.value()).find('<') == std::string_view::npos) {
+      continue;
+    }
     throw_s3_error(kMalformedXml, "the attribute {:?} is not supported in {:?}",
                    name.substr(0, kMaxQuotedBytes),
                    std::string_view(node.name()).substr(0, kMaxQuotedBytes));
@@ -80,7 +84,7 @@ XmlElement convert_element(const pugi::xml_node& node, size_t depth) {
   if (depth > kMaxXmlDepth) {
     throw_s3_error(kMalformedXml, "the XML is nested deeper than {} elements", kMaxXmlDepth);
   }
-  check_attributes(node);
+  check_attributes(node, "xmlns xmlns:*");
   const std::string_view name = node.name();
   XmlElement element{std::string(name.substr(name.find(':') + 1))};
   for (const pugi::xml_node& child : node.children()) {
@@ -88,6 +92,8 @@ XmlElement convert_element(const pugi::xml_node& node, size_t depth) {
       element.children.push_back(convert_element(child, depth + 1));
     } else if (child.type() == pugi::node_pcdata || child.type() == pugi::node_cdata) {
       element.text += child.value();
+    } else if (child.type() == pugi::node_declaration && depth == 0 && element.children.empty()) {
+      check_attributes(child, "version encoding standalone");
     } else {
       throw_s3_error(kMalformedXml, "the XML has a document type or a processing instruction");
     }
@@ -150,7 +156,8 @@ XmlElement parse_xml(std::string_view document, std::string_view root_name) {
   check_characters(document);
   // Without these, pugixml drops the nodes that are refused below, and text beside the root.
   constexpr unsigned kParseOptions = pugi::parse_default | pugi::parse_ws_pcdata |
-                                     pugi::parse_doctype | pugi::parse_pi | pugi::parse_fragment;
+                                     pugi::parse_doctype | pugi::parse_pi |
+                                     pugi::parse_declaration | pugi::parse_fragment;
   pugi::xml_document tree;
   const pugi::xml_parse_result result =
       tree.load_buffer(document.data(), document.size(), kParseOptions, pugi::encoding_utf8);

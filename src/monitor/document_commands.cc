@@ -31,18 +31,21 @@ std::string describe_public_keys(const proto::BucketDocument& policy) {
   return omitted_count > 0 ? fmt::format("{} and {} more", text, omitted_count) : text;
 }
 
+const char* get_kind_name(proto::DocumentKind kind) {
+  if (kind == proto::DOCUMENT_POLICY) return "policy";
+  return kind == proto::DOCUMENT_CORS ? "CORS rules" : "lifecycle rules";
+}
+
 std::string describe_change(const proto::DocumentChange& change, const std::string& bucket) {
   const proto::BucketDocument& document = change.document();
-  const bool is_policy = document.kind() == proto::DOCUMENT_POLICY;
-  const char* name = document.kind() == proto::DOCUMENT_CORS ? "CORS rules" : "lifecycle rules";
   std::string text = fmt::format(
       "{} the {} of bucket {:?}",
       change.is_import()
           ? "imported"
           : fmt::format("access key {:?} {}", change.access_key_id().substr(0, kMaxEventFieldBytes),
                         document.text().empty() ? "deleted" : "set"),
-      is_policy ? "policy" : name, bucket);
-  if (is_policy) text += ": " + describe_public_keys(document);
+      get_kind_name(document.kind()), bucket);
+  if (document.kind() == proto::DOCUMENT_POLICY) text += ": " + describe_public_keys(document);
   if (change.has_disabled_rules()) {
     text +=
         ", and disabled those that expire the whole bucket, because release 0.2.0 may have "
@@ -111,11 +114,33 @@ CommandResult advance_document_import(ClusterView& view, proto::DocumentImport s
   return proto::AdminResult();
 }
 
-Status check_gateway_query(const MonitorTables& tables, const proto::ConfigurationQuery& query) {
-  if (query.includes_documents() || tables.document_import == proto::IMPORT_NOT_STARTED) return {};
-  return {StatusCode::kPermissionDenied,
-          fmt::format("the cluster requires gateways of feature version {}: upgrade this one",
-                      kDocumentFeatureVersion)};
+std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
+  size_t count = 0;
+  for (auto& [key, document] : tables.documents) {
+    if (document.text().empty() || key.second == proto::DOCUMENT_CORS) continue;
+    document.set_is_suspended(true);
+    document.set_epoch(to_number(epoch));
+    ++count;
+  }
+  if (count == 0) return "";
+  return fmt::format("; {} bucket policies and lifecycle rules may be outdated, and are suspended",
+                     count);
+}
+
+void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& status) {
+  constexpr size_t kMaxExampleCount = 10;
+  std::vector<std::string> examples;
+  size_t count = 0;
+  for (const auto& [key, document] : view.get_draft().get_tables().documents) {
+    if (!document.is_suspended() || !view.get_map().buckets.contains(key.first)) continue;
+    if (count++ >= kMaxExampleCount) continue;
+    examples.push_back(fmt::format("the {} of {:?}", get_kind_name(key.second),
+                                   view.get_map().buckets.at(key.first).name));
+  }
+  if (count == 0) return;
+  status.add_problems(fmt::format(
+      "{} documents from a backup are suspended, such as {}: put each again, or delete it", count,
+      fmt::join(examples, ", ")));
 }
 
 void add_documents(const MonitorTables& tables, const proto::ConfigurationQuery& query,
@@ -128,6 +153,7 @@ void add_documents(const MonitorTables& tables, const proto::ConfigurationQuery&
     entry.set_bucket_id(document.bucket_id());
     entry.set_kind(document.kind());
     entry.set_epoch(document.epoch());
+    entry.set_is_suspended(document.is_suspended());
     if (document.epoch() > query.known_epoch()) entry.set_text(document.text());
   }
 }
@@ -136,7 +162,7 @@ void add_public_keys(const MonitorTables& tables, proto::AdminResult& result) {
   if (tables.document_import != proto::IMPORT_FINISHED) return;
   proto::DocumentList& list = *result.mutable_documents();
   for (const auto& [key, document] : tables.documents) {
-    if (document.public_keys().empty()) continue;
+    if (document.public_keys().empty() || document.is_suspended()) continue;
     (*list.add_documents() = document).clear_text();
   }
 }

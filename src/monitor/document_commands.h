@@ -10,8 +10,11 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
 CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state,
                                       const proto::ClusterStatus& status);
 
-// Once the import has started, refuses a gateway that would go on using the objects.
-Status check_gateway_query(const MonitorTables& tables, const proto::ConfigurationQuery& query);
+// For tables from a backup that may be outdated: a policy may have been revoked since, and a
+// lifecycle rule removed. Returns a clause for the operator, or nothing.
+std::string suspend_documents(MonitorTables& tables, Epoch epoch);
+void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& status);
+
 // These two add nothing before the import has finished.
 void add_documents(const MonitorTables& tables, const proto::ConfigurationQuery& query,
                    proto::AdminResult& result);

@@ -299,6 +299,7 @@ const proto::ClusterStatus& Leader::get_status() {
           "the monitors are empty, but nodes of an existing cluster are calling: rebuild the "
           "monitors, or erase those nodes' disks");
     }
+    buckets_.add_problems(status_);
     context_.complete_status(status_);
     status_time_ = view_.get_time();
   }

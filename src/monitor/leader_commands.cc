@@ -28,9 +28,7 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
   const proto::AdminRequest& request = command.request();
   const uint64_t id = command.command_id();
   Status status = check_permission(sender, request);
-  if (status.ok() && sender.is_gateway && request.has_list_access_keys()) {
-    status = check_gateway_query(context_.state.get_tables(), request.list_access_keys());
-  }
+  if (status.ok()) status = buckets_.check_gateway(sender, request);
   if (!status.ok()) {
     send_reply(runtime_, sender, encode_reply(id, status));
     return;

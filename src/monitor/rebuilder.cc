@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/storage_key.h"
+#include "monitor/document_commands.h"
 #include "monitor/recovered_buckets.h"
 #include "proto/envelope.pb.h"
 
@@ -134,12 +135,15 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request) {
   for (uint32_t group = tables.preferred_primaries.size(); group < map.groups.size(); ++group) {
     tables.preferred_primaries.push_back(map.groups[group].primary);
   }
+  const bool is_backup_current = node_map.epoch >= backup_map.epoch &&
+                                 node_map.access_key_version == backup_map.access_key_version;
+  const std::string document_text = is_backup_current ? "" : suspend_documents(tables, next_epoch);
   view_.get_draft().restore(std::move(map), std::move(tables), next_epoch);
   view_.rebuild_indexes();
   const std::string text = fmt::format(
-      "rebuilt the monitors from the map of epoch {}{}{}", to_number(source_epoch),
+      "rebuilt the monitors from the map of epoch {}{}{}{}", to_number(source_epoch),
       request.backup().empty() ? ", without access keys, bucket policies and rules" : "",
-      bucket_text);
+      bucket_text, document_text);
   view_.get_draft().add_event(text);
   return make_message_result(text);
 }

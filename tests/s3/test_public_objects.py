@@ -1,12 +1,13 @@
 """Who may publish, what operators see of it, and public reads while servers are down."""
 
 import subprocess
+import time
 
 import pytest
 
 from harness import PICKET, run_picket, wait_until
-from s3_harness import (Gateway, create_key, make_public_policy, send_unsigned_request,
-                        start_small_cluster)
+from s3_harness import (Gateway, create_key, make_public_policy, read_response,
+                        send_unsigned_request, start_small_cluster)
 
 CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
               b"<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
@@ -62,7 +63,7 @@ def test_gateway_without_monitors_denies_nothing_that_it_does_not_know(start_clu
     cluster.inject_fault("kill", "monitor:0")
     wait_until(lambda: send_unsigned_request("GET", f"{gateway.endpoint}/new/key").status == 503,
                "an unknown bucket gets 503")
-    assert [get_anonymously(gateway, key).status for key in ("key", "other")] == [200, 403]
+    assert [get_anonymously(gateway, key).status for key in ("key", "other")] == [200, 503]
 
     cluster.inject_fault("kill", "gateway:0")
     command = [PICKET, "gateway", "--config", cluster.get_process("gateway", 0)["config"]]
@@ -106,19 +107,78 @@ def test_configuration_needs_no_group(start_cluster):
 
 
 @pytest.mark.fault
-def test_backup_of_the_monitors_has_the_documents(start_cluster, tmp_path):
-    cluster, gateway = start_small_cluster(start_cluster)
-    for key in "ab":
-        assert gateway.send_request("PUT", f"/bucket/{key}").status == 200
+@pytest.mark.parametrize("is_outdated", [False, True])
+def test_rebuild_suspends_the_documents_of_an_old_backup(start_cluster, tmp_path, is_outdated):
+    cluster, gateway = start_small_cluster(start_cluster, gateway_lifecycle_day_ms=200,
+                                           gateway_lifecycle_interval_ms=50)
+    rule = format_expiry_rule("<Prefix>new/</Prefix>")
+    assert gateway.send_request("PUT", "/bucket/a").status == 200
+    assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
     assert put_policy(gateway, "a").status == 204
     cluster.run("monitor", "backup", tmp_path / "backup")
-    assert put_policy(gateway, "b").status == 204
+    for name in ("policy", "lifecycle") if is_outdated else ():
+        assert gateway.send_request("DELETE", f"/bucket?{name}").status == 204
     cluster.inject_fault("wipe_disk", "monitor:0")
     run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
     cluster.inject_fault("restart", "monitor:0")
-    cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
-    wait_until(lambda: [get_anonymously(gateway, key).status for key in "ab"] == [200, 403],
-               "the running gateway applies the backup's policy")
+    output = cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup").stdout
+    assert (b"are suspended" in output) == is_outdated
+    cluster.wait_until_clean()
+    wait_until(lambda: gateway.send_request("GET", "/bucket?lifecycle").status == 200,
+               "the running gateway has the backup's documents")
+    assert gateway.send_request("PUT", "/bucket/new/a").status == 200
+    if is_outdated:
+        wait_until(lambda: b"suspended" in get_anonymously(gateway, "a").body, "it is suspended")
+        assert 'the policy of "bucket"' in " ".join(cluster.get_status()["problems"])
+        # This takes 3 s, which is many times the rule's age.
+        assert put_policy(gateway, "a").status == 204
+        assert gateway.send_request("GET", "/bucket/new/a").status == 200
+        assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
+    assert get_anonymously(gateway, "a").status == 200
+    wait_until(lambda: gateway.send_request("GET", "/bucket/new/a").status == 404, "it expires")
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.fault
+def test_gateway_that_was_paused_or_is_cut_off_accepts_no_revoked_key(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster, gateway_threads=1)
+    first_key, second_key = (create_key(cluster, "--read=bucket") for _ in range(2))
+    assert second_key.send_request("GET", "/bucket").status == 200
+    cluster.inject_fault("pause", "gateway:0")
+    cluster.run("access-key", "revoke", first_key.access_key)
+    time.sleep(3)
+    with gateway.connect() as connection:
+        connection.sendall(first_key.sign_header("GET", "/bucket"))
+        cluster.inject_fault("resume", "gateway:0")
+        assert read_response(connection).code == "InvalidAccessKeyId"
+
+    cluster.inject_fault("partition", "monitor:0", peers="gateway:0")
+    cluster.run("access-key", "revoke", second_key.access_key)
+    time.sleep(3)
+    assert second_key.send_request("GET", "/bucket").status == 503
+    url = f"http://{cluster.get_process('gateway', 0)['status_address']}/readyz"
+    wait_until(lambda: send_unsigned_request("GET", url).status == 503, "it is not ready")
+    cluster.inject_fault("heal", "monitor:0")
+    wait_until(lambda: gateway.send_request("GET", "/bucket").status == 200, "it serves again")
+
+
+@pytest.mark.fault
+def test_old_gateway_that_missed_the_import_changes_nothing(start_cluster, previous_binary):
+    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
+                            settings={"gateway_threads": 1})
+    old_gateway = Gateway.from_cluster(cluster)
+    assert old_gateway.send_request("PUT", "/bucket").status == 200
+    assert put_policy(old_gateway, "a").status == 204
+    cluster.binary = PICKET
+    cluster.inject_fault("pause", "gateway:0")
+    for target in ("gateway:1", "monitor:0", "node:0", "node:1", "node:2"):
+        cluster.inject_fault("restart", target, binary=PICKET, graceful=True)
+    wait_until(lambda: "imported the policy" in read_events(cluster), "the import runs")
+    cluster.inject_fault("resume", "gateway:0")
+    cluster.wait_for_status(lambda status: "release 0.2.0" in " ".join(status["problems"]),
+                            "the status reports the gateway")
+    wait_until(lambda: old_gateway.send_request("DELETE", "/bucket?policy").status == 503,
+               "the gateway is refused")
 
 
 @pytest.mark.fault

@@ -154,8 +154,10 @@ TEST(XmlTest, AcceptsOnlyADeclarationNamespacesAndCommentsBesideTheContent) {
                       "R")
                 .get_text(),
             "'&b");
-  for (const char* text : {"a<R/>", "<R/>a", "<R/><R/>", "<R a='1'/>", "<R><K s:a=''/></R>", "",
-                           "<?a?><R/>", "<!DOCTYPE R><R/>", "<R><?a?></R>"}) {
+  for (const char* text :
+       {"a<R/>", "<R/>a", "<R/><R/>", "<R a='1'/>", "<R><K s:a=''/></R>", "", "<?a?><R/>",
+        "<!DOCTYPE R><R/>", "<R><?a?></R>", "<R><?xml a='1'?></R>", "<?xml a='1'?><R/>",
+        "<R xmlns='<!--'>a&#0;b</R>", "<?xml version='<![CDATA['?><R>a&#0;b</R>"}) {
     EXPECT_EQ(get_error_code([&] { parse_xml(text, "R"); }), "MalformedXML") << text;
   }
 }

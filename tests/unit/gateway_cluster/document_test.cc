@@ -102,6 +102,20 @@ TEST_F(DocumentTest, GatewayThatLearnsOfAChangeFromTheNodesUsesNoPolicy) {
   EXPECT_EQ(read_document(), "ServiceUnavailable");
 }
 
+TEST_F(DocumentTest, GatewayThatWasPausedDuringARefreshUsesNoOldPolicy) {
+  for (const Duration pause : {5s, 30s}) {
+    write_document(proto::DOCUMENT_POLICY, make_policy(""));
+    disconnect_from_monitors(*reader);
+    ASSERT_TRUE(world.run_until([&] { return reader->cache.get_age() > 2100ms; }, 5s));
+    reader->client.get_process().pause();
+    cluster.get_network().heal();
+    write_document(proto::DOCUMENT_POLICY, "");
+    world.run_for(pause);
+    reader->client.get_process().resume();
+    EXPECT_EQ(read_document(), "");
+  }
+}
+
 TEST_F(DocumentTest, LateChangeDoesNotFollowALaterDelete) {
   write_document(proto::DOCUMENT_CORS, "");
   const Epoch known_epoch = cluster.get_map().epoch;
