@@ -14,7 +14,7 @@ snapshot makes errors agree.
 | The checksum | The scrub's chained digest; or a sum of row hashes | The sum. It can be updated for one row, and a correction can be added while rows change. |
 | When a source checks | A whole scan before the first page; or the pages themselves | The pages. The first costs a second scan, and checks other reads than those that are sent. The source withholds the last page, since a receiver of 0.2.0 has no check. |
 | The format | A new version; or optional fields | Optional fields. A build that rewrites a table's totals drops both, and the next scan restores them. |
-| Whether a failed check persists | A record in the store; or memory | Memory. Every use that the flag forbids repeats the check. |
+| Whether a failed check persists | A record in the store; or memory | In the group's row. We first chose memory, because a snapshot or a vote repeats the check. A review showed that a restarted replica then counted as a copy, and could lead, until the next weekly scrub. |
 | A failed primary | Rebuild at once; or hand over first | Rebuild only with three members caught up, and otherwise hand over. A rebuild counts as a damaged disk, and beside a retired one it blocks the group (S15), just when the lost disk needs a snapshot. |
 | What the loser keeps | Its whole table; or the rows that the snapshot lacks | The difference. Two tables that share bodies count them twice, and would keep a small cluster's deleted data. Compaction moves the retained bodies; pinning them would pin nearly every segment. |
 | How long | `store_erase_time_ms`; or a quarter | A quarter. Compaction can restart a file's age, and then needs three quarters. There is no command to discard earlier. |
@@ -29,6 +29,12 @@ primary.
 
 A replica whose snapshot failed and whose next scan passes is rebuilt too. Otherwise a fault that only paging
 meets would repeat for ever.
+
+The same review found that a rebuild trusted two more scans of the damaged table, since our injected fault
+shortened only snapshots' scans. The one that links bodies to the new table lost a last copy, and the one that
+removes the old table left bodies unerased. Both now compare with the table's count, and then look up each key
+of the new table. Discarding the whole index instead would have lost that last copy too. A row that neither
+finds is logged, and its body stays.
 
 Not covered: the scans with which a store starts (group, segment and request rows), lookups, and listings.
 

@@ -26,6 +26,7 @@ Replica::Replica(Environment& environment, Output& output, RecoveredGroup recove
       verified_(trust == InitialTrust::kVerified && !recovered.needs_snapshot),
       rolled_back_(recovered.rolled_back),
       needs_snapshot_(recovered.needs_snapshot && !PICKET_WEAKENED("forget_wrong_index")),
+      has_failed_check_(recovered.has_failed_check && !PICKET_WEAKENED("forget_failed_check")),
       has_lasting_trust_(verified_),
       predecessor_lease_expiry_(trust == InitialTrust::kUnverified ? TimePoint::max()
                                                                    : TimePoint::min()),

@@ -68,7 +68,7 @@ class Replica {
   [[nodiscard]] const proto::IndexDigest& get_digest() const { return digest_; }
   void record_check(const IndexCheck& check);
   // If true, the replica is the source of no snapshot, and has no vote in a scrub. That lasts until
-  // it is rebuilt or its scan is accepted. A new process finds the fault again with its first scan.
+  // it is rebuilt or its scan is accepted.
   [[nodiscard]] bool has_failed_check() const { return has_failed_check_; }
   // The members' scans at the scrub point `sequence` agree.
   void accept_scan(uint64_t sequence);
@@ -122,9 +122,9 @@ class Replica {
   bool verified_;
   bool rolled_back_;
   bool needs_snapshot_;
+  bool has_failed_check_;
   bool has_lasting_trust_;
   bool has_refused_overwrite_ = false;
-  bool has_failed_check_ = false;
   uint64_t installed_sequence_ = 0;  // Digests up to here are of an index that has been replaced.
   Version verdict_version_;          // The newest verdict that this process has acted on.
   Ticket trust_ticket_{};            // Of the record that cleared `rolled_back_`.

@@ -83,6 +83,7 @@ std::vector<RecoveredGroup> GroupTable::describe_groups() const {
     description.commit_sequence = group.row.commit_sequence();
     description.rolled_back = group.row.rolled_back();
     description.needs_snapshot = group.row.needs_snapshot();
+    description.has_failed_check = group.row.has_failed_check();
     for (const UnappliedEntry& entry : group.entries)
       description.log.push_back({entry.row.entry()});
   }
@@ -115,6 +116,15 @@ void GroupTable::register_retained_table(const disk_format::RetainedTable& retai
 void GroupTable::mark_dirty(Group& group) {
   if (!std::exchange(group.is_dirty, true)) dirty_groups_.push_back(group.id);
   writer_.schedule_batch();
+}
+
+void GroupTable::set_failed_check(GroupId id, bool has_failed_check) {
+  if (find_table(id) == 0 || get_group(id).row.has_failed_check() == has_failed_check) return;
+  Group& group = get_group(id);
+  group.row.set_has_failed_check(has_failed_check);
+  mark_dirty(group);
+  // The log has no record of this.
+  writer_.request_checkpoint({});
 }
 
 TableId GroupTable::allocate_table() {
@@ -237,7 +247,7 @@ void GroupTable::truncate_log(Group& group, uint64_t sequence) {
   mark_dirty(group);
 }
 
-void GroupTable::clear_group(Group& group) {
+void GroupTable::clear_group(Group& group, TableId successor) {
   truncate_log(group, 0);
   group.new_requests.Clear();
   for (const RequestRowInfo& row : std::exchange(group.request_rows, {})) {
@@ -246,7 +256,7 @@ void GroupTable::clear_group(Group& group) {
   }
   table_groups_.erase(group.row.table());
   group_tables_.erase(group.id);
-  writer_.drop_table(group.row.table());
+  writer_.drop_table(group.row.table(), successor);
   ++table_change_count_;
 }
 
@@ -393,7 +403,7 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
                                 const std::vector<proto::RequestRecord>& requests,
                                 int64_t wall_time_ms) {
   Group& group = get_group(id);
-  clear_group(group);
+  clear_group(group, table);
   if (const TableId retained_table = std::exchange(group.retaining_table, 0)) {
     disk_format::RetainedTable& retained = *checkpoint_.add_retained_tables();
     retained.set_table(retained_table);
@@ -405,6 +415,7 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
   group.installing_table = 0;
   group.row.set_table(table);
   group.row.set_needs_snapshot(false);
+  group.row.set_has_failed_check(false);
   *group.row.mutable_base() = base;
   group.row.set_commit_sequence(base.sequence());
   register_table(group);

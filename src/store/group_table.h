@@ -62,6 +62,8 @@ class GroupTable {
   // Records that a body is damaged. `done` learns whether an object row lost its body.
   void drop_body(const BodyReference& body, std::function<void(bool)> done);
 
+  void set_failed_check(GroupId id, bool has_failed_check);
+
   TableId allocate_table();
   // Until finish_install(), changes to the group's bodies reach `table` and the retained table too.
   InstallTables begin_install(GroupId id, TableId table);
@@ -118,7 +120,7 @@ class GroupTable {
   void add_entry(Group& group, disk_format::EntryRow row, bool has_row);
   void release_entry(const Group& group, const UnappliedEntry& entry);
   void truncate_log(Group& group, uint64_t sequence);
-  void clear_group(Group& group);
+  void clear_group(Group& group, TableId successor = 0);
   void update_body(GroupId id, ObjectOperation::Type type, const proto::ObjectRecord& object,
                    BodyLocation location, std::function<void(bool)> done);
   void update_object(TableId table, std::string_view key, const disk_format::ObjectRow* row,

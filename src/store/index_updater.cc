@@ -104,32 +104,35 @@ Status IndexUpdater::create_reclaim_record(std::string_view row_key,
   return {};
 }
 
-Result<std::optional<std::string>> IndexUpdater::read_rows(TableId table,
-                                                           std::string_view start_after,
-                                                           size_t row_limit, RowChanges& rows) {
-  std::optional<std::string> next_start_after;
-  const Status status = scan_rows<disk_format::ObjectRow>(
-      index_, make_row_range(RowKind::kObject, table, start_after),
+Result<IndexUpdate> IndexUpdater::read_rows(const TableStep& step, RowChanges& rows) {
+  IndexUpdate update;
+  Status status = scan_rows<disk_format::ObjectRow>(
+      index_, make_row_range(RowKind::kObject, step.key_table, step.start_after),
       [&](std::string_view row_key, const disk_format::ObjectRow& row) {
-        rows.emplace_hint(rows.end(), row_key, RowChange{.before = row});
-        if (rows.size() >= row_limit) next_start_after = get_row_suffix(row_key);
-        return !next_start_after;
+        const std::string_view key = get_row_suffix(row_key);
+        rows.emplace_hint(rows.end(), make_row_key(RowKind::kObject, step.table, key),
+                          step.key_table == step.table ? RowChange{.before = row, .is_known = true}
+                                                       : RowChange{});
+        if (rows.size() >= step.row_limit) update.next_start_after = key;
+        return !update.next_start_after;
       });
+  if (status.ok()) status = fetch_rows(rows);
   if (!status.ok()) return status;
-  return next_start_after;
+  std::erase_if(rows, [](const auto& item) { return !item.second.before; });
+  update.read_row_count = rows.size();
+  return update;
 }
 
-Result<IndexUpdate> IndexUpdater::link_bodies(TableId source, TableId target, TableId retained,
-                                              std::string_view start_after, size_t row_limit,
-                                              bool copies_absent_rows) {
+Result<IndexUpdate> IndexUpdater::link_bodies(const TableStep& source, TableId target,
+                                              TableId retained, bool copies_absent_rows) {
   RowChanges source_rows;
-  Result<std::optional<std::string>> next = read_rows(source, start_after, row_limit, source_rows);
-  if (!next.ok()) return next.status();
+  Result<IndexUpdate> update = read_rows(source, source_rows);
+  if (!update.ok()) return update;
   RowChanges rows;
   for (const auto& [row_key, change] : source_rows) {
     rows.try_emplace(rows.end(), make_row_key(RowKind::kObject, target, get_row_suffix(row_key)));
   }
-  const Status status = fetch_rows(rows);
+  Status status = fetch_rows(rows);
   if (!status.ok()) return status;
   RowChanges retained_rows;
   auto source_row = source_rows.begin();
@@ -146,17 +149,22 @@ Result<IndexUpdate> IndexUpdater::link_bodies(TableId source, TableId target, Ta
       change.is_changed = true;
     }
   }
+  // An earlier pass may have retained them.
+  status = fetch_rows(retained_rows);
+  if (!status.ok()) return status;
   rows.merge(retained_rows);
-  return write_rows(rows, {}, {.next_start_after = std::move(*next)});
+  return write_rows(rows, {}, std::move(*update));
 }
 
-Result<IndexUpdate> IndexUpdater::remove_rows(TableId table, std::string_view start_after,
-                                              size_t row_limit) {
+Result<IndexUpdate> IndexUpdater::remove_rows(const TableStep& step) {
   RowChanges rows;
-  Result<std::optional<std::string>> next = read_rows(table, start_after, row_limit, rows);
-  if (!next.ok()) return next.status();
-  for (auto& [row_key, change] : rows) change.is_changed = true;
-  return write_rows(rows, {}, {.next_start_after = std::move(*next)});
+  Result<IndexUpdate> update = read_rows(step, rows);
+  if (!update.ok()) return update;
+  for (auto& [row_key, change] : rows) {
+    change.after.reset();
+    change.is_changed = true;
+  }
+  return write_rows(rows, {}, std::move(*update));
 }
 
 Result<IndexUpdate> IndexUpdater::correct_totals(const TotalsCorrection& correction) {

@@ -71,9 +71,20 @@ struct IndexTotals {
   std::map<uint64_t, uint64_t> segment_bytes;
 };
 
+// One step through the rows of `table`.
+struct TableStep {
+  TableId table = 0;
+  // The table whose keys are scanned. If it is another one, each key is looked up in `table`, which
+  // finds the rows that a scan of a damaged table omits (S21).
+  TableId key_table = 0;
+  std::string start_after;
+  size_t row_limit = 0;
+};
+
 struct IndexUpdate {
   IndexTotals changed_totals;
   std::optional<std::string> next_start_after;  // Where a step through a table continues.
+  uint64_t read_row_count = 0;                  // In that step.
 };
 
 class IndexUpdater {
@@ -85,11 +96,10 @@ class IndexUpdater {
                                   std::vector<IndexChange> changes);
   // Gives the rows of `target` the bodies that `source` has for them. The other rows of `source`
   // are copied to `retained`, unless that is 0.
-  Result<IndexUpdate> link_bodies(TableId source, TableId target, TableId retained,
-                                  std::string_view start_after, size_t row_limit,
+  Result<IndexUpdate> link_bodies(const TableStep& source, TableId target, TableId retained,
                                   bool copies_absent_rows);
   Result<IndexUpdate> correct_totals(const TotalsCorrection& correction);
-  Result<IndexUpdate> remove_rows(TableId table, std::string_view start_after, size_t row_limit);
+  Result<IndexUpdate> remove_rows(const TableStep& step);
 
  private:
   using Row = std::optional<disk_format::ObjectRow>;
@@ -105,8 +115,7 @@ class IndexUpdater {
   Status execute_operation(ObjectOperation& operation, RowChange& change, RowChanges& rows);
   Status create_reclaim_record(std::string_view row_key, const disk_format::ObjectRow& removed,
                                RowChanges& rows);
-  Result<std::optional<std::string>> read_rows(TableId table, std::string_view start_after,
-                                               size_t row_limit, RowChanges& rows);
+  Result<IndexUpdate> read_rows(const TableStep& step, RowChanges& rows);
   void count_row(std::string_view row_key, const Row& row, bool is_added, IndexTotals& changed);
   Result<IndexUpdate> write_rows(const RowChanges& rows, std::vector<IndexChange> changes,
                                  IndexUpdate update);

@@ -1,6 +1,7 @@
 #include "store/index_writer.h"
 
 #include "base/checksum.h"
+#include "base/log.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -169,7 +170,7 @@ void IndexWriter::wait_until_written(std::function<void()> done) {
   request_batch();
 }
 
-void IndexWriter::run_task(Task task, std::function<void(std::optional<std::string>)> done) {
+void IndexWriter::run_task(Task task, std::function<void(IndexUpdate)> done) {
   submit_batch();
   if (context_.has_failed) return;
   context_.run_index_job(
@@ -178,12 +179,12 @@ void IndexWriter::run_task(Task task, std::function<void(std::optional<std::stri
         if (!check_update(update)) return;
         std::vector<TableId> changed_tables;  // No group reads the tables that tasks change.
         apply_totals(update->changed_totals, changed_tables);
-        done(std::move(update->next_start_after));
+        done(std::move(*update));
       });
 }
 
-void IndexWriter::drop_table(TableId table) {
-  dropped_tables_.push_back(table);
+void IndexWriter::drop_table(TableId table, TableId successor) {
+  dropped_tables_.push_back({table, table, successor});
   continue_drops();
 }
 
@@ -193,17 +194,35 @@ void IndexWriter::continue_drops() {
 }
 
 void IndexWriter::remove_table_rows(std::string start_after) {
-  run_task(
-      [table = dropped_tables_.front(), start_after = std::move(start_after),
-       row_limit = context_.settings.index_batch_entries](IndexUpdater& updater) {
-        return updater.remove_rows(table, start_after, row_limit);
-      },
-      [this](std::optional<std::string> next_start_after) {
-        if (next_start_after) return remove_table_rows(std::move(*next_start_after));
-        dropped_tables_.pop_front();
-        is_dropping_ = false;
-        continue_drops();
-      });
+  const Drop& drop = dropped_tables_.front();
+  const TableStep step{drop.table, drop.key_table, std::move(start_after),
+                       context_.settings.index_batch_entries};
+  run_task([step](IndexUpdater& updater) { return updater.remove_rows(step); },
+           [this](IndexUpdate update) {
+             if (update.next_start_after)
+               return remove_table_rows(std::move(*update.next_start_after));
+             finish_drop();
+           });
+}
+
+void IndexWriter::finish_drop() {
+  const Drop drop = dropped_tables_.front();
+  dropped_tables_.pop_front();
+  is_dropping_ = false;
+  if (const uint64_t remaining_count = get_totals(drop.table).object_count) {
+    if (drop.successor != 0) {
+      PICKET_COVER("store_dropped_rows_by_lookup");
+      dropped_tables_.push_back({drop.table, drop.successor});
+    } else if (drop.key_table != drop.table) {
+      dropped_tables_.push_back({drop.table, drop.table});
+    } else {
+      log(LogLevel::kError,
+          "table {} of the index still counts {} rows that no scan returns: their bodies are not "
+          "erased until the node's disk is emptied",
+          drop.table, remaining_count);
+    }
+  }
+  continue_drops();
 }
 
 void IndexWriter::count_replay(uint64_t bytes, uint64_t record_count) {

@@ -46,10 +46,11 @@ class IndexWriter {
   void submit_batch();
   // Runs `done`, never at once, when the index has all changes made so far.
   void wait_until_written(std::function<void()> done);
-  // Runs `task` after all changes made so far, and passes its next_start_after to `done`.
-  void run_task(Task task, std::function<void(std::optional<std::string>)> done);
-  // Removes the table's rows in the background.
-  void drop_table(TableId table);
+  // Runs `task` after all changes made so far, and passes its result to `done`.
+  void run_task(Task task, std::function<void(IndexUpdate)> done);
+  // Removes the table's rows in the background. If its scan omits some, they are looked up by the
+  // keys of `successor`, unless that is 0.
+  void drop_table(TableId table, TableId successor = 0);
   void continue_drops();
   // `done`, which may be empty, runs when all changes made so far are durable.
   void request_checkpoint(std::function<void()> done);
@@ -76,6 +77,12 @@ class IndexWriter {
     bool has_uncounted_put = false;
   };
 
+  struct Drop {
+    TableId table = 0;
+    TableId key_table = 0;
+    TableId successor = 0;
+  };
+
   void request_batch();
   std::shared_ptr<Batch> close_batch();
   void finish_batch(Batch& batch, const IndexUpdate& update);
@@ -83,6 +90,7 @@ class IndexWriter {
   void apply_totals(const IndexTotals& totals, std::vector<TableId>& changed_tables);
   bool check_update(const Result<IndexUpdate>& update);
   void remove_table_rows(std::string start_after);
+  void finish_drop();
   void start_checkpoint();
   void flush_index(std::vector<Segment> dead_files, std::vector<std::function<void()>> callbacks);
 
@@ -96,7 +104,7 @@ class IndexWriter {
   // Unwritten kSetBody and kDropBody operations, by the hash of their key.
   boost::unordered_flat_map<uint64_t, uint32_t> body_change_counts_;
   std::map<TableId, uint64_t> uncounted_puts_;  // Puts without a body that are not yet written.
-  std::deque<TableId> dropped_tables_;
+  std::deque<Drop> dropped_tables_;
   std::vector<std::function<void()>> checkpoint_callbacks_;
   TimerId timer_{};
   uint64_t unwritten_operation_count_ = 0;

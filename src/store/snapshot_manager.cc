@@ -42,6 +42,7 @@ struct SnapshotManager::Install {
   proto::LogBase base;
   std::vector<proto::RequestRecord> requests;
   std::function<void()> done;
+  uint64_t read_row_count = 0;  // Of the old table.
 };
 
 SnapshotId SnapshotManager::open_snapshot(GroupId group) {
@@ -116,7 +117,12 @@ void SnapshotManager::compute_digest(SnapshotId id, Store::Done<GroupDigest> don
 
 void SnapshotManager::finish_scan(SnapshotId id, CheckedScan scan) {
   const auto found = snapshots_.find(id);
-  if (found == snapshots_.end() || found->second->predates_correction || !scan.correction) return;
+  if (found == snapshots_.end()) return;
+  if (!scan.check.has_passed() &&
+      groups_.find_table(found->second->group) == found->second->table) {
+    groups_.set_failed_check(found->second->group, true);
+  }
+  if (found->second->predates_correction || !scan.correction) return;
   if (scan.correction->is_first_sum) {
     PICKET_COVER("store_added_hash_sum");
     correct_totals(found->second->group, std::move(*scan.correction));
@@ -126,6 +132,7 @@ void SnapshotManager::finish_scan(SnapshotId id, CheckedScan scan) {
 }
 
 void SnapshotManager::accept_scan(GroupId group) {
+  groups_.set_failed_check(group, false);
   if (auto pending = pending_corrections_.extract(group)) {
     correct_totals(group, std::move(pending.mapped()));
   }
@@ -140,7 +147,7 @@ void SnapshotManager::correct_totals(GroupId group, TotalsCorrection correction)
   }
   writer_.run_task([correction = std::move(correction)](
                        IndexUpdater& updater) { return updater.correct_totals(correction); },
-                   [this, group](const std::optional<std::string>&) {
+                   [this, group](const IndexUpdate&) {
                      // The log has no record of this.
                      writer_.request_checkpoint({});
                      on_group_replaced_(group);
@@ -185,22 +192,33 @@ void SnapshotManager::install_snapshot(GroupId group, const proto::LogBase& base
   // No earlier record of the group may be replayed on top of the snapshot.
   log_.wait_until_durable([this, install] {
     install->tables = groups_.begin_install(install->group, install->new_table);
-    link_bodies(install, {});
+    link_bodies(install, install->tables.old_table, {});
   });
 }
 
-void SnapshotManager::link_bodies(const std::shared_ptr<Install>& install,
+// The old table may hold the last copy of a body in a row that its scan omits. A second pass then
+// looks up each key of the new table (S21).
+void SnapshotManager::link_bodies(const std::shared_ptr<Install>& install, TableId key_table,
                                   std::string start_after) {
+  const TableStep step{install->tables.old_table, key_table, std::move(start_after),
+                       context_.settings.index_batch_entries};
   writer_.run_task(
-      [tables = install->tables, target = install->new_table, start_after = std::move(start_after),
-       row_limit = context_.settings.index_batch_entries,
+      [step, target = install->new_table, retained = install->tables.retained_table,
        copies_absent_rows =
            PICKET_WEAKENED("store_snapshot_keeps_absent_keys")](IndexUpdater& updater) {
-        return updater.link_bodies(tables.old_table, target, tables.retained_table, start_after,
-                                   row_limit, copies_absent_rows);
+        return updater.link_bodies(step, target, retained, copies_absent_rows);
       },
-      [this, install](std::optional<std::string> next_start_after) {
-        if (next_start_after) return link_bodies(install, std::move(*next_start_after));
+      [this, install, key_table](IndexUpdate update) {
+        install->read_row_count += update.read_row_count;
+        if (update.next_start_after) {
+          return link_bodies(install, key_table, std::move(*update.next_start_after));
+        }
+        if (key_table == install->tables.old_table &&
+            install->read_row_count != writer_.get_totals(key_table).object_count &&
+            !PICKET_WEAKENED("store_link_by_scan_only")) {
+          PICKET_COVER("store_linked_bodies_by_lookup");
+          return link_bodies(install, install->new_table, {});
+        }
         switch_table(install);
       });
 }

@@ -62,7 +62,8 @@ class SnapshotManager {
   void finish_scan(SnapshotId id, CheckedScan scan);
   void correct_totals(GroupId group, TotalsCorrection correction);
   TableId get_staging_table(GroupId group);
-  void link_bodies(const std::shared_ptr<Install>& install, std::string start_after);
+  void link_bodies(const std::shared_ptr<Install>& install, TableId key_table,
+                   std::string start_after);
   void switch_table(const std::shared_ptr<Install>& install);
 
   StoreContext& context_;

@@ -64,7 +64,8 @@ struct RecoveredGroup {
   // damage. `log` then ends before the first damaged entry or uncommitted body. Damage that the
   // store finds stays reported, across restarts, until set_rolled_back(false).
   bool rolled_back = false;
-  bool needs_snapshot = false;  // set_needs_snapshot() is in force. It implies `rolled_back`.
+  bool needs_snapshot = false;    // set_needs_snapshot() is in force. It implies `rolled_back`.
+  bool has_failed_check = false;  // S21: since the last accept_scan() or install_snapshot().
 };
 
 // S21: the records of a wrong index that its rebuild removed.

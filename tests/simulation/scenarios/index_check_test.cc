@@ -260,6 +260,64 @@ TEST_F(CheckedIndex, ScanOfTheOnlyMemberCountsAfterAnAcceptedLoss) {
   expect_values_on_every_member();
 }
 
+TEST_F(CheckedIndex, FailedCheckOutlastsARestart) {
+  start_with_objects();
+  c->kill();
+  wait_until([&] { return !is_up(*c); });
+  shorten_scans(*b);
+  EXPECT_EQ(count_scrub_mismatches(), 1);
+  run_for(20s);
+  write_checkpoint(*b);
+  b->get_index().shortens_every_scan = true;
+  b->shut_down();
+  wait_until([&] { return !b->is_running(); });
+  b->start();
+  wait_until_booted(*b);
+  run_for(5s);
+  c->start();
+  run_for(10min);
+  EXPECT_EQ(count_installs(*b), 1) << "problems: " << get_problems();
+  move_primary_to(*b);
+  wait_until_active();
+  EXPECT_TRUE(client->list().is_ok());
+}
+
+TEST_F(CheckedIndex, ReplicaWhoseEveryScanIsShortIsRebuilt) {
+  start_with_objects();
+  const double live_bytes = p->get_metric("store_live_bytes");
+  shorten_scans(*p);
+  p->get_index().shortens_every_scan = true;
+  start_scrub();
+  wait_until([&] { return count_installs(*p) == 1; }, 5min);
+  expect_values_on_every_member();
+  run_for(10min);
+  EXPECT_EQ(p->get_metric("store_live_bytes"), live_bytes);
+}
+
+TEST_F(CheckedIndex, RebuildErasesNoLastBody) {
+  start_with_objects();
+  drop_messages({.kind = GroupMessage::kBodyReply});
+  c->kill();
+  wait_until([&] { return !is_up(*c); });
+  values_.merge(put_objects("later", 10));
+  c->start();
+  wait_until_booted(*c);
+  run_for(5s);
+  const Member old_member{b->get_id(), cluster->get_map().get_node(b->get_id()).incarnation};
+  b->wipe_disk();
+  b->start();
+  wait_until([&] { return !contains_member(list_voters(get_record()), old_member); });
+  run_for(5s);
+  shorten_scans(*p);
+  p->get_index().shortens_every_scan = true;
+  start_scrub();
+  run_for(1min);
+  clear_message_rules();
+  wait_until([&] { return count_installs(*p) == 1; }, 5min);
+  expect_values(values_);
+  EXPECT_EQ(p->get_store().get_missing_body_count(kGroup), 0);
+}
+
 // B's index lacks one of `values_`, and still passes its check.
 class WrongIndexScenario : public CheckedIndex {
  protected:

@@ -71,12 +71,17 @@ class IndexCheckTest : public StoreTest {
     return *page.check;
   }
 
-  // Replaces a wrong index with a snapshot that has only the first of `entries`.
   void rebuild_with_first(const std::vector<proto::LogEntry>& entries) {
+    rebuild_index({entries.front().object()}, entries.back());
+  }
+
+  // Replaces a wrong index with a snapshot of `records`.
+  void rebuild_index(const std::vector<proto::ObjectRecord>& records,
+                     const proto::LogEntry& last_entry) {
     wait_for_position(store->set_needs_snapshot(kGroup));
-    wait_for_call([&](auto done) { store->stage_records(kGroup, {entries[0].object()}, done); });
+    wait_for_call([&](auto done) { store->stage_records(kGroup, records, done); });
     proto::LogBase base;
-    set_version(base, get_version(entries.back().object()));
+    set_version(base, get_version(last_entry.object()));
     wait_for_call([&](auto done) { store->install_snapshot(kGroup, base, {}, done); });
   }
 
@@ -161,6 +166,25 @@ TEST_F(IndexCheckTest, AcceptedScanReplacesTheChecksumAndTheUsageOnce) {
   restart();
   EXPECT_TRUE(check_index().has_passed());
   EXPECT_EQ(read_bucket_totals({kGroup}, BucketId{1}), (BucketTotals{10, 30'000}));
+}
+
+TEST_F(IndexCheckTest, RebuildKeepsTheBodiesThatAShortScanOmits) {
+  settings.index_batch_entries = 3;
+  const std::vector<proto::LogEntry> entries = put_objects(10);
+  const uint64_t live_bytes = get_metric("store_live_bytes");
+  index_state.unscannable_key = find_row(RowKind::kObject, "key5")->first;
+  index_state.shortens_every_scan = true;
+  std::vector<proto::ObjectRecord> records;
+  records.reserve(entries.size());
+  for (const proto::LogEntry& entry : entries) records.push_back(entry.object());
+  // One row on each side of the scan's end has another version in the snapshot.
+  for (const size_t index : {2, 7}) records[index].set_epoch(2);
+  rebuild_index(records, entries.back());
+  world.run_for(5s);
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 2);
+  expect_body(entries[9]);
+  EXPECT_EQ(get_metric("store_retained_objects"), 2);
+  EXPECT_EQ(get_metric("store_live_bytes"), live_bytes);
 }
 
 // The parameter removes the group after its rebuild.
