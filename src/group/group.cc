@@ -89,6 +89,7 @@ void Group::report_if_idle(proto::NodeReport& report) const {
   set_version(position, replica_.get_log().get_last_version());
   position.set_rolled_back(replica_.is_rolled_back());
   position.set_needs_snapshot(replica_.needs_snapshot());
+  position.set_has_failed_check(replica_.has_failed_check());
   position.set_is_kept(replica_.exceeds_loss() &&
                        (replica_.has_refused_overwrite() || (!primary_ && !backup_)));
   position.set_missing_body_count(environment_.gauges.get_missing_body_count(replica_.get_id()));

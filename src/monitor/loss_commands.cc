@@ -133,6 +133,11 @@ Result<std::vector<Choice>> choose_copies(const ClusterView& view,
   return choices;
 }
 
+// A failed check does not lower a copy's rank, because only its checksum may be wrong.
+bool has_wrong_index(const proto::ReplicaPosition& replica) {
+  return replica.needs_snapshot() || replica.has_failed_check();
+}
+
 std::string describe_choice(const ClusterView& view, const Choice& choice) {
   const Version version = get_version(choice.replica);
   std::string text =
@@ -142,7 +147,7 @@ std::string describe_choice(const ClusterView& view, const Choice& choice) {
           : fmt::format("group {} continues from the copy on node {}, which ends at version {}-{}",
                         to_number(choice.group), to_number(choice.node), to_number(version.epoch),
                         version.sequence);
-  if (choice.replica.needs_snapshot()) text += " and has a wrong index";
+  if (has_wrong_index(choice.replica)) text += " and has a wrong index";
   for (const Member& member : view.get_map().get_group(choice.group).members) {
     if (view.is_available(member)) continue;
     text +=
@@ -172,7 +177,7 @@ void continue_from_copy(ClusterView& view, const Choice& choice) {
   GroupRecord record{
       .primary = member.node, .loss_epoch = epoch, .members = {member}, .losses = old.losses};
   // A wrong index may lack any object, so every other copy is worth keeping, however old its log.
-  if (choice.replica.needs_snapshot() && !PICKET_WEAKENED("trust_log_of_wrong_index")) {
+  if (has_wrong_index(choice.replica) && !PICKET_WEAKENED("trust_log_of_wrong_index")) {
     record_loss(record, epoch, {});
   }
   record_loss(record, epoch, get_version(choice.replica));

@@ -238,14 +238,15 @@ class WrongIndexTest : public MembershipTest {
   ~WrongIndexTest() override { test_hooks.weakened_rule.clear(); }
 
   // Accepts a copy with a wrong index. Returns whether a copy with a shorter log would be kept.
-  bool keeps_older_copy() {
+  bool keeps_older_copy(bool has_only_failed_check = false) {
     start_cluster(make_racks(5, 1), 1);
     const auto members = map.groups[0].members;
     const Version last_version{map.epoch, 20};
     nodes[to_number(members[2].node)].edit_report = [=](proto::NodeReport& report) {
       for (proto::ReplicaPosition& replica : *report.mutable_idle_replicas()) {
         set_version(replica, last_version);
-        replica.set_needs_snapshot(true);
+        replica.set_needs_snapshot(!has_only_failed_check);
+        replica.set_has_failed_check(has_only_failed_check);
       }
     };
     for (const Member& member : {members[0], members[1]})
@@ -259,6 +260,8 @@ class WrongIndexTest : public MembershipTest {
 };
 
 TEST_F(WrongIndexTest, AcceptingItKeepsCopiesWithOlderLogs) { EXPECT_TRUE(keeps_older_copy()); }
+
+TEST_F(WrongIndexTest, FailedCheckCountsAsOne) { EXPECT_TRUE(keeps_older_copy(true)); }
 
 TEST_F(WrongIndexTest, TrustingItsLogWouldEraseThem) {
   test_hooks.weakened_rule = "trust_log_of_wrong_index";
