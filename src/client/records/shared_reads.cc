@@ -4,6 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <tuple>
 
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -43,12 +44,21 @@ void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
   if (queue.spec.key != spec.key || get_requested_bytes(queue.spec) != get_requested_bytes(spec)) {
     return send_read_(std::move(spec), deadline, std::move(done));
   }
-  if (Status status = dispatcher_.admit_request(queue.next_batch.size()); !status.ok()) {
+  Backlog::Entry backlog_entry = make_backlog_entry(spec.key);
+  if (Status status = dispatcher_.admit_request(backlog_entry); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   PICKET_COVER("client_read_waits_for_earlier_one");
   const bool joins_sent = PICKET_WEAKENED("share_earlier_validation") && !queue.sent_batch.empty();
-  (joins_sent ? queue.sent_batch : queue.next_batch).push_back({deadline, std::move(done)});
+  (joins_sent ? queue.sent_batch : queue.next_batch)
+      .push_back({deadline, std::move(done), std::move(backlog_entry)});
+}
+
+Backlog::Entry SharedReads::make_backlog_entry(std::string_view key) {
+  const ClusterMap& map = dispatcher_.get_map();
+  if (map.groups.empty()) return {};
+  const GroupId group = map.find_group(get_placement_hash(key));
+  return {dispatcher_.get_backlog(), map.get_group(group).primary, group};
 }
 
 void SharedReads::send_batch(uint64_t id) {
@@ -64,6 +74,7 @@ void SharedReads::send_batch(uint64_t id) {
   dispatcher_.get_counters().shared_read_count += queue.sent_batch.size() - 1;
   // The read is admitted in place of its first waiter.
   dispatcher_.release_request();
+  queue.sent_batch.front().backlog_entry = {};
   send_read_(queue.spec,
              std::ranges::min_element(queue.sent_batch, {}, &Waiter::deadline)->deadline,
              [this, id](const Result<Record>& result) { on_batch_result(id, result); });

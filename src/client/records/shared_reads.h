@@ -31,6 +31,7 @@ class SharedReads {
   struct Waiter {
     TimePoint deadline;
     Callback<Record> done;
+    Backlog::Entry backlog_entry;
   };
   using Batch = std::vector<Waiter>;
   // The reads that have arrived behind the one in flight.
@@ -42,6 +43,7 @@ class SharedReads {
     Duration previous_latency = Duration::max();
   };
 
+  Backlog::Entry make_backlog_entry(std::string_view key);
   void send_batch(uint64_t id);
   void on_batch_result(uint64_t id, const Result<Record>& result);
 

@@ -40,11 +40,11 @@ class FlowControl : public testing::TestWithParam<bool> {
     };
   }
 
-  // Reads new keys, and returns how many of them were refused.
-  size_t run_reads(size_t count, Duration gap) {
+  // Reads `key_count` absent keys in turn, and returns how many of them were refused.
+  size_t run_reads(size_t count, Duration gap, size_t key_count = SIZE_MAX) {
     std::vector<Read> reads(count);
     for (Read& read : reads) {
-      read = calls->start_get("key" + std::to_string(key_count_++));
+      read = calls->start_get("key" + std::to_string(read_count_++ % key_count));
       cluster->world.run_for(gap);
     }
     return std::ranges::count_if(reads, [&](const Read& read) {
@@ -59,7 +59,7 @@ class FlowControl : public testing::TestWithParam<bool> {
 
  private:
   std::map<uint32_t, Duration> busy_end_times_;
-  size_t key_count_ = 0;
+  size_t read_count_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(IsWeakened, FlowControl, testing::Bool());
 
@@ -124,6 +124,8 @@ TEST_P(FlowControl, SilentNodeLeavesRoomForTheOthers) {
   };
   // A twelfth of the reads are for the silent node.
   EXPECT_EQ(run_reads(12'000, 500us) > 1000, GetParam());
+  // Most of these wait behind an earlier read of their key.
+  EXPECT_EQ(run_reads(12'000, 500us, 600) > 1500, GetParam());
 }
 
 TEST_P(FlowControl, PopularKeyHasOneReadInFlight) {
