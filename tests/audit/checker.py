@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+import itertools
 import json
 from collections import defaultdict
 from dataclasses import dataclass
@@ -12,7 +13,10 @@ from .register import ABSENT, ALWAYS, Condition, Step, find_impossible_step, req
 WRITES = ("put", "delete")
 UNKNOWN_CODES = ("unknown", "no_answer")
 EXPECTED_CODES = {"ok", "not_found", "no_bucket", "already_exists", "not_empty", "condition_failed",
-                  "invalid_range", "unavailable", "overloaded", *UNKNOWN_CODES}
+                  "invalid_range", "unavailable", "overloaded", "not_modified", *UNKNOWN_CODES}
+DENIED_CODE = "http_403"
+# The library clients with at least this timeout have bounded concurrency, and time for any body.
+MIN_BOUNDED_CALLER_TIMEOUT_MS = 10000
 BUCKET_EXISTS = "exists"
 # Stands for the values of unanswered puts that nobody saw. No step can tell those apart.
 UNSEEN = "unseen"
@@ -50,6 +54,12 @@ def get_expected_bytes(value, operation):
     return body[-operation["suffix_length"]:] if "suffix_length" in operation else body
 
 
+def is_refused_early(operation):
+    timeout_ms = operation.get("timeout_ms") or 0
+    return (timeout_ms >= MIN_BOUNDED_CALLER_TIMEOUT_MS
+            and operation["end_ns"] - operation["start_ns"] < timeout_ms * 10**6)
+
+
 def describe_step(kind, name, impossible_step, steps):
     end_ns = impossible_step.operation["end_ns"]
     writes = sorted((step.operation for step in steps
@@ -60,13 +70,15 @@ def describe_step(kind, name, impossible_step, steps):
 
 
 class Checker:
-    def __init__(self, operations):
+    def __init__(self, operations, upgrade_end_ns):
         self.operations = operations
+        self.upgrade_end_ns = upgrade_end_ns
         self.violations = []
         self.late_effects = []
         self.puts = defaultdict(dict)  # By (bucket, key), then by value.
         self.steps = defaultdict(list)  # By (bucket, key). The key "" is the bucket's existence.
         self.versions = defaultdict(list)  # (operation, value, version) by (bucket, key).
+        self.dated_reads = defaultdict(list)  # (operation, info) by (bucket, key).
         self.values_by_size = defaultdict(list)  # By (bucket, key, size).
         self.values_by_etag = defaultdict(list)  # By (bucket, key, etag).
         self.seen_values = set()
@@ -118,6 +130,8 @@ class Checker:
             return []
         if "version" in info:
             self.versions[operation["bucket"], key].append((operation, values[0], info["version"]))
+        if "modified_time_us" in info and operation["start_ns"] >= self.upgrade_end_ns:
+            self.dated_reads[operation["bucket"], key].append((operation, info))
         self.seen_values.update(values)
         self.add_read(operation, key, Condition(frozenset(values)))
         return values
@@ -186,10 +200,18 @@ class Checker:
             for key in self.list_keys(operation["bucket"], ""):
                 self.add_read(operation, key, require_value(ABSENT))
 
+    def check_code(self, operation):
+        code, is_withdrawn = operation["code"], operation.get("is_access_withdrawn")
+        if code not in EXPECTED_CODES and not (is_withdrawn and code == DENIED_CODE):
+            self.report("unexpected_error", code, operation)
+        if is_withdrawn and "object" in operation:
+            self.report("withdrawn_access", "the object was served", operation)
+        if code == "overloaded" and is_refused_early(operation):
+            self.report("refused_bounded_caller", operation.get("message", ""), operation)
+
     def add_operation(self, operation):
         name, code = operation["op"], operation["code"]
-        if code not in EXPECTED_CODES:
-            self.report("unexpected_error", code, operation)
+        self.check_code(operation)
         self.add_bucket_steps(operation)
         if name in WRITES:
             self.add_object_write(operation)
@@ -203,6 +225,8 @@ class Checker:
         elif code == "invalid_range":
             offset = operation.get("range", [0])[0]
             self.add_read(operation, operation["key"], EndsBeforeOffset(offset))
+        elif code == "not_modified" and operation["cache_time_ns"] >= self.upgrade_end_ns:
+            self.add_read(operation, operation["key"], require_value(operation["expected_value"]))
 
     def check_register(self, name, steps):
         for step in steps:
@@ -234,6 +258,19 @@ class Checker:
             if newest and version < newest[2]:
                 return self.report("wrong_version", "it decreased", newest[0], operation)
 
+    def check_modified_times(self, reads):
+        """Requires one time for each version, increasing times, and a mark on a shared second."""
+        reads.sort(key=lambda read: read[1]["version"])
+        for (older_read, older), (newer_read, newer) in itertools.pairwise(reads):
+            older_us, newer_us = older["modified_time_us"], newer["modified_time_us"]
+            if older["version"] == newer["version"]:
+                is_correct = older_us == newer_us
+            else:
+                is_correct = older_us < newer_us and (
+                    newer["is_second_shared"] or older_us // 10**6 < newer_us // 10**6)
+            if not is_correct:
+                return self.report("wrong_modified_time", newer["key"], older_read, newer_read)
+
     def check_outage(self, outage):
         for operation in self.operations:
             if (operation["op"] in WRITES and operation["code"] == "ok"
@@ -242,18 +279,21 @@ class Checker:
                 self.report("write_without_quorum", f"acknowledged during {outage}", operation)
 
 
-def check_history(operations, outages=()):
+def check_history(operations, outages=(), upgrade_end_ns=0):
     """Returns a Checker with its `violations` and `late_effects`.
 
-    `outages` are the periods in which two replicas of every group were stopped.
+    `outages` are the periods in which two replicas of every group were stopped. Modification times
+    are checked from `upgrade_end_ns` on, because the previous release does not order them.
     """
-    checker = Checker(operations)
+    checker = Checker(operations, upgrade_end_ns)
     for operation in operations:
         checker.add_operation(operation)
     for name, steps in checker.steps.items():
         checker.check_register(name, steps)
     for entries in checker.versions.values():
         checker.check_versions(entries)
+    for reads in checker.dated_reads.values():
+        checker.check_modified_times(reads)
     for outage in outages:
         checker.check_outage(outage)
     return checker

@@ -28,13 +28,15 @@ def build_driver(output_directory):
 
 
 class LibraryApi:
-    """One client of the library, shared by any number of threads."""
+    """One client of the library, which runs up to `concurrency` calls of any threads at once."""
 
     name = "library"
 
-    def __init__(self, driver, config, settings):
-        command = [driver, config, *(f"{name}={value}" for name, value in settings.items())]
+    def __init__(self, driver, config, settings, concurrency=16):
+        command = [driver, config, str(concurrency),
+                   *(f"{name}={value}" for name, value in settings.items())]
         wait_until(lambda: self.start_driver(command), "the driver is connected")
+        self.timeout_ms = settings.get("client_request_timeout_ms")
         self.ids = itertools.count()
         self.reply_queues = {}
         self.input_lock = threading.Lock()
@@ -55,16 +57,27 @@ class LibraryApi:
         for reply_queue in list(self.reply_queues.values()):
             reply_queue.put(None)
 
-    def call(self, request, body):
+    def encode_call(self, request, body):
+        """Returns the arguments for send_bytes() and finish_call()."""
         request_id = next(self.ids)
         reply_queue = self.reply_queues[request_id] = queue.SimpleQueue()
         header = json.dumps({**request, "id": request_id, "byte_count": len(body)})
+        return header.encode() + b"\n" + body, reply_queue
+
+    def send_bytes(self, messages):
         with self.input_lock:
-            self.process.stdin.write(header.encode() + b"\n" + body)
+            self.process.stdin.write(messages)
             self.process.stdin.flush()
+
+    def finish_call(self, reply_queue):
         reply = reply_queue.get(timeout=TIMEOUT_S)
         assert reply, f"the driver exited with {self.process.wait()}"
-        return reply
+        return {**reply, "timeout_ms": self.timeout_ms}
+
+    def call(self, request, body):
+        message, reply_queue = self.encode_call(request, body)
+        self.send_bytes(message)
+        return self.finish_call(reply_queue)
 
     def close(self):
         self.process.stdin.close()

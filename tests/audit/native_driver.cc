@@ -1,9 +1,10 @@
 // Exposes one client of the public library on standard input and output.
 //
-//   native_driver CLIENT_TOML [KEY=VALUE]...
+//   native_driver CLIENT_TOML THREAD_COUNT [KEY=VALUE]...
 //
-// A request or a reply is one line of JSON, followed by `byte_count` bytes of body. Requests run
-// concurrently, and a reply repeats its request's `id`. Times are CLOCK_MONOTONIC.
+// A request or a reply is one line of JSON, followed by `byte_count` bytes of body. Up to
+// THREAD_COUNT requests run concurrently, and a reply repeats its request's `id`. Times are
+// CLOCK_MONOTONIC.
 #include <picket/blocking_client.h>
 
 #include <array>
@@ -22,7 +23,6 @@ using picket::Status;
 using picket::StatusCode;
 using picket::Version;
 
-constexpr int kThreadCount = 16;
 constexpr size_t kStreamBlockBytes = 50'000;
 
 struct Message {
@@ -58,11 +58,14 @@ json format_version(const Version& version) {
 }
 
 json format_info(const picket::ObjectInfo& info) {
-  return {{"key", info.key},
-          {"size", info.size},
-          {"version", format_version(info.version)},
-          {"etag", info.etag},
-          {"metadata", info.metadata}};
+  return {
+      {"key", info.key},
+      {"size", info.size},
+      {"version", format_version(info.version)},
+      {"modified_time_us", info.modified_time.time_since_epoch() / std::chrono::microseconds(1)},
+      {"is_second_shared", info.is_second_shared},
+      {"etag", info.etag},
+      {"metadata", info.metadata}};
 }
 
 picket::WriteOptions parse_write_options(const json& request) {
@@ -183,6 +186,8 @@ class Server {
   void serve_requests() {
     while (auto request = read_request()) {
       Message reply;
+      const int64_t earliest_start_ns = request->header.value("earliest_start_ns", int64_t{0});
+      std::this_thread::sleep_for(std::chrono::nanoseconds(earliest_start_ns - get_time_ns()));
       const int64_t start_ns = get_time_ns();
       const Status status = execute_request(client_, *request, reply);
       const int64_t end_ns = get_time_ns();
@@ -217,14 +222,14 @@ class Server {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc < 2) {
-    std::cerr << "usage: native_driver CLIENT_TOML [KEY=VALUE]...\n";
+  if (argc < 3) {
+    std::cerr << "usage: native_driver CLIENT_TOML THREAD_COUNT [KEY=VALUE]...\n";
     return 2;
   }
   std::ios::sync_with_stdio(false);
   std::cin.tie(nullptr);
   picket::ClientOptions options{.config_path = argv[1]};
-  for (const std::string& setting : std::vector<std::string>(argv + 2, argv + argc)) {
+  for (const std::string& setting : std::vector<std::string>(argv + 3, argv + argc)) {
     const size_t separator = setting.find('=');
     options.settings[setting.substr(0, separator)] = setting.substr(separator + 1);
   }
@@ -236,7 +241,7 @@ int main(int argc, char** argv) {
   std::cout << "connected\n" << std::flush;
   Server server(*std::move(client));
   std::vector<std::jthread> threads;
-  for (int index = 0; index < kThreadCount; ++index) {
+  for (int index = 0; index < std::stoi(argv[2]); ++index) {
     threads.emplace_back([&] { server.serve_requests(); });
   }
 }

@@ -1,6 +1,7 @@
 """Runs one audit: the workload, the scenarios, a final read of every key, and the checks."""
 
 import json
+import math
 import random
 import time
 from collections import Counter
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import PICKET, Cluster, wait_until
 
-from . import client_scenarios  # noqa: F401 (registers its scenarios)
+from . import access_scenarios, client_scenarios, load_scenarios  # noqa: F401 (they register)
 from .checker import Violation, check_history
 from .injector import Injector
 from .native_api import CHUNK_BYTES, LibraryApi, build_driver
@@ -37,9 +38,15 @@ def read_history(output_directory):
             for line in path.read_text().splitlines()]
 
 
-def count_faults(output_directory):
-    return sum("action" in json.loads(line) for path in output_directory.glob("faults.jsonl")
-               for line in path.read_text().splitlines())
+def read_events(output_directory):
+    return [json.loads(line) for path in output_directory.glob("faults.jsonl")
+            for line in path.read_text().splitlines()]
+
+
+def find_upgrade_end_ns(events):
+    """The first scenario starts after the upgrade, if there is one."""
+    return min((event["time_ns"] for event in events if event.get("scenario") in SCENARIOS),
+               default=math.inf)
 
 
 def perform_until_answered(session, request):
@@ -142,12 +149,14 @@ def run_audit(output_directory, seed, scenario_names, check_reclamation=False,
         cluster.close()
     print("checking the history", flush=True)
     operations = read_history(output_directory)
-    checker = check_history(operations, outages)
+    events = read_events(output_directory)
+    checker = check_history(operations, outages, find_upgrade_end_ns(events))
     checker.violations += failures
     for api in sorted({operation["api"] for operation in operations}):
         counts = Counter(operation["code"] for operation in operations if operation["api"] == api)
         print(f"{api}: {dict(counts.most_common())}")
-    print(f"{count_faults(output_directory)} fault commands in {len(scenario_names)} scenarios")
+    fault_count = sum("action" in event for event in events)
+    print(f"{fault_count} fault commands in {len(scenario_names)} scenarios")
     print(f"{len(operations)} operations on {len(checker.names)} keys: "
           f"{len(checker.violations)} violations, {len(checker.late_effects)} keys with a late "
           f"effect")

@@ -15,9 +15,9 @@ ERROR_CODES = {
     "BucketAlreadyOwnedByYou": "already_exists", "PreconditionFailed": "condition_failed",
     "InvalidRange": "invalid_range", "ConditionalRequestConflict": "unavailable",
     "NoSuchUpload": "not_found", "ServiceUnavailable": "unavailable", "SlowDown": "overloaded",
-    "InternalError": "unknown",
+    "InternalError": "unknown", "NotModified": "not_modified",
 }
-HEAD_ERROR_NAMES = {404: "NoSuchKey", 503: "ServiceUnavailable"}
+BODILESS_ERROR_NAMES = {304: "NotModified", 404: "NoSuchKey", 503: "ServiceUnavailable"}
 
 
 class RequestFailure(Exception):
@@ -61,13 +61,14 @@ def parse_object(response):
     content_range = response.getheader("content-range")
     size = content_range.split("/")[1] if content_range else response.getheader("content-length")
     return {"size": int(size), "etag": response.getheader("etag").strip('"'),
+            "last_modified": response.getheader("last-modified"),
             "metadata": {name.lower().removeprefix(METADATA_PREFIX): text
                          for name, text in response.getheaders()
                          if name.lower().startswith(METADATA_PREFIX)}}
 
 
 class S3Api:
-    """One connection to one gateway, for one thread."""
+    """One connection to one gateway, for one thread. Without an access key, it is anonymous."""
 
     name = "s3"
 
@@ -92,7 +93,8 @@ class S3Api:
         headers = {**(headers or {}), "host": self.host,
                    "x-amz-date": time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()),
                    "x-amz-content-sha256": hashlib.sha256(body).hexdigest()}
-        headers["authorization"] = sign_request(self.credentials, method, path, query, headers)
+        if self.credentials["access_key"]:
+            headers["authorization"] = sign_request(self.credentials, method, path, query, headers)
         try:
             self.connection.request(method, f"{path}?{query}" if query else path, body, headers)
             if "close_after_s" in request:
@@ -118,7 +120,7 @@ class S3Api:
         # CompleteMultipartUpload may report an error after the status 200.
         if response.status < 300 and not (method == "POST" and b"<Error>" in body):
             return response, body, is_complete
-        name = find_text(body, "Code") if body else HEAD_ERROR_NAMES.get(response.status)
+        name = find_text(body, "Code") if body else BODILESS_ERROR_NAMES.get(response.status)
         code = ERROR_CODES.get(name, f"http_{response.status}")
         message = find_text(body, "Message") if body else ""
         raise RequestFailure(code, f"{response.status} {name} {message}")
@@ -129,6 +131,11 @@ class S3Api:
 
     def call_delete_bucket(self, request, _):
         self.send("DELETE", request)
+        return {}
+
+    def call_set_policy(self, request, body):
+        """An empty `body` deletes the policy."""
+        self.send("PUT" if body else "DELETE", request, query={"policy": ""}, body=body)
         return {}
 
     def call_delete(self, request, _):
@@ -145,6 +152,8 @@ class S3Api:
             headers["range"] = f"bytes={offset}-{offset + length - 1}"
         if "suffix_length" in request:
             headers["range"] = f"bytes=-{request['suffix_length']}"
+        if "if_modified_since" in request:
+            headers["if-modified-since"] = request["if_modified_since"]
         response, body, is_complete = self.send("GET", request, True, headers=headers)
         return {"code": "ok" if is_complete else "no_answer", "object": parse_object(response),
                 "body": body}

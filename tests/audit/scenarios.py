@@ -256,6 +256,15 @@ def crash_survivors_of_rack_failure(injector):
 
 
 @register_scenario
+def crash_all_nodes(injector):
+    """The writes in progress are retried, although no node remembers the clients' clock samples."""
+    for _ in range(3):
+        with injector.apply("kill", *injector.choose_racks(3)):
+            injector.sleep(0, 0.5)
+        injector.wait_for_writes()
+
+
+@register_scenario
 def mark_out_and_restore_old_disk(injector):
     """The disk returns with replicas that have since moved to other nodes."""
     target = injector.locate_hot_key()[0]

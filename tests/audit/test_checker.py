@@ -45,6 +45,16 @@ def make_listing(objects, start_ns, end_ns, **fields):
                           objects=objects, **fields)
 
 
+def make_dated_get(value, start_ns, time_us, is_second_shared=False):
+    return make_get(value, start_ns, start_ns + 1, info=make_info(
+        value, modified_time_us=time_us, is_second_shared=is_second_shared))
+
+
+def make_revalidation(value, start_ns, end_ns):
+    return make_operation("get", start_ns, end_ns, "not_modified", key="key", expected_value=value,
+                          cache_time_ns=4)
+
+
 def check_after_first_put(operations, outages=()):
     return check_history([make_operation("create_bucket", 0, 1), make_put(A, 2, 3), *operations],
                          outages)
@@ -61,6 +71,13 @@ CORRECT_HISTORIES = {
     "range": [make_get(A, 10, 11, make_body(A)[90:], range=[90, 50])],
     "interrupted read": [make_get(A, 10, 11, make_body(A)[:7], code="no_answer")],
     "page that ends before the key": [make_listing([], 10, 11, next_start_after="j")],
+    "current version not modified": [make_revalidation(A, 10, 11)],
+    "marked second": [make_dated_get(A, 4, 7), make_put(B, 10, 11), make_dated_get(B, 12, 8, True)],
+    "next second": [make_dated_get(A, 4, 7), make_put(B, 10, 11), make_dated_get(B, 12, 10**6)],
+    "refused overload": [make_put(B, 10, 11, "overloaded"), make_get(A, 12, 13)],
+    "refused at the timeout": [make_put(B, 10, 10**10 + 10, "overloaded", timeout_ms=10000)],
+    "withdrawn access denied": [make_operation("get", 10, 11, "http_403", key="key",
+                                               is_access_withdrawn=True)],
     "re-created bucket": [make_delete(10, 11), make_operation("delete_bucket", 12, 13),
                           make_operation("create_bucket", 14, 15), make_get(ABSENT, 16, 17)],
 }
@@ -111,6 +128,21 @@ PLANTED_VIOLATIONS = {
     "bucket reported missing": ("not_linearizable", [make_put(B, 10, 11, "no_bucket")]),
     "put into a deleted bucket": ("not_linearizable", [
         make_delete(10, 11), make_operation("delete_bucket", 12, 13), make_put(B, 14, 15)]),
+    "replaced version not modified": ("not_linearizable",
+                                      [make_put(B, 10, 11), make_revalidation(A, 12, 13)]),
+    "earlier time": ("wrong_modified_time", [make_dated_get(A, 4, 7), make_put(B, 10, 11),
+                                             make_dated_get(B, 12, 6, True)]),
+    "unmarked second": ("wrong_modified_time", [make_dated_get(A, 4, 7), make_put(B, 10, 11),
+                                                make_dated_get(B, 12, 8)]),
+    "two times": ("wrong_modified_time", [make_dated_get(A, 4, 7), make_dated_get(A, 12, 8)]),
+    "refused put applied": ("failed_write_visible",
+                            [make_put(B, 10, 11, "overloaded"), make_get(B, 12, 13)]),
+    "bounded caller refused": ("refused_bounded_caller",
+                               [make_put(B, 10, 11, "overloaded", timeout_ms=10000)]),
+    "withdrawn access served": ("withdrawn_access",
+                                [make_get(A, 10, 11, is_access_withdrawn=True)]),
+    "granted access denied": ("unexpected_error",
+                              [make_operation("get", 10, 11, "http_403", key="key")]),
     "corruption": ("unexpected_error", [make_operation("get", 10, 11, "corruption", key="key")]),
 }
 

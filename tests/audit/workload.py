@@ -63,8 +63,10 @@ class Session:
         self.history = (output_directory / f"history-{name}.jsonl").open("a", buffering=1)
 
     def perform(self, request, body=b""):
-        operation = {"api": self.api.name, "client": self.name, **request,
-                     **self.api.call(request, body)}
+        return self.record_operation(request, self.api.call(request, body))
+
+    def record_operation(self, request, reply):
+        operation = {"api": self.api.name, "client": self.name, **request, **reply}
         if operation["code"] == "abandoned":
             operation["code"] = request["abandoned_code"]
             operation["end_ns"] += ABANDONED_WRITE_LIMIT_MS * 1_000_000
@@ -83,6 +85,7 @@ class Worker(Session):
         self.write_counts = workload.write_counts
         self.put_count = 0
         self.unique_key_count = 0
+        self.cached_replies = {}  # By key.
 
     def choose_target(self):
         if self.random.random() < 0.2:
@@ -103,7 +106,8 @@ class Worker(Session):
             return size, self.random.choice([{}, {"stream": True}, {"part_bytes": part_bytes}])
         return 0 if draw > 0.99 else self.random.randint(1, 4096), {}
 
-    def put_object(self, target, body_options=None):
+    def make_put(self, target, body_options=None):
+        """Returns a request and its body."""
         self.put_count += 1
         size, options = body_options or self.choose_body_options(target["key"])
         value = make_value(self.name, self.put_count, size)
@@ -111,7 +115,10 @@ class Worker(Session):
         request = {"op": "put", **target, "value": value, "metadata": make_metadata(value)}
         if self.api.name != "command":
             request.update(options, etag=compute_etag(self.api, body, options.get("part_bytes")))
-        if self.perform(request, body)["code"] == "ok":
+        return request, body
+
+    def put_object(self, target, body_options=None):
+        if self.perform(*self.make_put(target, body_options))["code"] == "ok":
             with self.write_counts.get_lock():
                 self.write_counts[API_NAMES.index(self.api.name)] += 1
 
@@ -163,6 +170,17 @@ class Worker(Session):
                    self.delete_object: 3, self.write_conditionally: 10, self.list_neighbors: 3,
                    self.put_unique_key: 5, self.revisit_unique_key: 4}
         self.random.choices(list(weights), list(weights.values()))[0](self.choose_target())
+
+    def run_cache_action(self):
+        """Revalidates an object by its date, as a CDN does through S3."""
+        target = self.choose_target()
+        if cached := self.cached_replies.get(target["key"]):
+            target.update(if_modified_since=cached["object"]["last_modified"],
+                          expected_value=cached["object"]["metadata"].get("value"),
+                          cache_time_ns=cached["start_ns"])
+        operation = self.perform({"op": "get", **target})
+        if operation["code"] == "ok":
+            self.cached_replies[target["key"]] = operation
 
     def run_bucket_action(self):
         bucket = self.random.choice(TEMPORARY_BUCKETS)
@@ -262,6 +280,7 @@ class Workload:
             roles.append((command, Worker.run_object_action))
         else:
             roles.append((S3Api(self.credentials, index % 2), Worker.run_bucket_action))
+        roles.append((S3Api(self.credentials, index % 2), Worker.run_cache_action))
         workers = [(Worker(api, f"{index}-{number}", self), action)
                    for number, (api, action) in enumerate(roles)]
         self.run_threads([(functools.partial(action, worker), worker.random)
