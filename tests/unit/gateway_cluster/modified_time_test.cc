@@ -74,6 +74,17 @@ TEST_F(ModifiedTimeTest, OnlyASecondVersionInOneSecondLosesItsDateAsAValidator) 
   EXPECT_TRUE(is_not_modified(cached, cached));
 }
 
+TEST_F(ModifiedTimeTest, RecreatedBucketHidesNoReplacement) {
+  wait_for_next_second();
+  ObjectInfo cached = put_object("key");
+  const std::string date = format_http_time(cached.modified_time);
+  ASSERT_TRUE(calls->remove("key").ok());
+  ASSERT_TRUE(calls->delete_bucket().ok());
+  ASSERT_TRUE(calls->create_bucket().ok());
+  expect_detected_replacement(cached);
+  ASSERT_EQ(format_http_time(cached.modified_time), date);
+}
+
 TEST_F(ModifiedTimeTest, OnePrimaryWithAFastClockPutsNoTimeIntoTheFuture) {
   set_node_clocks(1000h);
   const ObjectInfo info = put_object("key");
