@@ -14,11 +14,11 @@ START_DELAY_S = 2  # For the driver's threads to read their first calls.
 
 
 @contextlib.contextmanager
-def start_worker(injector, concurrency, timeout_ms):
+def start_worker(injector, concurrency, timeout_ms, sheds_load=True):
     workload = injector.workload
-    library = LibraryApi(workload.driver, workload.cluster.config,
-                         {"client_request_timeout_ms": timeout_ms, "client_chunk_bytes": 4 << 20},
-                         concurrency)
+    settings = {"client_request_timeout_ms": timeout_ms, "client_chunk_bytes": 4 << 20,
+                "client_shed_load": str(sheds_load).lower()}
+    library = LibraryApi(workload.driver, workload.cluster.config, settings, concurrency)
     with contextlib.closing(library):
         yield Worker(library, f"load-{time.monotonic_ns()}", workload)
 
@@ -45,20 +45,26 @@ def perform_calls(worker, calls, interval_s=0):
 
 @register_scenario
 def call_with_bounded_concurrency(injector):
-    """Callers that start together only wait, although the disks are slow and a primary stalls."""
-    for concurrency, count, size in ((MAX_IN_FLIGHT // 2, MAX_IN_FLIGHT, 100), (256, 2000, 100),
-                                     (64, 128, LARGE_BODY_BYTES)):
-        with start_worker(injector, concurrency, 30000) as worker, ThreadPoolExecutor() as executor:
+    """A closed loop only waits, although the disks are slow and a primary stalls.
+
+    So do callers that start one after another, if their client sheds no load.
+    """
+    for concurrency, count, size, interval_s in (
+            (MAX_IN_FLIGHT // 2, MAX_IN_FLIGHT, 100, 0), (256, 2000, 100, 0),
+            (64, 128, LARGE_BODY_BYTES, 0), (MAX_IN_FLIGHT // 2, MAX_IN_FLIGHT, 100, 0.00025),
+            (128, 128, LARGE_BODY_BYTES, 0.01)):
+        with (start_worker(injector, concurrency, 30000, sheds_load=interval_s == 0) as worker,
+              ThreadPoolExecutor() as executor):
             puts = make_puts(worker, count, size)
             gets = [make_get(injector.random.choice([request, puts[0][0]])) for request, _ in puts]
             primary = injector.locate_hot_key()[0]
             with injector.apply("slow_disk", *injector.choose_racks(3), fsync_delay_ms=50):
-                future = executor.submit(perform_calls, worker, puts)
+                future = executor.submit(perform_calls, worker, puts, interval_s)
                 injector.sleep(START_DELAY_S, START_DELAY_S + 0.5)
                 with injector.apply("pause", primary):
                     injector.sleep(0.3, 1)
                 future.result()
-            perform_calls(worker, gets)
+            perform_calls(worker, gets, interval_s)
         injector.wait_until_repaired()
 
 

@@ -23,9 +23,10 @@ def upgrade_cluster(injector):
     old_events = read_version_events(cluster)
     cluster.binary = PICKET
     injector.record_event(scenario="upgrade")
+    # The manual upgrades gateways last. The first one stands for a program with the new library.
+    injector.inject("restart", "gateway:0", graceful=True)
     for rack in range(RACK_COUNT):
-        for target in (*injector.list_servers("gateway")[rack:rack + 1], f"monitor:{rack}",
-                       f"rack:{rack}"):
+        for target in (f"monitor:{rack}", f"rack:{rack}"):
             injector.inject("restart", target, graceful=True)
             injector.wait_until_repaired()
         for scenario in MIXED_VERSION_SCENARIOS:
@@ -35,3 +36,5 @@ def upgrade_cluster(injector):
         print(f"rack {rack} is upgraded", flush=True)
     wait_until(lambda: read_version_events(cluster) - old_events,
                "the feature version is raised")
+    injector.wait_for_writes()
+    injector.inject("restart", "gateway:1", graceful=True)
