@@ -24,8 +24,10 @@ SELECTED_CHECKS := $(filter-out $(OMITTED_CHECKS),$(CHECKS))
 # Debian's interpreter sees Debian's modules; another python3 on PATH may not.
 PYTHON ?= /usr/bin/python3
 PYTEST = $(PYTHON) -m pytest -n $(CLUSTER_JOBS) --basetemp build/pytest-$@ -p no:cacheprovider
+# Another user omits the tests with real processes that need root, and runs them with `test-root`.
+IS_ROOT := $(filter 0,$(shell id -u))
 # The packet filter's tests need root, which another user is in a network namespace of their own.
-AS_ROOT := $(if $(filter 0,$(shell id -u)),,unshare --map-root-user --net \
+AS_ROOT := $(if $(IS_ROOT),,unshare --map-root-user --net \
   sh -c 'ip link set lo up && exec "$$@"' sh)
 # Here and below, `nice` leaves the processors to the servers of the tests that run meanwhile.
 CTEST := $(AS_ROOT) nice ctest --parallel $(JOBS) --output-on-failure --timeout 7200
@@ -40,7 +42,7 @@ SHELL_SCRIPTS = $(shell grep -lE '^.!/(bin/|usr/bin/env ba)sh' $(call find_files
 
 .PHONY: build run stop package clean docs format lint tidy test test-unit test-model test-cluster \
   test-asan test-asan-unit test-tsan build-test build-asan build-tsan build-packages test-packages \
-  s3-clients previous-release
+  s3-clients previous-release test-root
 
 build: build/release/build.ninja
 	nice cmake --build build/release --parallel $(JOBS)
@@ -60,6 +62,7 @@ test:
 	@$(MAKE) --no-print-directory $(if $(IS_SMALL_MACHINE),--jobs=1,--jobs --output-sync=target \
 	  --keep-going HAS_PARALLEL_CHECKS=1) $(SELECTED_CHECKS)
 	@echo "Passed: lint $(SELECTED_CHECKS). Omitted: $(or $(OMITTED_CHECKS),nothing)."
+	$(if $(IS_ROOT),,@echo "The tests that need root did not run: make test-root runs them with sudo.")
 
 # Each of these takes all of JOBS and its memory, so they run one after another, beside the tests.
 ifdef HAS_PARALLEL_CHECKS
@@ -105,10 +108,16 @@ test-model: test-packages
 	MODEL_JOBS=$$(( $(JOBS) / 8 + 2 )) nice model/check
 
 test-cluster: test-packages s3-clients previous-release package
-	$(PYTEST) tests
+	$(PYTEST) $(if $(IS_ROOT),,-m 'not root') tests
+
+# Writes nothing that root owns into the checkout.
+test-root: test-packages build
+	$(if $(IS_ROOT),,sudo) $(PYTHON) -B -m pytest -n $(CLUSTER_JOBS) -p no:cacheprovider -m root \
+	  tests/cluster
 
 test-asan test-tsan: test-%: s3-clients previous-release build-%
-	PICKET_IS_SANITIZED=1 PICKET_BINARY=build/$*/bin/picket $(PYTEST) -m fault tests
+	PICKET_IS_SANITIZED=1 PICKET_BINARY=build/$*/bin/picket $(PYTEST) \
+	  -m 'fault$(if $(IS_ROOT),, and not root)' tests
 
 build-test build-asan build-tsan: build-%: build/%/build.ninja
 	nice cmake --build build/$* --parallel $(JOBS) $(if $(filter tsan,$*),--target picket)

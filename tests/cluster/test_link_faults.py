@@ -33,6 +33,7 @@ def test_delay_applies_to_replies(cluster):
     assert measure_get_s(cluster, "photos/small") >= 0.15
 
 
+@pytest.mark.root
 def test_bandwidth_limits_a_download(cluster):
     cluster.put("photos/large", bytes(4_000_000))
     set_node_links(cluster, "slow_link", bandwidth_mbit=16)
@@ -40,6 +41,7 @@ def test_bandwidth_limits_a_download(cluster):
     assert measure_get_s(cluster, "photos/large") >= 0.8
 
 
+@pytest.mark.root
 def test_loss_lasts_until_the_link_is_restored(cluster):
     set_node_links(cluster, "slow_link", loss_percent=100)
     cluster.run("stat", "photos/small", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE)

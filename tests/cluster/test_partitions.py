@@ -7,8 +7,10 @@ from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT
 pytestmark = pytest.mark.fault
 
 
-@pytest.mark.parametrize("peers, direction", [("all", "both"), ("servers", "both"),
-                                              ("servers", "inbound"), ("servers", "outbound")])
+# Without nftables, an inbound partition discards whole messages, and the node's own still arrive.
+@pytest.mark.parametrize("peers, direction", [
+    ("all", "both"), ("servers", "both"), ("servers", "outbound"),
+    pytest.param("servers", "inbound", marks=pytest.mark.root)])
 def test_partitioned_primary_is_replaced(cluster, peers, direction):
     load = cluster.start_load()
     primary = cluster.run_json("locate", "bench/load-0/object/0")["primary"]
