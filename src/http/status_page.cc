@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <vector>
 
@@ -20,7 +21,8 @@ constexpr std::string_view kHead = R"(<!doctype html>
 <noscript><meta http-equiv="refresh" content="5"></noscript><script defer src="status.js"></script>
 <meta name="viewport" content="width=device-width, initial-scale=1"><title>Picket status</title>
 <style>
-:root { color-scheme: light dark; }
+:root { color-scheme: light dark; overflow-anchor: none; }
+section { display: flow-root; }
 body { font: 15px/1.45 system-ui, sans-serif; max-width: 72rem; margin: 1.5rem auto; padding: 0 1rem; }
 h1 { font-size: 1.5rem; margin: 0; }
 h2 { font-size: 1.1rem; margin: 1.6rem 0 .5rem; }
@@ -41,66 +43,26 @@ th { white-space: nowrap; }
 .inactive { background: #d8dde3; color: #333a42; }
 .stale main { filter: grayscale(1); opacity: .55; }
 #age { padding: .3rem .6rem; border-radius: 6px; margin: 0 -.6rem .4rem; }
-.stale #age { background: #c5221f; color: #fff; position: sticky; top: 0; z-index: 1; }
+.stale #age { background: #c5221f; color: #fff; position: sticky; top: 0; z-index: 3; }
 .stale #age a { color: inherit; }
-#nodes td { white-space: nowrap; }
+#nodes { max-height: 85vh; overflow-y: auto; }
+#nodes td, #unhealthy td { white-space: nowrap; }
+#unhealthy td:last-child { white-space: normal; overflow-wrap: anywhere; min-width: 8rem; }
+th, td:first-child { position: sticky; background: Canvas; }
+th { top: 0; z-index: 1; }
+th:first-child, td:first-child { left: 0; }
+th:first-child { z-index: 2; }
+#gateways td:first-child, #gateways th { position: static; }
 .plots { display: flex; flex-wrap: wrap; gap: .6rem; }
-figure { flex: 1 1 15rem; margin: 0; border: 1px solid #8884; border-radius: 6px; padding: .5rem .8rem; }
+figcaption { white-space: nowrap; }
+figure { flex: 1 1 19rem; min-width: 0; margin: 0;
+         border: 1px solid #8884; border-radius: 6px; padding: .5rem .8rem; }
 svg { display: block; width: 100%; height: 5rem; border-block: 1px solid #8884; overflow: visible; }
-polyline { fill: none; stroke: currentColor; stroke-width: 2; vector-effect: non-scaling-stroke; }
+path { fill: none; stroke: currentColor; stroke-width: 2; vector-effect: non-scaling-stroke; }
 .series0 { color: light-dark(#0b61c9, #6cb2ff); }
 .series1 { color: light-dark(#b35200, #ffab5e); }
 figure .note { display: flex; justify-content: space-between; font-size: .8rem; margin: 0; }
 </style></head><body>
-)";
-
-// Replaces <main> in place, which keeps the scroll position. A page whose monitor has stopped
-// answering turns gray, and says so.
-constexpr std::string_view kScript = R"("use strict";
-const refreshIntervalMs = 3000, staleAgeMs = 10000;
-const getAgeMs = () => Number(document.querySelector("main").dataset.ageMs);
-let dataTime = Date.now() - getAgeMs();
-
-function showAge() {
-  const ageMs = Date.now() - dataTime, isStale = ageMs > staleAgeMs;
-  document.body.classList.toggle("stale", isStale);
-  document.getElementById("age-text").textContent = `The data is ${Math.round(ageMs / 1000)} s old` +
-      (isStale ? ": this monitor does not answer." : ".");
-}
-
-// The first visible table stays where it is, although the sections above it change.
-function replaceMain(main) {
-  const tables = [...document.querySelectorAll(".scroll")].map(
-      table => ({id: table.id, left: table.scrollLeft, box: table.getBoundingClientRect()}));
-  const isScrolled = scrollY > 0;
-  document.querySelector("main").replaceWith(main);
-  for (const {id, left} of tables) document.getElementById(id)?.scrollTo(left, 0);
-  const anchor = tables.find(({id, box}) => box.bottom > 0 && document.getElementById(id));
-  if (isScrolled && anchor?.box.top < innerHeight) {
-    scrollBy(0, document.getElementById(anchor.id).getBoundingClientRect().top - anchor.box.top);
-  }
-}
-
-async function refresh() {
-  try {
-    const response = await fetch(location.pathname, {signal: AbortSignal.timeout(staleAgeMs)});
-    const page = new DOMParser().parseFromString(await response.text(), "text/html");
-    const [main, links] = [page.querySelector("main"), page.getElementById("links")];
-    if (main && links) {
-      replaceMain(main);
-      document.getElementById("links").replaceWith(links);
-      dataTime = Date.now() - getAgeMs();
-    }
-  } catch (error) {
-    console.warn("cannot refresh the status", error);
-  }
-  showAge();
-  setTimeout(refresh, refreshIntervalMs);
-}
-
-showAge();
-setInterval(showAge, 1000);
-setTimeout(refresh, refreshIntervalMs);
 )";
 
 std::string escape_html(std::string_view text) {
@@ -207,21 +169,21 @@ std::string render_groups(const proto::GroupCounts& groups) {
 }
 
 std::string render_recovery(const proto::RecoveryStatus& recovery) {
-  const std::string heading = fmt::format(
-      "<h2>Recovery {}</h2>", recovery.paused() ? render_badge("warning", "paused") : "");
-  if (recovery.missing_body_count() == 0 && recovery.running_move_count() == 0 &&
-      recovery.waiting_move_count() == 0) {
-    return heading + "<p>Nothing to copy.</p>\n";
-  }
-  return heading +
+  const bool is_idle = recovery.total_body_count() == 0 && recovery.missing_body_count() == 0 &&
+                       recovery.running_move_count() == 0 && recovery.waiting_move_count() == 0;
+  const auto render_value = [&](const std::string& value) { return is_idle ? "&ndash;" : value; };
+  return fmt::format("<h2>Recovery{} {}</h2>",
+                     is_idle && !recovery.is_partial() ? ": nothing to copy" : "",
+                     recovery.paused() ? render_badge("warning", "paused") : "") +
          render_figures(
-             {{"Done", fmt::format("{:.0f}%", 100 * recovery.done_fraction())},
+             {{"Done", render_value(fmt::format("{:.0f}%", 100 * recovery.done_fraction()))},
               {"Missing bodies", fmt::to_string(recovery.missing_body_count())},
               {"Running moves", fmt::to_string(recovery.running_move_count())},
               {"Waiting moves", fmt::to_string(recovery.waiting_move_count())},
-              {"Rate", format_bytes(recovery.bytes_per_s()) + "/s"},
+              {"Rate", render_value(format_bytes(recovery.bytes_per_s()) + "/s")},
               {"Time left",
-               recovery.has_remaining_s() ? format_duration(recovery.remaining_s()) : "unknown"}});
+               render_value(recovery.has_remaining_s() ? format_duration(recovery.remaining_s())
+                                                       : "unknown")}});
 }
 
 std::string render_racks(const proto::ClusterStatus& status) {
@@ -245,16 +207,18 @@ std::string render_racks(const proto::ClusterStatus& status) {
   return "<h2>Racks</h2>" + render_table("racks", {"Rack", "Up", "Nodes"}, rows);
 }
 
-std::string render_down_nodes(const proto::ClusterStatus& status) {
+std::string render_unhealthy_nodes(const proto::ClusterStatus& status) {
   std::string rows;
   for (const proto::NodeStatus& node : status.nodes()) {
-    if (node.up()) continue;
-    rows += render_row({fmt::to_string(node.id()), fmt::to_string(node.rack()),
-                        escape_html(node.host()), escape_html(node.down_reason())});
+    if (node.up() && !node.slow()) continue;
+    const State state = get_node_state(node, status.is_from_map());
+    rows += render_row({fmt::to_string(node.id()), render_badge(state.style, state.name),
+                        fmt::to_string(node.rack()), escape_html(node.host()),
+                        escape_html(node.up() ? node.slow_reason() : node.down_reason())});
   }
   if (rows.empty()) return {};
-  return "<h2>Nodes that are down</h2>" +
-         render_table("down", {"Node", "Rack", "Host", "Reason"}, rows);
+  return "<h2>Nodes that are down or slow</h2>" +
+         render_table("unhealthy", {"Node", "State", "Rack", "Host", "Reason"}, rows);
 }
 
 std::string render_node_row(const proto::NodeStatus& node, bool is_from_map) {
@@ -320,17 +284,21 @@ std::string render_gateways(const proto::ClusterStatus& status) {
 
 }  // namespace
 
-std::string_view get_status_script() { return kScript; }
-
 std::string render_status_page(const proto::ClusterStatus& status) {
-  const std::string figures = status.is_from_map() ? ""
-                                                   : render_groups(status.groups()) +
-                                                         render_recovery(status.recovery()) +
-                                                         render_space(status.space());
-  return fmt::format("{}{}\n<main data-age-ms=\"{}\">{}{}{}{}{}{}{}{}</main></body></html>\n",
-                     kHead, render_age(status), status.age_ms(), render_summary(status), figures,
-                     render_load_plots(status), render_down_nodes(status), render_racks(status),
-                     render_monitors(status), render_gateways(status), render_nodes(status));
+  const bool has_reports = !status.is_from_map();
+  // The script relies on a fixed sequence of sections. The one whose height varies most is first.
+  const std::array sections{render_summary(status) + render_unhealthy_nodes(status),
+                            has_reports ? render_groups(status.groups()) : "",
+                            has_reports ? render_recovery(status.recovery()) : "",
+                            has_reports ? render_space(status.space()) : "",
+                            render_load_plots(status),
+                            render_racks(status),
+                            render_monitors(status),
+                            render_gateways(status),
+                            render_nodes(status)};
+  return fmt::format("{}{}\n<main data-age-ms=\"{}\"><section>{}</section></main></body></html>\n",
+                     kHead, render_age(status), status.age_ms(),
+                     fmt::join(sections, "</section><section>"));
 }
 
 }  // namespace picket

@@ -30,7 +30,7 @@ void HealthJudge::complete_status(uint32_t required_feature_version, proto::Clus
   add_monitors(required_feature_version, status);
   servers_.add_servers(status);
   add_space(status);
-  add_recovery_progress(*status.mutable_recovery());
+  if (!status.is_from_map()) add_recovery_progress(*status.mutable_recovery());
   status.set_health(std::string(judge_health(status)));
 }
 
@@ -60,13 +60,20 @@ void HealthJudge::add_monitors(uint32_t required_feature_version,
   }
 }
 
+void HealthJudge::on_leader_status(const proto::ClusterStatus& status) {
+  total_body_count_ = status.recovery().total_body_count();
+  done_fraction_ = status.recovery().done_fraction();
+}
+
 void HealthJudge::add_recovery_progress(proto::RecoveryStatus& recovery) {
-  const double remaining_count = recovery.remaining_body_count();
-  const bool is_idle = remaining_count == 0 && recovery.running_move_count() == 0;
-  max_remaining_body_count_ = is_idle ? 0 : std::max(max_remaining_body_count_, remaining_count);
-  if (max_remaining_body_count_ > 0) {
-    recovery.set_done_fraction(1 - remaining_count / max_remaining_body_count_);
+  if (!recovery.is_partial()) {
+    const double remaining_count = recovery.remaining_body_count();
+    const bool is_idle = remaining_count == 0 && recovery.running_move_count() == 0;
+    total_body_count_ = is_idle ? 0 : std::max(total_body_count_, remaining_count);
+    done_fraction_ = total_body_count_ > 0 ? 1 - remaining_count / total_body_count_ : 0;
   }
+  recovery.set_total_body_count(total_body_count_);
+  recovery.set_done_fraction(done_fraction_);
 }
 
 void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sink) {

@@ -14,6 +14,8 @@ class HealthJudge {
 
   // Adds the monitors, the other servers' reports, the totals and `health`.
   void complete_status(uint32_t required_feature_version, proto::ClusterStatus& status);
+  // Adopts the recovery's progress, so that this monitor continues it as the next leader.
+  void on_leader_status(const proto::ClusterStatus& status);
 
  private:
   void add_monitors(uint32_t required_feature_version, proto::ClusterStatus& status) const;
@@ -21,7 +23,8 @@ class HealthJudge {
 
   const ReplicatedLog& log_;
   const ServerRegistry& servers_;
-  double max_remaining_body_count_ = 0;
+  double total_body_count_ = 0;
+  double done_fraction_ = 0;
 };
 
 void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sink);

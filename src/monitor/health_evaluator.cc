@@ -287,6 +287,7 @@ void HealthEvaluator::demote_node(NodeId id, Severity severity, const std::strin
     if (!is_withheld) {
       PICKET_COVER("slow_node_demoted");
       view_.get_draft().edit_node(id).slow = true;
+      view_.get_draft().edit_details(id).set_slow_reason(reason);
       view_.get_draft().add_event(fmt::format("node {} is slow: {}", to_number(id), reason));
       view_.mark_groups_dirty(id);
     }

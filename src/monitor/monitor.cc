@@ -176,6 +176,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
         leader_status_ = message.cluster_status();
         status_time_ = runtime_.get_time();
         servers_.on_leader_status(leader_status_);
+        health_judge_->on_leader_status(leader_status_);
       } else if (message.has_server_report()) {
         servers_.on_report(sender, message.server_report());
       }
@@ -256,7 +257,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   void run_housekeeping() {
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
     publisher_->expire_readers();
-    servers_.sample_load();
+    servers_.sample_load(get_map());
     proto::Envelope envelope;
     if (const std::optional<proto::ServerReport> report = get_server_report()) {
       servers_.on_report(make_monitor_endpoint(options_.id), *report);

@@ -6,7 +6,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "map/cluster_map.h"
 #include "raft/replicated_log.h"
 
 namespace picket {
@@ -98,18 +97,21 @@ size_t ServerRegistry::forget_gateways() {
   return std::erase_if(gateways_, [&](const auto& entry) { return !is_recent(entry.second.time); });
 }
 
-void ServerRegistry::sample_load() {
+void ServerRegistry::sample_load(const ClusterMap& map) {
+  if (load_history_.size() == kLoadSampleCount) load_history_.pop_front();
+  proto::LoadSample& sample = load_history_.emplace_back();
+  if (map.nodes.empty()) return;
   std::vector<double> read_rates;
   std::vector<double> write_rates;
-  for (const auto& [id, entry] : nodes_) {
-    if (!is_recent(entry.time)) continue;
-    add_rates(entry.report.read_rates(), read_rates);
-    add_rates(entry.report.write_rates(), write_rates);
+  for (uint32_t id = 0; id < map.nodes.size(); ++id) {
+    if (!map.nodes[id].up) continue;
+    const auto found = nodes_.find(id);
+    if (found == nodes_.end() || !is_recent(found->second.time)) return;
+    add_rates(found->second.report.read_rates(), read_rates);
+    add_rates(found->second.report.write_rates(), write_rates);
   }
-  proto::LoadSample& sample = load_history_.emplace_back();
   *sample.mutable_reads() = summarize_rates(std::move(read_rates));
   *sample.mutable_writes() = summarize_rates(std::move(write_rates));
-  if (load_history_.size() > kLoadSampleCount) load_history_.pop_front();
 }
 
 void ServerRegistry::add_load_history(proto::ClusterStatus& status) const {
@@ -128,8 +130,11 @@ void ServerRegistry::add_servers(proto::ClusterStatus& status) const {
   }
   for (proto::NodeStatus& node : *status.mutable_nodes()) {
     const auto found = nodes_.find(node.id());
-    if (found != nodes_.end() && (is_recent(found->second.time) || !node.up())) {
-      node.set_version(found->second.report.version());
+    if (found == nodes_.end()) continue;
+    const auto& [report, time] = found->second;
+    if (is_recent(time) || !node.up()) node.set_version(report.version());
+    if (!node.up() && !report.stop_error().empty()) {
+      node.set_down_reason("it exited with the error " + report.stop_error());
     }
   }
   for (const auto& [id, time] : foreign_node_times_) {

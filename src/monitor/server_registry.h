@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/runtime.h"
+#include "map/cluster_map.h"
 #include "proto/monitor.pb.h"
 
 namespace picket {
@@ -23,8 +24,8 @@ class ServerRegistry {
   void on_leader_status(const proto::ClusterStatus& status);
   // Returns how many gateways were down.
   size_t forget_gateways();
-  // Call every kSampleInterval.
-  void sample_load();
+  // Sums the load of the nodes that are up in `map`. Call every kSampleInterval.
+  void sample_load(const ClusterMap& map);
 
   // Adds the versions, the gateways and the related problems. `status` has its monitors and nodes.
   void add_servers(proto::ClusterStatus& status) const;

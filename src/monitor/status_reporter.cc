@@ -71,6 +71,17 @@ std::string_view describe_phase(proto::GroupPhase phase) {
   }
 }
 
+uint32_t count_empty_learners(const ClusterView& view) {
+  uint32_t count = 0;
+  for (uint32_t group = 0; group < view.get_map().groups.size(); ++group) {
+    for (const Member& learner : view.get_map().groups[group].learners) {
+      const ReplicaObservation* replica = view.find_replica(GroupId{group}, learner);
+      if (view.is_available(learner) && (replica == nullptr || !replica->is_caught_up)) ++count;
+    }
+  }
+  return count;
+}
+
 void encode_report(GroupId group, const GroupObservation& observation, proto::GroupReport& output) {
   output.set_group(to_number(group));
   output.set_interval_epoch(to_number(observation.interval_epoch));
@@ -117,6 +128,7 @@ proto::ClusterStatus describe_map(const ClusterMap& map, const MonitorTables& ta
     node.set_boot_id(to_number(record.boot_id));
     node.set_has_failed_recently(details.flap_count() > 0);
     if (!record.up) node.set_down_reason(details.down_reason());
+    if (record.slow) node.set_slow_reason(details.slow_reason());
     node.set_in_maintenance(details.maintenance_remaining_ms() > 0);
   }
   return status;
@@ -297,17 +309,23 @@ void StatusReporter::add_recovery(proto::ClusterStatus& status) const {
   proto::RecoveryStatus& recovery = *status.mutable_recovery();
   double object_count = 0;
   double replica_count = 0;
+  recovery.set_is_partial(!planner_.has_targets());
   for (const proto::NodeStatus& node : status.nodes()) {
     if (!node.up()) continue;
+    if (!view_.get_node(NodeId{node.id()}).has_reported) recovery.set_is_partial(true);
     recovery.set_missing_body_count(recovery.missing_body_count() + node.missing_body_count());
     object_count += static_cast<double>(node.disk().object_count());
     replica_count += node.replica_count();
   }
   recovery.set_bodies_per_s(bodies_per_s_);
   recovery.set_bytes_per_s(bytes_per_s_);
+  // A learner reports its missing bodies only once it has the group's index.
+  const double empty_learner_count = count_empty_learners(view_);
+  const double group_object_count =
+      object_count / std::max(replica_count - empty_learner_count, 1.0);
   const double remaining_body_count =
       static_cast<double>(recovery.missing_body_count()) +
-      recovery.waiting_move_count() * object_count / std::max(replica_count, 1.0);
+      (recovery.waiting_move_count() + empty_learner_count) * group_object_count;
   recovery.set_remaining_body_count(remaining_body_count);
   if (remaining_body_count > 0 && bodies_per_s_ > 0 && !recovery.paused()) {
     recovery.set_remaining_s(remaining_body_count / bodies_per_s_);

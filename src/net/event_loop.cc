@@ -88,7 +88,11 @@ class EpollEventLoop final : public EventLoop {
   }
   void stop(const std::string& error) override {
     if (stop_error_.empty()) stop_error_ = error;
+    if (on_failure_ && !error.empty()) std::exchange(on_failure_, nullptr)(error);
     reactor_->stop();
+  }
+  void handle_failure(std::function<void(const std::string& error)> callback) override {
+    on_failure_ = std::move(callback);
   }
   void handle_stop_signals(std::function<void()> callback) override;
 
@@ -115,6 +119,7 @@ class EpollEventLoop final : public EventLoop {
   std::unique_ptr<Transport> transport_;
   std::deque<WorkerPool> pools_;
   std::function<void()> on_stop_signal_;
+  std::function<void(const std::string& error)> on_failure_;
   std::deque<SignalWatch> signal_watches_;
   std::mt19937_64 random_ = create_random_generator();
   std::string stop_error_;

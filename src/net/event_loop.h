@@ -42,6 +42,9 @@ class EventLoop : public IoLoop {
   virtual Status run() = 0;
   // Runs `callback` on the loop for each SIGINT or SIGTERM. One loop in a process may call this.
   virtual void handle_stop_signals(std::function<void()> callback) = 0;
+  // Runs `callback` inside the first stop() that has an error. Its messages are written to the
+  // established connections before run() returns.
+  virtual void handle_failure(std::function<void(const std::string& error)> callback) = 0;
 
   [[nodiscard]] virtual CredentialRole get_credential_role() const = 0;
   // The bound "host:port", or empty for a client.

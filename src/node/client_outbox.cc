@@ -16,7 +16,11 @@ void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
   reply.set_map_epoch(to_number(map_.epoch));
   reply.set_boot_id(to_number(boot_id_));
   const TimePoint now = runtime_.get_time();
-  latencies_.at(call.operation).record_duration(now - call.time.arrival_stamp);
+  if (reply.status() == proto::REPLY_OK || reply.status() == proto::REPLY_NOT_FOUND ||
+      reply.status() == proto::REPLY_CONDITION_FAILED) {
+    // The status page plots the histogram's count as the rate of served requests.
+    latencies_.at(call.operation).record_duration(now - call.time.arrival_stamp);
+  }
   reply.set_clock_ns((now + clock_.get_correction()).time_since_epoch().count());
   reply.set_clock_correction_ns(clock_.get_correction().count());
   reply.set_send_time_ns(call.send_time_ns);

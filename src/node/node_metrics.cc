@@ -23,7 +23,7 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
     const std::string labels = fmt::format("operation=\"{}\"", name);
     add_counter("node_requests_total", "Client requests received.",
                 request_router_.get_request_count(operation), labels);
-    sink.add_histogram("node_request_seconds", "Time from a client request's arrival to its reply.",
+    sink.add_histogram("node_request_seconds", "Time from a served request's arrival to its reply.",
                        clients_.get_latencies(operation), labels);
   }
   for (int number = 0; number < proto::ReplyStatus_ARRAYSIZE; ++number) {

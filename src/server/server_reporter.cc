@@ -7,6 +7,8 @@
 
 #include "monitor_client/server_report.h"
 #include "net/openssl.h"
+#include "proto/envelope.pb.h"
+#include "raft/replicated_log.h"
 
 namespace picket {
 namespace {
@@ -16,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kSampleInterval = 5s;
 // A node hears heartbeats and the monitors' notices every second.
 constexpr Duration kContactTimeout = kSampleInterval + 2s;
+constexpr size_t kMaxStopErrorBytes = 400;  // Escaped, it still fits a monitor's limit on a report.
 
 // Picks the few series that a report needs out of a server's metrics.
 class MetricSample final : public MetricSink {
@@ -85,6 +88,21 @@ ServerReporter::ServerReporter(const ServerConfig& config, CredentialRole role) 
   read_certificates();
 }
 
+void ServerReporter::send_stop_error(EventLoop& loop, const std::string& error) const {
+  proto::Envelope envelope;
+  proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
+  ping.set_feature_version(kFeatureVersion);
+  *ping.mutable_server() = report_;
+  // A path in `error` need not be UTF-8, which a string field requires.
+  const std::string quoted = fmt::format("{:?}", error.substr(0, kMaxStopErrorBytes));
+  ping.mutable_server()->set_stop_error(quoted);
+  publish_server_report(ping.server());
+  // Only the monitors that exist have a connection.
+  for (uint32_t id = 0; id <= kMaxMonitorId; ++id) {
+    loop.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
+  }
+}
+
 void ServerReporter::read_certificates() {
   std::vector<int64_t> expiries_s;
   read_expiries(config_.net.tls_ca_file, expiries_s);
@@ -108,6 +126,7 @@ StatusSources ServerReporter::start(EventLoop& loop, StatusSources sources) {
                    static_cast<double>(certificate_expiry_s_), "");
   };
   if (report_.kind() != proto::ServerReport::KIND_NODE) return sources;
+  loop.handle_failure([this, &loop](const std::string& error) { send_stop_error(loop, error); });
   sources.get_unready_reason = [this, &loop, get_reason = sources.get_unready_reason] {
     const Duration silence = loop.get_time() - contact_time_;
     std::string reason = get_reason();

@@ -23,6 +23,8 @@ class ServerReporter {
 
  private:
   void publish_report(EventLoop& loop, const StatusSources& sources);
+  // Lets the monitors tell a failed disk from a crash. It is not repeated, and may be lost.
+  void send_stop_error(EventLoop& loop, const std::string& error) const;
 
   const ServerConfig& config_;
   proto::ServerReport report_;

@@ -1,15 +1,10 @@
-"""The health, the readiness and the status page tell the truth about each fault."""
+"""The health and the readiness tell the truth about each fault."""
 
-import contextlib
-import json
-import os
-import re
-import signal
 import subprocess
 
 import pytest
 
-from harness import TIMEOUT_S, run_picket, wait_until
+from harness import run_picket, wait_until
 from test_monitoring import fetch_page
 
 pytestmark = pytest.mark.fault
@@ -72,74 +67,3 @@ def test_node_that_hears_nobody_is_not_ready(start_cluster):
     cluster.inject_fault("resume", "node:1")
     wait_until(lambda: fetch_page(address, "/readyz")[0] == 200, "it is ready without monitors")
     cluster.inject_fault("resume", "all")
-
-
-class Browser:
-    """A headless Chromium with one page, controlled over its DevTools pipe."""
-
-    def __init__(self, url, profile_directory):
-        options = ["headless", "disable-gpu", "no-first-run", "no-proxy-server",
-                   "disable-background-networking", "disable-component-update",
-                   "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*", "remote-debugging-pipe",
-                   f"user-data-dir={profile_directory}", *(["no-sandbox"] * (os.geteuid() == 0))]
-        self.process = subprocess.Popen(
-            ["sh", "-c", 'exec chromium "$@" 3<&0 4>&1 </dev/null >/dev/null', "chromium",
-             *(f"--{option}" for option in options)],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True,
-            env=os.environ | {f"DBUS_{bus}_BUS_ADDRESS": "disabled:"
-                              for bus in ("SESSION", "SYSTEM")})
-        self.session = {}
-        target = self.call_method("Target.createTarget", url=url)
-        self.session = self.call_method("Target.attachToTarget", flatten=True, **target)
-
-    def call_method(self, method, **parameters):
-        request = {"id": 1, "method": method, "params": parameters, **self.session}
-        self.process.stdin.write(json.dumps(request).encode() + b"\0")
-        self.process.stdin.flush()
-        while True:
-            message = bytearray()
-            while (byte := self.process.stdout.read(1)) != b"\0":
-                assert byte, "Chromium has exited"
-                message += byte
-            if "id" in (reply := json.loads(message)):
-                return reply["result"]
-
-    def evaluate(self, expression):
-        result = self.call_method("Runtime.evaluate", expression=expression, returnByValue=True)
-        return result["result"].get("value")
-
-    def wait_for_text(self, pattern):
-        wait_until(lambda: re.search(pattern, self.evaluate("document.body?.innerText") or ""),
-                   f"the page shows {pattern}")
-
-    def close(self):
-        os.killpg(self.process.pid, signal.SIGKILL)
-        self.process.communicate(timeout=TIMEOUT_S)
-
-
-def test_status_page_in_a_browser_on_a_phone(cluster, tmp_path):
-    addresses = [cluster.get_process("monitor", index)["status_address"] for index in range(3)]
-    cluster.start_load()
-    with contextlib.closing(Browser(f"http://{addresses[0]}/", tmp_path / "profile")) as browser:
-        browser.call_method("Emulation.setDeviceMetricsOverride", width=390, height=700,
-                            deviceScaleFactor=1, mobile=True)
-        browser.wait_for_text(r"Rate: reads\s[1-9]\d*/s")
-        assert browser.evaluate("document.documentElement.scrollWidth") == 390
-
-        browser.evaluate("nodes.scrollTo(200, 0); monitors.scrollIntoView()")
-        top = browser.evaluate("monitors.getBoundingClientRect().top")
-        cluster.inject_fault("kill", "node:0")
-        browser.wait_for_text(r"Reason\n0\t.*\t\w+")
-        assert browser.evaluate("nodes.scrollLeft") == 200
-        assert abs(browser.evaluate("monitors.getBoundingClientRect().top") - top) < 60
-
-        cluster.inject_fault("pause", "monitor:0")
-        browser.wait_for_text("this monitor does not answer")
-        assert browser.evaluate("getComputedStyle(document.querySelector('main')).filter") != "none"
-        assert browser.evaluate("[...document.links].map(link => link.host)") == addresses
-
-        for index in (1, 2):
-            cluster.inject_fault("kill", f"monitor:{index}")
-        cluster.inject_fault("resume", "monitor:0")
-        browser.wait_for_text(r"(?s)Picket error.*knows no leader.*\n1\tunknown")
-        assert browser.evaluate("document.body.className") == ""

@@ -73,18 +73,25 @@ TEST_F(ServerRegistryTest, NamesTheFirstCertificateToExpireAndANodeOfAnotherClus
                           HasSubstr("node 1 expires in 144 h, and those of 1 more servers")));
 }
 
-TEST_F(ServerRegistryTest, SumsTheLoadOfTheNodesThatStillReport) {
+TEST_F(ServerRegistryTest, SumsTheLoadOfTheNodesThatAreUpOnlyIfAllOfThemReport) {
+  ClusterMap map;
+  map.nodes.resize(3);
+  map.nodes[0].up = map.nodes[1].up = true;
   proto::ServerReport report;
   for (const float rate : {0.0F, 90.0F, 0.0F, 10.0F}) report.add_read_rates(rate);
-  for (const uint32_t id : {0, 1}) registry_.on_report({Role::kNode, id}, report);
-  registry_.sample_load();
+  for (const uint32_t id : {0, 1, 2}) registry_.on_report({Role::kNode, id}, report);
+  registry_.sample_load(map);
   world_.run_for(1min);
-  registry_.sample_load();
+  registry_.on_report({Role::kNode, 0}, report);
+  registry_.sample_load(map);
+  map.nodes[1].up = false;
+  registry_.sample_load(map);
   const proto::ClusterStatus status = get_status(registry_);
   EXPECT_EQ(status.load_history(0).reads().requests_per_s(), 200);
   EXPECT_EQ(status.load_history(0).reads().median_latency_s(), 125e-6);
   EXPECT_EQ(status.load_history(0).reads().p99_latency_s(), 500e-6);
-  EXPECT_EQ(status.load_history(1).reads().requests_per_s(), 0);
+  EXPECT_FALSE(status.load_history(1).has_reads());
+  EXPECT_EQ(status.load_history(2).reads().requests_per_s(), 100);
 }
 
 }  // namespace
