@@ -31,6 +31,15 @@ On real processes, the window does not help when a node's own link is too narrow
 7.6 s before, and 7.1 and 6.6 s after (two alternating runs, on a busy machine). Those puts wait at the narrow
 node as their primary, and only a handover moves them.
 
+The window has a cost. Three healthy nodes on a busy machine took 300 puts of 2 MiB a second, and fetched 0.2 to
+1.3% of the bodies later (three runs); without the window, none. We assume stalls of a backup beyond 250 ms, and
+did not trace them. Latency was within the noise (p99 18, 48 and 96 ms, against 19, 76 and 70).
+
+## The deferred body was not built
+
+A primary whose syncs take 300 ms now hands over before its write queue fills. Photo PUT p99.9 was 25, 46 and
+48 ms, with no error. So a primary still stores every body, and refuses puts when its queue is full.
+
 ## Options
 
 | Question | Rejected | Chosen |
