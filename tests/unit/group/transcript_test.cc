@@ -224,6 +224,36 @@ TEST_F(Transcript, DeposedPrimaryIsRejectedAndItsEntryIsReplaced) {
 )");
 }
 
+// Node 0 has the longest log, replies first, and is marked slow. The parameter says whether its
+// last entry is committed, by node 2.
+class SlowFormerPrimary : public Transcript, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    activate_group();
+    send_put(0, 1, "a");
+    GetParam() ? run_nodes({0, 2}) : run_nodes({0});
+    map.nodes[0].slow = true;
+    move_primary(1, {0, 1, 2});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(IsCommitted, SlowFormerPrimary, testing::Bool());
+
+TEST_P(SlowFormerPrimary, IsNotCopiedFromIfTheOthersFormAQuorum) {
+  const std::string transcript = run_nodes();
+  EXPECT_EQ(transcript.find("1 > 0 copy_request"), std::string::npos) << transcript;
+  EXPECT_NE(transcript.find("1 is active"), std::string::npos) << transcript;
+  EXPECT_EQ(nodes[1]->index.size(), GetParam() ? 1 : 0);
+}
+
+TEST_P(SlowFormerPrimary, IsCopiedFromIfTheThirdMemberDoesNotReply) {
+  EXPECT_EQ(run_nodes({0, 1}).find("copy_request"), std::string::npos);
+  recording.time += settings.retransmit_timeout;
+  nodes[1]->group->on_tick();
+  run_nodes({0, 1});
+  EXPECT_TRUE(nodes[1]->group->get_primary()->is_active());
+  EXPECT_EQ(nodes[1]->index.size(), 1);
+}
+
 TEST_F(Transcript, UnverifiedReplyNeedsTheThirdMember) {
   boot_node(1, {}, InitialTrust::kUnverified);
   apply_map({0, 1, 2});
