@@ -8,8 +8,8 @@ void FailoverTimings::register_timings(SettingRegistry& registry) {
   constexpr uint64_t kMinuteMs = 60'000;
   SettingRegistry own;
   own.add("probe_timeout_ms", probe_timeout, 3, kMinuteMs,
-          "How long a probed peer may be silent before a node reports it as stalled. It rises up "
-          "to 2.5 times while hosts in several racks stall.");
+          "How long a probed peer may be silent before a node reports it as stalled. It rises "
+          "while all of that node's peers are late.");
   own.add("slow_link_floor_ms", slow_link_floor, 1, kMinuteMs,
           "A round trip between nodes below this is never evidence of a slow node.");
   own.add("heartbeat_interval_ms", heartbeat_interval, 10, kMinuteMs,

@@ -53,8 +53,6 @@ struct FailoverTimings {
   [[nodiscard]] Duration get_leader_stall_threshold() const {
     return 6 * get_leader_step_interval();
   }
-  // The bound of the probe timeout's adaptation to hosts that stall.
-  [[nodiscard]] Duration get_max_probe_timeout() const { return probe_timeout * 5 / 2; }
   // The least time between the first two epochs of a fast handover.
   [[nodiscard]] Duration get_handover_epoch_interval() const {
     return std::min(epoch_interval, probe_timeout / 2);

@@ -43,7 +43,7 @@ const std::array<SignalType, 8> kSignalTypes{{
     {"its median read took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
     {"round trips to several peers took", kMessageRule, &MonitorSettings::slow_link_floor, 3},
     {"round trips to most peers took", kMessageRule, &MonitorSettings::slow_link_floor},
-    {"its messages were queued for", kQueueRule, &MonitorSettings::slow_link_floor, 0.4},
+    {"its messages were queued for", kQueueRule, &MonitorSettings::slow_link_floor, 0.2},
     {"its large writes waited for", kBacklogRule, &MonitorSettings::slow_disk_tail_floor},
 }};
 
@@ -123,8 +123,8 @@ void HealthEvaluator::update_loads() {
   for (const NodeId id : reporting_nodes_) {
     NodeObservation& node = view_.get_node(id);
     node.has_room = microseconds(node.load.queue_delay_us()) < kMaxQueueDelay;
-    if (!node.has_room) continue;
-    if (microseconds(node.load.backlog_us()) >= view_.get_settings().slow_disk_tail_floor) continue;
+    const Duration backlog = microseconds(node.load.backlog_us());
+    if (!node.has_room || backlog >= view_.get_settings().slow_disk_tail_floor) continue;
     double& usual_load = histories_[to_number(id)].usual_load;
     usual_load += (loads.emplace_back(get_load(view_, id)) - usual_load) * weight;
   }

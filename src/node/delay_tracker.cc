@@ -15,6 +15,7 @@ using std::chrono::microseconds;
 constexpr int kLateRatio = 3;
 // The clocks' drift would distort the sample of an older echo.
 constexpr Duration kMaxEchoAge = 500ms;
+constexpr size_t kRecentSenderCount = 3;
 // In each window, so that the base follows a longer path within minutes.
 constexpr Duration kBaseRoundTripIncrease = 50us;
 // Samples by time, so that the messages that one stall has held back count once.
@@ -22,6 +23,7 @@ constexpr Duration kSampleInterval = 10ms;
 constexpr uint64_t kBytesPerMessage = uint64_t{16} << 10;
 // A body that is still unacknowledged then was lost, or has been reported for long enough.
 constexpr Duration kMaxBodyAge = 2s;
+constexpr Duration kPeakLifetime = 1s;
 constexpr Duration kMinLoadPeriod = 100ms;
 // Both are below the delays on which the leader acts, so it knows by then which nodes share one.
 constexpr Duration kUrgentQueueDelay = 15ms;
@@ -41,25 +43,6 @@ uint32_t compute_rate(uint64_t count, Duration period) {
 
 }  // namespace
 
-void DelayTracker::SharedDelay::add_sample(NodeId sender, Duration delay) {
-  const auto end = samples_.begin() + static_cast<ptrdiff_t>(sample_count_);
-  auto slot = std::ranges::find(samples_.begin(), end, sender, &std::pair<NodeId, Duration>::first);
-  if (slot == samples_.end()) {
-    --slot;
-  } else if (slot == end) {
-    ++sample_count_;
-  }
-  std::shift_right(samples_.begin(), slot + 1, 1);
-  samples_[0] = {sender, delay};
-}
-
-Duration DelayTracker::SharedDelay::get_delay() const {
-  if (sample_count_ < 2) return {};
-  return std::ranges::min(std::span(samples_).first(sample_count_), {},
-                          &std::pair<NodeId, Duration>::second)
-      .second;
-}
-
 void DelayTracker::count_message(std::span<const Buffer> bodies) {
   ++window_.load;
   for (const Buffer& body : bodies) window_.load += body.size() / kBytesPerMessage;
@@ -76,59 +59,66 @@ void DelayTracker::on_peer_message(NodeId sender, const proto::PeerMessage& mess
   }
   const Duration time = std::max(now - stamp - echo_age, Duration());
   if (message.staged_body_id() != 0) {
-    transfer_time_.add_sample(sender, time);
-    longest_transfer_time_ = std::max(longest_transfer_time_, transfer_time_.get_delay());
+    std::optional<Duration>& wait = transfers_[sender].tick_wait;
+    wait = std::max(wait.value_or(0s), time);
   }
   if (is_transfer(message, bodies)) return;
   Duration& longest_time = longest_round_trips_[sender];
   longest_time = std::max(longest_time, time);
   base_round_trip_ = std::min(base_round_trip_, time);
-  round_trip_.add_sample(sender, time);
+  std::erase_if(recent_round_trips_, [sender](const auto& item) { return item.second == sender; });
+  if (recent_round_trips_.size() == kRecentSenderCount)
+    recent_round_trips_.erase(recent_round_trips_.begin());
+  recent_round_trips_.emplace_back(time, sender);
   if (now < next_sample_time_) return;
   next_sample_time_ = now + kSampleInterval;
   window_.queue_delays.push_back(get_queue_delay());
 }
 
 Duration DelayTracker::get_queue_delay() const {
-  return std::max(round_trip_.get_delay(), base_round_trip_) - base_round_trip_;
+  if (recent_round_trips_.size() < 2) return {};
+  return std::max(std::ranges::min(recent_round_trips_).first, base_round_trip_) - base_round_trip_;
 }
 
-void DelayTracker::on_body_sent(NodeId receiver, uint64_t body_id, TimePoint now) {
-  if (sent_bodies_.empty() || sent_bodies_.back().body_id != body_id) {
-    sent_bodies_.push_back({body_id, now});
-  }
-  sent_bodies_.back().receivers.push_back(receiver);
-}
-
-void DelayTracker::extend_last_body(Duration allowance) {
-  if (!sent_bodies_.empty()) sent_bodies_.back().start_time += allowance;
-}
-
-// The bulk lane keeps its order, so an acknowledgement covers the lower ids too.
+// A wait is measured when its receiver is heard, so a silent one counts for nothing. The bulk lane
+// keeps its order, so an acknowledgement covers the lower ids too.
 void DelayTracker::update_sent_bodies(NodeId receiver, uint64_t received_body_id, TimePoint now) {
-  const auto has_receiver = [receiver](const SentBody& body) {
-    return std::ranges::find(body.receivers, receiver) != body.receivers.end();
-  };
-  if (received_body_id != 0) {
-    std::erase_if(sent_bodies_, [&](const SentBody& body) {
-      return body.body_id <= received_body_id && has_receiver(body);
-    });
-  }
-  const auto oldest = std::ranges::find_if(sent_bodies_, [&](const SentBody& body) {
-    return body.receivers.size() >= 2 && has_receiver(body);
-  });
-  if (oldest != sent_bodies_.end()) oldest->wait = now - oldest->start_time;
+  const auto found = transfers_.find(receiver);
+  if (found == transfers_.end() || found->second.sent_bodies.empty()) return;
+  auto& [bodies, tick_wait, peak_wait, peak_time] = found->second;
+  tick_wait =
+      std::max(tick_wait.value_or(0s), now - std::max(bodies.front().second, excused_time_));
+  while (!bodies.empty() && bodies.front().first <= received_body_id) bodies.pop_front();
 }
 
-// A stall of this host delays everything once, so a backlog must show in two ticks in a row.
+// What a third of the active peers, and at least two, have recently waited. A stall of this host
+// delays all of them once, so the wait must show in this tick, and half of it in an earlier one.
+Duration DelayTracker::measure_link_backlog(TimePoint now) {
+  std::vector<Duration> waits;
+  Duration tick_wait{};
+  Duration earlier_wait{};
+  for (auto& [node, peer] : transfers_) {
+    std::erase_if(peer.sent_bodies,
+                  [now](const auto& body) { return now - body.second > kMaxBodyAge; });
+    const bool has_peak = now - peer.peak_time <= kPeakLifetime;
+    if (has_peak) earlier_wait = std::max(earlier_wait, peer.peak_wait);
+    const std::optional<Duration> wait = std::exchange(peer.tick_wait, std::nullopt);
+    if (wait && (!has_peak || *wait >= peer.peak_wait)) {
+      peer.peak_wait = *wait;
+      peer.peak_time = now;
+    }
+    tick_wait = std::max(tick_wait, wait.value_or(0s));
+    if (wait || has_peak) waits.push_back(peer.peak_wait);
+  }
+  if (waits.size() < 2) return {};
+  std::ranges::sort(waits, std::greater());
+  return std::min({waits[std::max<size_t>(waits.size() / 3, 2) - 1], tick_wait, 2 * earlier_wait});
+}
+
 void DelayTracker::on_tick(bool has_long_write_queue, TimePoint now) {
-  short_queue_time_ = has_long_write_queue ? std::min(short_queue_time_, now) : now;
-  Duration backlog = std::max(now - short_queue_time_, std::exchange(longest_transfer_time_, {}));
-  std::erase_if(sent_bodies_,
-                [now](const SentBody& body) { return now - body.start_time > kMaxBodyAge; });
-  for (const SentBody& body : sent_bodies_) backlog = std::max(backlog, body.wait);
+  long_queue_time_ = has_long_write_queue ? std::min(long_queue_time_, now) : TimePoint::max();
   window_.backlog =
-      std::max(window_.backlog, std::min(backlog, std::exchange(tick_backlog_, backlog)));
+      std::max({window_.backlog, measure_link_backlog(now), now - std::min(long_queue_time_, now)});
 }
 
 // A node that is slow itself sees every peer as slow, and so reports none.

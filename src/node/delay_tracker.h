@@ -1,13 +1,12 @@
 // Measures this node's load, and how late its peers' messages and its large writes are. Every peer
 // message echoes a clock stamp, so this sends nothing. See journal/health-model.md.
 //
-// A delay that one peer shows may be that peer's. One that several peers show in a row is this
-// node's own.
+// A delay that one peer shows may be that peer's. One that several peers show is this node's own.
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,10 +25,12 @@ class DelayTracker {
   void count_message(std::span<const Buffer> bodies);
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,
                        std::span<const Buffer> bodies, TimePoint now);
-  // A staged body waits until one of its receivers acknowledges it.
-  void on_body_sent(NodeId receiver, uint64_t body_id, TimePoint now);
-  // The body that was sent last may take `allowance` longer.
-  void extend_last_body(Duration allowance);
+  // A staged body waits until `receiver` acknowledges it.
+  void on_body_sent(NodeId receiver, uint64_t body_id, TimePoint now) {
+    transfers_[receiver].sent_bodies.emplace_back(body_id, now);
+  }
+  // The bodies that are sent until `time` wait only from then on.
+  void excuse_bodies_until(TimePoint time) { excused_time_ = time; }
   void on_tick(bool has_long_write_queue, TimePoint now);
   // Judges the messages since the last call. A round trip below `floor` is never late.
   void end_window(Duration floor, TimePoint now);
@@ -41,22 +42,12 @@ class DelayTracker {
   void fill_report(proto::NodeReport& report, TimePoint now);
 
  private:
-  // The minimum of the newest samples of the last few senders.
-  class SharedDelay {
-   public:
-    void add_sample(NodeId sender, Duration delay);
-    // Zero until two senders have samples.
-    [[nodiscard]] Duration get_delay() const;
-
-   private:
-    std::array<std::pair<NodeId, Duration>, 3> samples_{};  // Newest first.
-    size_t sample_count_ = 0;
-  };
-  struct SentBody {
-    uint64_t body_id = 0;
-    TimePoint start_time;
-    Duration wait{};  // Until a receiver was last heard, so that silent ones count for nothing.
-    std::vector<NodeId> receivers;
+  // The staged bodies that are exchanged with one peer.
+  struct Transfers {
+    std::deque<std::pair<uint64_t, TimePoint>> sent_bodies;  // The unacknowledged ones.
+    std::optional<Duration> tick_wait;                       // The longest since the last tick.
+    Duration peak_wait{};
+    TimePoint peak_time;
   };
   // The measurements of one report interval.
   struct Window {
@@ -66,19 +57,19 @@ class DelayTracker {
   };
 
   void update_sent_bodies(NodeId receiver, uint64_t received_body_id, TimePoint now);
+  Duration measure_link_backlog(TimePoint now);
 
   BootId boot_id_;
   boost::unordered_flat_map<NodeId, Duration> longest_round_trips_;  // In this window.
   std::vector<std::pair<NodeId, Duration>> late_peers_;              // Of the last one.
-  SharedDelay round_trip_;
+  std::vector<std::pair<Duration, NodeId>>
+      recent_round_trips_;  // One for each of the last senders.
   TimePoint next_sample_time_;
   Duration base_round_trip_ = Duration::max();  // Without queues.
 
-  std::deque<SentBody> sent_bodies_;
-  SharedDelay transfer_time_;  // Of the staged bodies that arrive.
-  Duration longest_transfer_time_{};
-  TimePoint short_queue_time_ = TimePoint::max();  // When the write queue was last short.
-  Duration tick_backlog_{};
+  boost::unordered_flat_map<NodeId, Transfers> transfers_;
+  TimePoint excused_time_ = TimePoint::min();
+  TimePoint long_queue_time_ = TimePoint::max();  // Since when the write queue has been long.
 
   TimePoint window_start_time_;
   Window window_;

@@ -153,7 +153,7 @@ void PeerWatcher::send_test_body() {
   const Buffer body = Buffer::from_string(std::string(kTestBodyBytes, '\0'));
   outbox_.get_stager().stage_body(body, compute_checksum(body.view()), receivers,
                                   [](const Buffer&) {});
-  delays_.extend_last_body(kTestAllowance);
+  delays_.excuse_bodies_until(runtime_.get_time() + kTestAllowance);
 }
 
 void PeerWatcher::send_heartbeats(Duration period) {

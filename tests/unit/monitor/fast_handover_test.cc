@@ -265,7 +265,7 @@ TEST_P(RoomTest, RolesMoveAndReturnOnlyToANodeWithRoom) {
   nodes[1].report_template.mutable_disk()->set_sync_max_us(5'000'000);
   ASSERT_TRUE(wait_until([&] { return map.nodes[1].slow; }, 3s));
   EXPECT_EQ(wait_until([&] { return count_primaries(1) == 0; }, 5s), GetParam());
-  set_queue_delays(0ms);
+  set_queue_delays(2ms);
   ASSERT_TRUE(wait_until([&] { return count_primaries(1) == 0; }, 1s));
   nodes[1].report_template.mutable_disk()->set_sync_max_us(3000);
   set_load(1, 1000, 9ms);

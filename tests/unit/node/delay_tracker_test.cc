@@ -108,27 +108,44 @@ TEST_F(RoundTrips, QueueDelayIsWhatSeveralPeersShareAboveTheBase) {
 
 using Backlog = RoundTrips;
 
-TEST_F(Backlog, IsTheWaitOfABodyThatNoRunningReceiverHas) {
-  tracker_.on_body_sent(NodeId{1}, 1, now_);
-  for (const uint32_t node : {1, 2}) tracker_.on_body_sent(NodeId{node}, 2, now_);
-  EXPECT_EQ(measure_backlog_ms([] {}), 0);
+TEST_F(Backlog, IsTheWaitOfBodiesForTwoRunningReceivers) {
+  for (const uint32_t node : {1, 2}) tracker_.on_body_sent(NodeId{node}, 1, now_);
   proto::PeerMessage message = make_message(1ms);
-  EXPECT_EQ(measure_backlog_ms([&] { receive(1, message); }), 700);
-  message.set_received_body_id(2);
-  receive(2, message);
-  EXPECT_EQ(measure_backlog_ms([&] { receive(1, make_message(1ms)); }), 0);
+  EXPECT_EQ(measure_backlog_ms([&] { receive(1, message); }), 0);
+  const auto hear_both = [&] {
+    receive(1, message);
+    receive(2, message);
+  };
+  EXPECT_EQ(measure_backlog_ms(hear_both), 800);
+  message.set_received_body_id(1);
+  hear_both();
+  tracker_.on_tick(false, now_);
+  end_window();
+  EXPECT_EQ(measure_backlog_ms(hear_both), 0);
 }
 
-TEST_F(Backlog, IsTheTransferTimeThatSeveralSendersShare) {
-  const auto receive_bodies = [this](Duration second_time) {
-    for (const auto& [sender, time] : {std::pair(1, Duration(300ms)), {2, second_time}}) {
-      proto::PeerMessage message = make_message(time);
+class ReceivedBodies : public RoundTrips {
+ protected:
+  // One body from each of `sender_count` senders, of which `late_count` take 200 ms.
+  void receive_bodies(uint32_t sender_count, uint32_t late_count) {
+    for (uint32_t sender = 0; sender < sender_count; ++sender) {
+      proto::PeerMessage message = make_message(sender < late_count ? 200ms : 5ms);
       message.set_staged_body_id(1);
       receive(sender, message, {Buffer::copy_from(std::string(kMinBulkBodyBytes, 'x'))});
     }
-  };
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(5ms); }), 5);
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(200ms); }), 200);
+  }
+};
+
+TEST_F(ReceivedBodies, AreABacklogIfAThirdOfTheirSendersAreLate) {
+  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(4, 1); }), 5);
+  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(4, 2); }), 200);
+  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(12, 3); }), 5);
+  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(12, 4); }), 200);
+}
+
+TEST_F(ReceivedBodies, AreNoBacklogAfterOneStall) {
+  int tick = 0;
+  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(4, ++tick == 2 ? 4 : 0); }), 10);
 }
 
 TEST_F(Backlog, IsHowLongTheWriteQueueHasBeenLong) {
