@@ -97,6 +97,7 @@ struct GroupObservation {
   Epoch learner_epoch{};  // A node that was a learner before may have erased its replica since.
   TimePoint interval_start_time;
   TimePoint return_time;  // Until then the primary role does not go back to the preferred node.
+  NodeId leaving_node = kNoNode;  // The last that handed over so that a move can remove it.
   bool is_dirty = false;
 };
 

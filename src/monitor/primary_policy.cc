@@ -137,7 +137,11 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
                         (needs_repair || fitness == Fitness::kStopping ||
                          view_.get_time() - observation.interval_start_time >= kActivationTimeout);
   const bool needs_room = fitness == Fitness::kImpaired && !view_.is_in_maintenance(primary);
+  const bool is_moving = !record.learners.empty() || !record.next_members.empty();
+  const bool can_serve = !must_yield && !is_stuck && fitness != Fitness::kStopping;
   const auto successor = find_successor(group, [&](Member member) {
+    // The move would take the role from that member again, and never end.
+    if (can_serve && is_moving && member.node == observation.leaving_node) return false;
     return can_lead(record, member) &&
            (is_stalled || is_cut_off || is_stuck || view_.is_caught_up(group, member)) &&
            (must_yield ||
@@ -163,8 +167,10 @@ bool PrimaryPolicy::hand_over(GroupId group) {
     return can_lead(view_.get_map().get_group(group), member) &&
            view_.is_caught_up(group, member) && get_fitness(member.node) != Fitness::kStopping;
   });
-  if (successor) set_primary(group, *successor);
-  return successor.has_value();
+  if (!successor) return false;
+  view_.get_group(group).leaving_node = view_.get_map().get_group(group).primary;
+  set_primary(group, *successor);
+  return true;
 }
 
 // A handover is one round trip only if every member answers (S10), so it waits for that.

@@ -50,6 +50,19 @@ TEST_F(MembershipTest, APlannedMoveWaitsForTheBodiesAndRespectsTheSlots) {
   EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 5s));
 }
 
+TEST_F(MembershipTest, AMoveEndsAlthoughOnlyTheLeavingMemberIsFitToLead) {
+  start_draining(1);
+  for (const uint32_t node : {1, 2}) {
+    ASSERT_TRUE(change_node(node, proto::NODE_START_MAINTENANCE, 600'000).ok());
+  }
+  ASSERT_TRUE(wait_until([&] { return count_primaries(0) == 1; }, 5s));
+  const uint32_t old_change_count = get_max_primary_change_count();
+  nodes[3].is_caught_up = nodes[3].has_bodies = true;
+  EXPECT_TRUE(wait_until([&] { return count_memberships(0) == 0; }, 5s));
+  EXPECT_TRUE(wait_until([&] { return count_primaries(3) == 1; }, 5s));
+  EXPECT_EQ(get_max_primary_change_count(), old_change_count + 2);
+}
+
 TEST_F(MembershipTest, ALostMemberIsReplacedAtOnceAndKeptAsAFormerMember) {
   start_draining(4);
   nodes[0].host.cut_power();
