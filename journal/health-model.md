@@ -47,6 +47,21 @@ One regression: a host that suddenly becomes three times slower loses its roles 
 a queue after 1.1 to 1.4 s, against 0.4 to 1.0. A false handover used to catch both. A queue must now last for 900 ms, so that the
 node's load is known.
 
+## Real processes
+
+One busy machine, so these are noisy. Photos of 1.2 MB on 6 nodes, one run each; the earlier figures are those of 622862f.
+
+| Fault | PUT p99.9 before | Now |
+| --- | --- | --- |
+| Syncs take 300 ms | 1.1 to 1.7 s, with errors | 32 ms |
+| 10% loss | 1.4 to 5.2 s | 229 ms |
+| 600 Mbit/s | 8.4 to 8.9 s | 135 ms |
+
+With twice as many runnable threads as cores, the other nodes had backlogs too. The lossy node then kept its roles, uploads
+timed out, and two nodes whose write queues stayed long were demoted instead.
+
+An idle node of 30 used 1.29 to 1.53% of a core, and one of 622862f beside it 1.30 to 1.50%.
+
 ## Heartbeats
 
 40 nodes with 32 peers each, 52% busy, no stalls, before flow control. One run each.
@@ -78,5 +93,6 @@ at 200 ms. Spreading was not measured on hosts.
 
 - A burst that fills a node's queue by 60 ms at once, such as 1,000 closed loops that start together, looks like silence. It can cause handovers until the noise rule has two samples.
 - In 2 of 12 seeds with photos and 10% loss, one upload still took 560 and 930 ms. That was not traced.
+- A link that is policed to 10 Mbit/s lost its roles after 2.3 and 5.3 s in two timed runs, and after 2.4 s at 622862f. The target is 3 s. The slow run was not traced.
 - The bandwidth test passes at about 50 Mbit/s. A link that carries a demoted node's photos, but not a primary's, gets its roles back once, and loses them for 640 s.
 - A node that sends but hears nothing loses its roles and stays up.
