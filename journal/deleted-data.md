@@ -44,3 +44,19 @@ With 211,000 segments of 16 KiB and 12.5 million objects on tmpfs, on a machine 
 
 The single outliers were not attributed. One stall is known: the first index batch after a crash, 16 ms for
 84,000 replayed entries.
+
+### The outliers, attributed
+
+`perf` samples of the loop, grouped into bursts, showed two causes with 189,000 segments: a search of the
+segments' tree for each operation of an index batch, and a rehash of the cache's lists by segment. Both now use a
+hash table in 64 shards. The maxima of six phases of 10 s, alternating, at a load average of 60:
+
+| Build | ms |
+| --- | --- |
+| Before | 1.5, 4.0, 2.8, 4.1, 1.5, 2.4 |
+| After | 2.0, 2.4, 1.2, 1.2, 1.2, 2.0 |
+
+The benchmark also added a timer for each read that the cache answered, and so measured its own timers. With that
+fixed, six phases had 1.1, 1.7, 1.5, 1.3, 52 and 1.6 ms. The 52 ms came 40 s after the start, when the benchmark
+trims all 3.4 million request records of its fill in one event; that cause is inferred from the time. A store of
+100,000 objects had 0.7 to 3.0 ms on the same machine. The first batch after a crash is still one event.

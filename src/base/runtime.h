@@ -86,6 +86,8 @@ class Runtime {
   virtual TimePoint get_time() = 0;
   // Equal in all processes of one running kernel, whose clocks therefore stop together. Never 0.
   [[nodiscard]] virtual uint32_t get_host_id() const = 0;
+  // The total time in which the loop has not been waiting for events.
+  virtual Duration get_busy_time() = 0;
   // For display only.
   virtual std::chrono::system_clock::time_point get_wall_time() = 0;
   virtual uint64_t get_random() = 0;

@@ -11,6 +11,7 @@ namespace picket {
 
 class IoLoop : public Runtime {
  public:
+  Duration get_busy_time() final { return get_reactor().get_busy_time(); }
   // The only thread-safe method. It runs `callback` on the loop, in order for each thread.
   virtual void post(std::function<void()> callback) = 0;
   virtual Reactor& get_reactor() = 0;

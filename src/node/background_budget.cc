@@ -4,31 +4,37 @@
 #include <cmath>
 #include <utility>
 
+#include "base/test_hooks.h"
+
 namespace picket {
 namespace {
 
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kWindowLength = 100ms;
+constexpr Duration kPeriodLength = 100ms;
+// The share of a period from which a busy loop counts as saturated, and what then remains of
+// settings.floor_bytes. With small bodies, the floor itself costs as much as the usual clients.
+constexpr double kSaturatedShare = 0.9;
+constexpr double kSaturatedFloorShare = 1.0 / 8;
 // A rate rises only while at least this share of it is used.
 constexpr double kMinUsedShare = 0.5;
-constexpr double kUsageWindowCount = 5;
+constexpr double kUsagePeriodCount = 5;
 // Unused time that may be made up for at once.
 constexpr Duration kMaxBurst = 2ms;
 constexpr Duration kMaxSnapshotBurst = 100ms;
 // After this long without work, the rate starts low again. After as long without a client, the
-// rate rises fast, and the periodic pauses stop.
+// rate rises fast, and the regular pauses stop.
 constexpr Duration kIdleTimeout = 10s;
-constexpr double kPeerDeadlineRateDecay = 0.98;  // For each window.
+constexpr double kPeerDeadlineRateDecay = 0.98;  // For each period.
 
-constexpr int64_t kPausePeriodSeconds = 16;
-constexpr int64_t kSteepFallPausePeriodSeconds = 2;
-// Short work, such as a restarted node's catch-up, is not delayed by a periodic pause.
+constexpr int64_t kSecondsBetweenPauses = 16;
+constexpr int64_t kSecondsBetweenPausesAfterFall = 2;
+// Short work, such as a restarted node's catch-up, is not delayed by a regular pause.
 constexpr Duration kMinTimeBeforePause = 4s;
-// Work in flight ends during the first windows of a pause, and other nodes resume during the last.
-constexpr uint32_t kFirstMeasuredPauseWindow = 3;
-constexpr uint32_t kPauseWindowCount = 10;
+// Work in flight ends during the first periods of a pause, and other nodes resume during the last.
+constexpr uint32_t kFirstMeasuredPausePeriod = 3;
+constexpr uint32_t kPausePeriodCount = 10;
 
 }  // namespace
 
@@ -51,6 +57,22 @@ double BackgroundBudget::get_rate() const {
   return controller_.get_rate();
 }
 
+uint64_t BackgroundBudget::get_window_bytes() const {
+  if (settings_.mode != "steered" || PICKET_WEAKENED("no_recovery_window")) {
+    return settings_.max_window_bytes;
+  }
+  return std::min(settings_.max_window_bytes,
+                  static_cast<uint64_t>(get_rate() * controller_.get_window_seconds()));
+}
+
+ByteWindow& BackgroundBudget::get_serve_window() {
+  return PICKET_WEAKENED("serve_within_fetch_window") ? fetch_window_ : serve_window_;
+}
+
+size_t BackgroundBudget::get_waiter_count() const {
+  return waiters_.size() + fetch_window_.get_waiter_count() + serve_window_.get_waiter_count();
+}
+
 double BackgroundBudget::get_deadline_rate() const {
   return max_repair_cost_bytes_ / Seconds(settings_.deadline).count();
 }
@@ -67,8 +89,8 @@ void BackgroundBudget::mark_busy() {
   const TimePoint now = runtime_.get_time();
   if (now - std::exchange(last_work_time_, now) > kIdleTimeout) controller_.restart();
   if (!is_busy()) work_start_time_ = now;
-  idle_window_count_ = 0;
-  start_window();
+  idle_period_count_ = 0;
+  start_period();
 }
 
 void BackgroundBudget::acquire(uint64_t size_bytes, std::function<void()> start) {
@@ -79,9 +101,12 @@ void BackgroundBudget::acquire(uint64_t size_bytes, std::function<void()> start)
 
 bool BackgroundBudget::admit_snapshot() {
   mark_busy();
-  snapshot_bucket_.refill(runtime_.get_time(), get_rate(), kMaxSnapshotBurst);
-  if (snapshot_bucket_.credit_bytes < 0 || paused_window_count_ != 0) {
-    window_.has_refused_snapshot = true;
+  // Even on a saturated node: without its snapshot, a replica takes no new write.
+  const double min_rate =
+      settings_.mode == "steered" ? static_cast<double>(settings_.floor_bytes) : 0;
+  snapshot_bucket_.refill(runtime_.get_time(), std::max(get_rate(), min_rate), kMaxSnapshotBurst);
+  if (snapshot_bucket_.credit_bytes < 0 || paused_period_count_ != 0) {
+    period_.has_refused_snapshot = true;
     return false;
   }
   snapshot_bucket_.credit_bytes -= static_cast<double>(settings_.snapshot_cost_bytes);
@@ -89,22 +114,22 @@ bool BackgroundBudget::admit_snapshot() {
 }
 
 void BackgroundBudget::refill_bodies() {
-  window_.used_bytes += body_bucket_.refill(runtime_.get_time(), get_rate(), kMaxBurst);
+  period_.used_bytes += body_bucket_.refill(runtime_.get_time(), get_rate(), kMaxBurst);
 }
 
 void BackgroundBudget::schedule_waiters() {
-  if (is_scheduled_ || waiters_.empty() || paused_window_count_ != 0) return;
+  if (is_scheduled_ || waiters_.empty() || paused_period_count_ != 0) return;
   refill_bodies();
-  // The rate may change after each window.
+  // The rate may change after each period.
   const Seconds delay = std::clamp<Seconds>(Seconds(-body_bucket_.credit_bytes / get_rate()),
-                                            Seconds(0), kWindowLength);
+                                            Seconds(0), kPeriodLength);
   is_scheduled_ = true;
   runtime_.start_timer(std::chrono::ceil<Duration>(delay), [this] { start_waiters(); });
 }
 
 void BackgroundBudget::start_waiters() {
   refill_bodies();
-  while (!waiters_.empty() && body_bucket_.credit_bytes >= 0 && paused_window_count_ == 0) {
+  while (!waiters_.empty() && body_bucket_.credit_bytes >= 0 && paused_period_count_ == 0) {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     body_bucket_.credit_bytes -= static_cast<double>(waiter.size_bytes);
@@ -115,88 +140,96 @@ void BackgroundBudget::start_waiters() {
 }
 
 void BackgroundBudget::record_latency(Duration latency) {
-  start_window();
+  start_period();
   latencies_.push_back(latency);
 }
 
 void BackgroundBudget::record_peer_rates(uint64_t rate, uint64_t deadline_rate) {
   peer_deadline_rate_ = std::max(peer_deadline_rate_, static_cast<double>(deadline_rate));
   if (rate == 0) return;
-  window_.peer_log_rate_sum += std::log(static_cast<double>(rate));
-  ++window_.peer_rate_count;
+  period_.peer_log_rate_sum += std::log(static_cast<double>(rate));
+  ++period_.peer_rate_count;
 }
 
-void BackgroundBudget::start_window() {
-  if (std::exchange(is_window_open_, true)) return;
-  window_start_time_ = runtime_.get_time();
-  runtime_.start_timer(kWindowLength, [this] { end_window(); });
+void BackgroundBudget::start_period() {
+  if (std::exchange(is_period_open_, true)) return;
+  period_start_time_ = runtime_.get_time();
+  period_start_busy_time_ = runtime_.get_busy_time();
+  runtime_.start_timer(kPeriodLength, [this] { end_period(); });
 }
 
-void BackgroundBudget::end_window() {
+void BackgroundBudget::end_period() {
   const TimePoint now = runtime_.get_time();
   if (!latencies_.empty()) last_client_time_ = now;
+  const bool is_saturated = has_clients() && runtime_.get_busy_time() - period_start_busy_time_ >
+                                                 kSaturatedShare * (now - period_start_time_);
   // A late timer means a busy loop, which delays requests before they are even read.
-  latencies_.push_back(now - window_start_time_ - kWindowLength);
+  latencies_.push_back(now - period_start_time_ - kPeriodLength);
   const auto percentile = latencies_.end() - 1 - (std::ssize(latencies_) / 100);
   std::ranges::nth_element(latencies_, percentile);
 
   refill_bodies();
-  if (paused_window_count_ != 0) {
-    if (paused_window_count_ >= kFirstMeasuredPauseWindow &&
-        paused_window_count_ < kPauseWindowCount) {
-      controller_.add_paused_window(*percentile);
+  if (paused_period_count_ != 0) {
+    if (paused_period_count_ >= kFirstMeasuredPausePeriod &&
+        paused_period_count_ < kPausePeriodCount && !is_saturated) {
+      controller_.add_paused_period(*percentile);
     }
   } else if (is_busy()) {
-    adjust_rate(*percentile);
-  } else {
-    controller_.add_idle_window(*percentile);
+    adjust_rate(*percentile, is_saturated);
+  } else if (!is_saturated) {
+    controller_.add_idle_period(*percentile);
   }
   latencies_.clear();
-  window_ = {};
+  period_ = {};
   peer_deadline_rate_ *= kPeerDeadlineRateDecay;
-  if (!waiters_.empty()) {
+  if (get_waiter_count() != 0) {
     mark_busy();
-  } else if (is_busy() && paused_window_count_ == 0) {
-    ++idle_window_count_;
+  } else if (is_busy() && paused_period_count_ == 0) {
+    ++idle_period_count_;
   }
   update_pause();
-  is_window_open_ = false;
-  if (is_busy() || paused_window_count_ != 0) start_window();
+  is_period_open_ = false;
+  if (is_busy() || paused_period_count_ != 0) start_period();
   schedule_waiters();
+  fetch_window_.schedule_waiters();
+  serve_window_.schedule_waiters();
 }
 
-void BackgroundBudget::adjust_rate(Duration latency) {
-  const Seconds length = runtime_.get_time() - window_start_time_;
-  used_rate_ += ((window_.used_bytes / length.count()) - used_rate_) / kUsageWindowCount;
-  const auto peer_count = static_cast<double>(window_.peer_rate_count);
-  controller_.add_working_window(
+void BackgroundBudget::adjust_rate(Duration latency, bool is_saturated) {
+  const Seconds length = runtime_.get_time() - period_start_time_;
+  used_rate_ += ((period_.used_bytes / length.count()) - used_rate_) / kUsagePeriodCount;
+  const auto peer_count = static_cast<double>(period_.peer_rate_count);
+  const double floor_rate =
+      static_cast<double>(settings_.floor_bytes) * (is_saturated ? kSaturatedFloorShare : 1);
+  controller_.add_working_period(
       {.latency = latency,
        .has_clients = has_clients(),
+       .is_saturated = is_saturated,
+       .is_window_full = waiters_.empty() && get_waiter_count() != 0,
        .is_rate_used =
-           window_.has_refused_snapshot || used_rate_ >= controller_.get_rate() * kMinUsedShare,
-       .peer_rate = peer_count == 0 ? 0 : std::exp(window_.peer_log_rate_sum / peer_count),
-       .min_rate = std::max({static_cast<double>(settings_.floor_bytes), get_deadline_rate(),
-                             peer_deadline_rate_})});
+           period_.has_refused_snapshot || used_rate_ >= controller_.get_rate() * kMinUsedShare,
+       .peer_rate = peer_count == 0 ? 0 : std::exp(period_.peer_log_rate_sum / peer_count),
+       .min_rate = std::max({floor_rate, get_deadline_rate(), peer_deadline_rate_})});
 }
 
 void BackgroundBudget::update_pause() {
-  if (paused_window_count_ != 0) {
-    if (++paused_window_count_ <= kPauseWindowCount) return;
-    paused_window_count_ = 0;
+  if (paused_period_count_ != 0) {
+    if (++paused_period_count_ <= kPausePeriodCount) return;
+    paused_period_count_ = 0;
     controller_.end_pause();
     return;
   }
   if (!is_busy() || settings_.mode != "steered") return;
   const TimePoint now = runtime_.get_time();
   const Duration wall_time = runtime_.get_wall_time().time_since_epoch();
-  // A pause starts with the first window of its second, which a late timer may delay.
-  if (wall_time % 1s >= 2 * kWindowLength) return;
+  // A pause starts with the first period of its second, which a late timer may delay.
+  if (wall_time % 1s >= 2 * kPeriodLength) return;
   const int64_t second = wall_time / 1s;
-  const bool is_periodic_pause_due = second % kPausePeriodSeconds == 0 && has_clients() &&
-                                     now - work_start_time_ > kMinTimeBeforePause;
-  if (is_periodic_pause_due ||
-      (second % kSteepFallPausePeriodSeconds == 0 && controller_.has_fallen_steeply())) {
-    paused_window_count_ = 1;
+  const bool is_regular_pause_due = second % kSecondsBetweenPauses == 0 && has_clients() &&
+                                    now - work_start_time_ > kMinTimeBeforePause;
+  if (is_regular_pause_due ||
+      (second % kSecondsBetweenPausesAfterFall == 0 && controller_.has_fallen_steeply())) {
+    paused_period_count_ = 1;
     ++pause_count_;
   }
 }

@@ -12,6 +12,7 @@ constexpr uint64_t kBatchBytes = uint64_t{256} << 10;
 constexpr uint64_t kReceiverCostDivisor = 2;
 constexpr size_t kMaxUrgentFetchCount = 32;
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+constexpr Duration kOverdueTime = std::chrono::milliseconds(200);
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 // Enough for 8 bodies of 4 MiB at 2.3 Mbit/s.
 constexpr Duration kMaxReplyTimeout = std::chrono::minutes(2);
@@ -19,6 +20,12 @@ constexpr size_t kMaxExpiredRequestCount = 64;
 // Keeps a few large bodies from raising the estimated size of all others.
 constexpr uint64_t kMinSampledBodyCount = 32;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+
+uint64_t sum_costs(const std::vector<proto::ObjectRecord>& records) {
+  uint64_t cost = 0;
+  for (const proto::ObjectRecord& record : records) cost += get_body_cost(record);
+  return cost;
+}
 
 }  // namespace
 
@@ -50,6 +57,12 @@ size_t BodyRecovery::count_requests(NodeId source) const {
   });
 }
 
+bool BodyRecovery::is_overdue(NodeId source) const {
+  return std::ranges::any_of(fetches_, [source](const auto& fetch) {
+    return fetch->request_id != 0 && fetch->source == source && fetch->is_overdue;
+  });
+}
+
 void BodyRecovery::schedule_tick() {
   if (std::exchange(is_tick_scheduled_, true)) return;
   context_.runtime.start_timer(kTickInterval, [this] { on_tick(); });
@@ -71,6 +84,11 @@ void BodyRecovery::check_requests() {
   std::vector<Fetch*> abandoned;
   for (const auto& fetch : fetches_) {
     if (fetch->request_id == 0) continue;
+    if (!fetch->is_urgent && now - fetch->progress_time >= kOverdueTime &&
+        !PICKET_WEAKENED("slow_source_keeps_window")) {
+      fetch->is_overdue = true;
+      fetch->slot = {};
+    }
     if (now - fetch->progress_time > (fetch->is_urgent ? kBodyRequestTimeout : reply_timeout_)) {
       PICKET_COVER("body_request_timed_out");
       expired_requests_[fetch->request_id] = fetch->progress_time;
@@ -162,6 +180,7 @@ void BodyRecovery::fetch_urgently(GroupId group, const proto::ObjectRecord& reco
 }
 
 void BodyRecovery::list_batch(Fetch& fetch) {
+  fetch.slot = {};
   if (!fetch.cursor || context_.map.recovery_paused || !needs_bodies(fetch.group)) {
     finish_fetch(fetch);
     return;
@@ -190,8 +209,20 @@ void BodyRecovery::on_batch_listed(Fetch& fetch, RecordPage page) {
   page.records.resize(count);
   fetch.records = std::move(page.records);
   fetch.attempt_count = 0;
-  budget_.acquire(cost / kReceiverCostDivisor,
-                  fetch.lifetime.guard_callback([this, &fetch] { send_request(fetch); }));
+  fetch.unpaid_cost = cost / kReceiverCostDivisor;
+  start_attempt(fetch);
+}
+
+void BodyRecovery::start_attempt(Fetch& fetch) {
+  if (fetch.is_urgent) return send_request(fetch);
+  fetch.slot = {};
+  budget_.get_fetch_window().acquire(
+      sum_costs(fetch.records),
+      fetch.lifetime.guard_callback([this, &fetch](ByteWindow::Slot slot) {
+        fetch.slot = std::move(slot);
+        budget_.acquire(std::exchange(fetch.unpaid_cost, 0),
+                        fetch.lifetime.guard_callback([this, &fetch] { send_request(fetch); }));
+      }));
 }
 
 // Without records, the message is a poll.
@@ -214,13 +245,16 @@ void BodyRecovery::send_request(Fetch& fetch) {
     return;
   }
   // Otherwise every slot would end up waiting for the slowest source.
+  const auto get_load = [&](size_t index) {
+    return std::pair(is_overdue(sources[index]), count_requests(sources[index]));
+  };
   if (!fetch.has_missed_bodies && sources.size() >= 2 &&
-      count_requests(sources[1 - fetch.source_index]) <
-          count_requests(sources[fetch.source_index])) {
+      get_load(1 - fetch.source_index) < get_load(fetch.source_index)) {
     fetch.source_index = 1 - fetch.source_index;
   }
-  ++fetch.attempt_count;
   fetch.source = sources[fetch.source_index % sources.size()];
+  ++fetch.attempt_count;
+  fetch.is_overdue = false;
   fetch.request_id = ++last_request_id_;
   fetch.progress_time = fetch.poll_time = context_.runtime.get_time();
   proto::BodyRequest& request = add_request(fetch);
@@ -251,13 +285,14 @@ void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
   }
   if (!fetch.is_urgent) adjust_reply_timeout(fetch.progress_time);
   fetch.request_id = 0;
+  if (fetch.is_overdue) fetch.slot = budget_.get_fetch_window().take_slot(sum_costs(fetch.records));
   if (!needs_bodies(fetch.group)) return finish_fetch(fetch);
   for (int position = 0; position < reply.record_indexes_size(); ++position) {
     const Buffer& body = bodies[position];
     if (reply.record_indexes(position) >= fetch.records.size()) continue;
     proto::ObjectRecord& record = fetch.records[reply.record_indexes(position)];
     if (record.key().empty() || body.size() != record.size() ||
-        compute_checksum(body.view()) != record.checksum()) {
+        get_checksum(body) != record.checksum()) {
       continue;
     }
     ++fetch.restore_count;
@@ -280,7 +315,7 @@ void BodyRecovery::continue_fetch(Fetch& fetch) {
   } else {
     ++fetch.source_index;
     fetch.has_missed_bodies = true;
-    send_request(fetch);
+    start_attempt(fetch);
   }
 }
 

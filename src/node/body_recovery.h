@@ -4,6 +4,9 @@
 // first. Both ends pay their node's background budget. A body is immutable and is checked against
 // the index's checksum, so any holder may supply it, in any interval.
 //
+// A batch holds its part of the fetch window until it is durable. A request that is overdue gives
+// that up, and other holders are then preferred, so one slow source cannot fill the window.
+//
 // A request times out only after its source has stopped answering that it waits for the budget.
 // The timeout follows how long replies take on the link, so a slow link causes few repeats.
 #pragma once
@@ -57,7 +60,10 @@ class BodyRecovery {
     bool has_missed_bodies = false;            // Some source did not supply a whole batch.
     size_t attempt_count = 0;                  // Sources asked for the current batch.
     NodeId source{};
-    uint64_t request_id = 0;  // Set while a reply is awaited.
+    uint64_t request_id = 0;   // Set while a reply is awaited.
+    uint64_t unpaid_cost = 0;  // What the current batch still owes the budget's rate.
+    ByteWindow::Slot slot;
+    bool is_overdue = false;
     TimePoint progress_time;  // When the request was sent, or last reported as queued.
     TimePoint poll_time;
     size_t restore_count = 0;  // Bodies on their way to the disk.
@@ -69,6 +75,7 @@ class BodyRecovery {
   [[nodiscard]] bool needs_bodies(GroupId group) const;
   [[nodiscard]] size_t count_fetches(bool is_urgent) const;
   [[nodiscard]] size_t count_requests(NodeId source) const;
+  [[nodiscard]] bool is_overdue(NodeId source) const;
   void schedule_tick();
   void on_tick();
   void check_requests();
@@ -79,6 +86,7 @@ class BodyRecovery {
   Fetch& add_fetch(GroupId group, bool is_urgent);
   void list_batch(Fetch& fetch);
   void on_batch_listed(Fetch& fetch, RecordPage page);
+  void start_attempt(Fetch& fetch);
   void send_request(Fetch& fetch);
   void continue_fetch(Fetch& fetch);
   void finish_fetch(Fetch& fetch);

@@ -91,11 +91,14 @@ void BodyServer::queue_slices(const std::shared_ptr<PendingReply>& pending) {
     }
     slice.end_index = index;
     ++pending->pending_count;
-    budget_.acquire(slice.cost, [this, pending, slice] { start_slice(pending, slice); });
+    budget_.get_serve_window().acquire(slice.cost, [this, pending, slice](ByteWindow::Slot slot) {
+      const Slice admitted{slice.begin_index, slice.end_index, slice.cost, std::move(slot)};
+      budget_.acquire(slice.cost, [this, pending, admitted] { start_slice(pending, admitted); });
+    });
   }
 }
 
-void BodyServer::start_slice(const std::shared_ptr<PendingReply>& pending, Slice slice) {
+void BodyServer::start_slice(const std::shared_ptr<PendingReply>& pending, const Slice& slice) {
   const auto found = queued_.find({pending->requester, pending->request.request_id()});
   const bool is_queued = found != queued_.end() && found->second == pending;
   const bool is_expired = context_.runtime.get_time() - pending->poll_time > kBodyRequestTimeout;
@@ -109,13 +112,14 @@ void BodyServer::start_slice(const std::shared_ptr<PendingReply>& pending, Slice
   read_slice(pending, slice);
 }
 
-void BodyServer::read_slice(const std::shared_ptr<PendingReply>& pending, Slice slice) {
+void BodyServer::read_slice(const std::shared_ptr<PendingReply>& pending, const Slice& slice) {
   Group* group = groups_.find_group(pending->group);
   for (int index = slice.begin_index; group != nullptr && index < slice.end_index; ++index) {
     const proto::ObjectRecord& record = pending->request.records(index);
     ++pending->pending_count;
     read_body(context_.store, group->get_replica(), record.key(), get_version(record),
-              [this, pending, index, size = record.size()](std::optional<Buffer> body) {
+              [this, pending, index, size = record.size(),
+               slot = slice.slot](std::optional<Buffer> body) {
                 if (body && body->size() == size) {
                   pending->reply.add_record_indexes(index);
                   pending->bodies.push_back(std::move(*body));

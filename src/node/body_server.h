@@ -34,12 +34,13 @@ class BodyServer {
     int begin_index = 0;
     int end_index = 0;
     uint64_t cost = 0;
+    ByteWindow::Slot slot;  // Its reads hold it.
   };
 
   void on_poll(NodeId requester, const proto::BodyRequest& poll);
   void queue_slices(const std::shared_ptr<PendingReply>& pending);
-  void start_slice(const std::shared_ptr<PendingReply>& pending, Slice slice);
-  void read_slice(const std::shared_ptr<PendingReply>& pending, Slice slice);
+  void start_slice(const std::shared_ptr<PendingReply>& pending, const Slice& slice);
+  void read_slice(const std::shared_ptr<PendingReply>& pending, const Slice& slice);
   void finish_read(PendingReply& pending);
 
   NodeContext& context_;

@@ -8,8 +8,9 @@ void RecoverySettings::register_settings(SettingRegistry& registry) {
                "Whether recovery and scrub adapt their rate to clients' latency.");
   registry.add("recovery_rate_bytes", rate_bytes, 1024, kMaxRate,
                "Bytes per second and node, if recovery_mode is fixed. Received bytes count half.");
-  registry.add("recovery_floor_bytes", floor_bytes, 1024, kMaxRate,
-               "Bytes per second and node that steering never goes below.");
+  registry.add(
+      "recovery_floor_bytes", floor_bytes, 1024, kMaxRate,
+      "Bytes per second and node that steering keeps, or an eighth of that on a saturated node.");
   registry.add(
       "recovery_deadline_ms", deadline, 1000, uint64_t{366} * 24 * 3'600'000,
       "Steering never goes below the rate that fetches a node's missing bodies in this time.");
@@ -17,6 +18,8 @@ void RecoverySettings::register_settings(SettingRegistry& registry) {
                "How much of the recovery rate one snapshot takes, for its index flush.");
   registry.add("recovery_slots", slots, 1, 1000,
                "Groups whose missing bodies a node fetches at once.");
+  registry.add("recovery_max_window_bytes", max_window_bytes, 1, kMaxRate,
+               "Most bytes that a node fetches at once, and that it serves; at least one body.");
 }
 
 }  // namespace picket

@@ -20,6 +20,7 @@ struct RecoverySettings {
   Duration deadline = std::chrono::hours(12);
   uint64_t snapshot_cost_bytes = uint64_t{4} << 20;
   uint64_t slots = 8;
+  uint64_t max_window_bytes = uint64_t{64} << 20;
 
   void register_settings(SettingRegistry& registry);
 };

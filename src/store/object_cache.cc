@@ -105,14 +105,13 @@ void ObjectCache::update_location(std::string_view row_key, const disk_format::O
 }
 
 ObjectCache::ListTotals ObjectCache::get_list_totals(uint64_t segment) const {
-  const auto found = segment_lists_.find(segment);
-  return found == segment_lists_.end() ? ListTotals{} : found->second.totals;
+  const SegmentList* list = segment_lists_.find_value(segment);
+  return list == nullptr ? ListTotals{} : list->totals;
 }
 
 const CacheEntry* ObjectCache::take_listed_entry(uint64_t segment) {
-  const auto found = segment_lists_.find(segment);
-  if (found == segment_lists_.end()) return nullptr;
-  CacheEntry& entry = found->second.entries.front();
+  if (segment_lists_.find_value(segment) == nullptr) return nullptr;
+  CacheEntry& entry = segment_lists_[segment].entries.front();
   unlist_entry(entry);
   return &entry;
 }
@@ -134,15 +133,15 @@ void ObjectCache::list_entry(CacheEntry& entry) {
 
 void ObjectCache::unlist_entry(CacheEntry& entry) {
   if (entry.listed_segment == 0) return;
-  const auto found = segment_lists_.find(std::exchange(entry.listed_segment, 0));
-  SegmentList& list = found->second;
+  const uint64_t segment = std::exchange(entry.listed_segment, 0);
+  SegmentList& list = segment_lists_[segment];
   list.entries.erase(list.entries.iterator_to(entry));
   list.totals.live_bytes -= entry.listed_bytes;
   if (entry.is_listed_as_uncached) {
     list.totals.uncached_bytes -= entry.listed_bytes;
     --list.totals.uncached_count;
   }
-  if (list.entries.empty()) segment_lists_.erase(found);
+  if (list.entries.empty()) segment_lists_.erase(segment);
 }
 
 void ObjectCache::update_charge(CacheEntry& entry) {

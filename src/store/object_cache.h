@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "store/index_rows.h"
+#include "store/segment_id_map.h"
 #include "store/store_settings.h"
 
 namespace picket {
@@ -121,7 +122,7 @@ class ObjectCache {
   std::vector<Shard> shards_;
   // The unpinned entries. Eviction starts at the front, and moves a used entry to the back.
   boost::intrusive::list<CacheEntry> eviction_queue_;
-  boost::unordered_flat_map<uint64_t, SegmentList> segment_lists_;  // None is empty.
+  SegmentIdMap<SegmentList> segment_lists_;  // None is empty.
   // The least recently used is first.
   boost::intrusive::list<
       CacheEntry,

@@ -32,6 +32,7 @@ void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
   segment_bytes_ = files_.get_file_bytes();
   for (SegmentMap* map : {&segments_, &extents_}) {
     for (auto& [id, segment] : *map) {
+      segments_by_id_[id] = &segment;
       const auto row = file_rows.find(id);
       if (row == file_rows.end() || row->second.salt() != segment.name.salt) {
         changed_ids_.insert(changed_ids_.end(), id);
@@ -80,9 +81,8 @@ void SegmentPool::collect_changes(std::vector<IndexChange>& changes) {
 }
 
 const Segment* SegmentPool::find_segment(uint64_t id) const {
-  const SegmentMap& map = is_extent_segment(id) ? extents_ : segments_;
-  const auto found = map.find(id);
-  return found == map.end() ? nullptr : &found->second;
+  const auto* found = segments_by_id_.find_value(id);
+  return found == nullptr ? nullptr : *found;
 }
 
 void SegmentPool::visit_segments(uint64_t id,
@@ -111,9 +111,8 @@ bool SegmentPool::is_closed(uint64_t id) const {
 }
 
 uint64_t SegmentPool::get_head_space() const {
-  const auto head = segments_.find(head_id_);
-  if (head == segments_.end()) return 0;
-  return subtract_saturating(round_down_to_block(head->second.size), head_offset_);
+  const Segment* head = find_segment(head_id_);
+  return head == nullptr ? 0 : subtract_saturating(round_down_to_block(head->size), head_offset_);
 }
 
 SegmentMap::const_iterator SegmentPool::find_spare(uint64_t previous_id, uint64_t bytes) const {
@@ -246,27 +245,29 @@ void SegmentPool::add_segment(Segment segment) {
   const uint64_t id = segment.name.id;
   segment_bytes_ += segment.size;
   changed_ids_.insert(id);
-  get_map(id)[id] = std::move(segment);
+  segments_by_id_[id] = &(get_map(id)[id] = std::move(segment));
 }
 
 Segment SegmentPool::take_segment(uint64_t id) {
   Segment segment = std::move(get_map(id).extract(id).mapped());
+  segments_by_id_.erase(id);
   segment_bytes_ -= segment.size;
   changed_ids_.insert(id);
   return segment;
 }
 
 Segment& SegmentPool::get_segment(uint64_t id) {
-  const auto [item, is_new] = get_map(id).try_emplace(id);
-  if (is_new) {
+  Segment*& segment = segments_by_id_[id];
+  if (segment == nullptr) {
     PICKET_COVER("store_lost_segment");
     log(LogLevel::kError, "segment {} holds live bodies, but its file is gone", id);
-    item->second.name.id = id;
+    segment = &get_map(id)[id];
+    segment->name.id = id;
     lost_ids_.insert(id);
     uint64_t& next_id = is_extent_segment(id) ? next_extent_id_ : next_id_;
     next_id = std::max(next_id, id + 1);
   }
-  return item->second;
+  return *segment;
 }
 
 void SegmentPool::update_liveness(const Segment& segment) {

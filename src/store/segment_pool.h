@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "store/segment_files.h"
+#include "store/segment_id_map.h"
 
 namespace picket {
 
@@ -142,6 +143,7 @@ class SegmentPool {
   Listener listener_;
   SegmentMap segments_;  // Of the log, copy segments included.
   SegmentMap extents_;
+  SegmentIdMap<Segment*> segments_by_id_;  // Of both. A search of the trees misses the CPU's cache.
   std::map<uint64_t, uint64_t> open_extent_space_;  // By segment: the bytes not yet counted.
   std::set<uint64_t> dead_ids_;
   std::set<uint64_t> lost_ids_;

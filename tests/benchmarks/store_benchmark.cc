@@ -236,7 +236,9 @@ class Benchmark final : public MetricSink {
       if (running_count_ == 0) loop_->stop("");
     } else if (is_open_loop) {
       is_scheduled_ = true;
-      loop_->start_timer(100us, [this] { start_operations(); });
+      // A read that is answered at once schedules another call, which must not add a timer.
+      loop_->cancel_timer(operation_timer_);
+      operation_timer_ = loop_->start_timer(100us, [this] { start_operations(); });
     }
   }
 
@@ -353,6 +355,7 @@ class Benchmark final : public MetricSink {
   std::vector<uint32_t> write_latencies_us_;
   std::vector<uint32_t> stalls_us_;
   TimerId stall_timer_{};
+  TimerId operation_timer_{};
   double timer_cpu_s_ = 0;
   TimePoint start_time_;
   uint64_t started_count_ = 0;

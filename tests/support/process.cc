@@ -16,6 +16,11 @@ Process::Process(Host& host, Endpoint identity)
 
 TimePoint Process::get_time() { return host_.get_time(); }
 
+// Code takes no time, so only a host with a limited capacity is ever busy.
+Duration Process::get_busy_time() {
+  return world_.get_network().get_capacity_model().get_busy_time(host_);
+}
+
 uint32_t Process::get_host_id() const {
   return (host_.kernel_host ? *host_.kernel_host : host_).get_index() + 1;
 }

@@ -38,6 +38,7 @@ std::vector<SettingChoices> get_server_choices() {
       {"shutdown_timeout_ms", {"200", "2000"}},
       {"max_pending_reads", {"8", "10000"}},
       {"recovery_slots", {"1", "4"}},
+      {"recovery_max_window_bytes", {"1", "16384"}},
       {"scrub_interval_ms", {"5000", "86400000", "86400000"}},
       {"store_reserve_bytes", {"262144", "1048576"}},
       {"store_min_segment_bytes", {"32768", "65536"}},

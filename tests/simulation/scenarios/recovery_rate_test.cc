@@ -78,6 +78,49 @@ TEST_F(RecoveryRate, SlowLinkCausesFewRepeats) {
   EXPECT_LE(sent_bytes_, total_bytes_ * 3 / 2);
 }
 
+constexpr size_t kPhotoBytes = 300'000;
+const SettingValues kSmallestWindows{{"recovery_mode", "fixed"},
+                                     {"recovery_rate_bytes", "8388608"},
+                                     {"recovery_max_window_bytes", "1"}};
+
+TEST_F(RecoveryRate, OneSlowSourceDoesNotFillTheWindow) {
+  start_cluster_with_objects(100, kPhotoBytes, kSmallestWindows);
+  drop_messages({b, c, GroupMessage::kBodyReply});
+  replace_disk();
+  wait_for_request();
+  // P needs 3.6 s. The group whose request B holds waits for the timeout.
+  wait_until([&] { return get_recovered_bytes() >= total_bytes_ * 3 / 4; }, 4500ms);
+}
+
+// B and C each hold the only reachable copies of what the other lacks.
+TEST_F(RecoveryRate, TwoNodesRecoverFromEachOtherWithTheSmallestWindows) {
+  constexpr size_t kCount = 60;
+  start_cluster({.node_racks = {0, 1, 2}, .group_count = 8, .settings = kSmallestWindows});
+  proto::AdminRequest request;
+  request.set_set_recovery_paused(true);
+  ASSERT_TRUE(client->run_command(request).ok());
+  for (NodeServer* node : {b, c}) {
+    node->kill();
+    wait_until([&] { return !is_up(*node); });
+    values_.merge(put_objects(node == b ? "b" : "c", kCount, kPhotoBytes));
+    node->start();
+    wait_until_booted(*node);
+    wait_until([&] { return node->get_metric("node_missing_bodies") == kCount; });
+    run_for(5s);
+  }
+  p->kill();
+  wait_until([&] { return !is_up(*p); });
+  request.set_set_recovery_paused(false);
+  ASSERT_TRUE(client->run_command(request).ok());
+  // The rate allows 3.2 s.
+  wait_until(
+      [&] {
+        return b->get_metric("node_missing_bodies") + c->get_metric("node_missing_bodies") == 0;
+      },
+      5s);
+  expect_values(values_);
+}
+
 TEST_F(RecoveryRate, DeadlineRaisesTheRate) {
   start_cluster_with_objects(400, 100'000, {{"recovery_deadline_ms", "1000"}});
   // No progress is made, so only the deadline can raise the rate.

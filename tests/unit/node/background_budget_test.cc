@@ -22,43 +22,45 @@ class Budget : public testing::Test {
       start_work();
     });
   }
-  void run_windows(int window_count, Duration latency) {
-    for (int window = 0; window < window_count; ++window) {
+  void run_periods(int period_count, Duration latency) {
+    for (int period = 0; period < period_count; ++period) {
       for (int sample = 0; sample < 30; ++sample) budget_.record_latency(latency);
       world_.run_for(milliseconds(100));
     }
   }
 
-  // One request in each window takes 300 ms with `noise_probability`. All take 20 ms while more
-  // than `disk_rate` was copied in the previous window. Returns the share of such windows.
-  double run_disk(int window_count, double disk_rate, double noise_probability = 0) {
+  // One request in each period takes 300 ms with `noise_probability`. All take 20 ms while more
+  // than `disk_rate` was copied in the previous period. Returns the share of such periods.
+  double run_disk(int period_count, double disk_rate, double noise_probability = 0) {
     int saturated_count = 0;
     bool is_saturated = false;
-    for (int window = 0; window < window_count; ++window) {
+    for (int period = 0; period < period_count; ++period) {
       const uint64_t previous_bytes = copied_bytes_;
       if (std::bernoulli_distribution(noise_probability)(random_)) {
         budget_.record_latency(milliseconds(300));
       }
-      run_windows(1, milliseconds(is_saturated ? 20 : 1));
+      run_periods(1, milliseconds(is_saturated ? 20 : 1));
       is_saturated = static_cast<double>(copied_bytes_ - previous_bytes) > disk_rate / 10;
       saturated_count += is_saturated ? 1 : 0;
     }
-    return static_cast<double>(saturated_count) / window_count;
+    return static_cast<double>(saturated_count) / period_count;
   }
-  // Clients are late whenever the work ran in the previous window.
-  void run_harmful_work(int window_count) { run_disk(window_count, 0); }
+  // Clients are late whenever the work ran in the previous period.
+  void run_harmful_work(int period_count) { run_disk(period_count, 0); }
 
   std::mt19937 random_{1};
   sim::World world_{1};
   RecoverySettings settings_;
-  BackgroundBudget budget_{world_.add_host("node0:1").start_process({Role::kNode, 0}), settings_};
+  sim::Host& host_ = world_.add_host("node0:1");
+  sim::Host& other_host_ = world_.add_host("node1:1");
+  BackgroundBudget budget_{host_.start_process({Role::kNode, 0}), settings_};
   uint64_t copied_bytes_ = 0;
 };
 
 TEST_F(Budget, FixedRateIsKept) {
   settings_.mode = "fixed";
   start_work();
-  run_windows(20, milliseconds(100));
+  run_periods(20, milliseconds(100));
   EXPECT_NEAR(copied_bytes_, 2 * settings_.rate_bytes, 8 * kBatchBytes);
 }
 
@@ -66,16 +68,16 @@ TEST_F(Budget, SnapshotsFollowTheRateBesideBodies) {
   settings_.mode = "fixed";
   start_work();
   uint64_t snapshot_count = 0;
-  for (int window = 0; window < 50; ++window) {
+  for (int period = 0; period < 50; ++period) {
     while (budget_.admit_snapshot()) ++snapshot_count;
-    run_windows(1, milliseconds(1));
+    run_periods(1, milliseconds(1));
   }
   EXPECT_NEAR(snapshot_count, 5.0 * settings_.rate_bytes / settings_.snapshot_cost_bytes, 2);
 }
 
 TEST_F(Budget, RateRisesWhileClientsAreUnharmedAndFallsToTheFloorOtherwise) {
   start_work();
-  run_windows(80, milliseconds(1));
+  run_periods(80, milliseconds(1));
   EXPECT_GT(budget_.get_rate(), 4 * settings_.rate_bytes);
   run_harmful_work(300);
   const uint64_t previous_bytes = copied_bytes_;
@@ -100,9 +102,9 @@ TEST_F(Budget, RateStaysAtWhatTheDeadlineNeedsUntilTheRepairEnds) {
 TEST_F(Budget, ASourceServesAtTheRateThatItsRequestersDeadlineNeeds) {
   constexpr uint64_t kDeadlineRate = 20 << 20;
   start_work();
-  for (int window = 0; window < 50; ++window) {
+  for (int period = 0; period < 50; ++period) {
     budget_.record_peer_rates(0, kDeadlineRate);
-    run_windows(1, milliseconds(20));
+    run_periods(1, milliseconds(20));
   }
   EXPECT_GE(budget_.get_rate(), kDeadlineRate);
 }
@@ -115,7 +117,7 @@ TEST_F(Budget, ARefundLetsTheNextWaiterStartAtOnce) {
   EXPECT_EQ(copied_bytes_, kBatchBytes);
 }
 
-// The parameter is the share of the windows that the noise makes late.
+// The parameter is the share of the periods that the noise makes late.
 class NoisyBudget : public Budget, public testing::WithParamInterface<double> {};
 INSTANTIATE_TEST_SUITE_P(Shares, NoisyBudget, testing::Values(0.1, 0.35, 0.7, 1));
 
@@ -138,22 +140,22 @@ TEST_P(NoisyBudget, ClientsAreProtectedAgainAfterTheNoiseEnds) {
 }
 
 TEST_F(Budget, LatencyThatWasHighBeforeIsNotBlamedOnRecovery) {
-  run_windows(20, milliseconds(20));
+  run_periods(20, milliseconds(20));
   start_work();
-  run_windows(40, milliseconds(20));
+  run_periods(40, milliseconds(20));
   EXPECT_GT(budget_.get_rate(), settings_.rate_bytes);
 }
 
-TEST_F(Budget, FewWindowsAreLateOnADiskThatSaturates) {
+TEST_F(Budget, FewPeriodsAreLateOnADiskThatSaturates) {
   constexpr double kDiskRate = 40 << 20;
   start_work();
-  int late_window_count = 0;
-  for (int window = 0; window < 600; ++window) {
+  int late_period_count = 0;
+  for (int period = 0; period < 600; ++period) {
     const bool is_saturated = budget_.get_rate() > kDiskRate;
-    late_window_count += is_saturated ? 1 : 0;
-    run_windows(1, milliseconds(is_saturated ? 20 : 1));
+    late_period_count += is_saturated ? 1 : 0;
+    run_periods(1, milliseconds(is_saturated ? 20 : 1));
   }
-  EXPECT_LE(late_window_count, 20);
+  EXPECT_LE(late_period_count, 20);
   EXPECT_GT(copied_bytes_, 0.7 * kDiskRate * 60);
 }
 
@@ -171,22 +173,40 @@ TEST_F(Budget, AFewClientsAreProtectedToo) {
   EXPECT_GT(copied_bytes_, 0.6 * kDiskRate * 60);
 }
 
+// The load is there before the work, so it raises the latency in the pauses too.
+TEST_F(Budget, SaturatedNodeStaysBelowTheFloorUntilItsLoadEnds) {
+  sim::CapacityModel& capacity = world_.get_network().get_capacity_model();
+  capacity.set_capacity(host_, {.packet_cost = milliseconds(100), .stall_probability = 0});
+  const auto run_saturated = [&](int period_count) {
+    for (int period = 0; period < period_count; ++period) {
+      capacity.charge_send(host_, other_host_, Lane::kData);
+      run_periods(1, milliseconds(50));
+    }
+  };
+  run_saturated(50);
+  start_work();
+  run_saturated(600);
+  EXPECT_LT(copied_bytes_, 60 * settings_.floor_bytes / 6);
+  run_periods(200, milliseconds(1));
+  EXPECT_GT(budget_.get_rate(), settings_.rate_bytes);
+}
+
 TEST_F(Budget, ARateThatIsNotUsedDoesNotRise) {
-  for (int window = 0; window < 100; ++window) {
+  for (int period = 0; period < 100; ++period) {
     for (int batch = 0; batch < 4; ++batch) budget_.acquire(kBatchBytes, [] {});
-    run_windows(1, milliseconds(1));
+    run_periods(1, milliseconds(1));
   }
   EXPECT_LT(budget_.get_rate(), 2.5 * 40 * kBatchBytes);
 }
 
 TEST_F(Budget, RateFollowsThePeersUnlessClientsAreLate) {
   constexpr uint64_t kPeerRate = 64 << 20;
-  const auto serve_peer = [this](int window_count, Duration latency) {
-    for (int window = 0; window < window_count; ++window) {
+  const auto serve_peer = [this](int period_count, Duration latency) {
+    for (int period = 0; period < period_count; ++period) {
       budget_.acquire(1, [] {});
       budget_.record_peer_rates(kPeerRate, 0);
       budget_.record_peer_rates(0, 0);
-      run_windows(1, latency);
+      run_periods(1, latency);
     }
   };
   serve_peer(150, milliseconds(1));
@@ -198,9 +218,9 @@ TEST_F(Budget, RateFollowsThePeersUnlessClientsAreLate) {
 TEST_F(Budget, UsualSpikesDoNotHoldTheRateAtTheFloor) {
   for (int round = 0; round < 120; ++round) {
     if (round == 90) start_work();
-    run_windows(9, milliseconds(1));
+    run_periods(9, milliseconds(1));
     budget_.record_latency(milliseconds(500));
-    run_windows(1, milliseconds(1));
+    run_periods(1, milliseconds(1));
   }
   EXPECT_GT(budget_.get_rate(), settings_.rate_bytes);
 }
