@@ -160,6 +160,10 @@ def test_node_restarts_on_a_full_xfs_after_a_reflink_copy(mount_file_system, sta
     directory = move_node(cluster, 0, mount_file_system("xfs", 400))
     cluster.run("bucket", "create", "photos")
     assert len(put_photos(cluster, "photos/", 30)) == 30
+    # A put needs only two disks, and a full node cannot fetch a body that it missed.
+    cluster.wait_for_status(lambda status: status["nodes"][0]["disk"]["object_count"] == 30
+                            and status["nodes"][0]["disk"]["live_bytes"] >= 30 * PHOTO_BYTES,
+                            "node 0 holds every photo")
     files = [*directory.glob("*-*-*-*"), directory / "store-state", directory / ".ballast"]
     (directory / "copy").mkdir()
     subprocess.run(["cp", "-a", "--reflink=always", *files, directory / "copy"], check=True)
