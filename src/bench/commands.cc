@@ -58,6 +58,9 @@ void register_bench(CLI::App& app, int& exit_code) {
   command.add_option("--connections", options.connection_count, "Most S3 connections per client")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
+  command.add_option("--attempts", options.s3_attempt_count, "Most attempts of an S3 request")
+      ->check(CLI::Range(1, 10))
+      ->capture_default_str();
 }
 
 struct MergeOptions {

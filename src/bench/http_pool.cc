@@ -129,9 +129,12 @@ class BeastPool final : public HttpPool {
   }
 
   void send_request(HttpRequest request) override {
+    if (free_connections_.empty()) ++wait_count_;
     queue_.push_back({std::move(request), Clock::now() + kRequestTimeout});
     dispatch_requests();
   }
+
+  [[nodiscard]] uint64_t get_wait_count() const override { return wait_count_; }
 
  private:
   static void close_socket(Connection& connection) {
@@ -194,7 +197,9 @@ class BeastPool final : public HttpPool {
     SSL_set_tlsext_host_name(tls.native_handle(), connection.server->host.c_str());
     tls.set_verify_callback(asio::ssl::host_name_verification(connection.server->host));
     tls.async_handshake(asio::ssl::stream_base::client, [this, &connection](error_code error) {
-      error ? fail_request(connection, StatusCode::kUnavailable, error) : write_request(connection);
+      // An overloaded server refuses handshakes, and its other connections are good.
+      error ? end_connection(connection, StatusCode::kUnavailable, error)
+            : write_request(connection);
     });
   }
 
@@ -225,11 +230,15 @@ class BeastPool final : public HttpPool {
   }
 
   void fail_request(Connection& connection, StatusCode code, error_code error) {
-    close_socket(connection);
     // The server may have died. Reconnecting turns later unknown outcomes into safe retries.
     for (Connection* idle : free_connections_) {
       if (idle->server == connection.server) close_socket(*idle);
     }
+    end_connection(connection, code, error);
+  }
+
+  void end_connection(Connection& connection, StatusCode code, error_code error) {
+    close_socket(connection);
     const std::string cause = Clock::now() >= connection.deadline ? "timeout" : error.message();
     finish_request(connection, Status(code, fmt::format("{}: {}", connection.server->url, cause)));
   }
@@ -244,6 +253,7 @@ class BeastPool final : public HttpPool {
 
   std::vector<Server> servers_;
   size_t next_server_index_ = 0;
+  uint64_t wait_count_ = 0;
   asio::ssl::context tls_context_{asio::ssl::context::tls_client};
   asio::steady_timer timer_;
   std::deque<Connection> connections_;

@@ -40,6 +40,8 @@ class HttpPool {
 
   // The request waits for a free connection, and fails 30 s after this call.
   virtual void send_request(HttpRequest request) = 0;
+  // Counts the requests that found every connection busy.
+  [[nodiscard]] virtual uint64_t get_wait_count() const = 0;
 };
 
 }  // namespace picket::bench

@@ -22,6 +22,7 @@ struct BenchOptions {
   std::string secret_key;
   std::string region = "us-east-1";
   uint32_t connection_count = 64;
+  uint32_t s3_attempt_count = 5;
 
   double rate = 0;                      // 0 selects the closed loop.
   std::map<double, double> rate_steps;  // The rate from each second on.

@@ -18,7 +18,7 @@
 namespace picket::bench {
 namespace {
 
-constexpr uint32_t kMaxAttemptCount = 5;
+constexpr uint32_t kMaxCreationAttemptCount = 5;
 constexpr int64_t kRetryWindowNs = 10 * kNsPerSecond;
 constexpr std::chrono::milliseconds kFirstRetryDelay{10};
 
@@ -93,7 +93,8 @@ Status apply_local_cluster(BenchOptions& options) {
 class S3Backend final : public AsioBackend {
  public:
   explicit S3Backend(const BenchOptions& options)
-      : signer_(options.access_key, options.secret_key, options.region) {}
+      : signer_(options.access_key, options.secret_key, options.region),
+        max_attempt_count_(options.s3_attempt_count) {}
 
   Status create_pool(const BenchOptions& options) {
     const size_t closed_loop_count =
@@ -113,7 +114,7 @@ class S3Backend final : public AsioBackend {
 
   void start_call(Call& call) override { send_attempt(call, 1); }
   std::map<std::string, uint64_t> get_counters() override {
-    return {{"retry_count", retry_count_}};
+    return {{"retry_count", retry_count_}, {"connection_wait_count", pool_->get_wait_count()}};
   }
 
  private:
@@ -131,7 +132,7 @@ class S3Backend final : public AsioBackend {
   void create_bucket(const StatusCallback& done, uint32_t attempt) {
     send_bucket_request("PUT", [this, done, attempt](const Status& status) {
       if (status.ok() || status.code() == StatusCode::kAlreadyExists) return done({});
-      if (attempt == kMaxAttemptCount) {
+      if (attempt == kMaxCreationAttemptCount) {
         return done(
             {status.code(), fmt::format("cannot create bucket {}: {}", kBucket, status.message())});
       }
@@ -180,7 +181,7 @@ class S3Backend final : public AsioBackend {
     if (code == StatusCode::kNotFound && kind == RequestKind::kDelete) return call.finish({});
     const bool is_retryable = code == StatusCode::kUnavailable || code == StatusCode::kOverloaded ||
                               (code == StatusCode::kOutcomeUnknown && !is_write(kind));
-    if (!is_retryable || attempt == kMaxAttemptCount ||
+    if (!is_retryable || attempt == max_attempt_count_ ||
         get_time_ns() - call.send_time_ns > kRetryWindowNs) {
       return call.finish({std::move(status)});
     }
@@ -191,6 +192,7 @@ class S3Backend final : public AsioBackend {
 
   std::string bucket_path_ = std::string("/") + kBucket;
   S3Signer signer_;
+  uint32_t max_attempt_count_;
   std::unique_ptr<HttpPool> pool_;
   uint64_t retry_count_ = 0;
 };

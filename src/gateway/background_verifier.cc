@@ -7,8 +7,9 @@ constexpr uint32_t kDigestQueue = 1;
 
 }  // namespace
 
-BackgroundVerifier::BackgroundVerifier(Runtime& runtime, const ExpectedDigests& expected)
-    : runtime_(runtime), state_(std::make_shared<State>(expected)) {}
+BackgroundVerifier::BackgroundVerifier(Runtime& runtime, AdmissionGate& admission,
+                                       const ExpectedDigests& expected)
+    : runtime_(runtime), admission_(admission), state_(std::make_shared<State>(expected)) {}
 
 Task<> BackgroundVerifier::add_bytes(const Buffer& bytes) {
   if (state_->job_count == 0 && bytes.size() < kMinJobBytes) {
@@ -17,8 +18,14 @@ Task<> BackgroundVerifier::add_bytes(const Buffer& bytes) {
   co_await wait_for_jobs(1);
   ++state_->job_count;
   runtime_.run_in_background(
-      kDigestQueue, [state = state_, bytes] { state->verifier.add_bytes(bytes.view()); },
-      [state = state_] {
+      kDigestQueue,
+      [state = state_, bytes] {
+        const TimePoint start_time = Reactor::get_time();
+        state->verifier.add_bytes(bytes.view());
+        state->unreported_time += (Reactor::get_time() - start_time).count();
+      },
+      [state = state_, &admission = admission_] {
+        admission.add_digest_time(Duration(state->unreported_time.exchange(0)));
         --state->job_count;
         if (state->waiter != nullptr) std::exchange(state->waiter, nullptr)->complete(true);
       });

@@ -2,8 +2,10 @@
 // each MiB, which on the loop would delay every other request of the thread.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
+#include "gateway/admission_gate.h"
 #include "gateway/checksums.h"
 #include "gateway/task.h"
 
@@ -14,7 +16,7 @@ class BackgroundVerifier {
   // Fewer bytes are not worth a handoff between threads.
   static constexpr size_t kMinJobBytes = size_t{128} << 10;
 
-  BackgroundVerifier(Runtime& runtime, const ExpectedDigests& expected);
+  BackgroundVerifier(Runtime& runtime, AdmissionGate& admission, const ExpectedDigests& expected);
 
   // Waits while two earlier buffers are in progress.
   Task<> add_bytes(const Buffer& bytes);
@@ -26,7 +28,8 @@ class BackgroundVerifier {
   struct State {
     explicit State(const ExpectedDigests& expected) : verifier(expected) {}
 
-    PayloadVerifier verifier;  // The jobs own it while there are any.
+    PayloadVerifier verifier;                        // The jobs own it while there are any.
+    std::atomic<Duration::rep> unreported_time = 0;  // That the jobs have taken.
     size_t job_count = 0;
     Completion<bool>* waiter = nullptr;
   };
@@ -34,6 +37,7 @@ class BackgroundVerifier {
   Task<> wait_for_jobs(size_t max_job_count);
 
   Runtime& runtime_;
+  AdmissionGate& admission_;
   std::shared_ptr<State> state_;
 };
 

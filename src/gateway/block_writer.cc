@@ -24,7 +24,7 @@ constexpr Duration kMaxMemoryPollInterval = 200ms;
 BlockWriter::BlockWriter(Exchange& exchange, const StoreRequest& request, uint64_t max_size)
     : exchange_(exchange),
       remaining_bytes_(max_size),
-      verifier_(runtime_, request.expected),
+      verifier_(runtime_, exchange.services.admission, request.expected),
       spool_(runtime_, shared_.settings.spool_directory) {
   const std::string& bucket = exchange.request.bucket;
   const std::string& key = exchange.request.key;
@@ -59,7 +59,7 @@ bool BlockWriter::should_spool() const {
 // cannot keep them out.
 std::shared_ptr<BlockWriter::Storage> BlockWriter::allocate_storage(size_t capacity,
                                                                     bool is_for_spool) const {
-  const auto storage = std::make_shared<Storage>(
+  auto storage = std::make_shared<Storage>(
       shared_, exchange_.request.bucket + (is_for_spool ? "/spooled" : ""));
   if (capacity > kUnreservedBytes &&
       ((is_for_spool && !storage->spool_reservation.try_resize(capacity)) ||

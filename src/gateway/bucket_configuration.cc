@@ -30,7 +30,7 @@ Task<DocumentPointer> BucketConfiguration::get_document(BucketId bucket, proto::
   const bool is_lifecycle = kind == proto::DOCUMENT_LIFECYCLE;
   if (is_lifecycle || !cache_.is_fresh()) co_await cache_.wait_for_refresh(is_lifecycle);
   const bool may_be_stale =
-      kind == proto::DOCUMENT_CORS ? cache_.is_loaded() : !is_lifecycle && !cache_.is_outdated();
+      kind == proto::DOCUMENT_CORS ? cache_.is_loaded() : !is_lifecycle && cache_.is_usable();
   if (!may_be_stale) require_fresh_copy();
   const DocumentKey key(bucket, kind);
   DocumentPointer document;

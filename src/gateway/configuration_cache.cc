@@ -19,14 +19,18 @@ constexpr Duration kFreshnessPollInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-ConfigurationCache::ConfigurationCache(Runtime& runtime, ClientCore& client)
-    : runtime_(runtime), client_(client), refresh_time_(runtime.get_time()) {
+ConfigurationCache::ConfigurationCache(Runtime& runtime, ClientCore& client,
+                                       const NodeProbe* node_probe)
+    : runtime_(runtime),
+      client_(client),
+      node_probe_(node_probe),
+      refresh_time_(runtime.get_time()) {
   start_refresh();
 }
 
 Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view id) {
   if (!is_fresh()) co_await wait_for_refresh(false);
-  if (is_loaded() && !has_usable_keys()) refuse_request();
+  if (is_loaded() && !is_usable()) refuse_request();
   auto found = keys_.find(id);
   if (found != keys_.end()) co_return found->second;
   if (last_status_.ok() || !is_loaded()) {
@@ -50,6 +54,11 @@ Task<> ConfigurationCache::wait_for_refresh(bool needs_current) {
     follow_map();
     co_await sleep_for(runtime_, kFreshnessPollInterval);
   }
+}
+
+bool ConfigurationCache::is_usable() const {
+  return is_fresh() ||
+         (!is_outdated() && node_probe_ != nullptr && node_probe_->get_silence() < kLifetime);
 }
 
 void ConfigurationCache::follow_map() {

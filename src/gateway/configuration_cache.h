@@ -1,9 +1,9 @@
 // One thread's copy of the monitors' access keys and bucket documents.
 //
 // It is refreshed every kRefreshInterval, which bounds how long a revoked key works, and sooner for
-// an unknown id, so that a new key works at once. While the monitors are unreachable, the last copy
-// stays in use, until a node's map shows that they have changed something: without a quorum they
-// cannot, so only a gateway that is cut off from them stops serving.
+// an unknown id, so that a new key works at once. While the monitors are unreachable, the last
+// copy stays in use as long as nodes answer and their map shows no change. Without a quorum there
+// is none, so only a gateway that is cut off stops serving.
 #pragma once
 
 #include <map>
@@ -13,6 +13,7 @@
 
 #include "gateway/access_keys.h"
 #include "gateway/bucket_document.h"
+#include "gateway/node_probe.h"
 #include "gateway/task.h"
 
 namespace picket::gateway {
@@ -29,8 +30,9 @@ class ConfigurationCache {
   };
   using Documents = std::map<DocumentKey, StoredDocument>;
 
-  // The runtime must run no callback after the cache is destroyed.
-  ConfigurationCache(Runtime& runtime, ClientCore& client);
+  // The runtime must run no callback after the cache is destroyed. Without `node_probe`, only a
+  // fresh copy is usable.
+  ConfigurationCache(Runtime& runtime, ClientCore& client, const NodeProbe* node_probe = nullptr);
 
   // Throws S3Error for an unknown id. `id` must stay valid.
   Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
@@ -48,7 +50,8 @@ class ConfigurationCache {
   [[nodiscard]] bool is_outdated() const {
     return version_ != client_.get_map().access_key_version;
   }
-  [[nodiscard]] bool has_usable_keys() const { return is_fresh() || !is_outdated(); }
+  // Whether its keys and policies may grant access.
+  [[nodiscard]] bool is_usable() const;
   // Throws the S3Error for a copy that is not fresh.
   [[noreturn]] void refuse_request() const;
   [[nodiscard]] bool are_monitors_reachable() const { return last_status_.ok(); }
@@ -66,6 +69,7 @@ class ConfigurationCache {
 
   Runtime& runtime_;
   ClientCore& client_;
+  const NodeProbe* node_probe_;
   std::map<std::string, std::shared_ptr<AccessKey>, std::less<>> keys_;
   std::optional<Documents> documents_;
   std::optional<uint64_t> version_;

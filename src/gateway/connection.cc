@@ -138,6 +138,13 @@ void Connection::detect_tls() {
   SSL_set_accept_state(tls_);
 }
 
+Task<bool> Connection::wait_for_tls_handshake() {
+  if (!https_) co_return false;
+  const bool is_ready = co_await wait_for_events(EPOLLIN);
+  if (is_ready) detect_tls();
+  co_return is_encrypted();
+}
+
 Connection::Transfer Connection::finish_tls_call(int result, size_t byte_count) {
   if (result == 1) return {byte_count};
   const int error = SSL_get_error(tls_, result);

@@ -47,6 +47,9 @@ class Connection {
   }
   void consume_input(size_t byte_count) { input_start_ += byte_count; }
 
+  // Waits for the first byte. Returns true if it starts a TLS handshake, which has not run yet.
+  Task<bool> wait_for_tls_handshake();
+
   enum class Reception : uint8_t { kData, kEnd, kTimeout };
   // Adds to the input, which must be at most kMaxHeaderBytes long. `expected_bytes` sizes the
   // buffer.

@@ -10,6 +10,7 @@
 
 #include "client/client_core.h"
 #include "gateway/access_log.h"
+#include "gateway/admission_gate.h"
 #include "gateway/bucket_configuration.h"
 #include "gateway/chunk_decoder.h"
 #include "gateway/connection.h"
@@ -49,6 +50,7 @@ struct Services {
   ClientCore& client;
   ConfigurationCache& cache;
   BucketConfiguration& configuration;
+  AdmissionGate& admission;
 };
 
 class Exchange {

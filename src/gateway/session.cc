@@ -54,6 +54,7 @@ void RequestCounters::collect_metrics(MetricSink& sink) const {
 Session::Session(const Services& services, RequestCounters& counters, Reactor& reactor,
                  Descriptor socket, std::string remote_address, bool requires_https)
     : services_(services),
+      admission_(services.admission),
       counters_(counters),
       connection_(reactor, std::move(socket), services.shared.https),
       remote_address_(std::move(remote_address)),
@@ -68,18 +69,42 @@ void Session::check_timeout(TimePoint now) {
   connection_.check_timeout(is_idle_ && services_.shared.is_draining ? TimePoint::max() : now);
 }
 
+void Session::set_demand(bool has_demand) {
+  if (std::exchange(has_demand_, has_demand) == has_demand) return;
+  has_demand ? admission_.add_demand() : admission_.remove_demand();
+}
+
+Task<> Session::acquire_slot() {
+  slot_ = admission_.try_admit();
+  if (slot_) co_return;
+  Completion<std::optional<AdmissionGate::Slot>> decision;
+  admission_.add_waiter(decision.get_callback());
+  slot_ = co_await decision;
+}
+
+void Session::release_slot() {
+  if (slot_) admission_.release_slot(*std::exchange(slot_, std::nullopt));
+}
+
 Task<> Session::serve_connection() {
   const GatewaySettings& settings = services_.shared.settings;
+  set_demand(true);
   try {
     connection_.set_timeout(settings.header_timeout);
-    for (bool is_open = true; is_open;) {
+    is_idle_ = true;
+    const bool is_tls = co_await connection_.wait_for_tls_handshake();
+    // A handshake costs as much as many requests, so it is admitted with its first request.
+    if (is_tls) co_await acquire_slot();
+    for (bool is_open = !is_tls || slot_; is_open;) {
       if (connection_.get_input().empty()) {
         is_idle_ = true;
         const Reception reception = co_await connection_.receive_bytes(0);
         is_idle_ = false;
         if (reception != Reception::kData) break;
       }
+      set_demand(true);
       is_open = co_await serve_request();
+      set_demand(false);
       if (!is_open) co_await connection_.drain_input(kDrainTimeout);
       connection_.set_timeout(settings.idle_timeout);
     }
@@ -90,6 +115,8 @@ Task<> Session::serve_connection() {
     counters_.count_broken_request();
     log(LogLevel::kWarning, "a response is cut off: {:?}", std::string_view(error.what()));
   }
+  release_slot();
+  set_demand(false);
   on_end_();
 }
 
@@ -134,6 +161,7 @@ Task<bool> Session::serve_request() {
   } catch (const std::exception&) {
     failure = std::current_exception();
   }
+  release_slot();
   const Duration duration = services_.runtime.get_time() - start_time;
   if (services_.shared.access_log.is_enabled()) {
     AccessRecord record = exchange.make_access_record();
@@ -156,7 +184,14 @@ Task<> Session::answer_request(Exchange& exchange, const Route*& route) {
     if (requires_https_ && !connection_.is_encrypted()) {
       throw_s3_error(kAccessDenied, "this gateway needs HTTPS (see its setting gateway_tls)");
     }
-    co_await handle_request(exchange, route);
+    if (!slot_) co_await acquire_slot();
+    if (slot_) {
+      co_await handle_request(exchange, route);
+    } else {
+      // Throwing would double the cost of a refusal.
+      static const S3Error kOverloadError(kSlowDown, "the gateway's CPU is overloaded");
+      exchange.set_error(kOverloadError);
+    }
   } catch (const S3Error& error) {
     // Otherwise only a response that is shorter than its Content-Length can tell the client.
     if (!exchange.can_report_error()) failure = std::current_exception();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "gateway/admission_gate.h"
 #include "gateway/exchange.h"
 #include "gateway/router.h"
 
@@ -46,13 +47,20 @@ class Session {
   Task<bool> serve_request();
   Task<> answer_request(Exchange& exchange, const Route*& route);
   Task<> receive_header(Exchange& exchange);
+  void set_demand(bool has_demand);
+  // Leaves `slot_` empty for a refusal.
+  Task<> acquire_slot();
+  void release_slot();
 
   const Services& services_;
+  AdmissionGate& admission_;
   RequestCounters& counters_;
   Connection connection_;
   std::string remote_address_;
   bool requires_https_;
   bool is_idle_ = false;
+  bool has_demand_ = false;
+  std::optional<AdmissionGate::Slot> slot_;
   std::function<void()> on_end_;
   std::optional<Task<>> task_;
 };

@@ -14,10 +14,10 @@ Worker::Worker(SharedState& shared, std::unique_ptr<EventLoop> loop,
     : callbacks_(std::move(callbacks)),
       loop_(std::move(loop)),
       client_(ClientCore::create(*loop_, shared.client_settings, std::move(monitor_addresses))),
-      cache_(*loop_, *client_),
-      configuration_(*loop_, *client_, cache_),
       node_probe_(*loop_, *client_),
-      services_{shared, *loop_, *client_, cache_, configuration_} {
+      cache_(*loop_, *client_, &node_probe_),
+      configuration_(*loop_, *client_, cache_),
+      services_{shared, *loop_, *client_, cache_, configuration_, admission_} {
   client_->warm_up({});
   run_periodic_work();
   thread_ = std::thread([this] {
@@ -55,7 +55,7 @@ void Worker::run_periodic_work() {
   const TimePoint now = loop_->get_time();
   for (auto& [number, session] : sessions_) session.check_timeout(now);
   cache_.follow_map();
-  has_access_keys_ = cache_.has_usable_keys();
+  has_access_keys_ = cache_.is_fresh() || !cache_.is_outdated();
   access_key_age_ = cache_.get_age();
   node_silence_ = node_probe_.get_silence();
   if (callbacks_.on_overrides && overrides_ != client_->get_map().settings) {
@@ -71,6 +71,7 @@ void Worker::run_periodic_work() {
 void Worker::publish_metrics() {
   MetricTotals metrics;
   counters_.collect_metrics(metrics);
+  admission_.collect_metrics(metrics);
   client_->collect_metrics(metrics);
   metrics.add_counter("gateway_busy_seconds_total", "Time that the S3 threads spent working.",
                       std::chrono::duration<double>(loop_->get_reactor().get_busy_time()).count(),

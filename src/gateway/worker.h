@@ -49,9 +49,10 @@ class Worker {
   Callbacks callbacks_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<ClientCore> client_;
+  NodeProbe node_probe_;
   ConfigurationCache cache_;
   BucketConfiguration configuration_;
-  NodeProbe node_probe_;
+  AdmissionGate admission_{loop_->get_reactor()};
   Services services_;
   RequestCounters counters_;
   uint64_t session_count_ = 0;

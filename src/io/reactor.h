@@ -82,13 +82,16 @@ class Reactor {
 
   [[nodiscard]] uint64_t get_iteration_count() const { return iteration_count_; }
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
+  // The time in which the loop had nothing to do. Unlike the busy time, it is exact in a callback.
+  [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
   void collect_metrics(MetricSink& sink) const;
 
  private:
   friend class Watch;
   using Callbacks = std::vector<std::function<void()>>;
 
-  void wait_for_events();
+  // Returns whether it may have slept.
+  bool wait_for_events();
   int call_epoll(std::optional<Duration> timeout);
   void serve_watches(Lane priority, TimePoint deadline);
   void run_expired_timers();
@@ -108,6 +111,7 @@ class Reactor {
   bool is_stopping_ = false;
   uint64_t iteration_count_ = 0;
   Duration busy_time_{};
+  Duration idle_time_{};
   DurationHistogram iteration_times_;
   DurationHistogram timer_delays_;
 

@@ -116,6 +116,17 @@ TEST_F(DocumentTest, GatewayThatWasPausedDuringARefreshUsesNoOldPolicy) {
   }
 }
 
+TEST_F(DocumentTest, GatewayThatReachesNoServerUsesNoPolicy) {
+  write_document(proto::DOCUMENT_POLICY, make_policy(""));
+  disconnect_from_monitors(*reader);
+  for (const sim::NodeServer& node : cluster.get_nodes()) {
+    cluster.get_network().partition({&reader->client.get_host()}, {&node.get_host()});
+  }
+  write_document(proto::DOCUMENT_POLICY, "");
+  EXPECT_EQ(read_document(), "ServiceUnavailable");
+  EXPECT_FALSE(reader->cache.is_usable());
+}
+
 TEST_F(DocumentTest, LateChangeDoesNotFollowALaterDelete) {
   write_document(proto::DOCUMENT_CORS, "");
   const Epoch known_epoch = cluster.get_map().epoch;

@@ -10,7 +10,8 @@ struct SimulatedGateway {
   explicit SimulatedGateway(sim::SimulatedClient& simulated_client) : client(simulated_client) {}
 
   sim::SimulatedClient& client;
-  ConfigurationCache cache{client.get_process(), client.get_core()};
+  NodeProbe node_probe{client.get_process(), client.get_core()};
+  ConfigurationCache cache{client.get_process(), client.get_core(), &node_probe};
   BucketConfiguration configuration{client.get_process(), client.get_core(), cache};
 };
 
