@@ -11,7 +11,7 @@ void check_request(const std::string& header) {
   const std::vector<std::string> domains{"localhost"};
   Request request = parse_request(header, domains);
   parse_range(request.headers.get_value("range"));
-  evaluate_preconditions(request.headers, "", {});
+  evaluate_preconditions(request.headers, "", {}, {});
   try {
     proto::AccessKey stored_key;
     stored_key.set_secret("secret");
