@@ -87,3 +87,62 @@ Wrong guesses:
 - The search was exponential in the writes that accumulate on the hot key during an outage, 14 and more: one
   short audit took 472 s. It now applies puts that returned a version in the order of those versions, which is
   also stricter.
+
+## Reading and extension for feature version 3
+
+A third model, which wrote none of the code, reread every caveat and limit in the manual, and read the changes
+since 622862f to the gateway, the command and the monitors' bucket documents. Unlike the first two, it read the
+implementation. The new checks still use only the manual and the public headers.
+
+### Findings
+
+Each was reproduced on a local cluster, except the one marked otherwise.
+
+| Finding | Found by | Result |
+| --- | --- | --- |
+| `monitor rebuild --backup` put a lifecycle rule and a policy back in force that were deleted after the backup. A newer object was expired, and a private one served. 0.2.0 stored these documents as objects, so moving them to the monitors caused this. | Reading | Fixed: they are suspended. |
+| A gateway that was cut from the monitors accepted a revoked key without a time limit, and stayed ready. The manual admitted it. | A caveat | Fixed |
+| A paused gateway accepted a revoked key when it resumed, 3 of 3 times. | Reading | Fixed |
+| A gateway that was cut from every server admitted requests with a revoked key and a deleted policy. They succeeded when the partition healed. | Reading the first fix | Fixed: a stale copy counts only while nodes answer. |
+| A gateway of 0.2.0 that missed the import answered 204 to DeleteBucketPolicy without effect, and the health was `ok`. | Reading | Fixed: 503, and a warning. It still misses revocations until it is upgraded. |
+| A `<!--` or `<![CDATA[` in an attribute turned off the check of references, so `a&#0;b` deleted `a`. A declaration inside `Filter` was ignored. | Reading | Fixed |
+| A key that was put again in a re-created bucket within one second was not marked, so `If-Modified-Since` got 304 for another object. | The new check of modification times, in its first run | Fixed |
+| A move never ended while both staying members were slow. The move took the primary role from the leaving member, the slow successor gave it back, and so on in every epoch: over 4 minutes, and again after a restart. | Seed 3, where two earlier scenarios had demoted two nodes | Fixed |
+| The manual said that bounded concurrency is never refused. 4,096 threads that started at 4,000 a second had 1,131 of 16,384 calls refused. | The new scenario | The client cannot tell that from an overload. The manual now promises it for a closed loop, and for `client_shed_load = false`; the audit checks both. |
+| The primary's time could push attributes of exactly 16 KiB over the backups' limit, which would stop the group. | Reading; not run | Fixed |
+
+No fault was found in the right to publish, in URLs of signature version 2, in JSON, in the races of the import, or in
+spooled uploads.
+
+### Caveats that remain
+
+| Caveat | Judgement |
+| --- | --- |
+| A gateway that is cut from the monitors together with a group's quorum misses revocations, for that group's objects. | A leak inside the fault model. It cannot tell this from an outage of the monitors, in which it must serve. |
+| A gateway whose host was frozen with its clock trusts its keys and rules for up to 3 s after it resumes, and may complete a delete under a rule that was removed meanwhile. | Inside the fault model; read, not run. Rules stop once a node's reply shows the change. |
+| A rebuild restores access keys that were revoked after the backup. | A leak, outside the fault model. The manual says to revoke them again. |
+| `If-Unmodified-Since` passes for a replacement in the same second. | HTTP dates allow nothing better, short of failing for every marked version. |
+| A time that 0.2.0 stored from a fast clock can decrease once, and then gets 304 once that time has passed. | Only for objects from before the upgrade. |
+| S21 does not cover a single lookup or a listing's page. | A wrong answer needs another bug like RocksDB's. |
+| rclone skips keys with a segment `.` or `..`. | A backup silently lacks them. The manual says so. |
+
+### Wrong guesses
+
+- A URL of version 2 seemed to let its holder drop a `response-` override, by merging its value into its name. The
+  gateway refuses such a name.
+- The first "closed loop" was fed through a pipe at 4,000 calls a second, and so was an open loop with a cap. That
+  mistake found the overstated promise. The driver now holds each call until a given time.
+- Slow syncs alone overload nothing, because writes share a sync: 10,000 puts at 3,300 a second and 400 ms a sync had
+  no refusal. The scenario sends 10,000 a second.
+
+### Runs
+
+Other work shared the machine, at a load of 20 to 60 on 32 cores.
+
+| Commit | Seed | Operations | Fault commands | Violations |
+| --- | --- | --- | --- | --- |
+| 1ca86ab, before the extension | 1 | 628,910 | 278 | 0 |
+| 1ca86ab, only the four new scenarios | 2 | 129,146 | 68 | 1,152: revoked keys, refused callers and the unmarked second |
+| b6a2cca with the fix of that second, from 622862f | 3 | 763,341 | 228 | 1: the move that never ended, in the 12th of 46 scenarios |
+| cba914d with the fix of that move, from 622862f | 3 | 1,222,625 | 488 | 0 |
+| fe04edf | 4 | 1,098,613 | 362 | 2: the gateway that was cut from every server |

@@ -37,7 +37,7 @@ def read_objects(reader, is_access_withdrawn):
 
 @register_scenario
 def withdraw_access(injector):
-    """Gateway 0 is paused, is cut from the monitors, or loses their leader."""
+    """Gateway 0 is paused, loses the monitors' leader, or is cut from all servers or the monitors."""
     workload = injector.workload
     publisher = S3Api(create_credentials(injector, "read", "write", "publish"), 1)
     name = f"access-{time.monotonic_ns()}"
@@ -49,6 +49,7 @@ def withdraw_access(injector):
     leader = injector.cluster.wait_until_clean()["monitor_leader"]
     for action, targets, parameters in (
             ("pause", ["gateway:0"], {}), ("kill", [f"monitor:{leader}"], {}),
+            ("partition", ["gateway:0"], {}),
             ("partition", injector.list_servers("monitor"), {"peers": "gateway:0"})):
         credentials = create_credentials(injector, "get")
         readers = [Worker(S3Api({**credentials, "access_key": access_key}, gateway),
