@@ -17,7 +17,8 @@ constexpr size_t kStepBytes = size_t{128} << 10;
 }  // namespace
 
 Result<size_t> read_with_zero_fill(const ReadFunction& read_at, const std::string& path,
-                                   uint64_t offset, std::span<char> bytes) {
+                                   uint64_t offset, std::span<char> bytes,
+                                   size_t max_unreadable_count) {
   size_t size = 0;
   size_t failed_step_end = 0;  // Up to here, each block is read by itself.
   size_t unreadable_count = 0;
@@ -30,7 +31,7 @@ Result<size_t> read_with_zero_fill(const ReadFunction& read_at, const std::strin
     if (count == 0) break;
     if (count > 0) {
       size += static_cast<size_t>(count);
-    } else if (errno != EIO || (is_single_block && ++unreadable_count > kMaxUnreadableBlockCount)) {
+    } else if (errno != EIO || (is_single_block && ++unreadable_count > max_unreadable_count)) {
       return make_system_error("read " + path);
     } else if (is_single_block) {
       log(LogLevel::kError, "{} bytes at offset {} of {} are unreadable, and are taken as zeros",

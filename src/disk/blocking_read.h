@@ -23,7 +23,9 @@ using ReadFunction = std::function<ssize_t(std::span<char> bytes, uint64_t offse
 
 // Fills `bytes` from `offset` of the file at `path`, and returns their count, which is lower only
 // at the end of the file. A block that fails with EIO, also when read by itself, becomes zeros.
+// More than `max_unreadable_count` such blocks are an error.
 Result<size_t> read_with_zero_fill(const ReadFunction& read_at, const std::string& path,
-                                   uint64_t offset, std::span<char> bytes);
+                                   uint64_t offset, std::span<char> bytes,
+                                   size_t max_unreadable_count = kMaxUnreadableBlockCount);
 
 }  // namespace picket

@@ -139,6 +139,7 @@ class DirectFileDisk final : public FileDisk {
 
   Reactor& reactor_;
   FileAccess read_access_;
+  size_t max_unreadable_count_;
   uint64_t large_write_bytes_;
   uint64_t bulk_step_bytes_;
   size_t bulk_count_ = 0;
@@ -167,6 +168,7 @@ DirectFileDisk::DirectFileDisk(IoLoop& loop, const DiskSettings& settings,
                                std::unique_ptr<MappedFile> marker)
     : reactor_(loop.get_reactor()),
       read_access_(settings.direct_reads ? FileAccess::kDirectRead : FileAccess::kBufferedRead),
+      max_unreadable_count_(settings.zeroes_unreadable_blocks ? kMaxUnreadableBlockCount : 0),
       large_write_bytes_(settings.large_write_bytes),
       bulk_step_bytes_(round_up_to_block(settings.bulk_step_bytes)),
       directory_(std::move(directory)),
@@ -224,8 +226,8 @@ Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t o
     return TEMP_FAILURE_RETRY(
         pread(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(position)));
   };
-  const Result<size_t> size =
-      read_with_zero_fill(read_at, directory_->get_path(name), offset, {memory.get(), length});
+  const Result<size_t> size = read_with_zero_fill(read_at, directory_->get_path(name), offset,
+                                                  {memory.get(), length}, max_unreadable_count_);
   if (!size.ok()) return size.status();
   return Buffer(memory, {memory.get(), *size});
 }

@@ -1,6 +1,7 @@
 // Runs a Monitor on the real network and disk.
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "config/small_file.h"
@@ -31,7 +32,11 @@ void run_monitor(ServerConfig& config) {
                 config.path, config.id);
   }
   const auto loop = process.create_loop(config.listen_address);
-  const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, config.disk));
+  // A start replaces the log with what it has read, and a single monitor has no other copy.
+  DiskSettings disk_settings = config.disk;
+  disk_settings.zeroes_unreadable_blocks =
+      std::ranges::count_if(addresses, [](const auto& address) { return !address.empty(); }) > 1;
+  const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, disk_settings));
 
   const std::string bootstrap_path = get_bootstrap_path(config.data_dir);
   bool may_bootstrap = std::filesystem::exists(bootstrap_path);

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import PICKET, wait_until
+from harness import EXIT_FAILED, PICKET, TIMEOUT_S, wait_until
 
 MEBIBYTE = 1 << 20
 PHOTO_BYTES = 1_200_000
@@ -190,3 +190,20 @@ def test_node_starts_with_unreadable_sectors_in_a_spare_segment(start_cluster):
     log = rejoin_node(cluster, ["strace", "-D", "-o", os.devnull, "-P", spare,
                                 "-e", "inject=pread64:error=EIO:when=5..7"], [])
     assert log.count("are unreadable") == 2 and "rolled back" not in log
+
+
+@pytest.mark.parametrize("pattern", ["raft-checkpoint", "raft-log-*"])
+def test_single_monitor_loses_nothing_to_a_transient_read_error(start_cluster, pattern):
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0)
+    cluster.run("bucket", "create", "photos")
+    cluster.inject_fault("kill", "monitor:0")
+    monitor = cluster.get_process("monitor", 0)
+    [path] = Path(monitor["data_dir"]).glob(pattern)
+    result = subprocess.run(["strace", "-D", "-o", os.devnull, "-P", path,
+                             "-e", "inject=pread64:error=EIO:when=1..2",
+                             PICKET, "monitor", "--config", monitor["config"]],
+                            capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == EXIT_FAILED and f"read {path}" in result.stderr
+    cluster.inject_fault("restart", "monitor:0")
+    cluster.wait_until_healthy()
+    assert b"photos" in cluster.run("bucket", "list").stdout
