@@ -24,7 +24,7 @@ which its client was still connected, and a deleted document leaves a tombstone.
 
 The feature version does not count gateways, and a gateway of 0.2.0 may outlive the last old node. It would
 acknowledge the deletion of a policy that no longer has any effect. So the import has its own replicated state, and
-starts only when no such gateway is up. Until then, new gateways read and write the objects. An import with
+starts only when the monitors list no such gateway. Until then, new gateways read and write the objects. An import with
 one flag was wrong on paper: an attempt that failed half-way could bring back a policy that was deleted later.
 
 0.2.0 stored its own rendering of a lifecycle rule, in which `<Filter Prefix="incoming/"/>` had become an empty

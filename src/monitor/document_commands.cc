@@ -101,14 +101,13 @@ CommandResult advance_document_import(ClusterView& view, proto::DocumentImport s
   if (!proto::DocumentImport_IsValid(state) || state != current_state + 1) {
     return Status(StatusCode::kInvalidArgument, "the import of documents has not started");
   }
+  // One that is down may only be paused, and would acknowledge changes that have no effect.
+  const auto is_outdated = [](const proto::GatewayStatus& gateway) {
+    return gateway.feature_version() < kDocumentFeatureVersion;
+  };
   if (state == proto::IMPORT_STARTED && (view.get_map().feature_version < kDocumentFeatureVersion ||
-                                         std::ranges::any_of(
-                                             status.gateways(),
-                                             [](const proto::GatewayStatus& gateway) {
-                                               return gateway.up() && gateway.feature_version() <
-                                                                          kDocumentFeatureVersion;
-                                             }))) {
-    return Status(StatusCode::kConditionFailed, "a server of release 0.2.0 is still running");
+                                         std::ranges::any_of(status.gateways(), is_outdated))) {
+    return Status(StatusCode::kConditionFailed, "a server of release 0.2.0 may still be running");
   }
   view.get_draft().set_document_import(state);
   return proto::AdminResult();

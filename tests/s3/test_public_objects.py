@@ -163,6 +163,42 @@ def test_gateway_that_was_paused_or_is_cut_off_accepts_no_revoked_key(start_clus
 
 
 @pytest.mark.fault
+def test_import_waits_for_an_old_gateway_until_it_is_forgotten(start_cluster, previous_binary):
+    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
+                            settings={"gateway_threads": 1})
+    old_gateway, new_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
+    for path in ("/bucket", "/bucket/a"):
+        assert old_gateway.send_request("PUT", path).status == 200
+    cluster.binary = PICKET
+
+    def wait_for_gateways(up_count):
+        cluster.wait_for_status(lambda status: up_count == sum(
+            gateway["up"] for gateway in status["gateways"]), f"{up_count} gateways are up")
+
+    cluster.inject_fault("restart", "monitor:0", binary=PICKET, graceful=True)
+    wait_for_gateways(2)
+    for target in ("node:0", "node:1", "node:2", "gateway:1"):
+        cluster.inject_fault("restart", target, binary=PICKET, graceful=True)
+    wait_until(lambda: "the feature version is 3" in read_events(cluster), "the version rises")
+    publisher = create_key(cluster, "--read=bucket", "--write=bucket", "--publish=bucket")
+    publisher.endpoint = new_gateway.endpoint
+    cluster.inject_fault("pause", "gateway:0")
+    wait_for_gateways(1)
+    assert put_policy(publisher, "a").status == 204
+    with old_gateway.connect() as connection:
+        connection.sendall(old_gateway.sign_header("DELETE", "/bucket?policy"))
+        cluster.inject_fault("resume", "gateway:0")
+        assert read_response(connection).status == 204
+    assert get_anonymously(new_gateway, "a").status == 403
+
+    cluster.inject_fault("kill", "gateway:0")
+    assert put_policy(publisher, "a").status == 204
+    wait_for_gateways(1)
+    cluster.run("gateway", "forget")
+    wait_until(lambda: "imported the policy" in read_events(cluster), "the import runs")
+
+
+@pytest.mark.fault
 def test_old_gateway_that_missed_the_import_changes_nothing(start_cluster, previous_binary):
     cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
                             settings={"gateway_threads": 1})
