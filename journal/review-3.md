@@ -55,10 +55,49 @@ and space accounting. In `src/node`: relays, routing, boot, strays and staged bo
 strays, membership, boots, rebuilds and the choice of primaries. In `src/client`: writes, reads, shared reads, the
 cache and both windows. In `src/disk`: the ballast and unreadable sectors. 5,000 seeds from 700,000 passed at b3a003c.
 
-## What was not read
+## What the first part did not read
 
 `src/gateway`, `src/net`, `src/raft` and the command line; the health model (`health_evaluator`, `stall_detector`,
 `delay_tracker`, `peer_watcher`); most of `document_commands.cc`; the parser of RocksDB's table footers; and the
 caveats in `docs/`, apart from those in `guarantees.md`. `node_clock.cc` was read, but its arithmetic was not derived
 again. No server of 0.2.0 was frozen: the scenarios imitate one by a weakened rule. Older directories were checked
 only by reading the code that opens them.
+
+## Second part
+
+Another reviewer continued at 5772973.
+
+| Severity | Execution | Test | State |
+| --- | --- | --- | --- |
+| Medium | An object stayed public. A gateway of 0.2.0 was silent for 12 s, so the documents were imported. It resumed, and answered `DeleteBucketPolicy` with 204 before its next refresh made the monitors refuse it. The new gateways kept the policy. | `test_import_waits_for_an_old_gateway_until_it_is_forgotten` | Fixed: the import also waits for a gateway that is down. If it was forgotten, or all monitors restarted at once, that window of about 2 s remains, and a trial with one restarted monitor reproduced it. Without the fix, the test fails with a 503: the leak itself is a race. |
+| Medium | A single monitor destroyed its only copy. After a transient `EIO` it replaced its checkpoint, and kept only zeros. After a reboot, it took an unreadable last record for a torn write, and led without it. 0.2.0 refused to start. | `test_single_monitor_loses_nothing_to_a_transient_read_error` | Fixed: it exits again |
+| Low | With several monitors, an unreadable last record after a reboot makes one unverified, not rolled back. S16 then counts none of its votes, and one of three caught up in a trial. The entry is lost only if `monitor lost` also names its other holder. | None | Open |
+| Low | The segments of a lost index are kept for 3.75 days from the loss, not from the repair. A later `accept-loss` has them erased at once, although S17 says that it erases nothing. No command can read them. | By reading | Open |
+| Low | A gateway that is cut off from the monitors together with a quorum of some groups keeps serving a deleted policy. 0.2.0 answered 503 unless it reached the policy's group. `s3-access.md` states this only for keys. | By reading | Open |
+| Low | One stored lifecycle document that a gateway cannot parse stops its expiry in every bucket. | By reading | Open |
+
+Suspicions that were wrong: peering without a slow node's log still uses a full S15 quorum; a stored checksum is
+used only for the same bytes and length; a spooled block is verified, and digested from the right offset; the
+pointers in `segments_by_id_` follow every insertion and removal; a late import cannot undo a change.
+
+| Test | As strict as before? |
+| --- | --- |
+| `WrongIndex*` | Yes. The assertions are unchanged. The index now passes its own check, so the vote is still what finds it. The weakened rule is detected. |
+| The seeds' check of rebuilds | Nearly. Divergence and lost votes still fail a seed. One shortened scan anywhere excuses every failed index check of that seed. |
+| The expiry with wrong clocks | Stricter: every gateway's clock is wrong. |
+| `test_overload_of_one_bucket_gets_slow_down` | **No.** Its successor tests the new design, but no test reached the `SlowDown` for memory or its counter. `test_upload_without_memory_or_a_spool_directory_gets_slow_down` now does. |
+| `test_slow_uploads_hold_one_chunk_each` | Slightly weaker. The exact total stays, but is checked once, with a budget of 1 GiB in place of 48 MiB. The spool's test uses 32 MiB. |
+| Restore times | They follow the new backoff with both bounds: 40 s and 640 s, in place of 60 s and 240 s. |
+| The cap on demotions | They test another design. The command's test now uses a mild outlier, and no test has a recovered node yield its slot. |
+| `BulkLane` scenarios | The assertions are unchanged, but demotion is off, so they no longer run the default settings. |
+| `Relays.ReturnNoVersion*` | Yes. The delay orders the answers, and the weakened rule is detected. |
+| The narrow link | `DegradedNode` keeps its 3 s. The wait of 10 s is in a new test, which has no earlier commit. |
+| The reflink test | Yes for its purpose. It now excludes a full node that lacks a body, which cannot become clean. |
+
+Read: the difference since cba914d in `src/store`, `src/group`, `src/monitor`, and in `src/node` except
+`delay_tracker`; `src/disk` and the commit on full disks; the recovery of the store and of Raft's log; the difference
+in `src/raft`, and in `src/net` except the handshake; the documents, expiry, spool and admission queue of the gateway.
+
+Not read: the health model as a whole, `handshake.cc`, the gateway's sessions, signatures and XML parser, Raft's
+elections, the command line and the status page. The bulk threads were read only as a difference, and were not run
+under ThreadSanitizer.

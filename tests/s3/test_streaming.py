@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import select
 import socket
 import time
 from pathlib import Path
@@ -152,3 +153,31 @@ def test_uploads_stay_in_memory_without_a_spool_directory(start_cluster):
             upload.sendall(body[-1:])
             assert read_response(upload).status == 200
     assert gateway.send_request("GET", "/bucket/11").body == body
+
+
+def test_upload_without_memory_or_a_spool_directory_gets_slow_down(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster, gateway_buffer_bytes=32 * MIB,
+                                           gateway_spool_directory="/absent",
+                                           gateway_transfer_timeout_ms=5000)
+    process, body = cluster.get_process("gateway", 0), make_bytes(4 * MIB)
+    assert gateway.send_request("PUT", "/other").status == 200
+    offset, step_bytes = MIB + 1, 64 << 10
+    with contextlib.ExitStack() as stack:
+        uploads = start_uploads(stack, gateway, 5, body, offset)
+        wait_until(lambda: read_metrics(process)["picket_gateway_reserved_bytes"] == 5 * len(body),
+                   "another buffer would exceed the bucket's 24 MiB")
+        [refused_upload] = start_uploads(stack, gateway, 1, body, offset)
+        assert gateway.send_request("PUT", "/bucket/small", b"body").status == 200
+        assert gateway.send_request("PUT", "/other/photo", body).status == 200
+        while not select.select([refused_upload], [], [], 0.5)[0]:
+            assert offset + step_bytes < len(body)
+            for upload in uploads:
+                upload.sendall(body[offset:offset + step_bytes])
+            offset += step_bytes
+        response = read_response(refused_upload)
+        assert (response.status, response.code) == (503, "SlowDown")
+        for upload in uploads:
+            upload.sendall(body[offset:])
+            assert read_response(upload).status == 200
+    name = 'picket_gateway_requests_total{operation="PutObject",status="503"}'
+    wait_until(lambda: read_metrics(process).get(name) == 1, "the refusal is counted")
