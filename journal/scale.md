@@ -205,3 +205,18 @@ On a host with steal time, one run of each: `412c1e9` had an idle CPU of 2.0% an
 that `636ab4b` had on a quiet host, so most of the rise is the host's. Two runs of `0184371` on a quiet
 one gave 1.54% and 1.35%. A late write stall appeared in one of those two, and in the run of `e72db33`
 (the worst group at 8.2 s). It was not traced; the disk that 1,000 nodes share is the first suspect.
+
+## 600 nodes with flow control
+
+`peak.toml` ran three times on the same hosts: 2653389, 622862f and eda1a13. [The results page](../docs/results.md#600-nodes)
+has the last two. The first and third read back every upload, their sampled histories were linearizable, and their scrubs
+were clean. Neither check was made for 622862f, nor the history's for the third run's viral stage, which two of the 75 load hosts missed
+because their read-back overran.
+
+Nothing collapsed, and three problems remain. The causes below are read from the nodes' metrics, and no experiment has isolated them.
+
+| Symptom | Observation | Next experiment |
+| --- | --- | --- |
+| 19,758 and 16,174 requests failed at twice the load, nearly all as refusals. | The median host was 81 to 85% busy, and a tenth above 94% in the first run. The sampled refusals name a few such hosts. One was the primary of two keys of rank 28 and 30. | `client_shed_load = false`, to see whether waiting suffices; `relay_reads_per_s = 100`. |
+| The viral object's p99 was 115 to 123 ms. | It had the most relays, 16, and each took 440 reads a second, where 250 are intended. Five were 80 to 90% busy. The object's leases were revoked 11 times a second, and reads waited 3 to 10 ms inside the relays. | More than 16 relays; replication during the revocation. |
+| Up to 29 nodes were demoted at once, with about one epoch a second. | Their round trips took 76 to 158 ms, against a limit of 75. In a uniform surge, a weak host receives no more than the others, so it does not count as busy. | Whether demoting them helps or hurts at 85%. |
