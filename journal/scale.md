@@ -210,7 +210,7 @@ one gave 1.54% and 1.35%. A late write stall appeared in one of those two, and i
 
 `peak.toml` ran three times on the same hosts: 2653389, 622862f and eda1a13. [The results page](../docs/results.md#600-nodes)
 has the last two. The first and third read back every upload, their sampled histories were linearizable, and their scrubs
-were clean. Neither check was made for 622862f, nor the history's for the third run's viral stage, which two of the 75 load hosts missed
+were clean. 622862f read back every upload too, and had no other check. No history was checked of the third run's viral stage, which two of the 75 load hosts missed
 because their read-back overran.
 
 Nothing collapsed, and three problems remain. The causes below are read from the nodes' metrics, and no experiment has isolated them.
