@@ -37,7 +37,7 @@ def read_objects(reader, is_access_withdrawn):
 
 @register_scenario
 def withdraw_access(injector):
-    """Gateway 0 is paused, loses the monitors' leader, or is cut from all servers or the monitors."""
+    """Gateway 0 is paused, loses the leader, or is cut from all servers or from the monitors."""
     workload = injector.workload
     publisher = S3Api(create_credentials(injector, "read", "write", "publish"), 1)
     name = f"access-{time.monotonic_ns()}"
