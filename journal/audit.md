@@ -137,7 +137,7 @@ spooled uploads.
 
 ### Runs
 
-Other work shared the machine, at a load of 20 to 60 on 32 cores.
+Other work shared the machine, at a load of 20 to 130 on 32 cores.
 
 | Commit | Seed | Operations | Fault commands | Violations |
 | --- | --- | --- | --- | --- |
@@ -146,3 +146,5 @@ Other work shared the machine, at a load of 20 to 60 on 32 cores.
 | b6a2cca with the fix of that second, from 622862f | 3 | 763,341 | 228 | 1: the move that never ended, in the 12th of 46 scenarios |
 | cba914d with the fix of that move, from 622862f | 3 | 1,222,625 | 488 | 0 |
 | fe04edf | 4 | 1,098,613 | 362 | 2: the gateway that was cut from every server |
+| 0a31465 | 1 | 1,102,265 | 364 | 0 |
+| 0a31465, from 622862f | 3 | 1,187,876 | 490 | 0 |
