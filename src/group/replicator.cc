@@ -229,7 +229,9 @@ void Replicator::on_progress(Follower& follower, const proto::Progress& progress
     std::erase_if(follower.sent_bodies,
                   [&](const auto& sent) { return sent.first <= progress.durable_sequence(); });
     follower.is_paused = false;
-    if (follower.sent_sequence.value_or(0) < progress.durable_sequence()) {
+    // A follower that is behind the log's base still needs a snapshot.
+    if (follower.sent_sequence.value_or(0) < progress.durable_sequence() &&
+        progress.durable_sequence() >= log.get_base_sequence()) {
       follower.sent_sequence = progress.durable_sequence();
     }
     update_commit();

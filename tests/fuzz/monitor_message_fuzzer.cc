@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/feature_version.h"
 #include "base/test_hooks.h"
 #include "monitor/monitor.h"
 #include "proto/envelope.pb.h"
@@ -30,6 +31,7 @@ void fill_boot(const ClusterMap& map, uint32_t node, uint64_t nonce, bool has_di
   boot.set_address("node");
   boot.set_rack(node % 4);
   boot.set_weight(1);
+  boot.set_feature_version(kFeatureVersion);
   if (node >= map.nodes.size()) return;
   message.set_boot_token(to_number(map.nodes[node].boot_id));
   boot.set_cluster_id(map.cluster_id);
@@ -42,6 +44,7 @@ void fill_report(const ClusterMap& map, uint32_t node, uint64_t sequence, Fuzzed
   report.set_node(node);
   report.set_boot_id(to_number(map.nodes[node].boot_id));
   report.set_report_sequence(sequence);
+  report.set_feature_version(kFeatureVersion);
   report.set_map_epoch(to_number(map.epoch));
   const auto suspect_mask = input.ConsumeIntegral<uint8_t>();
   const auto lag_mask = input.ConsumeIntegral<uint8_t>();
