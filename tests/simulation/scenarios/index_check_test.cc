@@ -195,6 +195,20 @@ TEST_F(CheckedIndex, FailedPrimaryIsRebuiltOnlyAfterALostDiskIsReplaced) {
   expect_values_on_every_member();
 }
 
+// The backup keeps reporting its old position, since a primary with a failed check offers nothing.
+TEST_F(CheckedIndex, FailedPrimaryHandsOverWhileABackupIsBehindItsLog) {
+  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  shorten_scans(*p);
+  c->pause();
+  wait_until([&] { return !is_up(*c); });
+  values_.merge(put_objects("later", 20));
+  run_for(2s);
+  c->resume();
+  wait_until([&] { return count_alerts(*p) > 0; });
+  wait_until([&] { return count_installs(*p) == 1; }, 3min);
+  expect_values_on_every_member();
+}
+
 // The full scan of a scrub passes, and so only the earlier failure shows the fault.
 TEST_F(CheckedIndex, ReplicaWithOneShortScanIsRebuilt) {
   start_with_objects({.node_racks = {0, 1, 2, 3}, .settings = {{"log_retention_entries", "2"}}});
