@@ -148,3 +148,4 @@ Other work shared the machine, at a load of 20 to 130 on 32 cores.
 | fe04edf | 4 | 1,098,613 | 362 | 2: the gateway that was cut from every server |
 | 0a31465 | 1 | 1,102,265 | 364 | 0 |
 | 0a31465, from 622862f | 3 | 1,187,876 | 490 | 0 |
+| 54b1af1, from 622862f, then only `withdraw_access` | 3 | 220,694 | 140 | 0 |
