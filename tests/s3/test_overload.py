@@ -12,10 +12,15 @@ def test_only_an_open_loop_is_refused(start_cluster):
     process = cluster.get_process("gateway", 0)
     report = cluster.run_json(*LOAD, "--concurrency", 512, "--duration", 3)
     assert report["error_count"] == 0, report["problems"]
-    report = cluster.run_json(*LOAD, "--phase", "run", "--rate", round(2 * report["ops_per_s"]),
-                              "--connections", 2000, "--duration", 4, expected_code=None)
+    capacity = report["ops_per_s"]
+    # The capacity rises when the machine's other work ends, so the rate rises until it is exceeded.
+    for factor in (2, 4, 8, 16):
+        report = cluster.run_json(*LOAD, "--phase", "run", "--rate", round(factor * capacity),
+                                  "--connections", 2000, "--duration", 4, expected_code=None)
+        assert report["wrong_result_count"] == 0
+        if report["error_count"] > 0:
+            break
     assert report["completed_count"] > report["error_count"] / 10 > 0
-    assert report["wrong_result_count"] == 0
     wait_until(lambda: read_metrics(process)["picket_gateway_overload_refusals_total"] > 0,
                "the refusals are counted")
     assert gateway.send_request("HEAD", "/bucket").status == 200
