@@ -1,0 +1,29 @@
+#include "group/node_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(NodeClockTest, EarlierStopOfTheSenderHidesNoStopOfTheNode) {
+  NodeClock clock(BootId{1});
+  const TimePoint start_time{1h};
+  const auto time_request = [&](Duration sender_time, Duration node_time) {
+    return clock.time_request({Role::kClient, 1}, Duration(1h + sender_time).count(),
+                              start_time + node_time);
+  };
+  const auto is_leased = [&](const RequestTime& time) {
+    return time.is_within_lease(start_time + 1050ms, start_time + 1750ms);
+  };
+  time_request(0ms, 0ms);
+  // The sender's clock has stopped for 1 s.
+  EXPECT_FALSE(is_leased(time_request(10ms, 1010ms)));
+  EXPECT_TRUE(is_leased(time_request(100ms, 1100ms)));
+  // The node's clock has stopped for 1 s, so the lease has ended.
+  EXPECT_FALSE(is_leased(time_request(1110ms, 1110ms)));
+}
+
+}  // namespace
+}  // namespace picket
