@@ -25,3 +25,13 @@ Each was a defect of the check, and was fixed without narrowing the faults.
 - Two scripts were wrong. One expected a failover without a majority. The other expected a burst of
   puts to fit as soon as one did, while compaction was still freeing space; it now requires three
   times as many puts, but lets them wait.
+
+## Six of 100,000 seeds, with index checksums and origins
+
+| Seeds | Fault | Fix |
+| --- | --- | --- |
+| 16571, 24255, 35980, 78019 | A primary with a failed index check never handed over. A backup behind its log kept reporting its position, which ended its wait for a snapshot, so the comparison waited for its scan. | A position behind the log's base no longer ends that wait. |
+| 90127, 92804 | A stale read. A client's host was frozen for about a second, and the primary's for as long 260 to 280 ms later. The primary still held a clock sample from before the first freeze, so the two cancelled. | A request that lags restarts the sender's samples. |
+
+A client's stop of less than 250 ms is not seen as a lag, and can still hide as much of the node's. Bounding each request by the
+sender's previous request as well should close that. It was found by reading, and is not built.
