@@ -1,6 +1,7 @@
 """Runs the commands of docs/backup.md between two clusters."""
 
 import re
+import time
 
 import pytest
 
@@ -17,6 +18,8 @@ def run_section(gateway, title, home):
     section = manual.partition(f"\n## {title}\n")[2].partition("\n## ")[0]
     commands = re.findall(r"^    (\S.*)", section, re.MULTILINE)
     assert commands
+    # rclone compares times in whole seconds, so a later replacement must get another second.
+    time.sleep(1)
     gateway.run_program("/bin/bash", "-ec", "\n".join(commands), home=home)
 
 
