@@ -9,6 +9,10 @@
 // its groups once they have applied those entries. The primary and such a backup are a quorum that
 // was in the interval after the scan began, so the page lacks no acknowledged write.
 //
+// A page is expensive, so resends must not lengthen a node's queue. A request is late only once it
+// has taken a multiple of the latency of the node's last page. A late primary is asked for the same
+// page again only after it has answered the request for positions.
+//
 // A scan for usage gets one page without records from each source. The sources partition the groups
 // at all times, and a source's latest page replaces its earlier one, so each group counts once.
 #include <fmt/format.h>
@@ -32,6 +36,7 @@ namespace {
 
 constexpr Duration kRefusalBackoff = std::chrono::milliseconds(10);
 constexpr int64_t kBurstRequestCount = 4;
+constexpr int kLatePageFactor = 3;
 
 class ScanOperation final : public Operation {
  public:
@@ -56,6 +61,9 @@ class ScanOperation final : public Operation {
     Epoch stamp{};
     TimePoint retry_time{};    // Or the time of a first request that is not yet due.
     uint32_t retry_count = 0;  // Requests sent since the last page.
+    // Of the request for a page that `node` presumably still has.
+    std::optional<TimePoint> page_request_time;
+    bool is_at_backup = false;
     bool is_primary_late = false;
     uint64_t positions_tag = 0;  // Of the request for positions that was sent with `stamp`.
     uint64_t page_tag = 0;       // Likewise, for the page.
@@ -174,6 +182,8 @@ class ScanOperation final : public Operation {
         envelope.mutable_client_request()->mutable_list()->add_min_sequences(sequences.at(group));
       }
       send(sources_[index].node, sources_[index].stamp, envelope, static_cast<uint32_t>(index));
+      sources_[index].page_request_time = dispatcher_.get_time();
+      sources_[index].is_at_backup = true;
     });
   }
 
@@ -204,10 +214,18 @@ class ScanOperation final : public Operation {
 
   void ask_primary(size_t index) {
     Source& source = sources_[index];
-    proto::Envelope& envelope = make_request(source);
-    source.page_tag = send(source.node, source.stamp, envelope, static_cast<uint32_t>(index));
+    source.page_tag =
+        send(source.node, source.stamp, make_request(source), static_cast<uint32_t>(index));
+    source.page_request_time = dispatcher_.get_time();
+    source.is_at_backup = false;
+    wait_for_primary(index);
+  }
+
+  void wait_for_primary(size_t index) {
+    Source& source = sources_[index];
     source.positions_tag = 0;
     if (source.is_primary_late) {
+      proto::Envelope& envelope = make_request(source);
       envelope.mutable_client_request()->mutable_list()->set_asks_positions(true);
       source.positions_tag =
           send(source.node, source.stamp, envelope, static_cast<uint32_t>(index));
@@ -234,12 +252,16 @@ class ScanOperation final : public Operation {
     Source& source = sources_[attempt.context];
     witnesses_.add_reply(attempt.node, reply);
     if (reply.last_sequences_size() > 0) {
-      if (attempt.tag == source.positions_tag) ask_backups(attempt.context, reply);
-      return;
+      if (attempt.tag != source.positions_tag) return;
+      source.page_request_time.reset();
+      return ask_backups(attempt.context, reply);
     }
     if (reply.status() != proto::REPLY_OK || !is_valid_page(source, reply)) {
       return on_refusal(source, reply);
     }
+    NodeState& state = dispatcher_.get_node_state(attempt.node);
+    state.last_page_time = dispatcher_.get_time();
+    state.last_page_latency = state.last_page_time - attempt.send_time;
     for (const auto& record : reply.objects()) held_bytes_ += estimate_record_bytes(record);
     if (spec_.reserve_memory && !spec_.reserve_memory(held_bytes_)) {
       return finish(done_, Status(StatusCode::kOverloaded,
@@ -304,6 +326,7 @@ class ScanOperation final : public Operation {
   }
 
   void retry_soon(Source& source) {
+    source.page_request_time.reset();
     const Duration delay = dispatcher_.get_backoff(kRefusalBackoff, source.retry_count);
     source.retry_time = std::min(source.retry_time, dispatcher_.get_time() + delay);
   }
@@ -407,11 +430,27 @@ class ScanOperation final : public Operation {
     set_timer(time);
   }
 
+  void postpone_resend(size_t index, TimePoint now) {
+    Source& source = sources_[index];
+    if (!source.is_fetching || source.retry_time > now || !source.page_request_time) return;
+    if (PICKET_WEAKENED("resend_while_queued")) return;
+    const NodeState& state = dispatcher_.get_node_state(source.node);
+    if (now < std::min(*source.page_request_time, state.last_page_time) +
+                  kLatePageFactor * state.last_page_latency) {
+      source.retry_time = now + dispatcher_.add_jitter(dispatcher_.get_settings().resend_interval);
+    } else if (!source.is_at_backup) {
+      ++dispatcher_.get_counters().retry_count;
+      source.is_primary_late = true;
+      wait_for_primary(index);
+    }
+  }
+
   void on_timer() override {
     if (has_started_ && sources_.empty()) return finish(done_, ScanEnd::kExhausted);
     const TimePoint now = dispatcher_.get_time();
     if (now >= deadline_) return finish(done_, describe_timeout());
     if (is_confirming_bucket_) return poll_map_epoch();
+    for (size_t index = 0; index < sources_.size(); ++index) postpone_resend(index, now);
     for (const Attempt& attempt : attempts_) {
       Source& source = sources_[attempt.context];
       source.is_primary_late |= source.retry_time <= now;

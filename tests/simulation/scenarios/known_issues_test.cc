@@ -58,20 +58,6 @@ TEST_F(KnownIssues, ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow_nodes, rack_nodes), "slow_nodes");
 }
 
-TEST_F(KnownIssues, ListingIsNotSentAgainWhileALiveNodeScans) {
-  start_cluster();
-  put_object("key");
-  Process& process = *p->get_host().get_process();
-  process.background_latency = {1s, 1s};
-  const size_t& request_count = count_messages({.condition = [this](const MessageView& message) {
-    return message.sender == client->get_process().get_identity() &&
-           message.envelope.client_request().has_list();
-  }});
-  ASSERT_TRUE(client->list().is_ok());
-  process.background_latency = kDefaultBackgroundLatency;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(request_count, 1), "request_count");
-}
-
 using HeavyPuts = Scenario;
 
 // A closed loop of 16 puts saturates the links throughout.

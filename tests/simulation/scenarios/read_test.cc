@@ -184,5 +184,24 @@ TEST_F(Reads, BackupsThatMissedTheDeletionOfABucketReportNoAbsenceInItsSuccessor
   ASSERT_TRUE(current.remove("key").ok());
 }
 
+using SlowScan = Scenario;
+
+TEST_F(SlowScan, PageIsRequestedOnceFromTheLatePrimary) {
+  start_cluster();
+  put_object("key");
+  Process& process = *p->get_host().get_process();
+  process.background_latency = {1s, 1s};
+  const size_t& request_count = count_messages({.condition = [this](const MessageView& message) {
+    const proto::ClientRequest& request = message.envelope.client_request();
+    return message.sender == client->get_process().get_identity() && request.has_list() &&
+           !request.list().asks_positions() && request.list().min_sequences().empty();
+  }});
+  const Call call = client->list();
+  process.background_latency = kDefaultBackgroundLatency;
+  EXPECT_TRUE(call.is_ok());
+  EXPECT_LT(get_time() - call.start_time, 1s);
+  EXPECT_EQ(request_count, 1);
+}
+
 }  // namespace
 }  // namespace picket::sim

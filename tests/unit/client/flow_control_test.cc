@@ -71,6 +71,20 @@ TEST_P(FlowControl, NothingIsResentWhileItIsQueuedAtALiveNode) {
   EXPECT_EQ(get_counters().retry_count > 0, GetParam());
 }
 
+// The last listing waits for 4 s.
+TEST_P(FlowControl, QueuedListingsAreNotResent) {
+  start_cluster("resend_while_queued", {});
+  limit_nodes({{0, 2ms}, {1, 2ms}, {2, 2ms}});
+  size_t success_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    cluster->client->list(FakeCluster::kBucket, {.limit = 1},
+                          [&](const auto& page) { success_count += page.ok() ? 1 : 0; });
+  }
+  cluster->world.run_for(ClientSettings().request_timeout + 1s);
+  EXPECT_EQ(success_count, 2000);
+  EXPECT_EQ(get_counters().retry_count > 0, GetParam());
+}
+
 TEST_P(FlowControl, NodeThatIsAlwaysLateIsNotProbed) {
   start_cluster("probe_busy_node", {.node_count = 12, .group_count = 12});
   cluster->handler = [this](const FakeRequest& request) {
