@@ -214,11 +214,13 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
   // Creates the upload record, or confirms that it still exists.
   void renew_lease() {
     is_busy_ = true;
-    const TimePoint lease_end = dispatcher_.get_time() + kUploadLease;
+    const TimePoint lease_end = dispatcher_.get_time() + kUploadLease - kMaxClockOffsetRise;
     StatusCallback on_done = [self = shared_from_this(), lease_end,
+                              clock_jump_count = dispatcher_.get_clock_jump_count(),
                               exemption = exempt_request()](const Status& status) {
       self->is_busy_ = false;
       self->lease_end_ = lease_end;
+      self->lease_clock_jump_count_ = clock_jump_count;
       self->set_failure(self->translate_failure(make_definite(status)));
       self->advance();
     };
@@ -237,6 +239,26 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
       create_upload_record(dispatcher_, upload_, attributes, deadline, callback);
     };
     context_.buckets.run_in_bucket(bucket_, {}, std::move(on_done), std::move(start));
+  }
+
+  std::optional<WriteLease> make_write_lease() {
+    if (PICKET_WEAKENED("upload_lease_ignores_clock_jumps") ||
+        PICKET_WEAKENED("failed_writer_without_sweep")) {
+      return std::nullopt;
+    }
+    return WriteLease{lease_clock_jump_count_,
+                      std::bind_front(&ChunkWriter::confirm_lease, shared_from_this())};
+  }
+
+  void confirm_lease(StatusCallback done) {
+    auto on_record =
+        [self = shared_from_this(), done = std::move(done),
+         clock_jump_count = dispatcher_.get_clock_jump_count(),
+         exemption = dispatcher_.get_backlog().exempt_request()](const Result<Record>& record) {
+          if (record.ok()) self->lease_clock_jump_count_ = clock_jump_count;
+          done(record.status());
+        };
+    read_upload_record(dispatcher_, upload_, std::move(on_record));
   }
 
   [[nodiscard]] bool needs_reservation() const {
@@ -260,12 +282,13 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     write_record(
         dispatcher_,
         {.key = upload_.make_part_key(part_number_, extent_.writer_id()),
-         .attributes = attributes.SerializeAsString()},
+         .attributes = attributes.SerializeAsString(),
+         .lease = make_write_lease()},
         deadline,
         [self = shared_from_this(), exemption = exempt_request()](const Result<Version>& version) {
           self->is_busy_ = false;
           self->postpone_renewal();
-          self->set_failure(make_definite(version.status()));
+          self->set_failure(self->translate_failure(make_definite(version.status())));
           self->advance();
         });
   }
@@ -294,11 +317,12 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
         {.key = make_chunk_key(make_upload_prefix(upload_.bucket, upload_.id), extent_.writer_id(),
                                chunk_count_),
          .body = take_chunk(),
-         .transfer = std::move(transfer_)},
+         .transfer = std::move(transfer_),
+         .lease = make_write_lease()},
         deadline,
         [self = shared_from_this(), exemption = exempt_request()](const Result<Version>& version) {
           --self->chunks_in_flight_;
-          self->set_failure(make_definite(version.status()));
+          self->set_failure(self->translate_failure(make_definite(version.status())));
           self->advance();
         });
     ++chunk_count_;
@@ -392,6 +416,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
   uint64_t reserved_count_ = 0;
   TimePoint reservation_end_{};
   TimePoint lease_end_ = TimePoint::min();
+  uint64_t lease_clock_jump_count_ = 0;
   WriteOptions options_;
   StatusCallback write_done_;
   Callback<Version> commit_done_;

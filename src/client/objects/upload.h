@@ -19,7 +19,7 @@
 //
 // A writer may send a kPart record only with a deadline within kUploadLease of a moment at which
 // the upload record existed. So once the record has been gone for that long, a scan finds every
-// record that the upload will ever have.
+// record that the upload will ever have. A WriteLease keeps that true if the writer's clock stops.
 #pragma once
 
 #include <chrono>

@@ -41,6 +41,14 @@ struct ReadSpec {
 // Fails with kNotFound only if the key has no record.
 void read_record(Dispatcher& dispatcher, ReadSpec spec, TimePoint deadline, Callback<Record> done);
 
+// A lease that bounds a write's deadline. It is measured on this host's clock, which may have
+// stopped, so it must be confirmed once the primary's clock has jumped ahead.
+struct WriteLease {
+  uint64_t clock_jump_count = 0;  // Dispatcher::get_clock_jump_count() at the lease's start.
+  // Its failure with kNotFound or kNoBucket fails the write. After any other, it is called again.
+  std::function<void(StatusCallback)> confirm_lease;
+};
+
 struct WriteSpec {
   std::string key;
   bool is_delete = false;
@@ -57,6 +65,7 @@ struct WriteSpec {
   bool is_repeatable = false;          // Applying it a second time would change nothing.
   std::function<bool()> is_cancelled;  // As in WriteOptions.
   std::shared_ptr<Transfer> transfer;  // If set, the body's share of the write window.
+  std::optional<WriteLease> lease;
 };
 
 // No attempt is assigned a version after `deadline`, which is at most kMaxRequestTimeout away.

@@ -59,6 +59,8 @@ TEST_F(LargeObjectTest, EmptyLastPartHasAnEmptyBody) {
 }
 
 TEST_F(LargeObjectTest, WriterBoundsItsChunksInFlightAndShowsNothingBeforeCommit) {
+  // Samples every node's clock, so that no chunk is accompanied by a read of the upload record.
+  ASSERT_TRUE(calls->list().ok());
   const std::string body = make_body(5000, 1);
   const auto writer = calls->core.open_writer(calls->bucket, "video");
   for (size_t offset = 0; offset < body.size(); offset += 37) {

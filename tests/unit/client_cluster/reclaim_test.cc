@@ -86,6 +86,8 @@ TEST_F(ReclaimTest, ReleasedWriterAbortsItsUpload) {
 }
 
 TEST_F(ReclaimTest, ChunksOfAWriterThatIsUnawareOfTheEndAreFreed) {
+  // Samples every node's clock, so that the writer reads the upload record only after its lease.
+  ASSERT_TRUE(calls->list().ok());
   for (const bool is_completed : {false, true}) {
     const UploadRef upload = *calls->create_upload("video");
     const PartRef part = *calls->put_part(upload, 1, "x");

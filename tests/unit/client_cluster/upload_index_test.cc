@@ -1,6 +1,4 @@
 // An upload's index names all of its chunks, so that nothing has to list the cluster.
-#include <gtest/gtest-spi.h>
-
 #include "base/storage_key.h"
 #include "proto/envelope.pb.h"
 #include "unit/client_cluster/cluster_fixture.h"
@@ -43,8 +41,11 @@ class UploadIndexTest : public ClusterTest {
     client.get_process().freeze();
     wait_for_reclaim();
     client.get_process().resume();
-    EXPECT_TRUE(client_calls.write(*writer, make_body(500, 1)).ok());
-    EXPECT_GT(count_internal_records(), 0);
+    const Status status = client_calls.write(*writer, make_body(500, 1));
+    EXPECT_TRUE(status.ok() || status.code() == StatusCode::kUnavailable);
+    world.run_for(2s);
+    // Without late chunks, there is only the writer's sweep record.
+    EXPECT_EQ(count_internal_records() <= 1, test_hooks.weakened_rule.empty());
     if (crashes_before_commit) {
       client.get_host().cut_power();
     } else {
@@ -64,9 +65,18 @@ TEST_F(UploadIndexTest, ChunkWithoutReservationIsDetected) {
 
 TEST_F(UploadIndexTest, FrozenWriterLeavesNothing) { EXPECT_EQ(count_records_after_freeze(), 0); }
 
-TEST_F(UploadIndexTest, KnownIssueWriterThatCrashesAfterAFreezeLeavesChunks) {
-  const size_t record_count = count_records_after_freeze(/*crashes_before_commit=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 0), "record_count");
+TEST_F(UploadIndexTest, WriterThatCrashesAfterAFreezeLeavesNothing) {
+  EXPECT_EQ(count_records_after_freeze(/*crashes_before_commit=*/true), 0);
+}
+
+TEST_F(UploadIndexTest, LeaseThatIgnoresClockJumpsIsDetected) {
+  test_hooks.weakened_rule = "upload_lease_ignores_clock_jumps";
+  EXPECT_GT(count_records_after_freeze(/*crashes_before_commit=*/true), 0);
+}
+
+TEST_F(UploadIndexTest, FailedWriterSweepsItsLateChunks) {
+  test_hooks.weakened_rule = "upload_lease_ignores_clock_jumps";
+  EXPECT_EQ(count_records_after_freeze(), 0);
 }
 
 TEST_F(UploadIndexTest, FailedWriterWithoutSweepIsDetected) {
