@@ -6,8 +6,7 @@
 - **Cause:** The first attempt went to the dead primary, with a clock sample from before the failure. It was never
   answered, so the write kept that origin, whose request ids the current primary no longer had. The refusal is right
   (S6): the primary cannot tell this write from one that was applied before its client froze.
-- **Open.** Probing a primary whose clock sample is over 20 s old, before a write's first attempt, passed the test and
-  the tester's case. But `StalePeerOffset` then no longer detected `keep_low_peer_offset` and
-  `expire_only_sent_deadlines`, whose scenarios need an old sample. Probing only if the client's map is that old too
-  passes all scenarios, but fails `WriteTest.AsksForTheClockOnlyWithoutAUsableSample` with one probe too many.
-- **Test:** `Forwarding.FirstWriteOfAnIdleClientWithAnOldMapIsNotRefusedAsTooOld`, an expected failure.
+- **Fix:** A client that for 5 s has heard neither the primary nor a monitor that names a leader probes the primary before a write's first
+  attempt. An earlier attempt went by the age of the map, and so also delayed the writes of idle clients of a healthy cluster.
+- **Test:** `Forwarding.FirstWriteOfAnIdleClientWithAnOldMapIsNotRefusedAsTooOld`.
+- **Cost:** One more round trip for such a write.

@@ -1,6 +1,4 @@
 // S19: requests travel through a backup, and listings avoid a primary's disk.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 #include "unit/client/simulated_calls.h"
 
@@ -94,7 +92,7 @@ TEST_F(Forwarding, WriterWithoutMonitorsLearnsOfTheNewPrimaryFromAForwarder) {
   put_object("key");
 }
 
-// A known issue: the unanswered attempt to P fixes an origin that C must refuse (S6).
+// An unanswered attempt to P would fix an origin that C must refuse (S6).
 TEST_F(Forwarding, FirstWriteOfAnIdleClientWithAnOldMapIsNotRefusedAsTooOld) {
   start_cluster();
   cut_client_from_monitors();
@@ -109,7 +107,7 @@ TEST_F(Forwarding, FirstWriteOfAnIdleClientWithAnOldMapIsNotRefusedAsTooOld) {
   p->cut_power();
   put_object("key");
   const Call call = idle_client->put("key");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(call.is_ok()) << describe_call(call), "as too old");
+  EXPECT_TRUE(call.is_ok()) << describe_call(call);
 }
 
 TEST_F(Forwarding, OtherBackupTakesOverFromAForwarderThatBecomesUnreachable) {
