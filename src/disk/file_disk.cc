@@ -10,7 +10,6 @@
 #include "base/lifetime.h"
 #include "base/log.h"
 #include "base/thread_scheduling.h"
-#include "disk/blocking_read.h"
 #include "disk/fault_injector.h"
 #include "disk/file_cache.h"
 #include "disk/identity_watcher.h"
@@ -21,9 +20,9 @@
 namespace picket {
 namespace {
 
-// A device's own cache can serve the reference of probe_block() during an outage. So the start
-// waits this long after its first read error.
-constexpr Duration kReadOutageDelay = std::chrono::seconds(10);
+// The kernel queues all of a read at once, and other processes' writes to the device then wait
+// behind it. A replay therefore reads this much at a time (journal/disk-io.md).
+constexpr size_t kBlockingReadStepBytes = size_t{128} << 10;
 
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 constexpr size_t kNamespaceThreadCount = 4;
@@ -91,9 +90,6 @@ class DirectFileDisk final : public FileDisk {
   void collect_metrics(MetricSink& sink) const override;
 
  private:
-  Result<Buffer> read_buffered(const std::string& name, uint64_t offset, size_t length,
-                               const ProbeFunction& probe);
-
   struct Counters {
     uint64_t operation_count = 0;
     uint64_t byte_count = 0;
@@ -143,7 +139,6 @@ class DirectFileDisk final : public FileDisk {
 
   Reactor& reactor_;
   FileAccess read_access_;
-  bool zeroes_unreadable_blocks_;
   uint64_t large_write_bytes_;
   uint64_t bulk_step_bytes_;
   size_t bulk_count_ = 0;
@@ -153,7 +148,6 @@ class DirectFileDisk final : public FileDisk {
   MarkerFile marker_;
   std::vector<char> private_marker_ = std::vector<char>(marker_.mapping ? 0 : kMarkerBytes);
   std::unordered_set<std::string> synced_names_;
-  bool has_failed_blocking_read_ = false;
   AlignedBufferPool write_buffers_;
   Counters reads_;
   Counters writes_;
@@ -172,7 +166,6 @@ DirectFileDisk::DirectFileDisk(IoLoop& loop, const DiskSettings& settings,
                                std::unique_ptr<Directory> directory, MarkerFile marker)
     : reactor_(loop.get_reactor()),
       read_access_(settings.direct_reads ? FileAccess::kDirectRead : FileAccess::kBufferedRead),
-      zeroes_unreadable_blocks_(settings.zeroes_unreadable_blocks),
       large_write_bytes_(settings.large_write_bytes),
       bulk_step_bytes_(round_up_to_block(settings.bulk_step_bytes)),
       directory_(std::move(directory)),
@@ -216,19 +209,6 @@ void DirectFileDisk::start_creation(const std::string& name, uint64_t size,
 
 Result<Buffer> DirectFileDisk::read_blocking(const std::string& name, uint64_t offset,
                                              size_t length) {
-  const ProbeFunction probe = [this](const BlockRead& read_block) {
-    const Result<std::vector<FileInfo>> files = list_files();
-    return probe_block(read_block, files.ok() ? std::span(*files) : std::span<const FileInfo>(),
-                       [this](const std::string& file_name, uint64_t position) {
-                         return read_buffered(file_name, position, kDiskBlockBytes, nullptr);
-                       });
-  };
-  return read_buffered(name, offset, length, zeroes_unreadable_blocks_ ? probe : nullptr);
-}
-
-// After a failed read, every read bypasses the page cache, as probe_block() requires.
-Result<Buffer> DirectFileDisk::read_buffered(const std::string& name, uint64_t offset,
-                                             size_t length, const ProbeFunction& probe) {
   const auto file = directory_->open_file(name, FileAccess::kBufferedRead);
   if (!file.ok()) return file.status();
   const int descriptor = file->descriptor.get();
@@ -239,21 +219,16 @@ Result<Buffer> DirectFileDisk::read_buffered(const std::string& name, uint64_t o
   }
   length = clamp_length(*file, offset, length);
   const auto memory = std::make_shared_for_overwrite<char[]>(length);
-  const auto read_at = [this, descriptor](std::span<char> bytes, uint64_t position) {
-    if (has_failed_blocking_read_) posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-    const ssize_t count = TEMP_FAILURE_RETRY(
-        pread(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(position)));
-    if (count < 0 && !std::exchange(has_failed_blocking_read_, true)) {
-      const int error = errno;
-      std::this_thread::sleep_for(kReadOutageDelay);
-      errno = error;
-    }
-    return count;
-  };
-  const Result<size_t> size = read_with_zero_fill(read_at, directory_->get_path(name), offset,
-                                                  {memory.get(), length}, probe);
-  if (!size.ok()) return size.status();
-  return Buffer(memory, {memory.get(), *size});
+  size_t size = 0;
+  while (size < length) {
+    const ssize_t count = TEMP_FAILURE_RETRY(pread(descriptor, memory.get() + size,
+                                                   std::min(length - size, kBlockingReadStepBytes),
+                                                   static_cast<off_t>(offset + size)));
+    if (count < 0) return directory_->make_error("read", name);
+    if (count == 0) break;
+    size += static_cast<size_t>(count);
+  }
+  return Buffer(memory, {memory.get(), size});
 }
 
 void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,

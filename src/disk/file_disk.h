@@ -40,8 +40,6 @@ struct DiskSettings {
   // Of the thread that opens the disk, and so of the I/O threads that it starts. 0: the kernel's.
   uint64_t time_slice_us = 100;
   uint64_t max_open_files = 4096;
-  // Not configurable. If false, an unreadable block fails read_blocking() (blocking_read.h).
-  bool zeroes_unreadable_blocks = true;
 
   void register_settings(SettingRegistry& registry);
 };

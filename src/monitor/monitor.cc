@@ -84,6 +84,11 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
                   std::span<const Buffer> bodies) override {
     if (envelope.has_raft() && sender.role == Role::kMonitor) {
       log_->on_message(sender, envelope.raft(), bodies);
+    } else if (envelope.has_integrity_query() && sender.role == Role::kMonitor &&
+               !log_->is_damaged()) {
+      proto::Envelope reply;
+      reply.mutable_integrity_reply()->set_nonce(envelope.integrity_query().nonce());
+      runtime_.send(sender, Lane::kControl, reply, {});
     } else if (envelope.has_monitor()) {
       update_cluster_id();
       on_monitor_message(sender, envelope.monitor(), bodies);

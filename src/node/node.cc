@@ -61,6 +61,8 @@ class NodeProcess final : public Node {
       booted_->test_large_packets();
     } else if (envelope.has_comparison() && sender.role == Role::kNode) {
       booted_->on_comparison(NodeId{static_cast<uint32_t>(sender.id)}, envelope.comparison());
+    } else if (envelope.has_integrity_query() && sender.role == Role::kNode) {
+      send_integrity_reply(sender, envelope.integrity_query().nonce());
     } else if (envelope.has_forward_request()) {
       booted_->on_forward_request(sender, envelope.forward_request(), bodies);
     } else if (envelope.has_client_reply() && sender.role == Role::kNode) {
@@ -124,6 +126,22 @@ class NodeProcess final : public Node {
 
   [[nodiscard]] bool is_serving() const { return booted_ && !booted_->has_stopped(); }
 
+  void send_integrity_reply(const Endpoint& receiver, uint64_t nonce) {
+    proto::Envelope envelope;
+    proto::IntegrityReply& reply = *envelope.mutable_integrity_reply();
+    reply.set_nonce(nonce);
+    reply.set_incarnation(incarnation_);
+    for (const ReplicaStatus& status : get_replica_statuses()) {
+      if (status.rolled_back || status.has_failed_check) continue;
+      proto::ReplicaPosition& position = *reply.add_replicas();
+      position.set_group(to_number(status.group));
+      set_version(position, status.last_version);
+      position.set_missing_body_count(store_.get_missing_body_count(status.group) +
+                                      (store_.is_missing_body_count_exact(status.group) ? 0 : 1));
+    }
+    runtime_.send(receiver, Lane::kControl, envelope, {});
+  }
+
   void note_epoch(uint64_t epoch, const Endpoint& source) {
     if (Epoch{epoch} > get_map().epoch) monitors_->note_epoch(Epoch{epoch}, source);
   }
@@ -183,6 +201,7 @@ class NodeProcess final : public Node {
           version, kMinFeatureVersion));
     }
     boot_.reset();
+    incarnation_ = result->boot.incarnation;
     booted_ = std::make_unique<BootedNode>(runtime_, store_, *monitors_, marker_, settings_,
                                            std::move(*result));
   }
@@ -196,6 +215,7 @@ class NodeProcess final : public Node {
   std::unique_ptr<MonitorClient> monitors_;
   std::unique_ptr<Boot> boot_;
   std::unique_ptr<BootedNode> booted_;
+  uint32_t incarnation_ = 0;
 };
 
 }  // namespace

@@ -37,6 +37,7 @@ struct ReplicaStatus {
   uint64_t applied_sequence = 0;
   size_t log_entry_count = 0;
   size_t request_record_count = 0;
+  bool has_failed_check = false;
 };
 
 class Node : public MessageHandler {

@@ -4,12 +4,13 @@
 // always damage, because it may hold the last record.
 #include "raft/log_recovery.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
 
-#include "base/block_probe.h"
-#include "base/log.h"
+#include "base/recovery_reader.h"
 #include "base/test_hooks.h"
 #include "raft/frame.h"
 
@@ -92,45 +93,10 @@ bool replay_log_file(std::string_view bytes, uint64_t log_id, RecoveredLog& reco
   return true;
 }
 
-// Unreadable blocks become zeros, and make the directory damaged.
-Result<Buffer> read_file(Disk& disk, const FileInfo& file, bool is_only_copy,
-                         DirectoryState& directory) {
-  Result<Buffer> whole = disk.read_blocking(file.name, 0, file.size);
-  if (whole.ok() || is_only_copy) return whole;
-  const Result<std::vector<FileInfo>> files = disk.list_files();
-  if (!files.ok()) return files.status();
-  const auto read_reference = [&](const std::string& name, uint64_t offset) {
-    return disk.read_blocking(name, offset, kDiskBlockBytes);
-  };
-  std::string bytes(file.size, '\0');
-  size_t unreadable_count = 0;
-  for (uint64_t offset = 0; offset < file.size; offset += kDiskBlockBytes) {
-    const size_t length = std::min<uint64_t>(kDiskBlockBytes, file.size - offset);
-    Result<Buffer> block = whole.status();
-    const auto read_block = [&] {
-      block = disk.read_blocking(file.name, offset, length);
-      return block.ok();
-    };
-    const BlockProbe probe =
-        read_block() ? BlockProbe::kRead : probe_block(read_block, *files, read_reference);
-    if (probe == BlockProbe::kRead) {
-      block->view().copy(&bytes[offset], length);
-    } else if (probe == BlockProbe::kFailedDevice ||
-               ++unreadable_count > kMaxUnreadableBlockCount) {
-      return block.status();
-    } else {
-      log(LogLevel::kError, "the block at offset {} is unreadable: {}", offset,
-          block.status().message());
-      directory.is_damaged = true;
-    }
-  }
-  return Buffer::from_string(std::move(bytes));
-}
-
 // Returns the id of the checkpoint's log file, or kNoLogId.
-Result<uint64_t> read_checkpoint(Disk& disk, const FileInfo& file, bool is_only_copy,
+Result<uint64_t> read_checkpoint(RecoveryReader& reader, const FileInfo& file,
                                  RecoveredLog& recovered) {
-  const Result<Buffer> bytes = read_file(disk, file, is_only_copy, recovered.directory);
+  const Result<Buffer> bytes = reader.read_range(file.name, 0, file.size);
   if (!bytes.ok()) {
     return bytes.status();
   }
@@ -146,13 +112,13 @@ Result<uint64_t> read_checkpoint(Disk& disk, const FileInfo& file, bool is_only_
   return kNoLogId;
 }
 
-Status read_files(Disk& disk, const std::vector<FileInfo>& files, bool is_only_copy,
+Status read_files(RecoveryReader& reader, const std::vector<FileInfo>& files,
                   RecoveredLog& recovered) {
   DirectoryState& directory = recovered.directory;
   const auto checkpoint = std::ranges::find(files, kCheckpointFileName, &FileInfo::name);
   const bool has_checkpoint = checkpoint != files.end();
   const Result<uint64_t> log_id =
-      has_checkpoint ? read_checkpoint(disk, *checkpoint, is_only_copy, recovered) : kNoLogId;
+      has_checkpoint ? read_checkpoint(reader, *checkpoint, recovered) : kNoLogId;
   if (!log_id.ok()) {
     return log_id.status();
   }
@@ -169,7 +135,7 @@ Status read_files(Disk& disk, const std::vector<FileInfo>& files, bool is_only_c
     if (has_checkpoint && file.name != make_log_file_name(*log_id)) {
       continue;  // An interrupted checkpoint left it behind.
     }
-    const Result<Buffer> bytes = read_file(disk, file, is_only_copy, directory);
+    const Result<Buffer> bytes = reader.read_range(file.name, 0, file.size);
     if (!bytes.ok()) {
       return bytes.status();
     }
@@ -180,7 +146,8 @@ Status read_files(Disk& disk, const std::vector<FileInfo>& files, bool is_only_c
                                : bytes->view().find_first_not_of('\0') == std::string_view::npos;
     directory.is_damaged = directory.is_damaged || !is_intact;
   }
-  directory.is_damaged = directory.is_damaged || is_log_file_missing;
+  directory.is_damaged =
+      directory.is_damaged || is_log_file_missing || reader.get_skipped_count() != 0;
   return {};
 }
 
@@ -211,13 +178,14 @@ std::string make_log_file_name(uint64_t log_id) {
   return fmt::format("{}{:016x}", kLogFilePrefix, log_id);
 }
 
-Result<RecoveredLog> recover_log(Disk& disk, bool is_only_copy) {
+Result<RecoveredLog> recover_log(Disk& disk, bool may_skip_blocks) {
   const Result<std::vector<FileInfo>> files = disk.list_files();
   if (!files.ok()) {
     return files.status();
   }
   RecoveredLog recovered;
-  if (const Status status = read_files(disk, *files, is_only_copy, recovered); !status.ok()) {
+  RecoveryReader reader(disk, may_skip_blocks);
+  if (const Status status = read_files(reader, *files, recovered); !status.ok()) {
     return status;
   }
   recovered.state.trust = determine_trust(recovered, disk.get_marker());

@@ -37,8 +37,8 @@ struct RecoveredLog {
 };
 
 // Fails only for an I/O error or an unknown format version. Damage shortens the log and marks it
-// as rolled back. So do a few unreadable blocks, which `disk` must report as errors, unless
-// `is_only_copy`: the start would replace that copy with what it has read.
-Result<RecoveredLog> recover_log(Disk& disk, bool is_only_copy = false);
+// as rolled back. So do a few unreadable blocks if `may_skip_blocks`. Otherwise they fail with
+// kUnavailable.
+Result<RecoveredLog> recover_log(Disk& disk, bool may_skip_blocks = false);
 
 }  // namespace picket::raft

@@ -57,6 +57,7 @@ class RaftLog final : public ReplicatedLog {
   [[nodiscard]] bool is_leader() const override { return leader_ == options_.id; }
   [[nodiscard]] std::optional<uint32_t> get_leader() const override { return leader_; }
   [[nodiscard]] uint64_t get_term() const override { return core_.get_term(); }
+  [[nodiscard]] bool is_damaged() const override { return raft::is_damaged(core_.get_trust()); }
   [[nodiscard]] bool is_verified() const override {
     return core_.get_trust() == proto::RAFT_TRUST_VERIFIED;
   }
@@ -357,8 +358,7 @@ Result<std::unique_ptr<ReplicatedLog>> ReplicatedLog::open(Runtime& runtime, Dis
                   fmt::format("monitor {} needs an address in a list of at most {} monitors",
                               options.id, kMaxMonitorId + 1));
   }
-  Result<raft::RecoveredLog> recovered =
-      raft::recover_log(disk, get_listed_ids(options).size() == 1);
+  Result<raft::RecoveredLog> recovered = raft::recover_log(disk, settings.skips_unreadable_blocks);
   if (!recovered.ok()) {
     return recovered.status();
   }

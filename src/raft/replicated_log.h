@@ -41,6 +41,7 @@ struct RaftSettings {
   Duration absence_timeout{};
   uint64_t log_file_bytes = uint64_t{8} << 20;
   uint64_t chunk_bytes = uint64_t{256} << 10;
+  bool skips_unreadable_blocks = false;  // Not registered. See recover_log().
 
   void register_settings(SettingRegistry& registry);
 };
@@ -93,6 +94,8 @@ class ReplicatedLog {
   [[nodiscard]] virtual std::vector<MonitorAddress> get_monitors() const = 0;
   // S16: whether this monitor's votes and acknowledgements count.
   [[nodiscard]] virtual bool is_verified() const = 0;
+  // Whether its log is empty or rolled back.
+  [[nodiscard]] virtual bool is_damaged() const = 0;
   [[nodiscard]] virtual MonitorCondition get_condition(uint32_t id) const = 0;
   // Whether the other monitors have shown that this log is their cluster's. Until then the state
   // may be that of an earlier installation, and must not be revealed.

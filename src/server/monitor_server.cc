@@ -7,6 +7,7 @@
 #include "config/small_file.h"
 #include "config/status_error.h"
 #include "monitor/monitor.h"
+#include "server/guarded_start.h"
 #include "server/server_process.h"
 #include "server/servers.h"
 
@@ -32,9 +33,7 @@ void run_monitor(ServerConfig& config) {
                 config.path, config.id);
   }
   const auto loop = process.create_loop(config.listen_address);
-  // A block of zeros in place of the log's last record would look like a torn write.
   DiskSettings disk_settings = config.disk;
-  disk_settings.zeroes_unreadable_blocks = false;
   disk_settings.marker_owner = fmt::format("monitor-{}", config.id);
   const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, disk_settings));
 
@@ -47,24 +46,40 @@ void run_monitor(ServerConfig& config) {
           Runtime::kUnorderedQueue, [bootstrap_path] { unlink(bootstrap_path.c_str()); }, [] {});
     }
   };
-  const auto monitor = get_or_throw(Monitor::start(
-      *loop, *disk, config.monitor,
-      {.id = static_cast<uint32_t>(config.id),
-       .monitor_addresses = addresses,
-       .bootstrap = may_bootstrap,
-       .on_map = on_map,
-       .validate_setting = ServerConfig::validate_override,
-       .find_base_value = [&](const std::string& name) { return config.find_base_value(name); }}));
+  std::unique_ptr<Monitor> monitor;
+  const auto start_monitor = [&](bool may_skip_data) {
+    config.monitor.raft.skips_unreadable_blocks = may_skip_data;
+    auto started = Monitor::start(
+        *loop, *disk, config.monitor,
+        {.id = static_cast<uint32_t>(config.id),
+         .monitor_addresses = addresses,
+         .bootstrap = may_bootstrap,
+         .on_map = on_map,
+         .validate_setting = ServerConfig::validate_override,
+         .find_base_value = [&](const std::string& name) { return config.find_base_value(name); }});
+    if (started.ok()) monitor = std::move(*started);
+    return started.status();
+  };
+  GuardedStart start(*loop, {Role::kMonitor, config.id}, addresses, start_monitor);
+  throw_if_failed(start.start_server());
   const auto collect_metrics = [&](MetricSink& sink) {
-    monitor->collect_metrics(sink);
+    if (monitor) monitor->collect_metrics(sink);
     disk->collect_metrics(sink);
   };
-  const auto get_status = [&] { return monitor->get_status(); };
-  const auto get_unready_reason = [&] {
+  const auto get_status = [&] {
+    if (monitor) return monitor->get_status();
+    proto::ClusterStatus status;
+    status.set_health("unknown");
+    status.set_is_from_map(true);
+    status.add_problems("this monitor has not started, because a block of its log is unreadable");
+    return status;
+  };
+  const auto get_unready_reason = [&]() -> std::string {
+    if (!monitor) return start.get_wait_reason();
     return monitor->has_leader() ? "" : "the monitors have no leader";
   };
   process.run_loop(*loop, {collect_metrics, get_unready_reason, get_status},
-                   [&] { monitor->shut_down(); });
+                   [&] { monitor ? monitor->shut_down() : loop->stop(""); });
 }
 
 }  // namespace picket

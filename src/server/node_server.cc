@@ -6,6 +6,7 @@
 
 #include "config/status_error.h"
 #include "node/node.h"
+#include "server/guarded_start.h"
 #include "server/reclaimer_supervisor.h"
 #include "server/server_process.h"
 #include "server/servers.h"
@@ -48,24 +49,36 @@ void run_node(ServerConfig& config) {
   DiskSettings disk_settings = config.disk;
   disk_settings.marker_owner = fmt::format("node-{}", config.id);
   const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, disk_settings));
-  const auto store = get_or_throw(
-      open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store));
-  throw_if_failed(disk->watch_file(kIndexLockFileName));
-  const auto node =
-      Node::start(*loop, *store, disk->get_marker(), config.node, identity,
-                  [&](const ClusterMap& map) { config.apply_overrides(map.settings); });
-  ReclaimerSupervisor reclaimer(process, *loop, *node, *store, identity.id, config.client);
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Node> node;
+  std::optional<ReclaimerSupervisor> reclaimer;
+  const auto start_node = [&](bool may_skip_data) -> Status {
+    config.store.skips_unreadable_blocks = may_skip_data;
+    auto opened =
+        open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store);
+    if (!opened.ok()) return opened.status();
+    store = std::move(*opened);
+    if (Status status = disk->watch_file(kIndexLockFileName); !status.ok()) return status;
+    node = Node::start(*loop, *store, disk->get_marker(), config.node, identity,
+                       [&](const ClusterMap& map) { config.apply_overrides(map.settings); });
+    reclaimer.emplace(process, *loop, *node, *store, identity.id, config.client);
+    return {};
+  };
+  GuardedStart start(*loop, make_endpoint(identity.id), identity.monitor_addresses, start_node);
+  throw_if_failed(start.start_server());
   const auto collect_metrics = [&](MetricSink& sink) {
-    node->collect_metrics(sink);
+    if (node) node->collect_metrics(sink);
     disk->collect_metrics(sink);
   };
-  const auto get_unready_reason = [&] {
+  const auto get_unready_reason = [&]() -> std::string {
+    if (!node) return start.get_wait_reason();
     if (!node->is_booted()) return "the node waits for the monitors";
     const ClusterMap& map = node->get_map();
     return config.id < map.nodes.size() && map.get_node(identity.id).up ? ""
                                                                         : "the node is marked down";
   };
-  process.run_loop(*loop, {collect_metrics, get_unready_reason}, [&] { node->shut_down(); });
+  process.run_loop(*loop, {collect_metrics, get_unready_reason},
+                   [&] { node ? node->shut_down() : loop->stop(""); });
 }
 
 }  // namespace picket

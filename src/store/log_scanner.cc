@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/log.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -38,12 +39,16 @@ bool verify_bodies(LocatedFrame& located, std::string_view bytes, uint64_t first
   return is_whole;
 }
 
-Status find_frames(Disk& disk, const Segment& segment, uint64_t first_offset,
-                   std::vector<FoundFrame>& frames) {
+// Frames have no gaps, so an unreadable block after the first block without a frame holds none,
+// unless that one is damaged. Such blocks are appended to `unused_blocks`.
+Status find_frames(RecoveryReader& reader, const Segment& segment, uint64_t first_offset,
+                   std::vector<FoundFrame>& frames, std::vector<UnreadableBlock>& unused_blocks) {
   if (first_offset >= segment.size) return {};
-  const Result<Buffer> content =
-      disk.read_blocking(segment.file_name, first_offset, segment.size - first_offset);
+  std::vector<UnreadableBlock> blocks;
+  const Result<Buffer> content = reader.read_with_zero_fill(segment.file_name, first_offset,
+                                                            segment.size - first_offset, blocks);
   if (!content.ok()) return content.status();
+  uint64_t frames_end = first_offset;
   for (uint64_t offset = first_offset; offset < first_offset + content->size();) {
     const std::string_view bytes = content->view().substr(offset - first_offset);
     uint64_t next_offset = offset + kDiskBlockBytes;
@@ -56,10 +61,20 @@ Status find_frames(Disk& disk, const Segment& segment, uint64_t first_offset,
         // A later process may have written frames over the bodies of a torn one.
         const bool is_whole = verify_bodies(*located, bytes, offset);
         if (is_whole) next_offset = located->end_offset;
+        frames_end = std::max(frames_end, located->end_offset);
         frames.push_back({std::move(*located), is_whole});
       }
     }
     offset = next_offset;
+  }
+  const size_t next_header_bytes = std::max(
+      kDiskBlockBytes, get_sealed_length(content->slice(frames_end - first_offset).view()));
+  for (const UnreadableBlock& block : blocks) {
+    if (block.offset >= frames_end + next_header_bytes) {
+      unused_blocks.push_back(block);
+    } else if (Status status = reader.skip_block(block); !status.ok()) {
+      return status;
+    }
   }
   return {};
 }
@@ -132,18 +147,27 @@ void select_frames(std::vector<FoundFrame>& frames, const disk_format::State& st
 
 }  // namespace
 
-Result<ScannedLog> scan_log(Disk& disk, const SegmentMap& segments,
+Result<ScannedLog> scan_log(RecoveryReader& reader, const SegmentMap& segments,
                             const disk_format::LogTail& start, const disk_format::State& state) {
   std::vector<FoundFrame> frames;
+  std::vector<UnreadableBlock> unused_blocks;
   for (auto item = segments.lower_bound(start.segment()); item != segments.end(); ++item) {
     const uint64_t offset = item->first == start.segment() ? start.offset() : 0;
-    const Status status = find_frames(disk, item->second, offset, frames);
+    const Status status = find_frames(reader, item->second, offset, frames, unused_blocks);
     if (!status.ok()) return status;
   }
   std::erase_if(frames, is_copy_frame);
   ScannedLog log{.tail = start};
   log.tail.set_generation(remove_stale_frames(frames, start.generation()) + 1);
   select_frames(frames, state, log);
+  for (const UnreadableBlock& block : unused_blocks) {
+    if (!log.has_damage()) {
+      picket::log(LogLevel::kWarning, "the unused block at offset {} is unreadable ({})",
+                  block.offset, block.error.message());
+    } else if (Status status = reader.skip_block(block); !status.ok()) {
+      return status;
+    }
+  }
 
   std::optional<uint64_t> truncated_id;
   const auto last = segments.find(log.tail.segment());
@@ -163,13 +187,13 @@ Result<ScannedLog> scan_log(Disk& disk, const SegmentMap& segments,
   return log;
 }
 
-Result<std::vector<ScannedItem>> scan_copy_segments(Disk& disk, const SegmentMap& segments,
-                                                    uint64_t start_id) {
+Result<std::vector<ScannedItem>> scan_copy_segments(RecoveryReader& reader,
+                                                    const SegmentMap& segments, uint64_t start_id) {
   std::vector<const Segment*> copy_segments;
   for (const auto& [id, segment] : std::views::reverse(segments)) {
-    Result<Buffer> bytes = disk.read_blocking(segment.file_name, 0, kSealBytes);
+    Result<Buffer> bytes = reader.read_range(segment.file_name, 0, kSealBytes);
     if (bytes.ok()) {
-      bytes = disk.read_blocking(segment.file_name, 0, get_sealed_length(bytes->view()));
+      bytes = reader.read_range(segment.file_name, 0, get_sealed_length(bytes->view()));
     }
     if (!bytes.ok()) return bytes.status();
     Result<LocatedFrame> first = decode_frame(bytes->view(), segment.name, 0);
@@ -180,7 +204,8 @@ Result<std::vector<ScannedItem>> scan_copy_segments(Disk& disk, const SegmentMap
   std::vector<ScannedItem> items;
   for (const Segment* segment : std::views::reverse(copy_segments)) {
     std::vector<FoundFrame> frames;
-    const Status status = find_frames(disk, *segment, 0, frames);
+    std::vector<UnreadableBlock> unused_blocks;
+    const Status status = find_frames(reader, *segment, 0, frames, unused_blocks);
     if (!status.ok()) return status;
     for (FoundFrame& found : frames) items.push_back({std::move(found.located)});
   }

@@ -6,12 +6,13 @@
 // if a later generation started at or before its number.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "base/disk.h"
+#include "base/recovery_reader.h"
 #include "store/segment.h"
 
 namespace picket {
@@ -31,15 +32,19 @@ struct ScannedItem {
 struct ScannedLog {
   std::vector<ScannedItem> items;
   disk_format::LogTail tail;  // With a generation that no frame has.
+
+  [[nodiscard]] bool has_damage() const {
+    return std::ranges::any_of(items, [](const auto& item) { return item.damage.has_value(); });
+  }
 };
 
-// Blocks. Fails for an I/O error or an unknown format version.
-Result<ScannedLog> scan_log(Disk& disk, const SegmentMap& segments,
+// Blocks. Fails as `reader` does, or for an unknown format version.
+Result<ScannedLog> scan_log(RecoveryReader& reader, const SegmentMap& segments,
                             const disk_format::LogTail& start, const disk_format::State& state);
 
 // Returns the frames of every copy segment that compaction may have written to since the log was in
 // segment `start_id`, oldest first. Blocks, and fails as scan_log() does.
-Result<std::vector<ScannedItem>> scan_copy_segments(Disk& disk, const SegmentMap& segments,
-                                                    uint64_t start_id);
+Result<std::vector<ScannedItem>> scan_copy_segments(RecoveryReader& reader,
+                                                    const SegmentMap& segments, uint64_t start_id);
 
 }  // namespace picket

@@ -39,17 +39,17 @@ Status add_bucket_rows(KeyValueIndex& index, const IndexTotals& totals,
 
 // An index that is older than its last checkpoint is usable if the log after it is complete.
 // So is one with a `journal_error`, which may be transient and therefore never means corruption.
-Status check_index_age(Disk& disk, const SegmentMap& segments, const disk_format::LogTail& tail,
-                       const disk_format::State& state, const Status& journal_error) {
+Status check_index_age(RecoveryReader& reader, const SegmentMap& segments,
+                       const disk_format::LogTail& tail, const disk_format::State& state,
+                       const Status& journal_error) {
   const bool is_outdated = tail.frame_number() < state.min_index_number();
   if (!is_outdated && journal_error.ok()) return {};
   if (is_outdated && state.min_index_number() > state.durable_number()) {
     return {StatusCode::kCorruption, "it was found corrupt before this start"};
   }
-  const Result<ScannedLog> scanned = scan_log(disk, segments, tail, state);
+  const Result<ScannedLog> scanned = scan_log(reader, segments, tail, state);
   if (!scanned.ok()) return scanned.status();
-  if (std::ranges::any_of(scanned->items,
-                          [](const auto& item) { return item.damage.has_value(); })) {
+  if (scanned->has_damage()) {
     if (!journal_error.ok()) return journal_error;
     return {StatusCode::kCorruption,
             "it is older than its last checkpoint, and the log since then is incomplete"};
@@ -63,9 +63,9 @@ Status check_index_age(Disk& disk, const SegmentMap& segments, const disk_format
 
 // The index is opened for writing only once it has proved usable, because that deletes the tables
 // which a damaged MANIFEST does not list.
-Result<IndexImage> open_index(const StoreContext& context, const SegmentMap& segments,
-                              const disk_format::State& state, bool needs_checkpoint) {
-  KeyValueIndex& index = *context.index;
+Result<IndexImage> open_index(KeyValueIndex& index, RecoveryReader& reader,
+                              const SegmentMap& segments, const disk_format::State& state,
+                              bool needs_checkpoint) {
   Status status = index.open_read_only();
   if (!status.ok()) return status;
   Result<IndexImage> image = load_index_image(index);
@@ -76,8 +76,7 @@ Result<IndexImage> open_index(const StoreContext& context, const SegmentMap& seg
     return Status(StatusCode::kCorruption, "it is absent or empty");
   }
   if (image->checkpoint) {
-    status =
-        check_index_age(context.disk, segments, image->checkpoint->tail(), state, journal_error);
+    status = check_index_age(reader, segments, image->checkpoint->tail(), state, journal_error);
   }
   if (status.ok()) status = index.open();
   if (status.ok() && image->checkpoint && !image->checkpoint->has_bucket_rows()) {
@@ -138,7 +137,7 @@ bool replay_log(StoreParts& parts, std::vector<ScannedItem> items,
 }
 
 // Loads the bodies above each group's commit position, and ends its log before a damaged one.
-Result<Bodies> load_uncommitted_bodies(StoreParts& parts) {
+Result<Bodies> load_uncommitted_bodies(StoreParts& parts, RecoveryReader& reader) {
   std::vector<BodyReference> references;
   parts.groups.visit_unapplied_puts(
       [&](GroupId group, const proto::ObjectRecord& object, BodyLocation location) {
@@ -150,9 +149,8 @@ Result<Bodies> load_uncommitted_bodies(StoreParts& parts) {
   for (const auto& [group, object, location, is_unreadable] : references) {
     const Segment* segment = parts.pool.find_readable(location, object.size());
     Result<Buffer> body =
-        segment == nullptr
-            ? Buffer()
-            : parts.context.disk.read_blocking(segment->file_name, location.offset, object.size());
+        segment == nullptr ? Buffer()
+                           : reader.read_range(segment->file_name, location.offset, object.size());
     if (!body.ok()) return body.status();
     if (is_body_intact(body->view(), object.size(), object.checksum())) {
       bodies[{group, object.sequence()}] = std::move(*body);
@@ -205,32 +203,38 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   const StoreContext& context = parts.context;
   const Result<std::vector<FileInfo>> files = context.disk.list_files();
   if (!files.ok()) return files.status();
-  Status status = parts.state_file.load(*files);
+  RecoveryReader reader(context.disk, context.settings.skips_unreadable_blocks);
+  Status status = parts.state_file.load(reader, *files);
   if (!status.ok()) return status;
   const disk_format::State& state = parts.state_file.get_state();
   Result<FoundSegments> found = find_segments(*files);
   if (!found.ok()) return found.status();
   FoundSegments segments = std::move(*found);
   const bool needs_checkpoint = !is_log_complete(segments.log, state, context.settings);
-  Result<IndexImage> image = resets_index
-                                 ? reset_index(*context.index)
-                                 : open_index(context, segments.log, state, needs_checkpoint);
+  Result<IndexImage> image =
+      resets_index ? reset_index(*context.index)
+                   : open_index(*context.index, reader, segments.log, state, needs_checkpoint);
   if (!image.ok()) return image.status();
 
   const bool is_index_lost = !image->checkpoint && needs_checkpoint;
   const disk_format::Checkpoint checkpoint =
       image->checkpoint ? *image->checkpoint
                         : make_first_checkpoint(segments, state, is_index_lost);
-  Result<ScannedLog> scanned = scan_log(context.disk, segments.log, checkpoint.tail(), state);
+  Result<ScannedLog> scanned = scan_log(reader, segments.log, checkpoint.tail(), state);
   if (!scanned.ok()) return scanned.status();
   if (is_index_lost) scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
   if (is_index_lost || checkpoint.damaged()) parts.state_file.get_state().clear_repaired_age_ms();
   if (checkpoint.tail().frame_number() < state.min_index_number()) {
     // The lost checkpoints released the originals of these copies.
     Result<std::vector<ScannedItem>> copies =
-        scan_copy_segments(context.disk, segments.log, checkpoint.tail().segment());
+        scan_copy_segments(reader, segments.log, checkpoint.tail().segment());
     if (!copies.ok()) return copies.status();
     std::ranges::move(*copies, std::back_inserter(scanned->items));
+  }
+  if (reader.get_skipped_count() != 0) {
+    // A synced frame may look like a torn write, and each block may hide a later generation.
+    scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
+    scanned->tail.set_generation(scanned->tail.generation() + reader.get_skipped_count());
   }
 
   load_parts(parts, std::move(segments), scanned->tail, checkpoint, *image);
@@ -238,7 +242,7 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   if (has_lost_frames && state.boot().boot_id() > parts.groups.get_checkpoint().boot().boot_id()) {
     parts.groups.set_boot(state.boot());
   }
-  const Result<Bodies> bodies = load_uncommitted_bodies(parts);
+  const Result<Bodies> bodies = load_uncommitted_bodies(parts, reader);
   if (!bodies.ok()) return bodies.status();
   const bool has_damaged_groups = parts.groups.finish_replay();
 

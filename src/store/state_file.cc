@@ -13,11 +13,11 @@ constexpr uint64_t kFileBytes = kSlotCount * kDiskBlockBytes;
 
 }  // namespace
 
-Status StateFile::load(const std::vector<FileInfo>& files) {
+Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& files) {
   const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
   if (file == files.end()) return {};
   has_file_ = file->size >= kFileBytes;
-  const Result<Buffer> content = context_.disk.read_blocking(kFileName, 0, kFileBytes);
+  const Result<Buffer> content = reader.read_range(kFileName, 0, kFileBytes);
   if (!content.ok()) return content.status();
   for (uint64_t slot = 0; slot < kSlotCount; ++slot) {
     disk_format::State state;

@@ -9,6 +9,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/recovery_reader.h"
 #include "proto/store.pb.h"
 #include "store/store_context.h"
 
@@ -19,7 +20,7 @@ class StateFile {
   explicit StateFile(StoreContext& context) : context_(context) {}
 
   // Blocks. The state is empty if no slot is intact.
-  Status load(const std::vector<FileInfo>& files);
+  Status load(RecoveryReader& reader, const std::vector<FileInfo>& files);
   disk_format::State& get_state() { return state_; }
   // `done`, which may be empty, also runs if the disk has no space for the file.
   void write_state(std::function<void()> done);

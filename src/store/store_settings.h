@@ -33,6 +33,9 @@ struct StoreSettings {
   Duration erase_time = std::chrono::days(30);
   // Not registered. A tool that only reads turns off expiry, erasure and compaction.
   bool runs_maintenance = true;
+  // Not registered. If false, an unreadable block that may hold data fails open_store() with
+  // kUnavailable. Otherwise it is damage.
+  bool skips_unreadable_blocks = false;
 
   void register_settings(SettingRegistry& registry);
   [[nodiscard]] bool is_large_body(uint64_t size) const { return size >= large_body_bytes; }

@@ -1,6 +1,5 @@
 // The data directory: recovery, damage, write failures and rebuilding.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <cstring>
 
@@ -25,7 +24,7 @@ class StorageTest : public testing::Test {
     }
   }
 
-  RecoveredLog recover() { return *recover_log(disk); }
+  RecoveredLog recover() { return *recover_log(disk, true); }
 
   std::string get_last_command() {
     const EntryLog log = recover().state.log;
@@ -50,8 +49,8 @@ TEST_F(StorageTest, UnreadableLastRecordIsDamageAfterAReboot) {
   const uint64_t offset = disk.read_blocking(name, 0, size)->view().find("third command");
   ASSERT_LT(offset, size);
   disk.unreadable_offsets.emplace(name, offset);
-  EXPECT_EQ(recover_log(disk, true).status().code(), StatusCode::kIoError);
-  ASSERT_TRUE(recover_log(disk).ok());
+  EXPECT_EQ(recover_log(disk).status().code(), StatusCode::kUnavailable);
+  ASSERT_TRUE(recover_log(disk, true).ok());
   EXPECT_EQ(recover().state.trust, proto::RAFT_TRUST_ROLLED_BACK);
   EXPECT_EQ(get_last_command(), "second command");
 }
@@ -65,7 +64,7 @@ TEST_F(StorageTest, FailedDeviceIsNotDamage) {
   for (uint64_t block = 0; block <= 64; ++block) {
     disk.unreadable_offsets.emplace(name, block * kDiskBlockBytes);
   }
-  EXPECT_EQ(recover_log(disk).status().code(), StatusCode::kIoError);
+  EXPECT_EQ(recover_log(disk, true).status().code(), StatusCode::kIoError);
 }
 
 TEST_F(StorageTest, ReadOutageOfAnyLengthIsNotDamage) {
@@ -78,13 +77,12 @@ TEST_F(StorageTest, ReadOutageOfAnyLengthIsNotDamage) {
   }
 }
 
-TEST_F(StorageTest, KnownIssueOnlyBlockWithDataIsUnreadable) {
+TEST_F(StorageTest, OnlyBlockWithDataMayBeSkipped) {
   cluster.kill(1);
   disk.truncate_file(recover().directory.log_file_names.at(0), 0);
   ASSERT_TRUE(recover_log(disk).ok());
   disk.unreadable_offsets.emplace("raft-checkpoint", 0);
-  const bool has_started = recover_log(disk).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_started), "has_started");
+  EXPECT_EQ(recover().state.trust, proto::RAFT_TRUST_ROLLED_BACK);
 }
 
 TEST_F(StorageTest, MarkerRevealsDamagedLastRecord) {

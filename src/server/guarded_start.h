@@ -1,0 +1,69 @@
+// Starts a node or monitor without losing acknowledged writes to a read error.
+//
+// A start that meets an unreadable block changes nothing, and is repeated. It may skip the block
+// only once other running servers have answered that they hold all that this one can have
+// acknowledged. A server answers nobody while it waits, and is rolled back after it has skipped a
+// block, so the holders of one write cannot all discard it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "monitor_client/monitor_client.h"
+#include "proto/envelope.pb.h"
+
+namespace picket {
+
+using IntegrityReplies = std::map<uint64_t, proto::IntegrityReply>;  // By server id.
+
+// Returns a group that may need the copy of `node`: one of its commit quorums has no intact member
+// in `replies`, or the newest log among those lacks a body.
+std::optional<GroupId> find_dependent_group(const ClusterMap& map, NodeId node,
+                                            const IntegrityReplies& replies);
+
+class GuardedStart final : private MessageHandler {
+ public:
+  // Starts the server, which replaces the runtime's handler. Fails with kUnavailable, and has no
+  // effect, if it would have to skip unreadable data.
+  using StartFunction = std::function<Status(bool may_skip_data)>;
+
+  // `runtime` must run no callback after this object is destroyed.
+  GuardedStart(Runtime& runtime, Endpoint self, std::vector<std::string> monitor_addresses,
+               StartFunction start);
+
+  // Succeeds if the server has started or waits. A later failure stops the runtime.
+  Status start_server();
+  // Empty unless the server waits.
+  [[nodiscard]] const std::string& get_wait_reason() const { return wait_reason_; }
+
+ private:
+  void on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                  std::span<const Buffer> bodies) override;
+  void on_connection_lost(const Endpoint& peer, bool refused) override;
+
+  [[nodiscard]] std::set<uint64_t> list_peers() const;
+  // Empty if the start may skip data.
+  [[nodiscard]] std::string get_refusal_reason() const;
+  void sync_map();
+  void send_queries();
+  void finish_round();
+
+  Runtime& runtime_;
+  Endpoint self_;
+  std::vector<std::string> monitor_addresses_;
+  StartFunction start_;
+  std::string wait_reason_;
+  std::string logged_refusal_reason_;
+  std::unique_ptr<MonitorClient> monitors_;  // Only while a node waits.
+  bool has_current_map_ = false;
+  uint64_t nonce_ = 0;
+  IntegrityReplies replies_;  // To the queries with `nonce_`.
+  TimePoint retry_time_;
+};
+
+}  // namespace picket

@@ -1,0 +1,117 @@
+"""Servers start while reads of their files fail."""
+
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import PICKET, wait_until
+
+# Such files have fewer blocks than a start may skip.
+SMALL_FILES = {"store_min_segment_bytes": 131072, "store_max_segment_bytes": 131072}
+BODIES = {f"photos/{index}": b"photo %d" % index for index in range(8)}
+
+
+class FailingServer:
+    """A server whose every pread() of the files that match `pattern` fails."""
+
+    def __init__(self, cluster, role, server_id, pattern):
+        record = cluster.get_process(role, server_id)
+        self.log_path = Path(record["log"])
+        self.log_offset = self.log_path.stat().st_size
+        paths = [f"--trace-path={path}" for path in Path(record["data_dir"]).glob(pattern)]
+        assert paths
+        with open(self.log_path, "a") as log:
+            self.process = subprocess.Popen(
+                ["strace", "-D", "-o", os.devnull, *paths, "-e", "inject=pread64:error=EIO",
+                 PICKET, role, "--config", record["config"]], stderr=log)
+
+    def read_log(self):
+        return self.log_path.read_bytes()[self.log_offset:].decode()
+
+    def wait_for_log(self, text):
+        wait_until(lambda: text in self.read_log() or self.process.poll() is not None, text)
+        assert self.process.poll() is None, self.read_log()
+
+    def end_read_errors(self):
+        status = Path(f"/proc/{self.process.pid}/status").read_text()
+        tracer_pid = int(re.search(r"TracerPid:\s*(\d+)", status)[1])
+        assert tracer_pid != 0
+        os.kill(tracer_pid, signal.SIGKILL)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(nodes=3, gateways=0, groups=8, settings=SMALL_FILES)
+    cluster.run("bucket", "create", "photos")
+    for path, body in BODIES.items():
+        cluster.put(path, body)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+@pytest.fixture
+def start_failing_server(cluster):
+    servers = []
+
+    def start_server(*arguments):
+        servers.append(FailingServer(cluster, *arguments))
+        servers[-1].wait_for_log("listening on")
+        return servers[-1]
+
+    yield start_server
+    for server in servers:
+        server.process.kill()
+        server.process.wait()
+
+
+def kill_servers(cluster, role):
+    for server_id in range(3):
+        cluster.inject_fault("kill", f"{role}:{server_id}")
+
+
+def check_objects(cluster):
+    wait_until(lambda: cluster.run("list", "photos", expected_code=None).returncode == 0,
+               "every group serves")
+    cluster.wait_until_clean()
+    assert {path: cluster.get(path) for path in BODIES} == BODIES
+
+
+ROLES = pytest.mark.parametrize("role, pattern", [("node", "segment-*"),
+                                                  ("monitor", "raft-checkpoint")])
+
+
+@ROLES
+def test_read_outage_of_every_copy_loses_nothing(cluster, start_failing_server, role, pattern):
+    kill_servers(cluster, role)
+    servers = [start_failing_server(role, server_id, pattern) for server_id in range(3)]
+    for server in servers:
+        server.wait_for_log("cannot skip the unreadable data")
+    for server in servers[:2]:
+        assert "taken as zeros" not in server.read_log()
+        server.end_read_errors()
+    servers[2].end_read_errors()
+    check_objects(cluster)
+
+
+@ROLES
+def test_bad_blocks_are_repaired_once_the_other_copies_run(cluster, start_failing_server, role,
+                                                           pattern):
+    kill_servers(cluster, role)
+    cluster.inject_fault("restart", f"{role}:1")
+    server = start_failing_server(role, 0, pattern)
+    server.wait_for_log("cannot skip the unreadable data")
+    server.process.terminate()
+    assert server.process.wait() == 0
+    server = start_failing_server(role, 0, pattern)
+    cluster.inject_fault("restart", f"{role}:2")
+    server.wait_for_log("taken as zeros")
+    server.end_read_errors()
+    check_objects(cluster)
+    cluster.wait_until_healthy()
+    cluster.inject_fault("kill", f"{role}:1")
+    cluster.run("bucket", "create", "videos")
+    assert {path: cluster.get(path) for path in BODIES} == BODIES

@@ -1,0 +1,67 @@
+// When a node may skip unreadable data.
+#include "server/guarded_start.h"
+
+#include <gtest/gtest.h>
+
+namespace picket {
+namespace {
+
+class DependentGroupTest : public testing::Test {
+ protected:
+  DependentGroupTest() {
+    map_.groups.resize(1);
+    for (uint32_t id = 0; id < 3; ++id) map_.groups[0].members.push_back({NodeId{id}, 1});
+  }
+
+  proto::ReplicaPosition& add_reply(uint64_t node, uint64_t sequence) {
+    replies_[node].set_incarnation(1);
+    proto::ReplicaPosition& position = *replies_[node].add_replicas();
+    set_version(position, {Epoch{1}, sequence});
+    return position;
+  }
+
+  [[nodiscard]] bool may_skip(uint32_t node = 0) const {
+    return !find_dependent_group(map_, NodeId{node}, replies_);
+  }
+
+  ClusterMap map_;
+  IntegrityReplies replies_;
+};
+
+TEST_F(DependentGroupTest, BothOtherMembersMustReply) {
+  EXPECT_TRUE(may_skip(3));
+  add_reply(1, 5);
+  EXPECT_FALSE(may_skip());
+  add_reply(2, 4);
+  EXPECT_TRUE(may_skip());
+}
+
+TEST_F(DependentGroupTest, ReplacedDiskOrRolledBackReplicaDoesNotCount) {
+  add_reply(1, 5);
+  add_reply(2, 5);
+  replies_[2].set_incarnation(2);
+  EXPECT_FALSE(may_skip());
+  replies_[2].set_incarnation(1);
+  replies_[2].clear_replicas();
+  EXPECT_FALSE(may_skip());
+}
+
+TEST_F(DependentGroupTest, NewestLogMustHaveEveryBody) {
+  add_reply(1, 5).set_missing_body_count(1);
+  proto::ReplicaPosition& complete = add_reply(2, 4);
+  EXPECT_FALSE(may_skip());
+  complete.set_sequence(5);
+  EXPECT_TRUE(may_skip());
+}
+
+TEST_F(DependentGroupTest, NextMembersMustReplyToo) {
+  map_.groups[0].next_members = {{NodeId{0}, 1}, {NodeId{1}, 1}, {NodeId{3}, 1}};
+  add_reply(1, 5);
+  add_reply(2, 5);
+  EXPECT_FALSE(may_skip());
+  add_reply(3, 5);
+  EXPECT_TRUE(may_skip());
+}
+
+}  // namespace
+}  // namespace picket
