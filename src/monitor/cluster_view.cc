@@ -127,6 +127,10 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.peer_count = report.peer_count();
   node.store_position = std::max(node.store_position, report.store_position());
   node.missing_body_count = report.missing_body_count();
+  node.uncounted_groups.assign(report.uncounted_groups().begin(), report.uncounted_groups().end());
+  std::ranges::sort(node.uncounted_groups);
+  std::erase_if(node.unreported_learner_epochs,
+                [&](const auto& item) { return item.second <= Epoch{report.map_epoch()}; });
   node.recovered_body_count = report.recovered_body_count();
   node.recovered_bytes = report.recovered_bytes();
   node.disk = report.disk();
@@ -257,6 +261,7 @@ void ClusterView::reset_node(NodeId id) {
   node.late_peers.clear();
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
+  node.uncounted_groups.clear();
   node.disk.Clear();
   node.load.Clear();
   node.scrub.Clear();
@@ -343,6 +348,10 @@ void ClusterView::update_group(GroupId id, GroupRecord record, bool restarts_int
     group.interval_start_time = time_;
   }
   if (record.learners != old.learners) group.learner_epoch = draft_.get_next_epoch();
+  for (const Member& learner : record.learners) {
+    if (contains_member(old.learners, learner)) continue;
+    get_node(learner.node).unreported_learner_epochs[id] = group.learner_epoch;
+  }
   primary_change_count_ += record.primary != old.primary ? 1 : 0;
   // A failover changes thousands of groups at once, and none of their lists.
   const bool has_same_nodes =

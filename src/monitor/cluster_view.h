@@ -31,6 +31,9 @@ struct NodeObservation {
   uint32_t peer_count = 0;
   uint64_t store_position = 0;
   uint64_t missing_body_count = 0;
+  std::vector<uint32_t> uncounted_groups;  // Sorted.
+  // The epochs in which it became a learner of these groups, which are later than the report's map.
+  std::map<GroupId, Epoch> unreported_learner_epochs;
   uint64_t recovered_body_count = 0;
   uint64_t recovered_bytes = 0;
   proto::DiskReport disk;

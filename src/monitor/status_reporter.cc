@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/median.h"
 #include "monitor/loss_commands.h"
 #include "monitor/recovered_buckets.h"
 #include "monitor/separation.h"
@@ -16,6 +17,7 @@ constexpr size_t kMaxExampleCount = 3;
 constexpr size_t kMaxListedNodeCount = 20;
 constexpr double kRateTimeConstantS = 5;
 constexpr double kNearlyFullFraction = 0.9;
+constexpr uint32_t kUncountedGroupsFeatureVersion = 4;
 
 // Adds "node 3 is <state>" or "nodes 3, 4 are <state>" for the nodes that match.
 template <class Predicate>
@@ -70,15 +72,21 @@ std::string_view describe_phase(proto::GroupPhase phase) {
   }
 }
 
-uint32_t count_empty_learners(const ClusterView& view) {
-  uint32_t count = 0;
-  for (uint32_t group = 0; group < view.get_map().groups.size(); ++group) {
-    for (const Member& learner : view.get_map().groups[group].learners) {
-      const ReplicaObservation* replica = view.find_replica(GroupId{group}, learner);
-      if (view.is_available(learner) && (replica == nullptr || !replica->is_caught_up)) ++count;
-    }
+// Whether the missing_body_count of the node of `member` omits its new replica of `group`. The same
+// report must decide this where it can: the primary's is earlier or later.
+bool is_uncounted(const ClusterView& view, GroupId group, Member member) {
+  const NodeObservation& node = view.get_node(member.node);
+  if (view.get_draft().get_details(member.node).feature_version() <
+      kUncountedGroupsFeatureVersion) {
+    return contains_member(view.get_map().get_group(group).learners, member) &&
+           !view.is_caught_up(group, member);
   }
-  return count;
+  return std::ranges::binary_search(node.uncounted_groups, to_number(group)) ||
+         node.unreported_learner_epochs.contains(group);
+}
+
+bool holds_replica(const GroupRecord& record, Member member) {
+  return contains_member(record.members, member) || contains_member(list_holders(record), member);
 }
 
 void encode_report(GroupId group, const GroupObservation& observation, proto::GroupReport& output) {
@@ -309,25 +317,30 @@ void StatusReporter::add_separation(proto::ClusterStatus& status) const {
 
 void StatusReporter::add_recovery(proto::ClusterStatus& status) const {
   proto::RecoveryStatus& recovery = *status.mutable_recovery();
-  double object_count = 0;
-  double replica_count = 0;
+  uint32_t uncounted_group_count = recovery.waiting_move_count();
+  std::vector<double> objects_per_replica;
   recovery.set_is_partial(!planner_.has_targets());
   for (const proto::NodeStatus& node : status.nodes()) {
     if (!node.up()) continue;
     if (!view_.get_node(NodeId{node.id()}).has_reported) recovery.set_is_partial(true);
     recovery.set_missing_body_count(recovery.missing_body_count() + node.missing_body_count());
-    object_count += static_cast<double>(node.disk().object_count());
-    replica_count += node.replica_count();
+    const Member member{NodeId{node.id()}, node.incarnation()};
+    uint32_t replica_count = 0;
+    for (const GroupId group : view_.get_node(member.node).groups) {
+      if (is_uncounted(view_, group, member)) {
+        ++uncounted_group_count;
+      } else if (holds_replica(view_.get_map().get_group(group), member)) {
+        ++replica_count;
+      }
+    }
+    if (replica_count == 0 || node.disk().object_count() == 0) continue;
+    objects_per_replica.push_back(static_cast<double>(node.disk().object_count()) / replica_count);
   }
   recovery.set_bodies_per_s(bodies_per_s_);
   recovery.set_bytes_per_s(bytes_per_s_);
-  // A learner reports its missing bodies only once it has the group's index.
-  const double empty_learner_count = count_empty_learners(view_);
-  const double group_object_count =
-      object_count / std::max(replica_count - empty_learner_count, 1.0);
   const double remaining_body_count =
       static_cast<double>(recovery.missing_body_count()) +
-      (recovery.waiting_move_count() + empty_learner_count) * group_object_count;
+      uncounted_group_count * compute_median(std::move(objects_per_replica));
   recovery.set_remaining_body_count(remaining_body_count);
   if (remaining_body_count > 0 && bodies_per_s_ > 0 && !recovery.paused()) {
     recovery.set_remaining_s(remaining_body_count / bodies_per_s_);

@@ -27,6 +27,18 @@ uint64_t sum_costs(const std::vector<proto::ObjectRecord>& records) {
   return cost;
 }
 
+// Whether a replica that counts no missing body has yet to learn of them. A learner can be promoted
+// once it stores the log, before it has applied it.
+bool is_awaiting_index(const Group& group, Member self) {
+  const Replica& replica = group.get_replica();
+  const GroupRecord& record = replica.get_record();
+  if (contains_member(record.members, self)) return replica.get_log().get_applied_sequence() == 0;
+  const bool is_applying = replica.is_installing() || !replica.is_complete(1);
+  if (contains_member(record.next_members, self)) return is_applying;
+  return contains_member(record.learners, self) &&
+         (is_applying || group.get_backup() == nullptr || !group.get_backup()->is_caught_up());
+}
+
 }  // namespace
 
 std::vector<NodeId> BodyRecovery::list_sources(GroupId group) const {
@@ -125,6 +137,23 @@ void BodyRecovery::count_missing_bodies() {
   // In a symmetric repair, a node serves as many bytes as it fetches.
   budget_.set_repair_cost(static_cast<double>(missing_count_) * static_cast<double>(mean_cost) *
                           (1 + (1.0 / kReceiverCostDivisor)));
+}
+
+// Unlike missing_count_, the report includes the groups that are between two intervals.
+void BodyRecovery::fill_report(proto::NodeReport& report) const {
+  report.set_recovered_body_count(recovered_count_);
+  report.set_recovered_bytes(recovered_bytes_);
+  for (const auto& [id, group] : groups_.get_groups()) {
+    const GroupRecord& record = context_.map.get_group(id);
+    const Replica& replica = group->get_replica();
+    const uint64_t missing_count =
+        replica.is_installing() ? 0 : context_.store.get_missing_body_count(id);
+    if (missing_count != 0 && contains_member(list_replicas(record), context_.self)) {
+      report.set_missing_body_count(report.missing_body_count() + missing_count);
+    } else if (is_awaiting_index(*group, context_.self)) {
+      report.add_uncounted_groups(to_number(id));
+    }
+  }
 }
 
 void BodyRecovery::adjust_reply_timeout(TimePoint progress_time) {

@@ -45,9 +45,9 @@ class BodyRecovery {
   void on_reply(NodeId sender, const proto::BodyReply& reply, std::span<const Buffer> bodies);
   // Call when a group's missing bodies, or this node's role in it, may have changed.
   void request_count() { schedule_tick(); }
+  void fill_report(proto::NodeReport& report) const;
 
   [[nodiscard]] uint64_t get_missing_count() const { return missing_count_; }
-  [[nodiscard]] uint64_t get_recovered_count() const { return recovered_count_; }
   [[nodiscard]] uint64_t get_recovered_bytes() const { return recovered_bytes_; }
 
  private:
