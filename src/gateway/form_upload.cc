@@ -13,8 +13,14 @@ namespace {
 
 class FormFile final : public ByteSource {
  public:
-  FormFile(Exchange& exchange, FormParser& parser, const SizeLimits& limits)
-      : exchange_(exchange), parser_(parser), limits_(limits) {}
+  FormFile(Payload& form, FormParser& parser, const SizeLimits& limits,
+           std::string_view content_sha256)
+      : form_(form),
+        parser_(parser),
+        limits_(limits),
+        expected_sha256_(decode_hex(content_sha256)) {
+    if (content_sha256 != kUnsignedPayload) sha256_.emplace(Algorithm::kSha256);
+  }
 
   Task<std::string_view> read_bytes() override {
     while (true) {
@@ -23,8 +29,11 @@ class FormFile final : public ByteSource {
       if (size_ > limits_.maximum) {
         throw_s3_error(kEntityTooLarge, "the policy allows at most {} bytes", limits_.maximum);
       }
-      if (!bytes.empty()) co_return bytes;
-      const std::string_view input = co_await exchange_.read_body_bytes();
+      if (!bytes.empty()) {
+        if (sha256_) sha256_->add_bytes(bytes);
+        co_return bytes;
+      }
+      const std::string_view input = co_await form_.read_bytes();
       if (input.empty()) break;
       parser_.add_bytes(input);
     }
@@ -32,17 +41,21 @@ class FormFile final : public ByteSource {
     if (size_ < limits_.minimum) {
       throw_s3_error(kEntityTooSmall, "the policy needs at least {} bytes", limits_.minimum);
     }
+    if (sha256_ && sha256_->finish_digest() != expected_sha256_) {
+      throw_s3_error(kPayloadHashMismatch,
+                     "the SHA-256 of the file is not the field x-amz-content-sha256");
+    }
     co_return std::string_view();
   }
 
-  [[nodiscard]] uint64_t get_max_size() const override {
-    return exchange_.request.content_length.value_or(UINT64_MAX);
-  }
+  [[nodiscard]] uint64_t get_max_size() const override { return form_.get_max_size(); }
 
  private:
-  Exchange& exchange_;
+  Payload& form_;
   FormParser& parser_;
   SizeLimits limits_;
+  std::optional<std::string> expected_sha256_;
+  std::optional<Digest> sha256_;
   uint64_t size_ = 0;
 };
 
@@ -127,8 +140,9 @@ void report_upload(Exchange& exchange, const FieldList& fields, const PayloadDig
 Task<> post_object(Exchange& exchange) {
   Request& request = exchange.request;
   FormParser parser(request.headers.get_value("content-type"));
+  Payload form(exchange);
   while (!parser.has_reached_file()) {
-    const std::string_view input = co_await exchange.read_body_bytes();
+    const std::string_view input = co_await form.read_bytes();
     if (input.empty()) throw_s3_error(kMalformedForm, "the form ends before the field \"file\"");
     parser.add_bytes(input);
   }
@@ -145,7 +159,8 @@ Task<> post_object(Exchange& exchange) {
   StoreRequest store_request;
   store_request.expected = ExpectedDigests::from_fields(fields);
   store_request.metadata = make_metadata(fields);
-  FormFile file(exchange, parser, limits);
+  FormFile file(form, parser, limits,
+                fields.find_value("x-amz-content-sha256").value_or(kUnsignedPayload));
   const StoredPayload stored = co_await store_payload(exchange, file, store_request);
   report_upload(exchange, fields, stored.digests);
 }

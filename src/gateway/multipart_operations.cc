@@ -23,6 +23,17 @@ ChecksumPlan load_plan(const Metadata& metadata) {
   return ChecksumPlan::create(checksum.kind, checksum.value);
 }
 
+// CreateMultipartUpload has no body, and does not store a digest for the completion.
+void reject_object_digests(const FieldList& headers) {
+  const std::optional<std::string_view> md5 = headers.find_value("content-md5");
+  if (find_checksum(headers).kind != nullptr ||
+      (md5 && parse_md5(*md5) != compute_digest(Algorithm::kMd5, ""))) {
+    throw_s3_error(kNotImplemented,
+                   "CreateMultipartUpload takes no checksum value or Content-MD5 of the object: "
+                   "send checksums with UploadPart or CompleteMultipartUpload");
+  }
+}
+
 Task<PayloadDigests> store_part(Exchange& exchange, ByteSource& source,
                                 const ExpectedDigests& expected) {
   const UploadRef upload = get_upload(exchange.request);
@@ -109,6 +120,7 @@ Task<> report_earlier_completion(Exchange& exchange, const XmlElement& root) {
 
 Task<> create_multipart_upload(Exchange& exchange) {
   const Request& request = exchange.request;
+  reject_object_digests(request.headers);
   const ChecksumPlan plan = ChecksumPlan::create(
       parse_checksum_kind(request.headers.get_value("x-amz-checksum-algorithm")),
       request.headers.get_value("x-amz-checksum-type"));

@@ -19,6 +19,7 @@ import pytest
 
 from harness import REPOSITORY, TIMEOUT_S
 
+FORM_END = b"\r\n--b0undary--\r\n"
 CLIENT_DIRECTORY = REPOSITORY / ".cache/s3-clients"
 PROGRAM_DIRECTORY = CLIENT_DIRECTORY / "environment/bin"
 MIB = 1 << 20
@@ -215,13 +216,18 @@ def send_unsigned_request(method, url, body=b"", headers=None):
     return Gateway(url, "", "").send_bytes(request, method)
 
 
-def send_form(form, body, file_name="a.jpg", end=b"\r\n--b0undary--\r\n", headers=None, **changes):
+def encode_form(fields, body, file_name="a.jpg", end=FORM_END):
     parts = [f'--b0undary\r\nContent-Disposition: form-data; name="{name}"\r\n\r\n{value}\r\n'
-             for name, value in {**form["fields"], **changes}.items()]
+             for name, value in fields.items()]
     parts.append('--b0undary\r\nContent-Disposition: form-data; name="file"; '
                  f'filename="{file_name}"\r\n\r\n')
+    return "".join(parts).encode() + body + end
+
+
+def send_form(form, body, file_name="a.jpg", end=FORM_END, headers=None, **changes):
+    payload = encode_form({**form["fields"], **changes}, body, file_name, end)
     headers = {"content-type": "multipart/form-data; boundary=b0undary", **(headers or {})}
-    return send_unsigned_request("POST", form["url"], "".join(parts).encode() + body + end, headers)
+    return send_unsigned_request("POST", form["url"], payload, headers)
 
 
 def read_access_log(path):

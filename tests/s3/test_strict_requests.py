@@ -6,7 +6,7 @@ import re
 
 import pytest
 
-from s3_harness import send_form, send_unsigned_request
+from s3_harness import encode_form, send_form, send_unsigned_request
 
 ETAG = hashlib.md5(b"part").hexdigest()
 # The method, the target below the bucket, and a valid document.
@@ -92,6 +92,30 @@ def test_form_ignores_no_digest(s3, gateway, bucket, name, algorithm):
     assert send_form(form, b"damaged").code == "BadDigest"
     assert gateway.send_request("GET", f"/{bucket}/key").status == 404
     assert send_form(form, b"body").status == 204
+
+
+def test_form_verifies_content_sha256(s3, gateway, bucket):
+    digest = {"x-amz-content-sha256": hashlib.sha256(b"body").hexdigest()}
+    plain_form = s3.generate_presigned_post(bucket, "key")
+    form = s3.generate_presigned_post(bucket, "key", dict(digest), [digest])
+    for response in (send_form(plain_form, b"body", headers=digest), send_form(form, b"damaged")):
+        assert response.status == 400 and response.code == "XAmzContentSHA256Mismatch"
+    assert gateway.send_request("GET", f"/{bucket}/key").status == 404
+    assert send_form(form, b"body").status == 204
+    for value in ("UNSIGNED-PAYLOAD",
+                  hashlib.sha256(encode_form(plain_form["fields"], b"body")).hexdigest()):
+        assert send_form(plain_form, b"body", headers={"x-amz-content-sha256": value}).status == 204
+
+
+@pytest.mark.parametrize(("name", "algorithm"),
+                         [("content-md5", "md5"), ("x-amz-checksum-sha256", "sha256")])
+def test_upload_creation_refuses_a_digest_of_the_object(s3, gateway, bucket, name, algorithm):
+    target = f"/{bucket}/key?uploads"
+    headers = {name: encode_digest(algorithm, b"body")}
+    assert gateway.send_request("POST", target, headers=headers).status == 501
+    assert "Uploads" not in s3.list_multipart_uploads(Bucket=bucket)
+    headers = {"content-md5": encode_digest("md5", b"")}
+    assert gateway.send_request("POST", target, headers=headers).status == 200
 
 
 @pytest.mark.parametrize("is_part", [False, True])
