@@ -11,5 +11,5 @@
   gateways of every release until `picket access-key confirm`. The proof relies on a revocation or a change of a
   document succeeding only once half of the nodes hold its map.
 - **Test:** `SuspensionTest` in tests/unit/monitor/rebuild_test.cc.
-- **Cost:** After a rebuild without that proof, signed S3 requests get 403 until the operator confirms the keys.
+- **Cost:** After a rebuild without that proof, signed S3 requests get 503 until the operator confirms the keys.
   Monitors of 0.3.0 ignore the new field, so all rebuilt monitors must run 0.4.0.

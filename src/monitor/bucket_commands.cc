@@ -2,6 +2,7 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "map/recovered_names.h"
 #include "monitor/admin_commands.h"
 #include "monitor/document_commands.h"
 
@@ -42,6 +43,11 @@ CommandResult BucketCommands::create_bucket(const std::string& name) {
     if (view_.get_map().buckets.at(existing_id).deleting) clear_mark(existing_id);
     return Status(StatusCode::kAlreadyExists, fmt::format("bucket {:?} already exists", name));
   }
+  // A new bucket would hide the objects of a recovered one with its name.
+  if (Status status = make_missing_bucket_error(view_.get_map(), name);
+      status.code() != StatusCode::kNoBucket) {
+    return status;
+  }
   if (view_.get_map().buckets.size() >= kMaxBucketCount) {
     return Status(StatusCode::kNoSpace,
                   fmt::format("the cluster has {} buckets, which is the limit", kMaxBucketCount));
@@ -62,7 +68,7 @@ CommandResult BucketCommands::mark_bucket(const std::string& name) {
   if (Status status = check_bucket_name(name); !status.ok()) return status;
   const auto found = view_.get_map().bucket_ids.find(name);
   if (found == view_.get_map().bucket_ids.end()) {
-    return Status(StatusCode::kNoBucket, fmt::format("bucket {:?} does not exist", name));
+    return make_missing_bucket_error(view_.get_map(), name);
   }
   const BucketId id = found->second;
   if (!view_.get_map().buckets.at(id).deleting) {

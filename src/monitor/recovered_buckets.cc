@@ -6,33 +6,13 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "map/recovered_names.h"
 
 namespace picket {
 namespace {
 
-constexpr std::string_view kNamePrefix = "recovered-";
 // For a bucket whose name a recovered one may have had after it.
 constexpr std::string_view kReplacedPrefix = "replaced-";
-
-std::string make_recovered_name(BucketId id, std::string_view prefix = kNamePrefix) {
-  return fmt::format("{}{:016x}", prefix, to_number(id));
-}
-
-// Oldest first.
-std::vector<BucketId> list_recovered_buckets(const ClusterMap& map,
-                                             std::string_view prefix = kNamePrefix) {
-  std::vector<BucketId> ids;
-  for (auto item = map.bucket_ids.lower_bound(prefix);
-       item != map.bucket_ids.end() && item->first.starts_with(prefix); ++item) {
-    if (item->first == make_recovered_name(item->second, prefix)) ids.push_back(item->second);
-  }
-  return ids;
-}
-
-// Whether `id` is one that a bucket called `name` can get.
-bool matches_name(BucketId id, std::string_view name) {
-  return make_bucket_id(name, id, /*step=*/0) == id;
-}
 
 std::string describe_recovered_buckets(const std::vector<BucketId>& ids) {
   return fmt::format(

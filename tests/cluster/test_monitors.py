@@ -230,6 +230,11 @@ def test_rebuild_finds_buckets_created_after_the_backup(start_cluster, tmp_path,
     names = [bucket["name"] for bucket in cluster.run_json("bucket", "list")["buckets"]]
     assert cluster.get(f"{names[1]}/only") == b"video"
 
+    for command in (("get", "videos/only", "-"), ("bucket", "create", "videos"),
+                    ("bucket", "delete", "videos")):
+        result = cluster.run(*command, expected_code=EXIT_UNAVAILABLE)
+        assert "`picket monitor restore-bucket videos`" in result.stderr
+    cluster.run("get", "other/only", "-", expected_code=EXIT_NOT_FOUND)
     cluster.run("monitor", "restore-bucket", "other", expected_code=EXIT_NOT_FOUND)
     for name in ("videos", "photos"):
         cluster.run("monitor", "restore-bucket", name)

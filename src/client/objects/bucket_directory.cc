@@ -7,11 +7,12 @@
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "client/records/record.h"
+#include "map/recovered_names.h"
 
 namespace picket {
 
-Status BucketDirectory::make_no_bucket(const std::string& name) {
-  return {StatusCode::kNoBucket, fmt::format("bucket {:?} does not exist", name)};
+Status BucketDirectory::make_no_bucket(const std::string& name) const {
+  return make_missing_bucket_error(dispatcher_.get_map(), name);
 }
 
 std::optional<BucketId> BucketDirectory::find_bucket(const std::string& name) const {

@@ -80,7 +80,7 @@ class BucketDirectory {
     });
   }
 
-  static Status make_no_bucket(const std::string& name);
+  [[nodiscard]] Status make_no_bucket(const std::string& name) const;
   [[nodiscard]] std::optional<BucketId> find_bucket(const std::string& name) const;
   // Looks `name` up in a map that includes every command which ended before this call.
   void resolve_bucket(const std::string& name, TimePoint deadline, Callback<BucketId> done);

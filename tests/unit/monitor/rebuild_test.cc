@@ -210,9 +210,7 @@ TEST_F(StoredBucketTest, IsRecoveredAndGetsItsNameBack) {
   // The deleted bucket must not answer for its successor.
   ASSERT_FALSE(map.bucket_ids.contains("photos"));
   const std::string replaced_name = map.buckets.begin()->second.name;
-  ASSERT_TRUE(create_bucket("photos").ok());
-  EXPECT_EQ(restore_bucket_name("photos").code(), StatusCode::kAlreadyExists);
-  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kUnavailable);
   ASSERT_TRUE(restore_bucket_name("photos").ok());
   EXPECT_EQ(restore_bucket_name("photos").code(), StatusCode::kNotFound);
   ASSERT_TRUE(remove_bucket(mark_bucket(replaced_name)).ok());

@@ -1,0 +1,36 @@
+#include "map/recovered_names.h"
+
+#include <fmt/format.h>
+
+#include "base/storage_key.h"
+
+namespace picket {
+
+std::string make_recovered_name(BucketId id, std::string_view prefix) {
+  return fmt::format("{}{:016x}", prefix, to_number(id));
+}
+
+std::vector<BucketId> list_recovered_buckets(const ClusterMap& map, std::string_view prefix) {
+  std::vector<BucketId> ids;
+  for (auto item = map.bucket_ids.lower_bound(prefix);
+       item != map.bucket_ids.end() && item->first.starts_with(prefix); ++item) {
+    if (item->first == make_recovered_name(item->second, prefix)) ids.push_back(item->second);
+  }
+  return ids;
+}
+
+bool matches_name(BucketId id, std::string_view name) {
+  return make_bucket_id(name, id, /*step=*/0) == id;
+}
+
+Status make_missing_bucket_error(const ClusterMap& map, std::string_view name) {
+  for (const BucketId id : list_recovered_buckets(map)) {
+    if (!matches_name(id, name)) continue;
+    return {StatusCode::kUnavailable,
+            fmt::format("bucket {:?} was recovered as {}: run `picket monitor restore-bucket {}`",
+                        name, make_recovered_name(id), name)};
+  }
+  return {StatusCode::kNoBucket, fmt::format("bucket {:?} does not exist", name)};
+}
+
+}  // namespace picket
