@@ -51,6 +51,7 @@ class ThreadedGateway final : public Gateway {
   ThreadedGateway(EventLoop& loop, const GatewayOptions& options, Descriptor socket,
                   gateway::HttpsContext https)
       : loop_(loop),
+        on_drained_(options.on_drained),
         shared_{options.settings, options.client_settings},
         client_(ClientCore::create(loop, options.client_settings, options.monitor_addresses)),
         cache_(loop, *client_),
@@ -180,11 +181,14 @@ class ThreadedGateway final : public Gateway {
 
   void stop_when_idle(TimePoint deadline) {
     constexpr Duration kPollInterval = std::chrono::milliseconds(20);
-    if (count_connections() == 0 || loop_.get_time() >= deadline) return loop_.stop("");
+    const bool is_idle = count_connections() == 0;
+    if (is_idle) on_drained_();
+    if (is_idle || loop_.get_time() >= deadline) return loop_.stop("");
     timer_.start(kPollInterval, [this, deadline] { stop_when_idle(deadline); });
   }
 
   EventLoop& loop_;
+  std::function<void()> on_drained_;
   gateway::SharedState shared_;
   std::unique_ptr<ClientCore> client_;
   gateway::ConfigurationCache cache_;

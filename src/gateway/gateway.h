@@ -24,6 +24,8 @@ struct GatewayOptions {
   std::function<std::unique_ptr<EventLoop>()> create_loop;
   // Receives the cluster's overrides of settings on the main loop, after each change.
   std::function<void(const std::map<std::string, std::string>&)> on_overrides;
+  // Runs on the main loop when the last connection has closed after shut_down().
+  std::function<void()> on_drained = [] {};
 };
 
 // Call it only on the thread of `main_loop`, which must outlive it.

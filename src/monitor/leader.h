@@ -31,7 +31,7 @@ class Leader {
     const MonitorState& state;
     ReplicatedLog& log;
     MapPublisher& publisher;
-    const ServerRegistry& servers;
+    ServerRegistry& servers;
     SettingValidator validate_setting;
     BaseValueFinder find_base_value;
     // Adds the monitors, and the overall health, to a status.

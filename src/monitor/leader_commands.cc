@@ -54,6 +54,7 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
   };
   if (is_query(request)) {
     // Later leaders must know every gateway that has the keys.
+    if (command.has_server()) context_.servers.on_report(sender, command.server());
     if (request.has_list_access_keys()) store_gateways();
     const auto reply = std::make_shared<proto::CommandReply>(make_reply(id, run_query(request)));
     if (request.has_sync_map() && reply->epoch() == 0) {

@@ -148,7 +148,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     leader_change_time_ = runtime_.get_time();
     if (leader_ && (!log_->is_leader() || leader_->get_term() != log_->get_term())) leader_.reset();
     if (!leader_ && log_->is_leader()) {
-      servers_.adopt_gateways(state_.get_tables().gateways.gateways());
+      servers_.adopt_gateway_list(state_.get_tables().gateways);
       leader_ = std::make_unique<Leader>(Leader::Context{
           runtime_, settings_, state_, *log_, *publisher_, servers_, options_.validate_setting,
           options_.find_base_value, [this](proto::ClusterStatus& status) {

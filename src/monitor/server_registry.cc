@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "raft/replicated_log.h"
 
@@ -53,6 +54,11 @@ std::string make_reachable(const std::string& status_address, const std::string&
          status_address.substr(status_address.rfind(':'));
 }
 
+// A process that has its predecessor's listening socket also has its listener token.
+uint64_t get_listener_token(uint64_t process_token) {
+  return process_token & ~uint64_t{UINT32_MAX};
+}
+
 }  // namespace
 
 std::string ServerRegistry::GatewayKey::describe_gateway() const {
@@ -88,14 +94,40 @@ void ServerRegistry::on_report(const Endpoint& sender, const proto::ServerReport
                 other.second.report.process_token() == report.process_token());
       });
     }
+    const bool is_other_process = previous != gateways_.end() &&
+                                  previous->second.report.process_token() != report.process_token();
+    if (is_other_process && !report.has_stopped()) add_unlisted_process(previous->second);
+    if (const uint64_t token = get_listener_token(report.process_token()); token != 0) {
+      unlisted_processes_.erase(token);
+    }
+    if (is_other_process && report.has_stopped()) return;
     if (previous != gateways_.end()) {
+      // The reports of one process's threads can be reordered.
+      if (!is_other_process && previous->second.report.has_stopped()) {
+        entry.report.set_has_stopped(true);
+      }
       if (previous->second.outdated_epoch == outdated_epoch && is_recent(previous->second.time)) {
         entry.outdated_time = previous->second.outdated_time;
       }
       gateways_.erase(previous);
     }
-    if (gateways_.size() < kMaxGatewayCount) gateways_[key] = std::move(entry);
+    if (gateways_.size() >= kMaxGatewayCount) return add_unlisted_process(entry);
+    gateways_[key] = std::move(entry);
   }
+}
+
+void ServerRegistry::add_unlisted_process(uint64_t token, const UnlistedProcess& process) {
+  token = unlisted_processes_.size() < kMaxGatewayCount ? get_listener_token(token) : 0;
+  UnlistedProcess& known = unlisted_processes_.try_emplace(token, process).first->second;
+  known = {std::max(known.feature_version, process.feature_version),
+           std::min(known.epoch, process.epoch), std::max(known.report_time, process.report_time)};
+}
+
+void ServerRegistry::add_unlisted_process(const Entry& gateway) {
+  const proto::ServerReport& report = gateway.report;
+  if (report.has_stopped()) return;
+  add_unlisted_process(report.process_token(),
+                       {report.feature_version(), Epoch{report.min_map_epoch()}, gateway.time});
 }
 
 void ServerRegistry::on_foreign_node(uint64_t id) {
@@ -105,6 +137,32 @@ void ServerRegistry::on_foreign_node(uint64_t id) {
 void ServerRegistry::on_leader_status(const proto::ClusterStatus& status) {
   forget_gateways();
   adopt_gateways(status.gateways());
+}
+
+void ServerRegistry::adopt_gateway_list(const proto::GatewayList& list) {
+  adopt_gateways(list.gateways());
+  const std::set<uint64_t> stopped_tokens(list.stopped_process_tokens().begin(),
+                                          list.stopped_process_tokens().end());
+  std::set<uint64_t> listed_tokens;
+  for (auto& [key, entry] : gateways_) {
+    if (stopped_tokens.contains(entry.report.process_token())) entry.report.set_has_stopped(true);
+    listed_tokens.insert(get_listener_token(entry.report.process_token()));
+  }
+  const auto add_process = [this](const proto::GatewayStatus& process) {
+    add_unlisted_process(
+        process.process_token(),
+        {process.feature_version(), Epoch{process.min_map_epoch()}, runtime_.get_time()});
+  };
+  for (const proto::GatewayStatus& gateway : list.gateways()) {
+    const uint64_t token = gateway.process_token();
+    if (!stopped_tokens.contains(token) && !listed_tokens.contains(get_listener_token(token))) {
+      add_process(gateway);
+    }
+  }
+  listed_tokens.erase(0);
+  for (const proto::GatewayStatus& process : list.unlisted_processes()) {
+    if (!listed_tokens.contains(get_listener_token(process.process_token()))) add_process(process);
+  }
 }
 
 void ServerRegistry::adopt_gateways(
@@ -147,7 +205,10 @@ void ServerRegistry::adopt_gateways(
 }
 
 size_t ServerRegistry::forget_gateways() {
-  return std::erase_if(gateways_, [&](const auto& entry) { return !is_recent(entry.second.time); });
+  return std::erase_if(gateways_,
+                       [&](const auto& entry) { return !is_recent(entry.second.time); }) +
+         std::erase_if(unlisted_processes_,
+                       [&](const auto& entry) { return !is_recent(entry.second.report_time); });
 }
 
 proto::GatewayList ServerRegistry::list_gateways(Epoch max_epoch) const {
@@ -160,6 +221,15 @@ proto::GatewayList ServerRegistry::list_gateways(Epoch max_epoch) const {
     gateway.clear_silence_s();
     gateway.set_min_map_epoch(std::min(gateway.min_map_epoch(), to_number(max_epoch)));
   }
+  for (const auto& [key, entry] : gateways_) {
+    if (entry.report.has_stopped()) list.add_stopped_process_tokens(entry.report.process_token());
+  }
+  for (const auto& [token, process] : unlisted_processes_) {
+    proto::GatewayStatus& stored_process = *list.add_unlisted_processes();
+    stored_process.set_process_token(token);
+    stored_process.set_feature_version(process.feature_version);
+    stored_process.set_min_map_epoch(to_number(std::min(process.epoch, max_epoch)));
+  }
   return list;
 }
 
@@ -169,6 +239,10 @@ std::optional<Epoch> ServerRegistry::find_gateway_epoch(uint32_t min_feature_ver
     if (entry.report.feature_version() < min_feature_version) continue;
     const Epoch epoch{entry.report.min_map_epoch()};
     min_epoch = std::min(min_epoch.value_or(epoch), epoch);
+  }
+  for (const auto& [token, process] : unlisted_processes_) {
+    if (process.feature_version < min_feature_version) continue;
+    min_epoch = std::min(min_epoch.value_or(process.epoch), process.epoch);
   }
   return min_epoch;
 }

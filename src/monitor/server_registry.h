@@ -26,16 +26,18 @@ class ServerRegistry {
   void on_foreign_node(uint64_t id);
   // Adopts the gateways that are down in the leader's `status`, and forgets the others.
   void on_leader_status(const proto::ClusterStatus& status);
+  // Adds the gateways and processes of an earlier leader's `list` that this monitor does not know.
+  void adopt_gateway_list(const proto::GatewayList& list);
   // Adds those of another monitor's `gateways` that this one does not know.
   void adopt_gateways(const google::protobuf::RepeatedPtrField<proto::GatewayStatus>& gateways);
-  // Returns how many gateways were down.
+  // Returns how many gateways and unlisted processes were down.
   size_t forget_gateways();
   // Returns the gateways in the form in which the leader replicates them. Their epochs are limited
   // to `max_epoch`, so that the list does not change with every map.
   [[nodiscard]] proto::GatewayList list_gateways(Epoch max_epoch) const;
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
-  // Returns the newest epoch that every gateway with at least `min_feature_version` has reported,
-  // or nothing if there is no such gateway.
+  // Returns the newest epoch that every gateway process with at least `min_feature_version` has
+  // reported, or nothing if there is no such process.
   [[nodiscard]] std::optional<Epoch> find_gateway_epoch(uint32_t min_feature_version) const;
   // Sums the load of the nodes that are up in `map`. Call every kSampleInterval.
   void sample_load(const ClusterMap& map);
@@ -63,6 +65,14 @@ class ServerRegistry {
     [[nodiscard]] std::string describe_gateway() const;
   };
 
+  struct UnlistedProcess {
+    uint32_t feature_version = 0;
+    Epoch epoch{};
+    TimePoint report_time;
+  };
+
+  void add_unlisted_process(uint64_t token, const UnlistedProcess& process);
+  void add_unlisted_process(const Entry& gateway);
   [[nodiscard]] bool is_recent(TimePoint time) const;
   void add_gateways(proto::ClusterStatus& status) const;
   // Empty if it has none.
@@ -73,6 +83,10 @@ class ServerRegistry {
   std::map<uint64_t, Entry> monitors_;
   std::map<uint64_t, Entry> nodes_;
   std::map<GatewayKey, Entry> gateways_;
+  // By listener token. A restart looks like a second gateway with the same key beside one that is
+  // cut off, as behind a NAT. So a process that loses its entry without having stopped still counts
+  // for withdrawals. Token 0 stands for any number of processes.
+  std::map<uint64_t, UnlistedProcess> unlisted_processes_;
   std::map<uint64_t, TimePoint> foreign_node_times_;
   std::deque<proto::LoadSample> load_history_;
 };

@@ -154,7 +154,8 @@ void Withdrawals::send_due_replies(const ServerRegistry& servers) {
             StatusCode::kOutcomeUnknown,
             "the monitors have the change, but several nodes have not confirmed it, and a gateway "
             "that is cut off with them may not apply it; repeat this when they are up or "
-            "removed, or after `picket gateway forget` if a gateway has stopped")));
+            "removed, or after `picket gateway forget` if a gateway has stopped or crashed, even "
+            "if it runs again")));
     return true;
   });
 }

@@ -9,6 +9,7 @@
 #include "monitor_client/command_kind.h"
 #include "monitor_client/command_size.h"
 #include "monitor_client/monitor_tracker.h"
+#include "monitor_client/server_report.h"
 #include "proto/envelope.pb.h"
 
 namespace picket {
@@ -209,6 +210,11 @@ class MonitorClientImpl final : public MonitorClient {
       send_to_all_monitors(command.message);
     } else if (!command.reply && tracker_.get_leader()) {
       command.message.mutable_command_request()->set_known_epoch(to_number(get_map().epoch));
+      if (command.message.command_request().request().has_list_access_keys()) {
+        if (auto report = get_server_report()) {
+          *command.message.mutable_command_request()->mutable_server() = *std::move(report);
+        }
+      }
       send_with_bodies(command.message, command.bodies);
       command.was_sent = true;
     }

@@ -21,7 +21,7 @@ Publication& get_publication() {
 
 }  // namespace
 
-void publish_server_report(proto::ServerReport report) {
+void publish_server_report(std::optional<proto::ServerReport> report) {
   const std::lock_guard lock(get_publication().mutex);
   get_publication().report = std::move(report);
 }

@@ -10,7 +10,7 @@
 namespace picket {
 
 // Both are thread-safe. There is no report in a process that is not a server.
-void publish_server_report(proto::ServerReport report);
+void publish_server_report(std::optional<proto::ServerReport> report);
 std::optional<proto::ServerReport> get_server_report();
 
 // Sets ServerReport.problem, which must be UTF-8 and follows the server's name. Thread-safe.

@@ -2,6 +2,7 @@
 #include "config/status_error.h"
 #include "gateway/gateway.h"
 #include "server/server_process.h"
+#include "server/server_reporter.h"
 #include "server/servers.h"
 
 namespace picket {
@@ -21,6 +22,7 @@ void run_gateway(ServerConfig& config) {
     options.settings.tls_key_file = config.net.tls_key_file;
   }
   const auto loop = process.create_loop("");
+  options.on_drained = [&] { send_gateway_stop_report(*loop); };
   const auto gateway = get_or_throw(Gateway::start(*loop, options));
   process.run_loop(
       *loop,

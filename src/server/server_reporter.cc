@@ -4,8 +4,11 @@
 #include <openssl/pem.h>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <filesystem>
+#include <fstream>
 #include <random>
 
+#include "base/checksum.h"
 #include "base/exit_deadline.h"
 #include "base/log.h"
 #include "monitor_client/server_report.h"
@@ -79,7 +82,38 @@ proto::ServerReport::Kind get_kind(CredentialRole role) {
                                        : proto::ServerReport::KIND_GATEWAY;
 }
 
+// One network namespace of one kernel lets only one process listen on a fixed address.
+uint64_t make_process_token(const std::string& listen_address) {
+  std::random_device random;
+  std::error_code error;
+  const std::string network_namespace = std::filesystem::read_symlink("/proc/self/ns/net", error);
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  const uint64_t listener_id = error || boot_id.empty() || listen_address.ends_with(":0")
+                                   ? random()
+                                   : compute_checksum(boot_id + network_namespace + listen_address);
+  return listener_id << 32 | random() | 1U;
+}
+
+void send_final_report(EventLoop& loop, const proto::ServerReport& report) {
+  publish_server_report(report);
+  proto::Envelope envelope;
+  proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
+  ping.set_feature_version(kFeatureVersion);
+  *ping.mutable_server() = report;
+  // Only the monitors that exist have a connection.
+  for (uint32_t id = 0; id <= kMaxMonitorId; ++id) {
+    loop.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
+  }
+}
+
 }  // namespace
+
+void send_gateway_stop_report(EventLoop& loop) {
+  proto::ServerReport report = get_server_report().value_or(proto::ServerReport());
+  report.set_has_stopped(true);
+  send_final_report(loop, report);
+}
 
 ServerReporter::ServerReporter(const ServerConfig& config, CredentialRole role) : config_(config) {
   report_.set_kind(get_kind(role));
@@ -88,26 +122,18 @@ ServerReporter::ServerReporter(const ServerConfig& config, CredentialRole role) 
   report_.set_status_address(config.status_address);
   report_.set_version(PICKET_VERSION);
   report_.set_feature_version(kFeatureVersion);
-  std::random_device random;
-  report_.set_process_token(std::uniform_int_distribution<uint64_t>(1)(random));
+  report_.set_process_token(make_process_token(config.listen_address));
   read_certificates();
   // The monitors must know a gateway before it has the access keys.
   if (role == CredentialRole::kGateway) publish_server_report(report_);
 }
 
 void ServerReporter::send_stop_error(EventLoop& loop, const std::string& error) const {
-  proto::Envelope envelope;
-  proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
-  ping.set_feature_version(kFeatureVersion);
-  *ping.mutable_server() = report_;
+  proto::ServerReport report = report_;
   // A path in `error` need not be UTF-8, which a string field requires.
   const std::string quoted = fmt::format("{:?}", error.substr(0, kMaxStopErrorBytes));
-  ping.mutable_server()->set_stop_error(quoted);
-  publish_server_report(ping.server());
-  // Only the monitors that exist have a connection.
-  for (uint32_t id = 0; id <= kMaxMonitorId; ++id) {
-    loop.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
-  }
+  report.set_stop_error(quoted);
+  send_final_report(loop, report);
 }
 
 void ServerReporter::read_certificates() {

@@ -36,4 +36,7 @@ class ServerReporter {
   std::vector<double> write_counts_;
 };
 
+// Tells the monitors that no withdrawal needs to wait for this process. The report may be lost.
+void send_gateway_stop_report(EventLoop& loop);
+
 }  // namespace picket

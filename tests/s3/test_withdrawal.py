@@ -1,5 +1,7 @@
 """Access that was withdrawn stays withdrawn, and the monitors know every gateway."""
 
+import contextlib
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -15,6 +17,16 @@ REVOCATION_BOUND_S = 3
 
 def has_event(cluster, text):
     return text in cluster.run("events", "--limit", 0).stdout.decode()
+
+
+def list_process_tokens(cluster):
+    return {entry["process_token"] for entry in cluster.get_status()["gateways"]}
+
+
+def wait_for_revocation(cluster, access_key):
+    revocation = ("access-key", "revoke", access_key)
+    wait_until(lambda: cluster.run(*revocation, expected_code=None).returncode == EXIT_NOT_FOUND,
+               "the gateways have confirmed the revocation")
 
 
 def test_local_up_restores_no_revoked_key(start_cluster):
@@ -33,10 +45,41 @@ def test_revocation_waits_for_a_gateway_that_is_cut_off_with_most_nodes(start_cl
     revocation = ("access-key", "revoke", gateway.access_key)
     assert "not confirmed" in cluster.run(*revocation, expected_code=EXIT_UNAVAILABLE).stderr
     cluster.inject_fault("resume", "gateway:0")
-    wait_until(lambda: cluster.run(*revocation, expected_code=None).returncode == EXIT_NOT_FOUND,
-               "the gateway has confirmed the revocation")
+    wait_for_revocation(cluster, gateway.access_key)
     time.sleep(REVOCATION_BOUND_S)
     assert gateway.send_request("GET", "/").status in (403, 503)
+
+
+def test_revocation_waits_for_each_of_two_equal_gateways(start_cluster):
+    """Both have one host name, listen address and source address, as behind a NAT."""
+    cluster, gateway = start_small_cluster(start_cluster)
+    command = [PICKET, "gateway", "--config", cluster.get_process("gateway", 0)["config"],
+               "--set", "listen_address=127.0.0.1:0", "--set", "status_address="]
+    revocation = ("access-key", "revoke", gateway.access_key)
+    with contextlib.ExitStack() as stack:
+        def start_clone():
+            known_tokens = list_process_tokens(cluster)
+            clone = stack.enter_context(subprocess.Popen(command))
+            stack.callback(clone.kill)
+            wait_until(lambda: list_process_tokens(cluster) - known_tokens, "the clone has called")
+            return clone
+
+        first_clone = start_clone()
+        first_clone.send_signal(signal.SIGSTOP)
+        start_clone()
+        for node in (0, 1):
+            cluster.inject_fault("pause", f"node:{node}")
+        assert "not confirmed" in cluster.run(*revocation, expected_code=EXIT_UNAVAILABLE).stderr
+        first_clone.send_signal(signal.SIGCONT)
+        wait_for_revocation(cluster, gateway.access_key)
+
+
+def test_revocation_does_not_wait_for_a_gateway_process_that_has_shut_down(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster)
+    cluster.inject_fault("restart", "gateway:0", graceful=True)
+    for node in (0, 1):
+        cluster.inject_fault("pause", f"node:{node}")
+    wait_for_revocation(cluster, gateway.access_key)
 
 
 def test_key_listing_is_not_taken_for_an_old_gateway(start_cluster):

@@ -1,6 +1,7 @@
 // No partition and no stopped clock lets a gateway use a key or a policy that was withdrawn.
 #include "gateway/document_import.h"
 #include "gateway/s3_error.h"
+#include "monitor_client/server_report.h"
 #include "proto/envelope.pb.h"
 #include "unit/gateway_cluster/gateway_fixture.h"
 
@@ -359,6 +360,25 @@ TEST_F(LeaseTest, NodesThatAreAllOnTheGatewaysHostByNowVerifyRequests) {
 TEST_F(LeaseTest, DetectsAVerificationByANodeOnTheGatewaysHost) {
   test_hooks.weakened_rule = "lease_from_one_node";
   EXPECT_EQ(use_key_after_freeze_with_node(), kAccepted);
+}
+
+TEST_F(LeaseTest, MonitorsKnowAGatewayThatFetchesKeysAlthoughItsPingsAreLost) {
+  cluster.get_network().set_filter([](const sim::MessageView& message) {
+    return message.envelope.monitor().ping().has_server() ? sim::Verdict::kDrop
+                                                          : sim::Verdict::kDeliver;
+  });
+  proto::ServerReport report;
+  report.set_kind(proto::ServerReport::KIND_GATEWAY);
+  publish_server_report(report);
+  EXPECT_TRUE(revoke_key().ok());
+  EXPECT_EQ(use_key(), "InvalidAccessKeyId");
+  publish_server_report(std::nullopt);
+  world.run_for(5s);
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
+  ASSERT_TRUE(result.ok());
+  EXPECT_EQ(result->status().gateways_size(), 1);
 }
 
 // A probe quorum is a minority of these nodes, and so is a rack.

@@ -30,6 +30,14 @@ proto::ServerReport make_gateway_report(const std::string& host) {
   return report;
 }
 
+proto::ServerReport make_process_report(uint64_t token, uint64_t epoch, bool has_stopped = false) {
+  proto::ServerReport report = make_gateway_report("edge");
+  report.set_process_token(token << 32);
+  report.set_min_map_epoch(epoch);
+  report.set_has_stopped(has_stopped);
+  return report;
+}
+
 class ServerRegistryTest : public testing::Test {
  protected:
   sim::World world_{1};
@@ -83,6 +91,47 @@ TEST_F(ServerRegistryTest, KnownIssueCountsGatewaysWithOneNameAndSourceAddressAs
                       make_gateway_report("edge"));
   const int gateway_count = get_status(registry_).gateways_size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway_count, 2), "gateway_count");
+}
+
+TEST_F(ServerRegistryTest, KeepsTheEpochOfAReplacedProcessUntilItReportsOrIsForgotten) {
+  registry_.on_report(kGateway, make_process_report(1, 5));
+  registry_.on_report(kGateway, make_process_report(2, 9));
+  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{5});
+  registry_.on_report(kGateway, make_process_report(1, 10));
+  EXPECT_EQ(registry_.forget_gateways(), 0);
+  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{9});
+  world_.run_for(1min);
+  registry_.on_report(kGateway, make_process_report(1, 11));
+  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{9});
+  EXPECT_EQ(registry_.forget_gateways(), 1);
+  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{11});
+}
+
+TEST_F(ServerRegistryTest, ANewLeaderKeepsTheEpochOfAReplacedProcessUnlessItHasStopped) {
+  for (const bool has_stopped : {false, true}) {
+    for (const bool is_replacement_stored : {false, true}) {
+      for (const bool is_adopted_first : {false, true}) {
+        ServerRegistry old_leader(process_);
+        old_leader.on_report(kGateway, make_process_report(1, 5, has_stopped));
+        old_leader.on_report(kGateway, make_process_report(1, 5));
+        if (is_replacement_stored) old_leader.on_report(kGateway, make_process_report(2, 9));
+        const proto::GatewayList list = old_leader.list_gateways(Epoch{9});
+        ServerRegistry leader(process_);
+        if (is_adopted_first) leader.adopt_gateway_list(list);
+        leader.on_report(kGateway, make_process_report(2, 9));
+        if (!is_adopted_first) leader.adopt_gateway_list(list);
+        EXPECT_EQ(leader.find_gateway_epoch(0), has_stopped ? Epoch{9} : Epoch{5});
+      }
+    }
+  }
+}
+
+TEST_F(ServerRegistryTest, BoundsTheProcessesOfACrashLoopAndKeepsTheirMinEpoch) {
+  for (uint64_t token = 1; token <= 2000; ++token) {
+    registry_.on_report(kGateway, make_process_report(token, token == 1500 ? 5 : 9));
+  }
+  EXPECT_EQ(registry_.list_gateways(Epoch{9}).unlisted_processes_size(), 1025);
+  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{5});
 }
 
 TEST_F(ServerRegistryTest, CountsARestartedGatewayOnceAfterALateReport) {
