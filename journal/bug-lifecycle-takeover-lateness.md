@@ -1,13 +1,18 @@
-# Each lifecycle takeover delays expiry (open)
+# Each lifecycle takeover delayed expiry
 
 - **Bug:** Promise L4. A tester (a model) found it by reading the code.
 - **Symptom:** In the simulator, with the gateway replaced every 4.9 intervals, objects outlive the documented lateness.
   They expire later, and never early.
 - **Cause:** A gateway adds to a record's clock only the time since it first read that version of the record. The time from
   the previous owner's last write to that read, about one interval, is omitted at each takeover.
-- **Test:** `LifecycleTest.FrequentTakeoversExceedTheMaxLateness`, an expected failure.
+- **Fix:** The record has readings of three nodes' monotonic clocks, taken after its own clock was set. A gateway that
+  first reads a version probes those nodes, and adds the smallest difference among those with the same boot id, less the
+  drift margin. That time also counts towards the takeover's delay, so gateways that live for under four intervals make progress too.
+- **Tests:** `LifecycleTakeoverTest.ObjectsExpireNeitherEarlyNorLate` and `LifecycleTest.OutdatedClockSamplesDeleteNothingEarly`.
+- **Cost:** Three probes for each record and round, and two fields in the record. Time without any gateway now counts
+  towards an age. The gap is still omitted if all three nodes are down or have restarted within it.
 
-These fixes were considered, and none was built:
+These fixes were rejected:
 
 | Fix | Problem |
 | --- | --- |

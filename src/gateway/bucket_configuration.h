@@ -23,6 +23,7 @@ class BucketConfiguration {
   // The same, but it also returns a document that cannot be parsed, which has no rules.
   Task<DocumentPointer> get_stored_document(BucketId bucket, proto::DocumentKind kind);
   void require_fresh_copy() const;
+  ConfigurationLease& get_lease() { return cache_.get_lease(); }
   // Returns the buckets that have lifecycle rules. It may include deleted ones.
   Task<std::vector<BucketId>> list_lifecycle_buckets();
   // Names a stored document that cannot be applied, for the cluster's status. Empty if there is

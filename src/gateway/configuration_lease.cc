@@ -83,6 +83,28 @@ Task<bool> ConfigurationLease::verify_request() {
   co_return is_verified;
 }
 
+Task<std::vector<proto::NodeClockSample>> ConfigurationLease::sample_clocks(
+    std::span<const NodeId> nodes) {
+  constexpr Duration kSampleTimeout = 100ms;
+  const TimePoint deadline = runtime_.get_time() + kSampleTimeout;
+  send_probes(nodes);
+  const auto has_answered = [this, sequence = sequence_](NodeId node) {
+    return replies_[node].sequence >= sequence;
+  };
+  while (!std::ranges::all_of(nodes, has_answered) && runtime_.get_time() < deadline) {
+    co_await sleep_for(runtime_, 1ms);
+  }
+  std::vector<proto::NodeClockSample> samples;
+  for (const NodeId node : nodes) {
+    if (!has_answered(node) || replies_[node].boot_id == 0) continue;
+    proto::NodeClockSample& sample = samples.emplace_back();
+    sample.set_node(to_number(node));
+    sample.set_boot_id(replies_[node].boot_id);
+    sample.set_time_ns(replies_[node].monotonic_time_ns);
+  }
+  co_return samples;
+}
+
 void ConfigurationLease::on_message(const Endpoint& sender, const proto::Envelope& envelope,
                                     std::span<const Buffer> bodies) {
   if (sender.role == Role::kNode && sender.id < client_.get_map().nodes.size() &&
@@ -98,7 +120,9 @@ void ConfigurationLease::on_probe_reply(NodeId node, const proto::ClientReply& r
   if (sequence > sequence_ || reply.status() != proto::REPLY_OK) return;
   const Epoch epoch{reply.map_epoch()};
   client_.note_epoch(epoch, make_endpoint(node));
-  if (ProbeReply& latest = replies_[node]; sequence > latest.sequence) latest = {sequence, epoch};
+  if (ProbeReply& latest = replies_[node]; sequence > latest.sequence) {
+    latest = {sequence, epoch, reply.boot_id(), reply.clock_ns() - reply.clock_correction_ns()};
+  }
   if (waiters_.empty() || waiters_.front().sequence > sequence || epoch > client_.get_map().epoch)
     return;
   if (!std::ranges::binary_search(get_node_ids(), node)) return;

@@ -19,6 +19,7 @@
 #include "client/client_core.h"
 #include "gateway/task.h"
 #include "monitor_client/command_kind.h"
+#include "proto/lifecycle.pb.h"
 
 namespace picket::proto {
 class ClientReply;
@@ -62,6 +63,8 @@ class ConfigurationLease final : public MessageHandler {
   // Waits for evidence that the copy has every withdrawal that was confirmed before the call.
   // Returns false if that takes longer than kDuration.
   Task<bool> verify_request();
+  // Probes `nodes`, and returns the clocks of those that answer in time, as read during the call.
+  Task<std::vector<proto::NodeClockSample>> sample_clocks(std::span<const NodeId> nodes);
 
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override;
@@ -79,6 +82,8 @@ class ConfigurationLease final : public MessageHandler {
   struct ProbeReply {
     uint64_t sequence = 0;
     Epoch map_epoch{};
+    uint64_t boot_id = 0;
+    int64_t monotonic_time_ns = 0;
   };
 
   // Drops `last_quorum_` and `rounds_` if a new map has other nodes.

@@ -9,6 +9,7 @@ namespace {
 
 // One interval of work and one of rest may lie between two writes of a record.
 constexpr int kTakeoverIntervalCount = 3;
+constexpr size_t kClockSampleCount = 3;
 constexpr std::string_view kRecordPrefix = "expiry/";
 
 }  // namespace
@@ -93,29 +94,74 @@ Task<> LifecycleRunner::advance_scope(const std::string& record_key, const Expir
   Completion<Result<Object>> read;
   context_.client.get(store, record_key, {}, read.get_callback());
   const Result<Object> record = co_await read;
-  const TimePoint now = context_.runtime.get_time();
-  Observation& observation = observations_[record_key];
   proto::ExpiryProgress progress;
   WriteOptions options;
   if (record.status().code() == StatusCode::kNotFound) {
-    observation = {.time = now};
     options.if_absent = true;
   } else {
     check_status(record.status());
-    if (observation.version != record->info.version) observation = {record->info.version, now};
-    const Duration takeover_delay = kTakeoverIntervalCount * context_.settings.lifecycle_interval;
-    if (!observation.is_own && now < observation.time + takeover_delay) co_return;
     // Without its history, the rule starts again, which only delays it.
     if (!progress.ParseFromString(std::string(record->body.view()))) progress.Clear();
-    options.if_version = observation.version;
+    options.if_version = record->info.version;
   }
+  Observation& observation = observations_[record_key];
+  if (!record.ok()) {
+    if (observation.version != Version() || !observation.unsaved_progress) {
+      observation = {.time = context_.runtime.get_time(), .is_own = true};
+    }
+  } else if (observation.version != record->info.version) {
+    const Duration age = co_await measure_progress_age(progress);
+    observation = {record->info.version, context_.runtime.get_time() - age};
+  }
+  const Duration takeover_delay = kTakeoverIntervalCount * context_.settings.lifecycle_interval;
+  if (!observation.is_own && context_.runtime.get_time() < observation.time + takeover_delay) {
+    co_return;
+  }
+  if (observation.unsaved_progress) progress = *observation.unsaved_progress;
   co_await run_expiry_step(context_, scope, progress, observation.time);
+  observation = {observation.version, context_.runtime.get_time(), true, progress};
+  co_await add_clock_samples(progress);
   Completion<Result<Version>> write;
   context_.client.put(store, record_key, Buffer::from_string(progress.SerializeAsString()), options,
                       write.get_callback());
   Result<Version> version = co_await write;
   if (version.status().code() == StatusCode::kConditionFailed) co_return;
-  observation = {take_value(std::move(version)), context_.runtime.get_time(), true};
+  observation = {take_value(std::move(version)), observation.time, true};
+}
+
+Task<> LifecycleRunner::add_clock_samples(proto::ExpiryProgress& progress) {
+  const ClusterMap& map = context_.client.get_map();
+  std::vector<NodeId> nodes;
+  for (uint32_t node = 0; node < map.nodes.size(); ++node) {
+    if (map.nodes[node].up) nodes.push_back(NodeId{node});
+  }
+  while (nodes.size() > kClockSampleCount) {
+    nodes[context_.runtime.get_random() % nodes.size()] = nodes.back();
+    nodes.pop_back();
+  }
+  const auto samples = co_await context_.configuration.get_lease().sample_clocks(nodes);
+  progress.mutable_clock_samples()->Assign(samples.begin(), samples.end());
+  progress.set_sampled_elapsed_ms(progress.elapsed_ms());
+}
+
+Task<Duration> LifecycleRunner::measure_progress_age(const proto::ExpiryProgress& progress) {
+  if (progress.sampled_elapsed_ms() != progress.elapsed_ms()) co_return Duration();
+  const ClusterMap& map = context_.client.get_map();
+  std::vector<NodeId> nodes;
+  for (const proto::NodeClockSample& sample : progress.clock_samples()) {
+    if (sample.node() < map.nodes.size() && map.nodes[sample.node()].up) {
+      nodes.push_back(NodeId{sample.node()});
+    }
+  }
+  const auto samples = co_await context_.configuration.get_lease().sample_clocks(nodes);
+  std::optional<Duration> min_age;
+  for (const proto::NodeClockSample& start : progress.clock_samples()) {
+    const auto end = std::ranges::find(samples, start.node(), &proto::NodeClockSample::node);
+    if (end == samples.end() || end->boot_id() != start.boot_id()) continue;
+    const Duration age(end->time_ns() - start.time_ns());
+    min_age = std::min(min_age.value_or(age), age);
+  }
+  co_return std::max(min_age.value_or(Duration()), Duration());
 }
 
 }  // namespace picket::gateway

@@ -1,10 +1,11 @@
 // Applies all buckets' lifecycle rules in the background. Every gateway has one.
 //
 // Each prefix with rules has an ExpiryProgress record, which a step replaces on the condition that
-// it is unchanged. The step adds to the record's clock the monotonic time since this gateway first
-// saw that version. Those spans cannot overlap, so the clock never runs fast, whatever the number
-// of gateways and their wall clocks. The gateway that wrote a record goes on with it, and the
-// others take over only once it has stood still.
+// it is unchanged. The step adds to the record's clock a lower bound for the time since the step of
+// that version, from the monotonic clocks of this gateway and of some nodes. Those spans cannot
+// overlap, so the clock never runs fast, whatever the number of gateways and their wall clocks. The
+// gateway that wrote a record goes on with it, and the others take over only once it has stood
+// still.
 #pragma once
 
 #include <map>
@@ -28,8 +29,10 @@ class LifecycleRunner {
  private:
   struct Observation {
     Version version;
-    TimePoint time;  // When this gateway first saw `version`.
+    TimePoint time;  // Not before the progress got its `elapsed_ms`.
     bool is_own = false;
+    // The successor of `version` whose put failed, as it does while the disks are full.
+    std::optional<proto::ExpiryProgress> unsaved_progress;
   };
 
   Task<> run_rounds();
@@ -37,6 +40,9 @@ class LifecycleRunner {
   // Returns the scopes by the keys of their records.
   Task<std::map<std::string, ExpiryScope>> list_scopes();
   Task<> advance_scope(const std::string& record_key, const ExpiryScope& scope);
+  Task<> add_clock_samples(proto::ExpiryProgress& progress);
+  // Returns a lower bound for the time since add_clock_samples(progress), by the nodes' clocks.
+  Task<Duration> measure_progress_age(const proto::ExpiryProgress& progress);
 
   ExpiryContext context_;
   std::map<std::string, Observation> observations_;

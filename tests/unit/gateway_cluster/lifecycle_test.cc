@@ -1,6 +1,5 @@
 // Lifecycle rules on a simulated cluster, with days of one minute.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 #include <fstream>
@@ -198,21 +197,65 @@ TEST_F(LifecycleTest, AnotherGatewayTakesOverWithTheAgesSoFar) {
   EXPECT_EQ(count_objects("tmp/"), 0);
 }
 
-// A known issue: each takeover omits the time from the last write of the progress to the first
-// read.
-TEST_F(LifecycleTest, FrequentTakeoversExceedTheMaxLateness) {
+// The parameter is the lifetime of each gateway.
+class LifecycleTakeoverTest : public LifecycleTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(LifecycleTakeoverTest, ObjectsExpireNeitherEarlyNorLate) {
+  const Duration expiry_time = world.get_time() + kDay;
   put_objects("tmp/", 20);
   store_rule();
   const Duration deadline = world.get_time() + kDay + kMaxLateness;
   for (SimulatedGateway& gateway : gateways) gateway.client.get_process().pause();
-  for (int index = 0; index < 12; ++index) {
-    if (index > 0) gateways.back().client.get_process().pause();
-    gateways.emplace_back(cluster.add_client(), settings);
-    world.run_for(4900ms);
+  while (world.get_time() < deadline) {
+    sim::Process& process =
+        gateways.emplace_back(cluster.add_client(), settings).client.get_process();
+    world.run_for(std::min(GetParam(), deadline - world.get_time()));
+    process.pause();
+    ASSERT_TRUE(world.get_time() >= expiry_time || count_objects("tmp/") == 20);
   }
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lifetimes, LifecycleTakeoverTest, testing::Values(1900ms, 4900ms));
+
+// A gateway of release 0.3.0 advances `elapsed_ms`, and preserves the samples as unknown fields.
+TEST_F(LifecycleTest, OutdatedClockSamplesDeleteNothingEarly) {
+  const Duration expiry_time = world.get_time() + kDay;
+  put_objects("tmp/", 20);
+  store_rule();
+  world.run_for(5s);
+  for (SimulatedGateway& gateway : gateways) gateway.client.get_process().pause();
+  world.run_for(30s);
+  BucketCalls records(world, calls->core, std::string(kConfigurationBucket));
+  const std::string key = records.list()->objects.at(0).key;
+  proto::ExpiryProgress progress;
+  ASSERT_TRUE(progress.ParseFromString(std::string(records.get(key)->body.view())));
+  progress.set_elapsed_ms(progress.elapsed_ms() + 30'000);
+  ASSERT_TRUE(records.put(key, progress.SerializeAsString()).ok());
+  gateways.emplace_back(cluster.add_client(), settings);
+  world.run_for(expiry_time - 1s - world.get_time());
+  EXPECT_EQ(count_objects("tmp/"), 20);
+}
+
+TEST_F(LifecycleTest, ObjectsExpireWhileTheDisksAreFull) {
+  put_objects("tmp/", 20);
+  for (sim::NodeServer& node : cluster.get_nodes()) {
+    node.get_host().get_disk().conditions.capacity_bytes =
+        node.get_host().get_disk().get_used_bytes() + (1 << 20);
+  }
+  world.run_for(3s);
+  for (size_t size = 64 << 10, index = 0; size > 0; ++index) {
+    const Status status = calls->put(std::to_string(index), std::string(size, 'x')).status();
+    ASSERT_TRUE(status.ok() || status.code() == StatusCode::kNoSpace) << status.message();
+    if (!status.ok()) size /= 2;
+    world.run_for(1s);
+  }
+  const Duration expiry_time = world.get_time() + kDay;
+  store_rule();
+  const Duration deadline = world.get_time() + kDay + kMaxLateness;
+  world.run_for(expiry_time - 1s - world.get_time());
+  EXPECT_EQ(count_objects("tmp/"), 20);
   world.run_for(deadline - world.get_time());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_objects("tmp/"), 0), "count_objects");
-  world.run_for(kDay / 2);
   EXPECT_EQ(count_objects("tmp/"), 0);
 }
 
