@@ -180,9 +180,13 @@ Task<> list_parts(Exchange& exchange) {
       .add_element("UploadId", page.upload.upload_id)
       .add_element("StorageClass", "STANDARD")
       .add_number("PartNumberMarker", marker)
-      .add_number("NextPartNumberMarker", page.parts.empty() ? marker : page.parts.back().number)
       .add_number("MaxParts", limit)
       .add_flag("IsTruncated", page.truncated);
+  // The JavaScript SDK's paginator continues as long as this element is present.
+  if (page.truncated) {
+    document.add_number("NextPartNumberMarker",
+                        page.parts.empty() ? marker : page.parts.back().number);
+  }
   add_owner_element(document, "Initiator");
   add_owner_element(document, "Owner");
   if (const ChecksumPlan plan = load_plan(page.upload.metadata); plan.kind != nullptr) {

@@ -223,6 +223,7 @@ def test_multipart_upload(s3, other_s3, bucket):
     parts = upload["MultipartUpload"]["Parts"]
     pages = other_s3.get_paginator("list_parts").paginate(**name, PaginationConfig={"PageSize": 2})
     assert list(pages.search("Parts[].Size")) == list(map(len, bodies))
+    assert "NextPartNumberMarker" not in s3.list_parts(**name)
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
     s3.upload_part(**name, PartNumber=4, Body=b"unused")
     for code, selection in [
