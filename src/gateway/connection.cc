@@ -56,6 +56,15 @@ Result<HttpsContext> load_https_context(const std::string& certificate_file,
   return context;
 }
 
+Status check_validity_period(const HttpsContext& context) {
+  const X509* certificate = SSL_CTX_get0_certificate(context.get());
+  const int order = X509_cmp_timeframe(nullptr, X509_get0_notBefore(certificate),
+                                       X509_get0_notAfter(certificate));
+  if (order == 0) return {};
+  return {StatusCode::kInvalidArgument,
+          fmt::format("the HTTPS certificate {}", order > 0 ? "has expired" : "is not yet valid")};
+}
+
 Connection::Connection(Reactor& reactor, Descriptor socket, HttpsContext https)
     : socket_(std::move(socket)), https_(std::move(https)) {
   const int enabled = 1;

@@ -22,6 +22,8 @@ using HttpsContext = std::shared_ptr<ssl_ctx_st>;
 
 Result<HttpsContext> load_https_context(const std::string& certificate_file,
                                         const std::string& key_file);
+// Fails if the certificate of `context` has expired or is not yet valid.
+Status check_validity_period(const HttpsContext& context);
 
 // No response can be sent any more.
 struct ConnectionLost : std::runtime_error {

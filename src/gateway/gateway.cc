@@ -94,8 +94,10 @@ class ThreadedGateway final : public Gateway {
 
   Status reload_certificate() override {
     const Result<gateway::HttpsContext> https = load_certificate(shared_.settings);
-    if (https.ok()) shared_.https = *https;
-    return https.status();
+    if (!https.ok() || *https == nullptr) return https.status();
+    Status status = gateway::check_validity_period(*https);
+    if (status.ok()) shared_.https = *https;
+    return status;
   }
 
   [[nodiscard]] std::string get_unready_reason() const override {

@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import ssl
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -114,6 +115,12 @@ def test_sighup_reloads_the_https_certificate(start_cluster, tmp_path):
     certificate.write_text("half written")
     os.kill(process["pid"], signal.SIGHUP)
     wait_until(lambda: "cannot load the HTTPS" in Path(process["log"]).read_text(), "it fails")
+    assert fetch_certificate() == old_certificate
+    subprocess.run(["openssl", "x509", "-key", key, "-days", "-1", "-out", certificate],
+                   input=old_certificate.encode(), check=True)
+    os.kill(process["pid"], signal.SIGHUP)
+    wait_until(lambda: "certificate has expired" in Path(process["log"]).read_text(),
+               "it refuses the expired certificate")
     assert fetch_certificate() == old_certificate
     create_certificate(certificate, key)
     os.kill(process["pid"], signal.SIGHUP)
