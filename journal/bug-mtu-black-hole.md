@@ -11,5 +11,7 @@
 - **Tests:** `FaultyNode.PrimaryBehindAnMtuBlackHoleIsReplaced`, `HealthyNodes.MtuBlackHoleOfAClientDemotesNobody`.
 - **Cost:** A timer for each large transfer, and at most 128 KiB in 5 s for each node. Older nodes ignore the request,
   and older clients send none.
-- **Still open:** The test only sends. It passes on a link that drops only the large packets towards the node:
-  `FaultyNode.KnownIssueInboundMtuBlackHole`.
+- **The inbound direction:** At first the test only sent, so it passed on a link that drops only the large packets towards the node.
+  The node now also asks up to eight peers for 64 KiB, and reports a backlog if it hears two of them but gets no body. The answers
+  are not staged, so their loss does not count against their senders. This needs feature version 4, and adds up to 512 KiB to each
+  test. `FaultyNode.PrimaryBehindAnInboundMtuBlackHoleIsReplacedUntilItsRepair` was `KnownIssueInboundMtuBlackHole`.

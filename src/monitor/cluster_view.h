@@ -46,7 +46,8 @@ struct NodeObservation {
   std::vector<NodeId> stall_reporters;    // The nodes that list this one among their stalled_peers.
   std::map<NodeId, Duration> late_peers;  // With their round-trip times.
 
-  TimePoint answer_time;  // When one of its stall_reporters last heard from it.
+  std::optional<TimePoint> full_time;  // Since when it has lacked the space for missing bodies.
+  TimePoint answer_time;               // When one of its stall_reporters last heard from it.
 
   // What the detectors conclude from the reports.
   std::optional<TimePoint> stall_time;  // Since when no stall_reporter has heard from it.

@@ -103,6 +103,7 @@ class BodyRecovery {
   std::map<GroupId, TimePoint> retry_times_;        // Of groups whose last pass restored nothing.
   // No source supplied a body in their last pass. They go last while no replica is complete.
   std::set<GroupId> stalled_groups_;
+  TimePoint no_space_time_ = TimePoint::min();  // When a batch last exceeded the available bytes.
   bool is_tick_scheduled_ = false;
   uint64_t last_request_id_ = 0;
   uint64_t missing_count_ = 0;

@@ -47,6 +47,9 @@ class BootedNode {
   }
   void on_probe_request(const proto::ProbeRequest& request) { watcher_.on_probe_request(request); }
   void test_large_packets() { watcher_.test_large_packets(); }
+  void on_link_test(NodeId sender, const proto::ProbeRequest& message) {
+    watcher_.on_link_test(sender, message);
+  }
   // A reply to a request that this node has forwarded, or to its probe.
   void on_node_reply(NodeId sender, const proto::ClientReply& reply,
                      std::span<const Buffer> bodies);

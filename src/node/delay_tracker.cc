@@ -56,6 +56,23 @@ void DelayTracker::on_body_sent(NodeId receiver, uint64_t body_id, uint64_t size
   body_time_ = now;
 }
 
+void DelayTracker::await_test_body(std::span<const NodeId> senders, TimePoint due_time) {
+  test_waits_.clear();
+  for (const NodeId sender : senders) test_waits_.emplace(sender, 0s);
+  test_due_time_ = due_time;
+}
+
+// As for sent bodies, a silent peer counts for nothing, and one peer does not suffice.
+Duration DelayTracker::measure_inbound_backlog(TimePoint now) {
+  if (now > test_due_time_ + kMaxBodyAge) end_inbound_test();
+  if (test_waits_.size() < 2) return {};
+  std::vector<Duration> waits;
+  waits.reserve(test_waits_.size());
+  for (const auto& [sender, wait] : test_waits_) waits.push_back(wait);
+  std::ranges::sort(waits, std::greater());
+  return waits[1];
+}
+
 bool DelayTracker::has_recent_bodies(TimePoint now) const {
   return now < body_time_ + kPeakLifetime;
 }
@@ -79,6 +96,10 @@ Duration DelayTracker::get_stall_duration() const {
 void DelayTracker::on_peer_message(NodeId sender, const proto::PeerMessage& message,
                                    std::span<const Buffer> bodies, TimePoint now) {
   update_sent_bodies(sender, message.received_body_id(), now);
+  if (select_lane(bodies) == Lane::kBulk) end_inbound_test();
+  if (const auto wait = test_waits_.find(sender); wait != test_waits_.end()) {
+    wait->second = now - test_due_time_;
+  }
   const Duration echo_age = microseconds(message.echo_age_us());
   const TimePoint stamp{Duration(message.echo_stamp_ns())};
   if (!message.has_echo_age_us() || BootId{message.echo_boot_id()} != boot_id_ ||
@@ -147,8 +168,8 @@ Duration DelayTracker::measure_link_backlog(TimePoint now) {
 
 void DelayTracker::on_tick(bool has_long_write_queue, TimePoint now) {
   long_queue_time_ = has_long_write_queue ? std::min(long_queue_time_, now) : TimePoint::max();
-  window_.backlog =
-      std::max({window_.backlog, measure_link_backlog(now), now - std::min(long_queue_time_, now)});
+  window_.backlog = std::max({window_.backlog, measure_link_backlog(now),
+                              measure_inbound_backlog(now), now - std::min(long_queue_time_, now)});
 }
 
 // A node that is slow itself sees every peer as slow, and so reports none.

@@ -30,6 +30,9 @@ class DelayTracker {
   void on_body_sent(NodeId receiver, uint64_t body_id, uint64_t size_bytes, TimePoint now);
   // The bodies that are sent until `time` wait only from then on.
   void excuse_bodies_until(TimePoint time) { excused_time_ = time; }
+  // From `due_time` on, the wait for a large body from any of `senders` is a backlog.
+  void await_test_body(std::span<const NodeId> senders, TimePoint due_time);
+  void end_inbound_test() { test_waits_.clear(); }
   void on_tick(bool has_long_write_queue, TimePoint now);
   // A timer's lateness is a stall of the event loop.
   void on_timer(TimePoint due_time, TimePoint now);
@@ -63,6 +66,7 @@ class DelayTracker {
 
   void update_sent_bodies(NodeId receiver, uint64_t received_body_id, TimePoint now);
   Duration measure_link_backlog(TimePoint now);
+  Duration measure_inbound_backlog(TimePoint now);
   [[nodiscard]] Duration get_stall_duration() const;
 
   BootId boot_id_;
@@ -74,6 +78,9 @@ class DelayTracker {
   Duration base_round_trip_ = Duration::max();  // Without queues.
 
   boost::unordered_flat_map<NodeId, Transfers> transfers_;
+  // By how much the test body was overdue when each of its senders was last heard.
+  boost::unordered_flat_map<NodeId, Duration> test_waits_;
+  TimePoint test_due_time_;
   TimePoint body_time_ = TimePoint::min();
   TimePoint timer_time_ = TimePoint::min();
   std::array<Duration, 6> stall_durations_{};  // Of the last windows, the newest first.

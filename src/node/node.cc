@@ -57,6 +57,8 @@ class NodeProcess final : public Node {
       note_epoch(envelope.client_request().map_epoch(), sender);
     } else if (envelope.has_probe_request() && sender.role == Role::kMonitor) {
       booted_->on_probe_request(envelope.probe_request());
+    } else if (envelope.has_probe_request() && sender.role == Role::kNode) {
+      booted_->on_link_test(NodeId{static_cast<uint32_t>(sender.id)}, envelope.probe_request());
     } else if (envelope.probe_request().tests_large_packets()) {
       booted_->test_large_packets();
     } else if (envelope.has_comparison() && sender.role == Role::kNode) {

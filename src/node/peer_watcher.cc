@@ -29,6 +29,9 @@ constexpr Duration kTestAllowance = 300ms;
 // Two of the smallest large bodies pass a link of 1 Mbit/s within the allowance.
 constexpr Duration kPacketTestAllowance = 1s;
 constexpr Duration kMinPacketTestInterval = 5s;
+// The first answer passes the test, so a few peers with faulty links cannot fail it.
+constexpr size_t kMaxTestSenderCount = 8;
+constexpr uint32_t kInboundTestFeatureVersion = 4;
 constexpr Duration kStallTimerInterval = 10ms;
 
 }  // namespace
@@ -104,7 +107,9 @@ void PeerWatcher::on_hedged_read(NodeId primary) {
 
 void PeerWatcher::on_probe_request(const proto::ProbeRequest& request) {
   for (const uint32_t node : request.nodes()) send_probe(NodeId{node});
-  if (request.tests_bandwidth()) send_test_body(kTestBodyBytes, kTestAllowance);
+  if (!request.tests_bandwidth()) return;
+  send_test_body(kTestBodyBytes, kTestAllowance);
+  request_test_bodies();
 }
 
 // The bodies of writes, if there are any, show a backlog by themselves.
@@ -113,6 +118,31 @@ void PeerWatcher::test_large_packets() {
   if (delays_.has_recent_bodies(now) || now < next_packet_test_time_) return;
   next_packet_test_time_ = now + kMinPacketTestInterval;
   send_test_body(kMinBulkBodyBytes, kPacketTestAllowance);
+  request_test_bodies();
+}
+
+void PeerWatcher::request_test_bodies() {
+  const std::vector<NodeId> senders = list_responsive_peers();
+  if (senders.size() < 2 || map_.feature_version < kInboundTestFeatureVersion) return;
+  proto::Envelope request;
+  request.mutable_probe_request()->set_requests_test_body(true);
+  const size_t sender_count = std::min(senders.size(), kMaxTestSenderCount);
+  std::vector<NodeId> asked_senders;
+  for (size_t index = 0; index < sender_count; ++index) {
+    asked_senders.push_back(senders[index * senders.size() / sender_count]);
+    runtime_.send(make_endpoint(asked_senders.back()), Lane::kData, request, {});
+  }
+  delays_.await_test_body(asked_senders, runtime_.get_time() + kPacketTestAllowance);
+}
+
+// The answer is not staged, so that its loss is no backlog of this node.
+void PeerWatcher::on_link_test(NodeId sender, const proto::ProbeRequest& message) {
+  if (message.has_test_body()) delays_.end_inbound_test();
+  if (!message.requests_test_body()) return;
+  proto::Envelope reply;
+  reply.mutable_probe_request()->set_has_test_body(true);
+  const Buffer body = Buffer::from_string(std::string(kMinBulkBodyBytes, '\0'));
+  runtime_.send(make_endpoint(sender), Lane::kBulk, reply, {&body, 1});
 }
 
 void PeerWatcher::send_probe(NodeId node) {

@@ -51,6 +51,8 @@ class PeerWatcher {
   void on_probe_request(const proto::ProbeRequest& request);
   // A client's large body is overdue. If no large packet passes, this node reports a backlog.
   void test_large_packets();
+  // A peer's request for a test body, or its answer to this node's.
+  void on_link_test(NodeId sender, const proto::ProbeRequest& message);
 
   // Sends those that would be overdue at the next call, which comes after `period`.
   void send_heartbeats(Duration period);
@@ -82,6 +84,7 @@ class PeerWatcher {
   void end_probe(Peer& peer);
   // Its wait counts as a backlog after `allowance`.
   void send_test_body(size_t size_bytes, Duration allowance);
+  void request_test_bodies();
   void schedule_stall_timer();
 
   Runtime& runtime_;

@@ -1,6 +1,4 @@
 // Which nodes lose their primary roles: faulty ones, and not those with load or a shortage of CPU.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace picket::sim {
@@ -147,12 +145,14 @@ TEST_F(FaultyNode, SlowPrimaryWhoseBackupsAreFullKeepsServingReads) {
   EXPECT_EQ(read_value("old"), value);
 }
 
-// A known issue: the node's test of its link only sends.
-TEST_F(FaultyNode, KnownIssueInboundMtuBlackHole) {
+TEST_F(FaultyNode, PrimaryBehindAnInboundMtuBlackHoleIsReplacedUntilItsRepair) {
   start_cluster();
   drop_messages({.to = p, .condition = is_bulk});
-  const bool is_stored = repeat_large_put();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+  ASSERT_TRUE(repeat_large_put());
+  const auto is_restored = [&] { return !cluster->get_map().get_node(p->get_id()).slow; };
+  EXPECT_FALSE(cluster->wait_until(is_restored, 20min, 100ms));
+  clear_message_rules();
+  EXPECT_TRUE(cluster->wait_until(is_restored, 20min, 100ms));
 }
 
 // At four puts a second, the late syncs are 25 s apart.
