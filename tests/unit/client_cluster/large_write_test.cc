@@ -139,6 +139,26 @@ TEST_F(LargeWriteTest, ThumbnailsKeepTheirLatencyBesideAnOverloadOfPhotos) {
   EXPECT_LT(max_latency, 15ms);
 }
 
+// The parameter is the number of frozen racks.
+class ShortFaultTest : public LargeWriteTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(RackCount, ShortFaultTest, testing::Values(1, 3));
+
+// The slow disks keep the window small, and the frozen monitors prevent a failover.
+TEST_P(ShortFaultTest, QueueOfLargeBodiesIsNoOverload) {
+  delay_disks(50ms);
+  const CallStarter start_write = make_writes(photo.slice(0, 70'000));
+  ASSERT_EQ(run_burst(32, start_write).get_failure_count(), 0);
+  const auto schedule_freeze = [this](sim::Server& server) {
+    client->get_process().start_timer(2s, [&server] { server.freeze(); });
+    client->get_process().start_timer(6s, [&server] { server.resume(); });
+  };
+  std::ranges::for_each(cluster.get_monitors(), schedule_freeze);
+  for (sim::NodeServer& node : cluster.get_nodes()) {
+    if (to_number(node.get_id()) % 3 < GetParam()) schedule_freeze(node);
+  }
+  EXPECT_EQ(run_load(100, 12s, start_write).get_failure_count(), 0);
+}
+
 class FullWriteQueueTest : public LargeWriteTest {
  protected:
   FullWriteQueueTest() : LargeWriteTest({{"write_queue_bytes", "1048576"}}) {}
