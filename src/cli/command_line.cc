@@ -202,8 +202,8 @@ Command& Command::set_footer(const std::string& text) {
   return *this;
 }
 
-Command& Command::require_option() {
-  app_->get_options().back()->required();
+Command& Command::require_option(bool is_required) {
+  app_->get_options().back()->required(is_required);
   return *this;
 }
 

@@ -41,8 +41,8 @@ class Command {
   Command& add(const std::string& name, double& field, const std::string& description);
   // Adds text to the end of the help.
   Command& set_footer(const std::string& text);
-  // Makes the option that was added last required.
-  Command& require_option();
+  // Makes the option that was added last required, or optional.
+  Command& require_option(bool is_required = true);
 
   // `action` runs if this command is chosen without a subcommand. It fails by throwing.
   void set_action(std::function<void()> action);

@@ -184,7 +184,8 @@ void add_monitor_commands(Command& monitor, Session& session) {
       .add("ID", arguments->id, "The monitor's id")
       .set_action(bind(remove_monitor));
   session.add_command(monitor, "lost", "Elect a leader without monitors that are gone for good")
-      .add("ID", arguments->lost_ids, "The ids that `picket status` names")
+      .add("ID", arguments->lost_ids, "The ids that `picket status` names, if any")
+      .require_option(false)
       .set_action(bind(declare_monitors_lost));
   session.add_command(monitor, "backup", "Save the monitors' state, which includes the access keys")
       .add("FILE", arguments->backup_path, "The file to write")

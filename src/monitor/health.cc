@@ -57,7 +57,7 @@ void HealthJudge::add_monitors(uint32_t required_feature_version,
     } else if (condition.is_disk_stalled) {
       status.add_problems(
           fmt::format("the disk of monitor {} hangs, so it counts towards no quorum", monitor.id));
-    } else if (!monitor.is_voter && condition.contradicts_address(monitor.address)) {
+    } else if (condition.contradicts_address(monitor.address)) {
       status.add_problems(
           fmt::format("monitor {0} was added with the address {1:?}, which is not its own: run "
                       "`picket monitor add {0} {2}`",

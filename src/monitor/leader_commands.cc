@@ -28,6 +28,12 @@ Status make_missing_cluster_error() {
           "monitor rebuild`"};
 }
 
+bool may_have_removed_reply(const MonitorTables& tables, const proto::CommandRequest& command) {
+  return command.has_earlier_command_id() &&
+         tables.replies.size() >= MonitorTables::kMaxReplyCount &&
+         !tables.replies.contains(command.earlier_command_id());
+}
+
 }  // namespace
 
 proto::CommandReply Leader::make_reply(uint64_t command_id, CommandResult result) const {
@@ -73,6 +79,13 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
   const Withdrawals::ReplySender answer_when_due = withdrawals_.delay_reply(request, answer);
   if (draft.get_tables().replies.contains(id)) {
     PICKET_COVER("monitor_command_deduplicated");
+  } else if (may_have_removed_reply(draft.get_tables(), command)) {
+    status = {StatusCode::kOutcomeUnknown,
+              fmt::format("the monitors have executed {} commands since this one began, and cannot "
+                          "tell whether it took effect",
+                          MonitorTables::kMaxReplyCount)};
+    send_reply(runtime_, sender, encode_reply(id, status));
+    return;
   } else if (const auto refusal = command_fence_.admit_command(draft.get_map(), command)) {
     if (!command.has_fencing_token()) {
       // Such a client would take a reply for success. It repeats the command every 500 ms.
@@ -85,6 +98,8 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
     proto::CommandReply reply;
     reply.set_command_id(id);
     reply.set_fencing_token(refusal->token);
+    const std::deque<uint64_t>& committed_ids = context_.state.get_tables().reply_order;
+    if (!committed_ids.empty()) reply.set_earlier_command_id(committed_ids.back());
     send_reply(runtime_, sender, reply);
     return;
   } else if (request.has_change_monitor()) {

@@ -8,6 +8,7 @@
 #include "monitor/command_reply.h"
 #include "monitor/health.h"
 #include "monitor/leader.h"
+#include "monitor/sole_monitor_guard.h"
 #include "monitor/state_growth.h"
 #include "monitor_client/monitor_tracker.h"
 #include "monitor_client/server_report.h"
@@ -164,6 +165,11 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     runtime_.set_cluster_id(log_->is_cluster_confirmed() ? get_map().cluster_id : 0);
   }
 
+  void update_sole_wait() {
+    if (!log_->is_unverified_sole_monitor()) return;
+    log_->set_sole_wait_reason(sole_guard_.explain_wait(log_->count_uncommitted_entries()));
+  }
+
   void on_map(const MapChange& change) {
     if (get_map().feature_version > kFeatureVersion) {
       runtime_.stop(fmt::format(
@@ -173,6 +179,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
     log_->require_feature_version(get_map().feature_version);
     update_cluster_id();
+    update_sole_wait();
     register_node_addresses(runtime_, get_map(), change);
     publisher_->publish_map();
     if (options_.on_map) options_.on_map(get_map());
@@ -200,15 +207,20 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
                            is_outdated ? std::optional(known_epoch) : std::nullopt);
         if (leader_ && servers_.get_gateway_count() > gateway_count) leader_->store_gateways();
       }
+      if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
+        sole_guard_.on_ping(NodeId{static_cast<uint32_t>(sender.id)}, message.ping());
+        update_sole_wait();
+      }
       publisher_->on_ping(sender, message.ping());
     } else if (message.has_stop_notice() && sender.role == Role::kNode) {
       earliest_stop_time_ = runtime_.get_time() + kStopNoticeLifetime;
     } else if (message.has_map_request()) {
       publisher_->send_update(sender, Epoch{message.map_request().known_epoch()});
+    } else if (message.command_request().request().has_declare_monitors_lost() &&
+               (log_->is_cluster_confirmed() || log_->is_unverified_sole_monitor())) {
+      declare_monitors_lost(sender, message.command_request());
     } else if (!log_->is_cluster_confirmed()) {
       return;
-    } else if (message.command_request().request().has_declare_monitors_lost()) {
-      declare_monitors_lost(sender, message.command_request());
     } else if (leader_ && message.command_request().request().has_forget_gateways()) {
       forget_gateways(sender, message.command_request());
     } else if (leader_) {
@@ -237,15 +249,28 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     const auto& ids = command.request().declare_monitors_lost().ids();
     Status status = check_permission(sender, command.request());
     if (status.ok()) status = log_->declare_lost({ids.begin(), ids.end()});
+    if (status.ok() && ids.empty()) status = declare_sole_monitor();
     if (!status.ok()) {
       send_reply(runtime_, sender, encode_reply(command.command_id(), status));
     } else if (leader_) {
-      const std::string text = fmt::format(
-          "monitor {} leads without monitor {}; replace what is lost, or run `picket monitor "
-          "remove ID` so that the next reboot does not wait for it",
-          options_.id, fmt::join(ids, " and "));
+      const std::string text = ids.empty()
+                                   ? fmt::format("monitor {} leads alone", options_.id)
+                                   : fmt::format(
+                                         "monitor {} leads without monitor {}; replace what is "
+                                         "lost, or run `picket monitor "
+                                         "remove ID` so that the next reboot does not wait for it",
+                                         options_.id, fmt::join(ids, " and "));
       send_reply(runtime_, sender, encode_reply(command.command_id(), make_message_result(text)));
     }
+  }
+
+  Status declare_sole_monitor() {
+    if (!log_->is_unverified_sole_monitor() && (!leader_ || log_->get_monitors().size() > 1)) {
+      return {StatusCode::kInvalidArgument, "ID is required, because there are several monitors"};
+    }
+    sole_guard_.on_declaration();
+    update_sole_wait();
+    return {};
   }
 
   void forget_gateways(const Endpoint& sender, const proto::CommandRequest& command) {
@@ -339,6 +364,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   const MonitorSettings& settings_;
   Options options_;
   MonitorState state_;
+  SoleMonitorGuard sole_guard_{state_};
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<MapPublisher> publisher_;
   ServerRegistry servers_{runtime_};

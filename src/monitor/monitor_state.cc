@@ -9,8 +9,6 @@ namespace picket {
 namespace {
 
 constexpr size_t kMaxEventCount = 4096;
-// Far more commands than the monitors execute while one client retries.
-constexpr size_t kMaxReplyCount = 8192;
 
 }  // namespace
 

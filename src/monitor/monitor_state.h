@@ -17,6 +17,8 @@ namespace picket {
 using DocumentKey = std::pair<BucketId, proto::DocumentKind>;
 
 struct MonitorTables {
+  static constexpr size_t kMaxReplyCount = 8192;
+
   uint64_t sequence = 0;                    // Of the last StateChange.
   std::vector<proto::NodeDetails> nodes;    // As long as ClusterMap::nodes.
   std::vector<NodeId> preferred_primaries;  // As long as ClusterMap::groups.

@@ -252,6 +252,9 @@ class MonitorClientImpl final : public MonitorClient {
       proto::CommandRequest& request = *found->second.message.mutable_command_request();
       if (request.fencing_token() == reply.fencing_token()) return;
       request.set_fencing_token(reply.fencing_token());
+      if (!request.has_earlier_command_id()) {
+        request.set_earlier_command_id(reply.earlier_command_id());
+      }
       return send_command(found->first, found->second);
     }
     found->second.reply = reply;

@@ -139,6 +139,8 @@ void MonitorTracker::send_due_pings() {
       proto::Envelope envelope;
       proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
       ping.set_known_epoch(to_number(map_.epoch));
+      ping.set_cluster_id(map_.cluster_id);
+      ping.set_monitor_count(links_.size());
       ping.set_subscribe(id == map_source_);
       ping.set_address(own_address_);
       ping.set_feature_version(kFeatureVersion);

@@ -80,6 +80,9 @@ void RaftCore::on_election_timeout() {
       (bootstrap_ids_.empty() || trust_ == proto::RAFT_TRUST_ROLLED_BACK)) {
     return;
   }
+  if (!explain_sole_wait().empty()) {
+    return;
+  }
   if (write_start_time_ || is_write_due()) {
     election_deadline_ = now_ + settings_.heartbeat_interval / 2;
     return;

@@ -145,7 +145,7 @@ Result<uint64_t> RaftCore::change_monitor(uint32_t id, const std::string& addres
   if (!has_majority(edited, [&](uint32_t voter) { return is_responsive(voter); })) {
     return Status(StatusCode::kInvalidArgument,
                   fmt::format("cannot change monitor {}: no majority of the remaining voters is "
-                              "reachable and verified",
+                              "reachable and verified, and has a working disk",
                               id));
   }
   return append_configuration(std::move(edited));
@@ -207,12 +207,18 @@ void RaftCore::on_leader_tick() {
   }
   if (!is_voter(configuration, identity_.id)) {
     transfer_leadership();
-  } else if (is_disk_stalled() && commit_index_ > log_.get_durable_index()) {
+  } else if (is_disk_stalled() && is_behind_follower()) {
     PICKET_COVER("raft_leader_disk_stalled");
     transfer_leadership();
   } else {
     promote_learner();
   }
+}
+
+bool RaftCore::is_behind_follower() const {
+  return std::ranges::any_of(leading_.followers, [this](const auto& follower) {
+    return follower.second.durable_index > log_.get_durable_index();
+  });
 }
 
 void RaftCore::promote_learner() {

@@ -188,6 +188,20 @@ Votes RaftCore::collect_possible_votes(const MonitorIds& omitted_ids) const {
   return votes;
 }
 
+bool RaftCore::is_unverified_sole_monitor() const {
+  return !is_verified() && log_.get_last_index() != 0 &&
+         get_electorate() == MonitorIds{identity_.id};
+}
+
+std::string RaftCore::explain_sole_wait() const {
+  if (!is_unverified_sole_monitor()) {
+    return {};
+  }
+  return trust_ == proto::RAFT_TRUST_ROLLED_BACK
+             ? "the only monitor's log is damaged or outdated: see `picket monitor rebuild`"
+             : sole_wait_reason_;
+}
+
 std::string RaftCore::explain_missing_leader() const {
   if (hears_foreign_majority()) {
     return fmt::format(
@@ -198,6 +212,9 @@ std::string RaftCore::explain_missing_leader() const {
   // A monitor that has just started has not heard the others yet.
   if (leader_ || now_ - start_time_ < get_contact_timeout()) {
     return {};
+  }
+  if (std::string reason = explain_sole_wait(); !reason.empty()) {
+    return reason;
   }
   const MonitorIds electorate = get_electorate();
   if (electorate.empty()) {

@@ -66,6 +66,7 @@ class RaftCore {
   void require_feature_version(uint32_t version) { required_feature_version_ = version; }
   void set_max_state_bytes(std::optional<uint64_t> bytes) { max_state_bytes_ = bytes; }
   Status declare_lost(const MonitorIds& ids);
+  void set_sole_wait_reason(std::string reason) { sole_wait_reason_ = std::move(reason); }
 
   // These require is_leading().
   void propose(std::string_view command);
@@ -98,6 +99,7 @@ class RaftCore {
   [[nodiscard]] uint32_t get_min_feature_version() const;
   [[nodiscard]] bool is_cluster_confirmed() const;
   [[nodiscard]] std::string explain_missing_leader() const;
+  [[nodiscard]] bool is_unverified_sole_monitor() const;
 
  private:
   // Bounds a follower's unsynced entries and a leader's uncommitted ones.
@@ -170,6 +172,8 @@ class RaftCore {
   void set_commit_index(uint64_t index);
   void mark_verified();
   void send_presence();
+  // Empty unless this is the only monitor, and must not elect itself.
+  [[nodiscard]] std::string explain_sole_wait() const;
   [[nodiscard]] bool is_verified() const { return trust_ == proto::RAFT_TRUST_VERIFIED; }
   [[nodiscard]] bool is_disk_stalled() const;
   [[nodiscard]] uint64_t get_cluster_id() const;
@@ -231,7 +235,10 @@ class RaftCore {
   [[nodiscard]] bool is_elector(uint32_t id) const;
   [[nodiscard]] bool is_counted(uint32_t id) const;
   [[nodiscard]] bool is_heard(uint32_t id) const;
-  [[nodiscard]] bool is_responsive(uint32_t id) const { return is_counted(id) && is_heard(id); }
+  [[nodiscard]] bool is_responsive(uint32_t id) const {
+    return is_counted(id) && is_heard(id) && !get_condition(id).is_disk_stalled;
+  }
+  [[nodiscard]] bool is_behind_follower() const;
   [[nodiscard]] uint64_t compute_quorum_value(
       const std::function<uint64_t(uint32_t id)>& get_value) const;
   [[nodiscard]] uint64_t get_quorum_value(uint64_t own_value, uint64_t Follower::* field) const;
@@ -278,6 +285,7 @@ class RaftCore {
   AbsenceTracker absence_tracker_;
   MonitorIds lost_ids_;  // An operator's declaration, valid until `lost_deadline_`.
   TimePoint lost_deadline_;
+  std::string sole_wait_reason_;
   std::optional<Suspicion> suspicion_;
   // The election timeout after a false suspicion, valid until `raised_timeout_deadline_`.
   Duration raised_timeout_{};

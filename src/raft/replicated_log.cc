@@ -88,6 +88,15 @@ class RaftLog final : public ReplicatedLog {
     core_.set_time(runtime_.get_time());
     return core_.declare_lost(ids);
   }
+  [[nodiscard]] bool is_unverified_sole_monitor() const override {
+    return core_.is_unverified_sole_monitor();
+  }
+  void set_sole_wait_reason(std::string reason) override {
+    core_.set_sole_wait_reason(std::move(reason));
+  }
+  [[nodiscard]] uint64_t count_uncommitted_entries() const override {
+    return core_.get_log().get_last_index() - core_.get_commit_index();
+  }
   [[nodiscard]] uint32_t get_min_feature_version() const override {
     return core_.get_min_feature_version();
   }
@@ -282,9 +291,24 @@ class RaftLog final : public ReplicatedLog {
     }
   }
 
+  // Either the log's address or that in the configuration file may be outdated, so a silent monitor
+  // is tried at both in turn.
+  [[nodiscard]] std::string choose_address(uint32_t id, const std::string& logged_address) const {
+    const std::vector<std::string>& listed = options_.monitor_addresses;
+    if (id >= listed.size() || listed[id].empty()) {
+      return logged_address;
+    }
+    const MonitorCondition condition = core_.get_condition(id);
+    const bool is_listed_address_used =
+        condition.is_reachable
+            ? condition.address == listed[id]
+            : runtime_.get_time().time_since_epoch() / kAddressAttemptDuration % 2 == 1;
+    return is_listed_address_used ? listed[id] : logged_address;
+  }
+
   void send_messages() {
     for (const auto& [id, address] : core_.get_log().get_members_since(core_.get_commit_index())) {
-      set_address(id, address);
+      set_address(id, choose_address(id, address));
     }
     proto::Envelope envelope;
     for (raft::OutgoingMessage& outgoing : core_.take_messages()) {
@@ -323,6 +347,7 @@ class RaftLog final : public ReplicatedLog {
   }
 
   static constexpr std::chrono::microseconds kMinimumTimerDelay{100};
+  static constexpr std::chrono::seconds kAddressAttemptDuration{3};
 
   Runtime& runtime_;
   const RaftSettings& settings_;

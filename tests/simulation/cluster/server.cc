@@ -24,20 +24,34 @@ struct MetricSum final : MetricSink {
 };
 
 // RocksDB also flushes by itself, so a crash may keep writes that the store never asked to keep.
+// The index is on the node's disk, so `on_written` gets each value that becomes durable.
 class SelfFlushingIndex final : public KeyValueIndex {
  public:
-  SelfFlushingIndex(MemoryIndexState& state, uint64_t seed)
+  SelfFlushingIndex(MemoryIndexState& state, uint64_t seed,
+                    std::function<void(std::string_view)> on_written)
       : index_(create_memory_index(state)),
+        on_written_(std::move(on_written)),
         random_(seed),
         flush_probability_(random_.draw_choice({0.0, 0.05, 1.0})) {}
 
   Status write(std::span<const IndexChange> changes) override {
-    const Status status = index_->write(changes);
-    return status.ok() && random_.draw_bool(flush_probability_) ? flush() : status;
+    Status status = index_->write(changes);
+    if (!status.ok()) return status;
+    for (const IndexChange& change : changes) unflushed_values_.push_back(change.value);
+    return random_.draw_bool(flush_probability_) ? flush() : status;
   }
-  Status open() override { return index_->open(); }
-  Status reset() override { return index_->reset(); }
-  Status flush() override { return index_->flush(); }
+  Status open() override {
+    unflushed_values_.clear();
+    return index_->open();
+  }
+  Status reset() override {
+    unflushed_values_.clear();
+    return index_->reset();
+  }
+  Status flush() override {
+    for (const std::string& value : std::exchange(unflushed_values_, {})) on_written_(value);
+    return index_->flush();
+  }
   Result<Values> get_values(std::span<const std::string_view> keys) override {
     return index_->get_values(keys);
   }
@@ -49,6 +63,8 @@ class SelfFlushingIndex final : public KeyValueIndex {
 
  private:
   std::unique_ptr<KeyValueIndex> index_;
+  std::function<void(std::string_view)> on_written_;
+  std::vector<std::string> unflushed_values_;
   Random random_;
   double flush_probability_;
 };
@@ -184,7 +200,8 @@ double NodeServer::get_metric(std::string_view name) const {
 Status NodeServer::start_program(Process& process) {
   const ServerContext& context = get_context();
   Result<std::unique_ptr<Store>> store = open_store(
-      process, get_disk(), std::make_unique<SelfFlushingIndex>(get_index(), process.get_random()),
+      process, get_disk(),
+      std::make_unique<SelfFlushingIndex>(get_index(), process.get_random(), get_disk().on_written),
       context.settings.store);
   if (!store.ok()) {
     return store.status();

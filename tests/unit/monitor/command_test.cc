@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "command_fixture.h"
 #include "monitor/command_reply.h"
 
@@ -339,6 +341,31 @@ TEST_F(CommandTest, AppliesAllOrNoneOfSeveralSettings) {
   add_setting("peer_timeout_ms", "2000");
   EXPECT_TRUE(run_command(request).ok());
   EXPECT_EQ(map.settings.size(), 3);
+}
+
+TEST_F(CommandTest, AddedMonitorsThatHaveAllMovedElectALeaderAndNameTheCorrection) {
+  for (uint32_t id = 0; id < monitor_addresses.size(); ++id) {
+    proto::AdminRequest request;
+    request.mutable_change_monitor()->set_id(id);
+    request.mutable_change_monitor()->set_address(monitor_addresses[id]);
+    ASSERT_TRUE(run_command(request).ok());
+  }
+  world.run_for(1s);
+  for (const auto& [id, host] : monitor_hosts) {
+    host->cut_power();
+    monitor_addresses[id].insert(0, "new-");
+  }
+  for (auto& [id, host] : monitor_hosts) {
+    const sim::DiskImage image = host->get_disk().get_image();
+    host = &world.add_host(monitor_addresses[id]);
+    host->get_disk().restore_image(image);
+    start_monitor(id);
+  }
+  ASSERT_TRUE(wait_until([this] { return find_leader().has_value(); }, 10s));
+  admin = &add_client(true);
+  world.run_for(5s);
+  EXPECT_THAT(get_status().problems(),
+              testing::Contains(testing::HasSubstr("`picket monitor add 1 new-monitor1:1`")));
 }
 
 }  // namespace

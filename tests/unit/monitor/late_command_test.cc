@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "command_fixture.h"
+#include "monitor/monitor_state.h"
 
 namespace picket::test {
 namespace {
@@ -29,6 +30,12 @@ class LateCommandTest : public CommandTest {
     }
   }
 
+  void set_command_id(uint64_t id) {
+    for (auto& [sender, envelope] : attempts_) {
+      envelope.mutable_monitor()->mutable_command_request()->set_command_id(id);
+    }
+  }
+
   void deliver_attempts() {
     const uint32_t leader = *find_leader();
     monitor_hosts[leader]->get_process()->defer([this, leader] {
@@ -45,6 +52,13 @@ class LateCommandTest : public CommandTest {
     return run_command(request).status();
   }
 
+  // Makes the monitors remove every reply that they have.
+  void replace_replies() {
+    for (size_t index = 0; index < MonitorTables::kMaxReplyCount; ++index) {
+      ASSERT_EQ(create_bucket("videos").ok(), index == 0);
+    }
+  }
+
  private:
   std::vector<std::pair<Endpoint, proto::Envelope>> attempts_;
 };
@@ -54,6 +68,36 @@ TEST_F(LateCommandTest, TakesEffectIfOnlyOtherSubjectsHaveChanged) {
   ASSERT_TRUE(create_bucket("videos").ok());
   deliver_attempts();
   EXPECT_TRUE(map.bucket_ids.contains("photos"));
+}
+
+TEST_F(LateCommandTest, IsNotExecutedAgainAfterItsReplyWasRemoved) {
+  ClientProcess& client = add_client(true);
+  ASSERT_TRUE(list_access_keys(&client).ok());
+  std::optional<uint64_t> command_id;
+  world.get_network().set_filter([&](const sim::MessageView& message) {
+    const proto::MonitorMessage& monitor = message.envelope.monitor();
+    if (!command_id && monitor.has_command_request()) {
+      command_id = monitor.command_request().command_id();
+    }
+    const bool is_late_retry =
+        map.bucket_ids.contains("videos") && monitor.command_request().command_id() == command_id;
+    const bool is_result =
+        monitor.command_reply().command_id() == command_id && monitor.command_reply().has_result();
+    return is_late_retry || is_result ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+  });
+  proto::AdminRequest request;
+  request.mutable_create_bucket()->set_name("photos");
+  std::optional<StatusCode> code;
+  client.monitors->run_command(request, 1h, [&](const Result<proto::AdminResult>& result) {
+    code = result.status().code();
+  });
+  ASSERT_TRUE(wait_until([&] { return map.bucket_ids.contains("photos"); }, 5s));
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  replace_replies();
+  world.get_network().set_filter({});
+  ASSERT_TRUE(wait_until([&] { return code.has_value(); }, 5s));
+  EXPECT_EQ(code, StatusCode::kOutcomeUnknown);
+  EXPECT_FALSE(map.bucket_ids.contains("photos"));
 }
 
 TEST_F(LateCommandTest, DoesNotRecreateADeletedBucket) {
@@ -120,6 +164,21 @@ TEST_F(LateCommandTest, KnownIssueExecutesOneCommandWithoutAFencingTokenPerEpoch
   const bool is_second_node_in = get_status().nodes(1).in();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_second_node_in), "is_second_node_in");
   EXPECT_TRUE(change_node(1, proto::NODE_MARK_OUT).ok());
+}
+
+TEST_F(LateCommandTest, KnownIssueExecutesARetryWithoutAFencingTokenAfterItsReplyWasRemoved) {
+  const auto send_attempt = [&] {
+    delay_attempts([&] { return create_bucket("photos"); }, 0);
+    clear_fencing_tokens();
+    set_command_id(1);
+    deliver_attempts();
+  };
+  send_attempt();
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  replace_replies();
+  send_attempt();
+  const bool has_bucket = map.bucket_ids.contains("photos");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_bucket), "has_bucket");
 }
 
 TEST_F(LateCommandTest, DoesNotFollowAFailedCommandAtANewLeader) {

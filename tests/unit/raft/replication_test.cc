@@ -126,6 +126,26 @@ TEST(Replication, LeaderWithHungDiskCommitsAndHandsOver) {
   EXPECT_TRUE(cluster.commit(cluster.wait_for_leader(), "b", 5ms));
 }
 
+TEST(Replication, LeaderWithHungDiskHandsOverToTheOnlyFollowerThatItReaches) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.get_network().partition({&cluster.get_host(0)}, {&cluster.get_host(2)});
+  cluster.get_disk(0).set_hung(true);
+  cluster.get_log(0).propose("a");
+  cluster.world.run_for(cluster.settings.disk_timeout + 1s);
+  ASSERT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(0)));
+  EXPECT_TRUE(cluster.commit(cluster.wait_for_leader(), "b"));
+}
+
+TEST(Replication, RefusesARemovalThatLeavesAMajorityOnlyWithAHungDisk) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.get_disk(1).set_hung(true);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.change_monitor(2, "").code(), StatusCode::kInvalidArgument);
+  EXPECT_TRUE(cluster.commit(0, "a"));
+}
+
 TEST(Replication, ElectsAndKeepsLeaderWhenEveryDiskIsSlow) {
   TestCluster cluster(3);
   for (uint32_t id = 0; id < 3; ++id) {

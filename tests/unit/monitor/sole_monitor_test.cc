@@ -1,0 +1,110 @@
+// A monitor whose log and configuration file name no other, after a reboot or damage (S16).
+#include <gmock/gmock.h>
+
+#include "command_fixture.h"
+
+namespace picket::test {
+namespace {
+
+using testing::HasSubstr;
+
+class SoleMonitorTest : public CommandTest {
+ protected:
+  SoleMonitorTest() { monitor_addresses.resize(1); }
+
+  sim::Host& get_host() { return *monitor_hosts.at(0); }
+
+  void reboot_monitor(const std::optional<sim::DiskImage>& image = {}) {
+    get_host().cut_power();
+    if (image) get_host().get_disk().restore_image(*image);
+    start_monitor(0);
+  }
+
+  bool leads_within(Duration timeout) {
+    return wait_until([this] { return monitors.at(0)->is_leader(); }, timeout);
+  }
+
+  Status declare_others_lost() {
+    proto::AdminRequest request;
+    request.mutable_declare_monitors_lost();
+    return run_command(request).status();
+  }
+
+  void add_monitor(uint32_t id) {
+    start_monitor(id);
+    proto::AdminRequest request;
+    request.mutable_change_monitor()->set_id(id);
+    request.mutable_change_monitor()->set_address(monitor_addresses.at(id));
+    ASSERT_TRUE(run_command(request).ok());
+    world.run_for(10s);
+  }
+};
+
+TEST_F(SoleMonitorTest, LeadsAfterARebootThatFollowsANewMap) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  world.run_for(100ms);
+  reboot_monitor();
+  EXPECT_TRUE(leads_within(3s));
+}
+
+TEST_F(SoleMonitorTest, WaitsForTheNodesOfTwoHostsOrADeclaration) {
+  for (size_t index = 1; index < nodes.size(); ++index) nodes[index].host.cut_power();
+  reboot_monitor();
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_THAT(create_bucket("photos").message(), HasSubstr("`picket monitor lost`"));
+  nodes[1].start();
+  EXPECT_TRUE(leads_within(3s));
+  nodes[1].host.cut_power();
+  reboot_monitor();
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_TRUE(declare_others_lost().ok());
+  EXPECT_TRUE(create_bucket("photos").ok());
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadWithAnOlderMapThanANodeHas) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
+  world.run_for(1s);
+  reboot_monitor(image);
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_THAT(declare_others_lost().message(), HasSubstr("`picket monitor rebuild`"));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadWithALogThatItKnowsToBeIncomplete) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  ASSERT_TRUE(create_bucket("photos").ok());
+  for (ScriptedNode& node : nodes) node.host.cut_power();
+  get_host().kill_process();
+  get_host().get_disk().restore_image(image);
+  start_monitor(0);
+  for (ScriptedNode& node : nodes) node.start();
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_THAT(create_bucket("videos").message(), HasSubstr("`picket monitor rebuild`"));
+}
+
+TEST_F(SoleMonitorTest, HostImageFromBeforeTheOtherMonitorsWaitsForThem) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  const std::vector<std::string> all_addresses{"monitor0:1", "monitor1:1", "monitor2:1"};
+  monitor_addresses = all_addresses;
+  for (const uint32_t id : {1, 2}) add_monitor(id);
+  ASSERT_TRUE(create_bucket("photos").ok());
+  EXPECT_EQ(declare_others_lost().code(), StatusCode::kInvalidArgument);
+  for (const auto& [id, host] : monitor_hosts) host->cut_power();
+  for (ScriptedNode& node : nodes) node.host.cut_power();
+
+  monitor_addresses.resize(1);
+  reboot_monitor(image);
+  nodes[0].start();
+  ASSERT_FALSE(leads_within(1min));
+  monitor_addresses = all_addresses;
+  for (size_t index = 1; index < nodes.size(); ++index) nodes[index].start();
+  ASSERT_FALSE(leads_within(1min));
+
+  reboot_monitor();
+  for (const uint32_t id : {1, 2}) start_monitor(id);
+  EXPECT_TRUE(
+      wait_until([this] { return monitors.at(0)->get_map().bucket_ids.contains("photos"); }, 10s));
+}
+
+}  // namespace
+}  // namespace picket::test
