@@ -34,7 +34,9 @@ BallotResult count_votes(const proto::RaftConfiguration& configuration,
   bool has_lost_disk = false;
   for (const auto& [id, vote] : votes) {
     absent_ids.insert(vote.absent_ids.begin(), vote.absent_ids.end());
-    has_lost_disk = has_lost_disk || is_damaged(vote.trust);
+    // With intact voters, `configuration` has every committed promotion. So a learner has counted
+    // towards no commit.
+    has_lost_disk = has_lost_disk || (is_damaged(vote.trust) && is_voter(configuration, id));
   }
   const bool is_unanimous = std::ranges::all_of(electorate, [&](uint32_t id) {
     return votes.contains(id) || (!has_lost_disk && absent_ids.contains(id)) ||

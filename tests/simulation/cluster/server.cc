@@ -49,7 +49,9 @@ class SelfFlushingIndex final : public KeyValueIndex {
     return index_->reset();
   }
   Status flush() override {
-    for (const std::string& value : std::exchange(unflushed_values_, {})) on_written_(value);
+    for (const std::string& value : std::exchange(unflushed_values_, {})) {
+      if (on_written_) on_written_(value);
+    }
     return index_->flush();
   }
   Result<Values> get_values(std::span<const std::string_view> keys) override {

@@ -341,6 +341,20 @@ TEST(Trust, RebootedMajorityWaitsUntilTheThirdIsDeclaredLost) {
   EXPECT_FALSE(elects_leader_within(cluster, 1min));
 }
 
+TEST(Trust, DeclarationElectsALeaderBesideAnEmptyLearner) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.get_host(2).cut_power();
+  ASSERT_TRUE(cluster.change_monitor(3, TestCluster::get_address(3)).ok());
+  cluster.reboot(0);
+  cluster.reboot(1);
+  cluster.start(3, false);
+  EXPECT_FALSE(elects_leader_within(cluster, 10s));
+  EXPECT_THAT(cluster.get_log(0).explain_missing_leader(), HasSubstr("`picket monitor lost 2`"));
+  declare_lost(cluster, 2);
+  EXPECT_TRUE(elects_leader_within(cluster, 1s));
+}
+
 TEST(Trust, DeclarationDoesNotOutvoteKnownDamage) {
   TestCluster cluster(3);
   reboot_two_of_three(cluster);
