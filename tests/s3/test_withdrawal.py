@@ -13,14 +13,31 @@ from s3_harness import (Gateway, create_key, make_public_policy, read_response,
                         send_unsigned_request, start_small_cluster)
 
 REVOCATION_BOUND_S = 3
+CLONE_ADDRESS = "127.0.0.1:0"
 
 
 def has_event(cluster, text):
     return text in cluster.run("events", "--limit", 0).stdout.decode()
 
 
-def list_process_tokens(cluster):
-    return {entry["process_token"] for entry in cluster.get_status()["gateways"]}
+def get_clone_field(cluster, name):
+    return next((int(entry[name]) for entry in cluster.get_status()["gateways"]
+                 if entry["address"] == CLONE_ADDRESS), 0)
+
+
+@contextlib.contextmanager
+def start_clone(cluster):
+    """All clones have one host name, listen address and source address, as behind a NAT."""
+    previous_token = get_clone_field(cluster, "process_token")
+    command = [PICKET, "gateway", "--config", cluster.get_process("gateway", 0)["config"],
+               "--set", f"listen_address={CLONE_ADDRESS}", "--set", "status_address="]
+    with subprocess.Popen(command) as clone:
+        try:
+            wait_until(lambda: get_clone_field(cluster, "process_token") != previous_token
+                       and get_clone_field(cluster, "min_map_epoch"), "the clone reports a map")
+            yield clone
+        finally:
+            clone.kill()
 
 
 def wait_for_revocation(cluster, access_key):
@@ -51,35 +68,31 @@ def test_revocation_waits_for_a_gateway_that_is_cut_off_with_most_nodes(start_cl
 
 
 def test_revocation_waits_for_each_of_two_equal_gateways(start_cluster):
-    """Both have one host name, listen address and source address, as behind a NAT."""
     cluster, gateway = start_small_cluster(start_cluster)
-    command = [PICKET, "gateway", "--config", cluster.get_process("gateway", 0)["config"],
-               "--set", "listen_address=127.0.0.1:0", "--set", "status_address="]
-    revocation = ("access-key", "revoke", gateway.access_key)
-    with contextlib.ExitStack() as stack:
-        def start_clone():
-            known_tokens = list_process_tokens(cluster)
-            clone = stack.enter_context(subprocess.Popen(command))
-            stack.callback(clone.kill)
-            wait_until(lambda: list_process_tokens(cluster) - known_tokens, "the clone has called")
-            return clone
-
-        first_clone = start_clone()
+    with start_clone(cluster) as first_clone:
         first_clone.send_signal(signal.SIGSTOP)
-        start_clone()
-        for node in (0, 1):
-            cluster.inject_fault("pause", f"node:{node}")
-        assert "not confirmed" in cluster.run(*revocation, expected_code=EXIT_UNAVAILABLE).stderr
-        first_clone.send_signal(signal.SIGCONT)
-        wait_for_revocation(cluster, gateway.access_key)
+        with start_clone(cluster):
+            for node in (0, 1):
+                cluster.inject_fault("pause", f"node:{node}")
+            assert "not confirmed" in cluster.run("access-key", "revoke", gateway.access_key,
+                                                  expected_code=EXIT_UNAVAILABLE).stderr
+            first_clone.send_signal(signal.SIGCONT)
+            wait_for_revocation(cluster, gateway.access_key)
 
 
 def test_revocation_does_not_wait_for_a_gateway_process_that_has_shut_down(start_cluster):
     cluster, gateway = start_small_cluster(start_cluster)
-    cluster.inject_fault("restart", "gateway:0", graceful=True)
-    for node in (0, 1):
-        cluster.inject_fault("pause", f"node:{node}")
-    wait_for_revocation(cluster, gateway.access_key)
+    with start_clone(cluster) as first_clone:
+        # The main thread publishes each epoch, and needs its connection for the stop report.
+        epoch = get_clone_field(cluster, "min_map_epoch")
+        cluster.run("bucket", "create", "other")
+        wait_until(lambda: get_clone_field(cluster, "min_map_epoch") > epoch, "its epoch rises")
+        first_clone.terminate()
+        wait_until(lambda: first_clone.poll() == 0, "the clone has exited")
+    with start_clone(cluster):
+        for node in (0, 1):
+            cluster.inject_fault("pause", f"node:{node}")
+        wait_for_revocation(cluster, gateway.access_key)
 
 
 def test_key_listing_is_not_taken_for_an_old_gateway(start_cluster):
