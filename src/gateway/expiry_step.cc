@@ -26,6 +26,8 @@ class ExpiryStep {
       : context_(context), scope_(scope), progress_(progress), store_time_(store_time) {}
 
   Task<> run_step() {
+    if (!scope_.keeps_object_ages) progress_.clear_checkpoints();
+    if (!scope_.keeps_upload_ages) progress_.clear_upload_times_ms();
     try {
       if (scope_.ages.upload_days) co_await expire_uploads();
       if (scope_.ages.object_days) co_await expire_objects();

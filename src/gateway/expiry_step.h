@@ -32,6 +32,9 @@ struct ExpiryScope {
   std::string bucket;
   std::string prefix;
   ExpiryAges ages;
+  // Whether a rule for `prefix` has that action, even a disabled one.
+  bool keeps_object_ages = false;
+  bool keeps_upload_ages = false;
 };
 
 // Deletes what `progress` proves to be expired, and adds what it has seen. `progress` must have

@@ -82,8 +82,13 @@ Task<std::map<std::string, ExpiryScope>> LifecycleRunner::list_scopes() {
     for (const LifecycleRule& rule : rules) {
       if (bucket == buckets.end()) continue;
       const std::string hash = encode_hex(compute_digest(Algorithm::kSha256, rule.prefix));
-      scopes[fmt::format("{}{}/{}", kRecordPrefix, to_number(id), hash)] = {
-          id, bucket->second.name, rule.prefix, find_expiry_ages(rules, rule.prefix)};
+      ExpiryScope& scope = scopes[fmt::format("{}{}/{}", kRecordPrefix, to_number(id), hash)];
+      scope = {id,
+               bucket->second.name,
+               rule.prefix,
+               find_expiry_ages(rules, rule.prefix),
+               scope.keeps_object_ages || rule.ages.object_days,
+               scope.keeps_upload_ages || rule.ages.upload_days};
     }
   }
   co_return scopes;

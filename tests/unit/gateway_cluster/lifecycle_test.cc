@@ -244,11 +244,11 @@ TEST_F(LifecycleTest, ObjectsExpireWhileTheDisksAreFull) {
         node.get_host().get_disk().get_used_bytes() + (1 << 20);
   }
   world.run_for(3s);
-  for (size_t size = 64 << 10, index = 0; size > 0; ++index) {
+  for (size_t size = 16 << 10, index = 0; size > 0; ++index) {
     const Status status = calls->put(std::to_string(index), std::string(size, 'x')).status();
     ASSERT_TRUE(status.ok() || status.code() == StatusCode::kNoSpace) << status.message();
     if (!status.ok()) size /= 2;
-    world.run_for(1s);
+    world.run_for(status.ok() ? 10ms : 1s);
   }
   const Duration expiry_time = world.get_time() + kDay;
   store_rule();
@@ -266,6 +266,20 @@ TEST_F(LifecycleTest, RuleThatIsRemovedAndStoredAgainDeletesNothingEarly) {
   store_rules({});
   const Duration expiry_time = world.get_time() + kDay;
   put_objects("tmp/", 20);
+  store_rule();
+  world.run_for(expiry_time - 1s - world.get_time());
+  EXPECT_EQ(count_objects("tmp/"), 20);
+  world.run_for(kMaxLateness);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+TEST_F(LifecycleTest, RemovingOnlyTheExpirationResetsTheAges) {
+  put_objects("tmp/", 20);
+  store_rule({.object_days = 365, .upload_days = 1});
+  world.run_for(2 * kDay);
+  store_rule({.upload_days = 1});
+  world.run_for(5s);
+  const Duration expiry_time = world.get_time() + kDay;
   store_rule();
   world.run_for(expiry_time - 1s - world.get_time());
   EXPECT_EQ(count_objects("tmp/"), 20);
