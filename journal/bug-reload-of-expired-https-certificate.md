@@ -6,3 +6,6 @@
 - **Fix:** It also checks the certificate's validity period.
 - **Test:** `test_sighup_reloads_the_https_certificate`.
 - **Cost:** None.
+
+The same tester noted that the log then claimed to keep all previous keys, although the credential had been applied. It now
+says which were kept, and the same test checks that.

@@ -99,7 +99,6 @@ void resolve_resource(Request& request, std::span<const std::string> domains) {
   if (request.bucket.find('/') != std::string::npos) {
     throw_s3_error(kInvalidBucketName, "the bucket name {:?} contains \"/\"", request.bucket);
   }
-  check_key_length(request.key);
 }
 
 }  // namespace

@@ -157,6 +157,8 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
   if (!is_preflight && (request.headers.contains("origin") || !is_signed)) {
     co_await add_cors_headers(exchange);
   }
+  // A browser sees this error only with the CORS headers, and after a successful preflight.
+  if (!is_preflight) check_key_length(request.key);
   if (is_signed && !is_form_upload(request)) co_await authenticate_request(exchange);
   copy_query_to_headers(exchange.request);
   route = &find_route(request);

@@ -66,14 +66,19 @@ void ServerProcess::reload_keys(const std::function<Status()>& reload) const {
   const std::lock_guard lock(reload_mutex_);
   const Result<std::string> credential = config_.connection.read_credential(config_.path);
   Status status = credential.ok() ? key_store_->reload_keys(*credential) : credential.status();
-  if (status.ok() && reload) status = reload();
-  if (status.ok()) {
-    reporter_->read_certificates();
-    log(LogLevel::kInfo, "reloaded the credential and the certificates");
-  } else {
-    log(LogLevel::kError, "cannot reload after SIGHUP, and keeps the previous keys: {}",
-        status.message());
+  if (!status.ok()) {
+    return log(LogLevel::kError, "cannot reload after SIGHUP, and keeps the previous keys: {}",
+               status.message());
   }
+  if (reload) status = reload();
+  if (!status.ok()) {
+    return log(LogLevel::kError,
+               "applied credential_file and the cluster's TLS files, but keeps the previous HTTPS "
+               "certificate: {}",
+               status.message());
+  }
+  reporter_->read_certificates();
+  log(LogLevel::kInfo, "reloaded the credential and the certificates");
 }
 
 void ServerProcess::run_loop(EventLoop& loop, StatusSources sources,

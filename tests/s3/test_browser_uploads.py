@@ -101,6 +101,12 @@ def test_cors_rules(s3, other_s3, other_gateway, bucket):
 
     wait_until(lambda: get_error_headers()["Access-Control-Expose-Headers"] == "ETag",
                "an error has CORS headers")
+    for method, status in (("OPTIONS", 200), ("PUT", 400)):
+        response = other_gateway.send_request(
+            method, f"/{bucket}/{'k' * 1025}", b"",
+            {"origin": origin, "access-control-request-method": "PUT"})
+        assert response.status == status
+        assert response.headers["Access-Control-Allow-Origin"] == origin
     s3.delete_bucket(Bucket=bucket)
     s3.create_bucket(Bucket=bucket)
     with expect_error("NoSuchCORSConfiguration"):

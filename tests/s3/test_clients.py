@@ -115,6 +115,7 @@ def test_sighup_reloads_the_https_certificate(start_cluster, tmp_path):
     certificate.write_text("half written")
     os.kill(process["pid"], signal.SIGHUP)
     wait_until(lambda: "cannot load the HTTPS" in Path(process["log"]).read_text(), "it fails")
+    assert "keeps the previous HTTPS certificate" in Path(process["log"]).read_text()
     assert fetch_certificate() == old_certificate
     subprocess.run(["openssl", "x509", "-key", key, "-days", "-1", "-out", certificate],
                    input=old_certificate.encode(), check=True)
