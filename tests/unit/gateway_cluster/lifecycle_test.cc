@@ -239,23 +239,24 @@ TEST_F(LifecycleTest, OutdatedClockSamplesDeleteNothingEarly) {
 
 TEST_F(LifecycleTest, ObjectsExpireWhileTheDisksAreFull) {
   put_objects("tmp/", 20);
-  for (sim::NodeServer& node : cluster.get_nodes()) {
-    node.get_host().get_disk().conditions.capacity_bytes =
-        node.get_host().get_disk().get_used_bytes() + (1 << 20);
-  }
-  world.run_for(3s);
-  for (size_t size = 16 << 10, index = 0; size > 0; ++index) {
-    const Status status = calls->put(std::to_string(index), std::string(size, 'x')).status();
-    ASSERT_TRUE(status.ok() || status.code() == StatusCode::kNoSpace) << status.message();
-    if (!status.ok()) size /= 2;
-    world.run_for(status.ok() ? 10ms : 1s);
-  }
+  const auto run_with_full_disks_until = [&](Duration end_time) {
+    while (world.get_time() < end_time) {
+      for (sim::NodeServer& node : cluster.get_nodes()) {
+        node.get_disk().conditions.capacity_bytes = node.get_disk().get_used_bytes();
+      }
+      world.run_for(1ms);
+    }
+  };
+  run_with_full_disks_until(world.get_time() + 5s);
+  ASSERT_EQ(calls->put("other", "body").status().code(), StatusCode::kNoSpace);
   const Duration expiry_time = world.get_time() + kDay;
   store_rule();
   const Duration deadline = world.get_time() + kDay + kMaxLateness;
-  world.run_for(expiry_time - 1s - world.get_time());
+  run_with_full_disks_until(expiry_time - 1s);
   EXPECT_EQ(count_objects("tmp/"), 20);
-  world.run_for(deadline - world.get_time());
+  ASSERT_TRUE(
+      BucketCalls(world, calls->core, std::string(kConfigurationBucket)).list()->objects.empty());
+  run_with_full_disks_until(deadline);
   EXPECT_EQ(count_objects("tmp/"), 0);
 }
 
