@@ -8,7 +8,6 @@ The scenarios are in `tests/simulation/scenarios/known_issues_test.cc`. Each had
 | Bug and test | Symptom | Cause | What a fix needs |
 | --- | --- | --- | --- |
 | K26, `DeletePassesABodyThatTwoMembersCannotStore` | Two disks fill just before a large put. A later delete in that group times out. | Entries commit in order, and this one is on one disk. | An entry that cancels another, which changes S4; see [full-disks.md](full-disks.md). |
-| K28, `BodyThatAFullMemberLacksGetsAThirdCopy` | The body still has two copies after 12 minutes, beside an empty node. | Recovery fetches nothing without space, and the monitors move no group for that. | Placement that reacts to free space. |
 | K43, `RecoveryWindow.RecoveryKeepsTheLatencyOfASlowSharedDisk` in `node_test` | In five seeds of the model, PUT p99 rises from 17 to 20 ms to 41 to 230. | A put waits behind whole bodies of 4 MiB; see [recovery-window.md](recovery-window.md). | Smaller units of recovery, or priorities at the disk. |
 
 ## Not reproduced: heavy puts delay the recovery of large bodies (K34)

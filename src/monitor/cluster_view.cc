@@ -133,6 +133,9 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
                 [&](const auto& item) { return item.second <= Epoch{report.map_epoch()}; });
   node.recovered_body_count = report.recovered_body_count();
   node.recovered_bytes = report.recovered_bytes();
+  node.full_time = report.lacks_space_for_bodies() && report.missing_body_count() != 0
+                       ? node.full_time.value_or(time_)
+                       : std::optional<TimePoint>();
   node.disk = report.disk();
   node.load = report.load();
   node.scrub = report.scrub();
@@ -262,6 +265,7 @@ void ClusterView::reset_node(NodeId id) {
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
   node.uncounted_groups.clear();
+  node.full_time.reset();
   node.disk.Clear();
   node.load.Clear();
   node.scrub.Clear();

@@ -47,7 +47,8 @@ struct NodeObservation {
   std::map<NodeId, Duration> late_peers;  // With their round-trip times.
 
   std::optional<TimePoint> full_time;  // Since when it has lacked the space for missing bodies.
-  TimePoint answer_time;               // When one of its stall_reporters last heard from it.
+  std::optional<TimePoint> has_space_time;  // While it is out as full: since when its share fits.
+  TimePoint answer_time;                    // When one of its stall_reporters last heard from it.
 
   // What the detectors conclude from the reports.
   std::optional<TimePoint> stall_time;  // Since when no stall_reporter has heard from it.

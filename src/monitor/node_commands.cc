@@ -110,7 +110,8 @@ std::string apply_change(ClusterView& view, const proto::NodeChange& change, Nod
       return {};
     case proto::NODE_MARK_IN:
       mark_node_in(view, id);
-      // A node that is still down gets another mark_out_delay.
+      // A node that is still down or full gets another mark_out_delay.
+      view.get_node(id).full_time.reset();
       view.get_node(id).transition_time = view.get_time();
       return {};
     case proto::NODE_REMOVE:

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "monitor/document_commands.h"
+#include "monitor/separation.h"
 #include "monitor/spare_capacity.h"
 
 namespace picket {
@@ -116,6 +117,43 @@ void mark_out_failed_nodes(ClusterView& view) {
   }
   for (const NodeId id : failed) {
     mark_node_out(view, id, proto::OUT_DOWN, fmt::format("it has been down for {} s", delay / 1s));
+  }
+}
+
+// A full node still holds its older bodies, so its replicas move only if no group loses a failure
+// domain by that, and their receivers have the space whatever else fills their disks.
+void mark_out_full_nodes(ClusterView& view) {
+  constexpr uint32_t kOutFullFeatureVersion = 4;
+  const Duration delay = view.get_settings().mark_out_delay;
+  if (delay == 0s || view.get_map().feature_version < kOutFullFeatureVersion) return;
+  std::vector<NodeId> full_nodes;
+  for (const NodeId id : view.get_node_ids()) {
+    const std::optional<TimePoint>& full_time = view.get_node(id).full_time;
+    if (!full_time || !view.get_map().get_node(id).in || !view.has_recent_report(id)) continue;
+    // A node that is not yet due could be a receiver.
+    if (view.get_time() - *full_time < delay || view.is_in_maintenance(id)) return;
+    full_nodes.push_back(id);
+  }
+  if (full_nodes.empty() || !check_separation(view, full_nodes).ok() ||
+      !check_spare_capacity(view, full_nodes, SpaceUsage::kAllBytes).ok()) {
+    return;
+  }
+  for (const NodeId id : full_nodes) {
+    mark_node_out(view, id, proto::OUT_FULL,
+                  fmt::format("it has lacked the space for missing bodies for {} s", delay / 1s));
+  }
+}
+
+void mark_in_if_share_fits(ClusterView& view, NodeId id) {
+  NodeObservation& node = view.get_node(id);
+  if (view.get_draft().get_details(id).out_reason() != proto::OUT_FULL ||
+      !view.has_recent_report(id) || node.full_time || !has_space_for_share(view, id)) {
+    node.has_space_time.reset();
+    return;
+  }
+  node.has_space_time = node.has_space_time.value_or(view.get_time());
+  if (view.get_time() - *node.has_space_time >= view.get_settings().mark_out_delay) {
+    mark_node_in(view, id);
   }
 }
 
@@ -355,8 +393,10 @@ void run_node_timers(ClusterView& view) {
       view.get_node(id).handover_count = 0;
       if (draft.get_details(id).flap_count() > 0) draft.edit_details(id).set_flap_count(0);
     }
+    mark_in_if_share_fits(view, id);
   }
   mark_out_failed_nodes(view);
+  mark_out_full_nodes(view);
 }
 
 void persist_observations(ClusterView& view) {

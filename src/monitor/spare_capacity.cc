@@ -35,9 +35,28 @@ double estimate_replica_bytes(const ClusterView& view) {
   return 0;
 }
 
+double get_non_live_bytes(const proto::DiskReport& disk) {
+  return std::max(static_cast<double>(disk.capacity_bytes()) -
+                      static_cast<double>(disk.free_bytes()) -
+                      static_cast<double>(disk.live_bytes()),
+                  0.0);
+}
+
 }  // namespace
 
-Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving) {
+bool has_space_for_share(const ClusterView& view, NodeId node) {
+  std::vector<PlacementNode> nodes = list_placement_nodes(view);
+  nodes[to_number(node)].weight = view.get_map().get_node(node).weight;
+  const double share = compute_replica_shares(nodes, view.get_map().groups.size())[to_number(node)];
+  const proto::DiskReport& disk = view.get_node(node).disk;
+  const double live_bytes =
+      std::max(static_cast<double>(disk.live_bytes()), share * estimate_replica_bytes(view));
+  return get_non_live_bytes(disk) + live_bytes <
+         kMaxFillAfterMarkOut * static_cast<double>(disk.capacity_bytes());
+}
+
+Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving,
+                            SpaceUsage usage) {
   const ClusterMap& map = view.get_map();
   std::vector<PlacementNode> nodes = list_placement_nodes(view);
   // These shares include the moves of earlier mark-outs that have not finished.
@@ -78,7 +97,8 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
     if (disk.capacity_bytes() == 0) continue;
     const double expected_bytes =
         std::max(static_cast<double>(disk.live_bytes()), old_shares[node] * replica_bytes) +
-        get_gain(node) * gain_factor * replica_bytes;
+        get_gain(node) * gain_factor * replica_bytes +
+        (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
     const double fill = expected_bytes / static_cast<double>(disk.capacity_bytes());
     if (fill <= kMaxFillAfterMarkOut) continue;
     return {StatusCode::kNoSpace,

@@ -50,6 +50,8 @@ void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
   add("demoted as slow", [&](NodeId id) { return map.get_node(id).slow && map.get_node(id).in; });
   add("out because of a slow disk",
       [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_SLOW; });
+  add("out because of a full disk",
+      [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_FULL; });
   add("in maintenance", [&](NodeId id) { return view.is_in_maintenance(id); });
   add(fmt::format("more than {:.0f}% full", 100 * kNearlyFullFraction), [&](NodeId id) {
     const proto::DiskReport& disk = view.get_node(id).disk;

@@ -20,6 +20,7 @@ constexpr size_t kMaxExpiredRequestCount = 64;
 // Keeps a few large bodies from raising the estimated size of all others.
 constexpr uint64_t kMinSampledBodyCount = 32;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kNoSpaceLifetime = 10 * kRetryDelay;
 
 uint64_t sum_costs(const std::vector<proto::ObjectRecord>& records) {
   uint64_t cost = 0;
@@ -143,6 +144,8 @@ void BodyRecovery::count_missing_bodies() {
 void BodyRecovery::fill_report(proto::NodeReport& report) const {
   report.set_recovered_body_count(recovered_count_);
   report.set_recovered_bytes(recovered_bytes_);
+  report.set_lacks_space_for_bodies(context_.runtime.get_time() <
+                                    no_space_time_ + kNoSpaceLifetime);
   for (const auto& [id, group] : groups_.get_groups()) {
     const GroupRecord& record = context_.map.get_group(id);
     const Replica& replica = group->get_replica();
@@ -235,6 +238,7 @@ void BodyRecovery::on_batch_listed(Fetch& fetch, RecordPage page) {
     cost += get_body_cost(page.records[count++]);
   }
   if (count == 0 || cost > context_.store.get_available_bytes()) {
+    if (count != 0) no_space_time_ = context_.runtime.get_time();
     finish_fetch(fetch);
     return;
   }

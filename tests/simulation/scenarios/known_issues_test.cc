@@ -26,19 +26,6 @@ TEST_F(KnownIssues, DeletePassesABodyThatTwoMembersCannotStore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
 }
 
-// D has space, and a rack of its own.
-TEST_F(KnownIssues, BodyThatAFullMemberLacksGetsAThirdCopy) {
-  start_cluster({.node_racks = {0, 1, 2, 3}});
-  run_for(3s);
-  fill_disk(*b);
-  put_object("large", kMaxBodyBytes);
-  run_for(10s);
-  ASSERT_EQ(b->get_store().get_missing_body_count(kGroup), 1);
-  const bool is_clean =
-      cluster->wait_until_clean(cluster->get_settings().monitor.mark_out_delay + 2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_clean), "is_clean");
-}
-
 // Two of six nodes are over a third of each other node's peers, so every node reports a backlog.
 TEST_F(KnownIssues, ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted) {
   start_cluster({.node_racks = {0, 0, 1, 1, 2, 2}, .group_count = 16});

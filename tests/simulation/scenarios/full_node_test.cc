@@ -1,0 +1,72 @@
+// When the replicas of a node that has no space for a missing body move to other nodes.
+#include "map/members.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace picket::sim {
+namespace {
+
+class FullNode : public Scenario {
+ protected:
+  // As another program does that takes all free space at once.
+  static void fill_disk(NodeServer& node) {
+    node.get_disk().conditions.capacity_bytes = node.get_disk().get_used_bytes();
+  }
+
+  // B misses the body of "large".
+  void start_with_full_member(const std::vector<uint32_t>& racks) {
+    start_cluster({.node_racks = racks, .settings = {{"mark_out_delay_ms", "60000"}}});
+    const auto get_rack = [&](NodeServer* node) { return racks[to_number(node->get_id())]; };
+    if (get_rack(b) == get_rack(d)) std::swap(b, c);
+    run_for(3s);
+    capacity_bytes = b->get_disk().conditions.capacity_bytes;
+    fill_disk(*b);
+    put_object("large", kMaxBodyBytes);
+    run_for(10s);
+    ASSERT_EQ(b->get_store().get_missing_body_count(kGroup), 1);
+  }
+
+  bool is_in(const NodeServer& node) { return cluster->get_map().get_node(node.get_id()).in; }
+  bool wait_for_mark_out(Duration timeout) {
+    return cluster->wait_until([&] { return !is_in(*b); }, timeout, 100ms);
+  }
+
+  uint64_t capacity_bytes = 0;
+};
+
+TEST_F(FullNode, IsReplacedUntilItHasSpace) {
+  start_with_full_member({0, 1, 2, 3});
+  EXPECT_FALSE(wait_for_mark_out(45s));
+  ASSERT_TRUE(cluster->wait_until_clean(1min));
+  EXPECT_TRUE(contains_node(get_record().members, d->get_id()));
+  EXPECT_THAT(get_problems(), testing::HasSubstr("out because of a full disk"));
+  for (int second = 0; second < 180; ++second) {
+    fill_disk(*b);
+    run_for(1s);
+    ASSERT_FALSE(is_in(*b));
+  }
+  b->get_disk().conditions.capacity_bytes = capacity_bytes;
+  wait_until([&] { return is_in(*b); }, 90s);
+}
+
+TEST_F(FullNode, StaysInIfItGetsSpaceInTime) {
+  start_with_full_member({0, 1, 2, 3});
+  run_for(40s);
+  b->get_disk().conditions.capacity_bytes = capacity_bytes;
+  EXPECT_FALSE(wait_for_mark_out(2min));
+}
+
+TEST_F(FullNode, StaysInWhileItsReplacementIsFull) {
+  start_with_full_member({0, 1, 2, 3});
+  fill_disk(*d);
+  EXPECT_FALSE(wait_for_mark_out(2min));
+  d->get_disk().conditions.capacity_bytes = capacity_bytes;
+  EXPECT_TRUE(wait_for_mark_out(30s));
+}
+
+TEST_F(FullNode, StaysInAsTheOnlyNodeOfTheThirdRack) {
+  start_with_full_member({0, 1, 2, 2});
+  EXPECT_FALSE(wait_for_mark_out(2min));
+}
+
+}  // namespace
+}  // namespace picket::sim
