@@ -15,10 +15,19 @@ constexpr uint64_t kGuaranteedShareDivisor = 64;
 // Only the primary refuses for lack of space, since a backup cannot skip an entry.
 bool has_space(const Replica& replica, uint64_t size_bytes) {
   const Environment& environment = replica.get_environment();
-  return std::ranges::all_of(list_voters(replica.get_record()), [&](Member member) {
-    return !environment.is_up(member) ||
-           environment.gauges.get_available_bytes(member.node) > size_bytes;
-  });
+  const std::vector<Member> voters = list_voters(replica.get_record());
+  const auto is_full = [&](Member member) {
+    return environment.is_up(member) &&
+           environment.gauges.get_available_bytes(member.node) <= size_bytes;
+  };
+  const auto is_unreachable = [&](Member member) {
+    return !environment.is_up(member) || environment.gauges.is_suspect(member.node);
+  };
+  const auto full_voter = std::ranges::find_if(voters, is_full);
+  // An unreachable voter may have space again. It counts as down if all others can store the body.
+  return full_voter == voters.end() ||
+         (is_unreachable(*full_voter) && std::ranges::count_if(voters, is_full) == 1 &&
+          std::ranges::count_if(voters, is_unreachable) == 1 && voters.size() >= kReplicaCount);
 }
 
 }  // namespace

@@ -137,6 +137,8 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
                        ? node.full_time.value_or(time_)
                        : std::optional<TimePoint>();
   node.disk = report.disk();
+  node.hang_time = has_hung_disk(id) ? node.hang_time.value_or(time_) : std::optional<TimePoint>();
+  node.map_epoch = Epoch{report.map_epoch()};
   node.load = report.load();
   node.scrub = report.scrub();
   if (std::exchange(node.is_stopping, report.stopping()) != report.stopping() || !was_heard) {
@@ -266,6 +268,7 @@ void ClusterView::reset_node(NodeId id) {
   node.store_position = node.missing_body_count = 0;
   node.uncounted_groups.clear();
   node.full_time.reset();
+  node.hang_time.reset();
   node.disk.Clear();
   node.load.Clear();
   node.scrub.Clear();

@@ -48,6 +48,8 @@ struct NodeObservation {
 
   std::optional<TimePoint> full_time;  // Since when it has lacked the space for missing bodies.
   std::optional<TimePoint> has_space_time;  // While it is out as full: since when its share fits.
+  std::optional<TimePoint> hang_time;       // Since when its reports have shown a hung disk.
+  Epoch map_epoch{};                        // Of its last report.
   TimePoint answer_time;                    // When one of its stall_reporters last heard from it.
 
   // What the detectors conclude from the reports.

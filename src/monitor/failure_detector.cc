@@ -64,6 +64,22 @@ bool misses_healthy_peers(const ClusterView& view, NodeId id) {
   return count >= 2 && 2 * count > node.peer_count;
 }
 
+// Whether a member that watches the last known boot of `id` does not list it as a suspect.
+bool is_unsuspected_by_a_peer(const ClusterView& view, NodeId id) {
+  const NodeRecord& record = view.get_map().get_node(id);
+  return std::ranges::any_of(view.get_node(id).groups, [&](GroupId group_id) {
+    const GroupRecord& group = view.get_map().get_group(group_id);
+    return contains_member(group.members, {id, record.incarnation}) &&
+           std::ranges::any_of(group.members, [&](Member member) {
+             const NodeObservation& peer = view.get_node(member.node);
+             return view.is_available(member) && view.has_recent_report(member.node) &&
+                    !std::ranges::binary_search(peer.suspects, id) &&
+                    !is_in_grace(view, member.node) && peer.map_epoch >= record.down_since_epoch &&
+                    to_number(peer.map_epoch) >= to_number(record.boot_id);
+           });
+  });
+}
+
 struct Accusations {
   uint32_t count = 0;
   bool spans_racks = false;
@@ -114,8 +130,10 @@ bool FailureDetector::update_nodes() {
 
   bool has_crashed_primary = false;
   reception_times_.resize(view_.get_map().nodes.size(), view_.get_time());
+  unconfirmed_times_.resize(view_.get_map().nodes.size(), view_.get_time());
   for (const NodeId id : view_.get_node_ids()) {
     NodeObservation& node = view_.get_node(id);
+    if (check_unheard_node(id)) mark_node_up(view_, id);
     if (!view_.is_heard(id) || !misses_healthy_peers(view_, id)) {
       reception_times_[to_number(id)] = view_.get_time();
     }
@@ -134,6 +152,23 @@ bool FailureDetector::update_nodes() {
     }
   }
   return has_crashed_primary;
+}
+
+// A peer that has begun to watch a node accuses it only after a timeout, so the absence of an
+// accusation is evidence only once it has lasted longer.
+bool FailureDetector::check_unheard_node(NodeId id) {
+  const MonitorSettings& settings = view_.get_settings();
+  TimePoint& unconfirmed_time = unconfirmed_times_[to_number(id)];
+  if (view_.get_map().get_node(id).up || view_.is_heard(id) || view_.get_node(id).is_refusing ||
+      !is_unsuspected_by_a_peer(view_, id)) {
+    unconfirmed_time = view_.get_time();
+    return false;
+  }
+  const Duration timeout =
+      std::max(settings.first_contact_timeout, 2 * settings.get_peer_timeout());
+  return view_.get_time() - unconfirmed_time >= timeout + 2 * settings.report_timeout &&
+         view_.get_draft().get_details(id).feature_version() >= view_.get_map().feature_version &&
+         is_needed_for_quorum(id) && !find_failure(id);
 }
 
 // No request waits for a stalled node without primary roles. So it is marked down one report

@@ -30,6 +30,8 @@ class FailureDetector {
   [[nodiscard]] std::optional<std::string> find_silent_failure(NodeId node) const;
   [[nodiscard]] bool has_lost_reception(NodeId node) const;
   [[nodiscard]] bool can_wait_for_batch(NodeId node) const;
+  // Whether a down node that only its peers hear should be up. Call for each node in each update.
+  bool check_unheard_node(NodeId node);
   [[nodiscard]] bool is_held_down(NodeId node) const;
   [[nodiscard]] bool is_needed_for_quorum(NodeId node) const;
 
@@ -37,6 +39,8 @@ class FailureDetector {
   TimePoint start_time_;
   // By node: when its reports last showed no failure to receive.
   std::vector<TimePoint> reception_times_;
+  // By node: when it was last up, heard by the leader, or not heard by a peer.
+  std::vector<TimePoint> unconfirmed_times_;
   TimePoint minority_time_;  // When the leader last heard no more than half of the nodes.
   TimePoint majority_time_ = start_time_;  // When it last heard more.
 };

@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kActivationTimeout = 2s;
 // Time for the repair of a primary's index, before it may lead that group again.
 constexpr Duration kRepairDelay = 60s;
+// A sync that has ended shows in the reports for about a second.
+constexpr Duration kMinHangReportDuration = 2s;
 
 NodeId get_preferred_primary(const ClusterView& view, GroupId group) {
   return view.get_draft().get_tables().preferred_primaries[to_number(group)];
@@ -37,6 +39,10 @@ PrimaryPolicy::Fitness PrimaryPolicy::get_fitness(NodeId id) const {
   const NodeObservation& node = view_.get_node(id);
   const proto::NodeDetails& details = view_.get_draft().get_details(id);
   if (node.is_stopping) return Fitness::kStopping;
+  if (node.hang_time && node.heard_time - *node.hang_time >= kMinHangReportDuration &&
+      view_.get_settings().demote_slow_disks) {
+    return Fitness::kHung;
+  }
   if (record.slow || view_.is_in_maintenance(id)) return Fitness::kImpaired;
   if (!record.in || node.is_backing_off || view_.get_time() < node.backoff_end_time ||
       (details.has_primary_affinity() && details.primary_affinity() == 0)) {
@@ -161,9 +167,9 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
   const bool is_stuck = has_report && (is_active ? is_commit_stalled(view_, group)
                                                  : needs_repair || fitness == Fitness::kStopping ||
                                                        (is_late && !is_lost));
-  const bool needs_room = fitness == Fitness::kImpaired && !view_.is_in_maintenance(primary);
+  const bool needs_room = fitness != Fitness::kStopping && !view_.is_in_maintenance(primary);
   const bool is_moving = !record.learners.empty() || !record.next_members.empty();
-  const bool can_serve = !must_yield && !is_stuck && fitness != Fitness::kStopping;
+  const bool can_serve = !must_yield && !is_stuck && fitness < Fitness::kHung;
   const auto successor = find_successor(group, [&](Member member) {
     // The move would take the role from that member again, and never end.
     if (can_serve && is_moving && member.node == observation.leaving_node) return false;

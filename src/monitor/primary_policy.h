@@ -24,7 +24,7 @@ class PrimaryPolicy {
 
  private:
   // From the best to the worst node for a primary role.
-  enum class Fitness : uint8_t { kFit, kAvoided, kImpaired, kStopping };
+  enum class Fitness : uint8_t { kFit, kAvoided, kImpaired, kHung, kStopping };
 
   [[nodiscard]] Fitness get_fitness(NodeId node) const;
   [[nodiscard]] bool reaches_quorum(const GroupRecord& record, NodeId node) const;

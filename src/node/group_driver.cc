@@ -152,6 +152,8 @@ uint64_t GroupDriver::get_available_bytes(NodeId node) const {
                                     : watcher_.get_available_bytes(node);
 }
 
+bool GroupDriver::is_suspect(NodeId node) const { return watcher_.is_suspect(node); }
+
 uint64_t GroupDriver::get_missing_body_count(GroupId group) const {
   return context_.store.get_missing_body_count(group);
 }

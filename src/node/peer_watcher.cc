@@ -73,6 +73,11 @@ uint64_t PeerWatcher::get_available_bytes(NodeId node) const {
   return found == peers_.end() ? UINT64_MAX : found->second.available_bytes;
 }
 
+bool PeerWatcher::is_suspect(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.is_suspect;
+}
+
 void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now) {
   if (delays_.needs_report()) schedule_report();
   Peer* peer = find_peer(sender);

@@ -38,6 +38,7 @@ class PeerWatcher {
   // The peers that are up and were heard within two heartbeats, in the order of their ids.
   [[nodiscard]] std::vector<NodeId> list_responsive_peers() const;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const;
+  [[nodiscard]] bool is_suspect(NodeId node) const;
   [[nodiscard]] uint64_t get_probe_count() const { return probe_count_; }
 
   void on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now);

@@ -83,6 +83,7 @@ class RecordingNode final : public Output, public Gauges {
   void record_commit_latency(Duration /*duration*/) override {}
   [[nodiscard]] uint64_t get_queued_bytes() const override { return 0; }
   [[nodiscard]] uint64_t get_available_bytes(NodeId /*node*/) const override { return UINT64_MAX; }
+  [[nodiscard]] bool is_suspect(NodeId /*node*/) const override { return false; }
   [[nodiscard]] uint64_t get_missing_body_count(GroupId /*id*/) const override { return 0; }
   [[nodiscard]] bool has_every_body(GroupId /*id*/) const override { return true; }
   [[nodiscard]] bool is_staged_size(uint64_t /*size_bytes*/) const override { return false; }

@@ -1,0 +1,102 @@
+// A hung or full disk, or a node without links to the monitors, beside a second fault in its group.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace picket::sim {
+namespace {
+
+class CombinedFaults : public Scenario {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    put_object("old");
+    run_for(30s);
+  }
+
+  void cut_link(Server& first, Server& second) {
+    get_network().partition({&first.get_host()}, {&second.get_host()});
+  }
+  void cut_monitor_links(NodeServer& node) {
+    for (MonitorServer& monitor : cluster->get_monitors()) cut_link(node, monitor);
+  }
+  bool wait_for_other_primary() {
+    return cluster->wait_until([&] { return &get_primary() != p; }, 15s);
+  }
+  // More than a primary with a hung disk can queue.
+  void put_large_objects() { put_objects("large", 20, kMaxBodyBytes); }
+};
+
+TEST_F(CombinedFaults, HungPrimaryYieldsToImpairedBackups) {
+  for (const NodeServer* backup : {b, c}) {
+    proto::AdminRequest request =
+        make_node_command(backup->get_id(), proto::NODE_START_MAINTENANCE);
+    request.mutable_change_nodes()->set_duration_ms(60'000);
+    ASSERT_TRUE(cluster->get_admin().run_command(request).ok());
+  }
+  p->get_disk().set_hung(true);
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
+}
+
+TEST_F(CombinedFaults, HungPrimaryYieldsWhileOnlyTwoNodesReport) {
+  cut_monitor_links(*b);
+  run_for(5s);
+  p->get_disk().set_hung(true);
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
+}
+
+TEST_F(CombinedFaults, UnheardMemberThatResumesIsMarkedUpWhenItsGroupNeedsIt) {
+  cut_monitor_links(*b);
+  b->pause();
+  wait_until([&] { return !is_up(*b); });
+  b->resume();
+  run_for(10s);
+  EXPECT_FALSE(is_up(*b));
+  c->kill();
+  ASSERT_TRUE(cluster->wait_until([&] { return is_up(*b); }, 5s));
+  put_object("new");
+}
+
+// After each boot, P accuses nobody for first_contact_timeout.
+TEST_F(CombinedFaults, SilentMemberStaysDownWhileItsLastPeerRestarts) {
+  for (NodeServer* node : {b, c}) node->cut_power();
+  wait_until([&] { return !is_up(*b) && !is_up(*c); });
+  for (const Duration duration : {3s, 3s, 3s, 3s, 3s, 30s}) {
+    p->kill();
+    p->start();
+    ASSERT_FALSE(cluster->wait_until([&] { return is_up(*b) || is_up(*c); }, duration));
+  }
+}
+
+TEST_F(CombinedFaults, PutsResumeWhenABackupGetsSpaceBehindACutLink) {
+  auto& capacity_bytes = b->get_disk().conditions.capacity_bytes;
+  const auto initial_bytes = std::exchange(capacity_bytes, b->get_disk().get_used_bytes());
+  wait_until([&] { return b->get_store().get_available_bytes() == 0; });
+  run_for(1s);
+  ASSERT_EQ(client->put("new").code, StatusCode::kNoSpace);
+  cut_link(*p, *b);
+  capacity_bytes = initial_bytes;
+  run_for(15s);
+  EXPECT_TRUE(client->put("new").is_ok());
+}
+
+TEST_F(CombinedFaults, KnownIssueHungPrimaryWithoutMonitorLinksYields) {
+  cut_monitor_links(*p);
+  run_for(5s);
+  p->get_disk().set_hung(true);
+  const bool is_replaced = wait_for_other_primary();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replaced), "is_replaced");
+}
+
+TEST_F(CombinedFaults, KnownIssuePutCommitsBesideACutLinkAndAHungBackup) {
+  cut_link(*p, *b);
+  c->get_disk().set_hung(true);
+  run_for(15s);
+  const bool is_stored = client->put("first").is_ok() || client->put("second").is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+}
+
+}  // namespace
+}  // namespace picket::sim
