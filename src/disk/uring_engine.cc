@@ -140,6 +140,13 @@ void UringEngine::reap_completions() {
   while (!reactor_.is_stopping() && io_uring_peek_cqe(&ring_, &completion) == 0) {
     const int result = completion->res;
     std::unique_ptr<IoRequest> request = take_request(completion);
+    // The kernel cancels a request if it cannot create a worker thread, for example.
+    if (result == -ECANCELED || result == -EINTR) {
+      RequestQueue& queue = request->is_write ? writes_ : reads_;
+      queue.push_back(std::move(request));
+      retry_timer_.start(kSubmitRetryDelay, [this] { schedule_flush(); });
+      continue;
+    }
     IoRequest& completed = *request;
     completed.on_complete(std::move(request), result);
     if (token.expired()) return;
