@@ -166,12 +166,18 @@ void CompactionPass::search_window(SegmentName name, uint64_t segment_size, uint
   context_.run_index_job(
       kMaintenanceQueue,
       [=, this, offset = offset_, parts = std::exchange(window_parts_, {}),
-       table_groups = groups_.get_table_groups()] {
+       table_groups = groups_.get_table_groups(),
+       dropped_tables = writer_.get_unscannable_tables()] {
         return find_bodies_in_window(*context_.index,
-                                     {name, segment_size, offset, join_parts(parts)}, table_groups);
+                                     {name, segment_size, offset, join_parts(parts)}, table_groups,
+                                     dropped_tables);
       },
       [this, end_offset](Result<WindowBodies> found) {
         if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
+        for (std::string& row_key : found->dropped_row_keys) {
+          writer_.add_operation(
+              {.type = ObjectOperation::Type::kRemove, .row_key = std::move(row_key)});
+        }
         offset_ = found->next_offset;
         min_length_ = found->next_length;
         window_length_ = found->remainder.size();

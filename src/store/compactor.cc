@@ -193,7 +193,7 @@ void Compactor::start_pass(uint64_t id) {
       [this, id](bool is_conclusive) { finish_pass(id, is_conclusive); }};
   const Segment& segment = *pool_.find_segment(id);
   passes_.try_emplace(id, context_, pool_, copies_, writer_, groups_, cache_, std::move(listener))
-      .first->second.start(id, segment.file_name.empty() || segment.compaction_count != 0);
+      .first->second.start(id, pool_.get_lost_ids().contains(id) || segment.compaction_count != 0);
 }
 
 void Compactor::finish_pass(uint64_t id, bool is_conclusive) {

@@ -99,7 +99,7 @@ void ExtentAllocator::on_tick() {
 bool ExtentAllocator::has_space() const {
   const uint64_t size = pool_.get_extent_segment_size();
   return pool_.get_available_bytes() >= 3 * size &&
-         files_.get_unallocated_bytes(files_.get_orphaned_bytes()) >= 2 * size;
+         files_.get_unallocated_bytes(files_.get_reclaimable_bytes()) >= 2 * size;
 }
 
 uint64_t ExtentAllocator::get_spare_bytes() const {

@@ -175,7 +175,9 @@ void IndexWriter::apply_totals(const IndexTotals& totals, std::vector<TableId>& 
   for (const auto& [table, table_totals] : totals.tables) {
     const TableTotals old_totals = std::exchange(table_totals_[table], table_totals);
     if (old_totals.missing_count != table_totals.missing_count) changed_tables.push_back(table);
-    if (table_totals.object_count == 0) table_totals_.erase(table);
+    if (table_totals.object_count != 0) continue;
+    table_totals_.erase(table);
+    unscannable_tables_.erase(table);
   }
 }
 
@@ -232,9 +234,10 @@ void IndexWriter::finish_drop() {
       dropped_tables_.push_back({drop.table, drop.table});
     } else {
       log(LogLevel::kError,
-          "table {} of the index still counts {} rows that no scan returns: their bodies are not "
-          "erased until the node's disk is emptied",
+          "table {} of the index still counts {} rows that no scan returns: compaction removes "
+          "them",
           drop.table, remaining_count);
+      unscannable_tables_.insert(drop.table);
     }
   }
   continue_drops();

@@ -11,6 +11,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "store/index_updater.h"
@@ -65,6 +66,10 @@ class IndexWriter {
   [[nodiscard]] bool is_body_changing(std::string_view row_key) const;
   [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] bool has_tables_to_drop() const { return !dropped_tables_.empty(); }
+  // Dropped tables with remaining rows, which only a lookup finds.
+  [[nodiscard]] const std::set<TableId>& get_unscannable_tables() const {
+    return unscannable_tables_;
+  }
   [[nodiscard]] bool is_checkpoint_running() const { return is_checkpoint_running_; }
   [[nodiscard]] uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 
@@ -107,6 +112,7 @@ class IndexWriter {
   boost::unordered_flat_map<uint64_t, uint32_t> body_change_counts_;
   std::map<TableId, uint64_t> uncounted_puts_;  // Puts without a body that are not yet written.
   std::deque<Drop> dropped_tables_;
+  std::set<TableId> unscannable_tables_;
   std::vector<std::function<void()>> checkpoint_callbacks_;
   TimerId timer_{};
   uint64_t unwritten_operation_count_ = 0;

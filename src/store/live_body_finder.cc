@@ -43,7 +43,8 @@ WindowBodies list_bodies(const SegmentWindow& window) {
 }  // namespace
 
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
-                                           const std::map<TableId, GroupId>& table_groups) {
+                                           const std::map<TableId, GroupId>& table_groups,
+                                           const std::set<TableId>& dropped_tables) {
   std::map<GroupId, std::vector<TableId>> group_tables;  // With the retained ones.
   for (const auto& [table, group] : table_groups) group_tables[group].push_back(table);
   WindowBodies found = list_bodies(window);
@@ -52,6 +53,10 @@ Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWind
   for (const LiveBody& body : found.bodies) {
     for (const TableId table : group_tables[body.reference.group]) {
       row_keys.push_back(make_row_key(RowKind::kObject, table, body.reference.object.key()));
+    }
+    for (const TableId table : dropped_tables) {
+      found.dropped_row_keys.push_back(
+          make_row_key(RowKind::kObject, table, body.reference.object.key()));
     }
   }
   const Result<IndexReader::Values> values =

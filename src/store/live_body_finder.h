@@ -27,14 +27,16 @@ struct SegmentWindow {
 struct WindowBodies {
   std::vector<LiveBody> bodies;
   uint64_t next_offset = 0;
-  uint64_t next_length = 0;       // The next window must be at least this long.
-  Buffer remainder;               // The window's bytes from next_offset on.
-  bool ends_with_extent = false;  // Its body need not lie within the window.
+  uint64_t next_length = 0;                   // The next window must be at least this long.
+  Buffer remainder;                           // The window's bytes from next_offset on.
+  bool ends_with_extent = false;              // Its body need not lie within the window.
+  std::vector<std::string> dropped_row_keys;  // The key of each body in each of `dropped_tables`.
 };
 
 // Looks up the bodies of the frames that lie wholly within `window`.
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
-                                           const std::map<TableId, GroupId>& table_groups);
+                                           const std::map<TableId, GroupId>& table_groups,
+                                           const std::set<TableId>& dropped_tables);
 
 struct ScannedBodies {
   std::vector<LiveBody> bodies;

@@ -187,7 +187,11 @@ class SegmentStore final : public Store {
           if (file->name.empty()) return VerifyProgress{};
           return VerifyProgress{.verified_bytes = file->size_bytes, .next_start_after = file->name};
         },
-        std::move(done));
+        [this, done = std::move(done)](Result<VerifyProgress> progress) {
+          // A scrub verifies no frames. After a checkpoint, no start needs them.
+          if (progress.ok() && !progress->next_start_after) parts_->writer.request_checkpoint({});
+          done(std::move(progress));
+        });
   }
 
   [[nodiscard]] ScrubSchedule get_scrub_schedule() const override {

@@ -109,6 +109,7 @@ disk_format::Checkpoint make_first_checkpoint(const FoundSegments& segments,
     tail.set_frame_number(std::max(state.durable_number(), state.min_index_number()) +
                           kLostIndexGap);
     tail.set_position(state.durable_position() + kLostIndexGap);
+    tail.set_generation(tail.frame_number());
     if (!segments.log.empty()) tail.set_segment(segments.log.rbegin()->first + 1);
     if (!segments.extents.empty()) {
       checkpoint.set_first_extent_segment(segments.extents.rbegin()->first + 1);

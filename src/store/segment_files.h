@@ -43,6 +43,8 @@ class SegmentFiles {
   void recycle_file(const Segment& dead, uint64_t id, Done done);
   void remove_file(const Segment& segment, std::function<void()> done);
   [[nodiscard]] bool has_orphans() const { return !orphans_.empty(); }
+  // No body takes the space of protected orphans.
+  void set_orphan_protection(bool is_enabled) { protects_orphans_ = is_enabled; }
   // Returns false if there is none.
   bool remove_orphan(std::function<void()> done);
 
@@ -66,7 +68,10 @@ class SegmentFiles {
   [[nodiscard]] uint64_t get_index_reserve() const;
   // Without the orphans and the reserve file.
   [[nodiscard]] uint64_t get_file_bytes() const { return file_bytes_; }
-  [[nodiscard]] uint64_t get_orphaned_bytes() const { return orphaned_bytes_; }
+  // The orphans' space, unless they are protected.
+  [[nodiscard]] uint64_t get_reclaimable_bytes() const {
+    return protects_orphans_ ? 0 : orphaned_bytes_;
+  }
 
   // Of settings.erase_time, a file may be recycled for an eighth, and keep dead bodies for half. A
   // quarter is for compaction to reach it, and the rest is slack.
@@ -93,6 +98,7 @@ class SegmentFiles {
   // An assumption until the first query returns. A creation that fails corrects it too.
   DiskSpace disk_space_{uint64_t{1} << 30, uint64_t{1} << 30};
   bool is_changing_reserve_file_ = false;
+  bool protects_orphans_ = true;
   bool is_querying_ = false;
   bool has_queried_space_ = false;
 };

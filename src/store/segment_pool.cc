@@ -50,7 +50,10 @@ void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
 void SegmentPool::finish_recovery(uint64_t head_id) {
   first_open_id_ = head_id;
   for (const SegmentMap* map : {&segments_, &extents_}) {
-    for (const auto& [id, segment] : *map) update_liveness(segment);
+    for (const auto& [id, segment] : *map) {
+      if (segment.size < segment.name.size) lost_ids_.insert(id);
+      update_liveness(segment);
+    }
   }
 }
 
@@ -382,7 +385,7 @@ uint64_t SegmentPool::get_spare_limit() const {
 
 uint64_t SegmentPool::get_writable_bytes() const {
   return get_head_space() + get_spare_bytes() + files_.get_reserve_file_bytes() +
-         files_.get_unallocated_bytes(files_.get_orphaned_bytes());
+         files_.get_unallocated_bytes(files_.get_reclaimable_bytes());
 }
 
 bool SegmentPool::is_file_system_full() const {
@@ -399,7 +402,7 @@ uint64_t SegmentPool::get_delete_reserve(uint64_t id) const {
 
 uint64_t SegmentPool::get_available_bytes() const {
   // The allocated files are then all needed, for the bodies in flight and for deletes.
-  if (is_file_system_full() && files_.get_orphaned_bytes() == 0) return 0;
+  if (is_file_system_full() && files_.get_reclaimable_bytes() == 0) return 0;
   const uint64_t reserve =
       std::min(context_.settings.reserve_bytes, files_.get_capacity_bytes() / 8);
   return subtract_saturating(get_writable_bytes(), reserve + (2 * get_compaction_reserve()));
@@ -430,6 +433,8 @@ void SegmentPool::maintain_files() {
     const Segment file = std::move(released_files_.front());
     released_files_.pop_front();
     dispose_of_file(file);
+  } else if (files_.has_orphans() && files_.get_free_bytes() < files_.get_index_reserve()) {
+    is_busy_ = files_.remove_orphan([this] { finish_operation({}); });
   } else if (required_bytes_ == 0 && may_remove_spares_ && has_surplus_spare()) {
     remove_file(take_segment(segments_.rbegin()->first));
   } else {
@@ -457,7 +462,11 @@ void SegmentPool::dispose_of_file(const Segment& file) {
 void SegmentPool::create_spare() {
   uint64_t size = std::max(get_segment_size(), required_bytes_);
   const uint64_t unallocated_bytes = files_.get_unallocated_bytes(0);
-  is_busy_ = unallocated_bytes < size && files_.remove_orphan([this] { finish_operation({}); });
+  // No group can be repaired without a log.
+  const bool may_remove_orphan =
+      files_.get_reclaimable_bytes() != 0 || files_.get_file_bytes() < 2 * get_segment_size();
+  is_busy_ = unallocated_bytes < size && may_remove_orphan &&
+             files_.remove_orphan([this] { finish_operation({}); });
   if (is_busy_ || (unallocated_bytes < size && use_reserve_file())) return;
   // Without a spare nothing could be deleted or compacted, so a store that is over its limits has
   // one.

@@ -97,7 +97,7 @@ class SegmentPool {
   // Forgets the dead segments. Pass the result to release_files() after a new checkpoint.
   std::vector<Segment> take_dead_files();
   void release_files(std::vector<Segment> files);
-  // Segments that hold live bodies and have no file.
+  // Segments that hold live bodies, and whose file is gone or truncated.
   [[nodiscard]] const std::set<uint64_t>& get_lost_ids() const { return lost_ids_; }
 
   // All that the log can still write, reserves included.

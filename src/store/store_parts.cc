@@ -110,20 +110,26 @@ void StoreParts::on_tick() {
   context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });
 }
 
-bool StoreParts::is_repaired() const {
-  return !groups.get_checkpoint().damaged() &&
-         std::ranges::none_of(groups.describe_groups(), [this](const RecoveredGroup& group) {
-           const TableId table = groups.find_table(group.group);
-           return group.rolled_back || writer.get_totals(table).missing_count != 0 ||
-                  !writer.is_missing_count_exact(table);
-         });
+bool StoreParts::has_rolled_back_group() const {
+  return groups.get_checkpoint().damaged() ||
+         std::ranges::any_of(groups.describe_groups(), &RecoveredGroup::rolled_back);
 }
 
-// S17: until every group is whole again, an orphan may hold the last copy of a body.
+bool StoreParts::has_every_body() const {
+  return std::ranges::all_of(groups.describe_groups(), [this](const RecoveredGroup& group) {
+    const TableId table = groups.find_table(group.group);
+    return writer.get_totals(table).missing_count == 0 && writer.is_missing_count_exact(table);
+  });
+}
+
+// S17: until every group is whole again, an orphan may hold the last copy of a body. Their
+// space serves the refill only once every group has caught up with its peers.
 void StoreParts::erase_orphans(uint64_t elapsed_ms) {
   disk_format::State& state = state_file.get_state();
   if (!files.has_orphans()) return state.clear_repaired_age_ms();
-  if (is_erasing_orphan_ || context.has_failed || !is_repaired()) return;
+  const bool is_rolled_back = has_rolled_back_group();
+  files.set_orphan_protection(is_rolled_back);
+  if (is_erasing_orphan_ || context.has_failed || is_rolled_back || !has_every_body()) return;
   state.set_repaired_age_ms(state.repaired_age_ms() + elapsed_ms);
   if (state.repaired_age_ms() < count_milliseconds(context.settings.erase_time) / kOrphanDivisor) {
     return;

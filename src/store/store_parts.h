@@ -46,7 +46,8 @@ struct StoreParts {
  private:
   void on_tick();
   void resume_writes();
-  [[nodiscard]] bool is_repaired() const;
+  [[nodiscard]] bool has_rolled_back_group() const;
+  [[nodiscard]] bool has_every_body() const;
   void erase_orphans(uint64_t elapsed_ms);
   void on_frame_durable(LocatedFrame& located);
   void on_batch_written();

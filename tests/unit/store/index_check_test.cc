@@ -1,5 +1,4 @@
 // The checksum of a table, and the rows that a rebuilt replica retains (S21).
-#include <gtest/gtest-spi.h>
 
 #include <ranges>
 #include <set>
@@ -267,7 +266,6 @@ TEST_F(IndexCheckTest, ScanDuringAnInstallReturnsOneWholeTable) {
   EXPECT_EQ(record_count, 1);
 }
 
-// Known issue.
 TEST_F(IndexCheckTest, BodyThatAShortScanAndTheSnapshotLackIsErased) {
   settings.erase_time = 100s;
   const std::vector<proto::LogEntry> entries = put_objects(10);
@@ -276,7 +274,8 @@ TEST_F(IndexCheckTest, BodyThatAShortScanAndTheSnapshotLackIsErased) {
   rebuild_with_first(entries);
   world.run_for(2 * settings.erase_time);
   ASSERT_FALSE(read_object(kGroup, entries[7].object().key()).record);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_body_on_disk(entries[7])), "is_body_on_disk");
+  EXPECT_FALSE(is_body_on_disk(entries[7]));
+  expect_body(entries[0]);
 }
 
 TEST_F(IndexCheckTest, WrongWallClockRemovesNoRetainedObject) {

@@ -1,7 +1,6 @@
 // Scripted scenarios for the store: damage, full and slow disks, compaction and scans.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include "store/index_rows.h"
@@ -240,23 +239,74 @@ TEST_F(StoreTest, SegmentsOfALostIndexGiveWayToNewData) {
   stop_process();
   index_state = {};
   ASSERT_TRUE(restart().damaged);
+  store->write_boot_record({.cluster_id = 1});
+  wait_until([&] { return store->get_available_bytes() > settings.capacity_bytes / 2; });
   for (int index = 0; index < count * 3 / 4; ++index)
     put_object(kOtherGroup, std::to_string(index));
   EXPECT_LE(disk.get_used_bytes(), settings.capacity_bytes + 2 * kDiskBlockBytes);
 }
 
-// Known issue.
 TEST_F(StoreTest, SegmentsOfALostIndexOutlastTheRefillOfAnotherGroup) {
   settings.capacity_bytes = 2 << 20;
   const proto::LogEntry entry = put_object(kGroup, "a", 100);
-  const int count = fill_store();
+  const uint64_t count = fill_store() / 2;
   write_checkpoint();
   stop_process();
   index_state = {};
   ASSERT_TRUE(restart().damaged);
-  for (int index = 0; index < count / 2; ++index) put_object(kOtherGroup, std::to_string(index));
-  const size_t copy_count = disk.corrupt_occurrences(make_body(entry.object()).view());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1), "copy_count");
+  store->set_rolled_back(kGroup, true);
+  store->write_boot_record({.cluster_id = 1});
+  uint64_t restored_count = 0;
+  for (uint64_t sequence = 1; sequence <= count; ++sequence) {
+    const proto::LogEntry put = make_entry(proto::ENTRY_PUT, make_key(std::to_string(sequence)),
+                                           {Epoch{1}, sequence}, 3000);
+    wait_for_position(store->append(kOtherGroup, put, std::nullopt, sequence));
+    store->apply(kOtherGroup, put, {});
+    store->restore_body(kOtherGroup, put.object(), make_body(put.object()),
+                        [&] { ++restored_count; });
+  }
+  world.run_for(60s);
+  EXPECT_EQ(disk.corrupt_occurrences(make_body(entry.object()).view()), 1);
+  store->set_rolled_back(kGroup, false);
+  wait_until([&] { return restored_count == count; });
+}
+
+TEST_F(StoreTest, SegmentsOfALostIndexDoNotPassForTheWholeLog) {
+  put_object(kGroup, "a");
+  restart();
+  append_entry(kGroup, proto::ENTRY_PUT, "b");  // In a later generation.
+  write_checkpoint();
+  stop_process();
+  index_state = {};
+  ASSERT_TRUE(restart().damaged);
+  wait_for_position(store->write_boot_record({.cluster_id = 1}));
+  put_object(kOtherGroup, "c");
+  stop_process();
+  index_state = {};
+  disk.truncate_file("store-state", 0);
+  EXPECT_TRUE(restart().groups.at(0).rolled_back);
+}
+
+TEST_F(StoreTest, TruncatedSegmentFileBecomesMissingBodies) {
+  const proto::LogEntry first = put_object(kGroup, "first");
+  for (int index = 0; index < 40; ++index) put_object(kGroup, std::to_string(index));
+  write_checkpoint();
+  stop_process();
+  disk.truncate_file(disk.get_image().begin()->first, 10 * kDiskBlockBytes);
+  EXPECT_FALSE(restart().groups.at(0).rolled_back);
+  wait_until([&] { return store->is_missing_body_count_exact(kGroup); });
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 6);
+  expect_body(first);
+}
+
+TEST_F(StoreTest, NoStartNeedsAFrameFromBeforeAScrub) {
+  const proto::LogEntry entry = put_object(kGroup, "damaged-key");
+  put_object(kGroup, "b");
+  ASSERT_EQ(disk.corrupt_occurrences("damaged-key"), 1);
+  wait_for_result<VerifyProgress>([&](auto done) { store->verify_index_file("", done); });
+  world.run_for(1s);
+  EXPECT_FALSE(restart().groups.at(0).rolled_back);
+  expect_body(entry);
 }
 
 TEST_F(StoreTest, UnknownFormatVersionsAreRefused) {
