@@ -1,18 +1,23 @@
-# Deletes on a full disk overflow the index's journal (open)
+# Deletes on a full disk overflowed the index's journal
 
 **Found by** a tester (a model).
 
-**Symptom.** Another program fills the disks. After about 16,000 deletes of small objects with keys of 200 bytes,
-every delete times out. After a restart, gets fail too.
+**Symptom.** Another program filled the disks. After about 16,000 deletes of small objects with keys of 200 bytes,
+every delete timed out. After a restart, gets failed too.
 
-**Cause.** The journal holds all unflushed changes in a fixed space. Scattered deletes fill it before they empty
-a segment. Only a checkpoint releases dead segments, and the checkpoint needs their space.
+**Cause.** The journal held each removed key in full. Scattered deletes filled it before they emptied a segment.
 
-**Why it is open.** None of these was built:
+**Fix.** Removed keys that do not fit are stored as hashes of 12 bytes. The journal has a quarter of the tables' size, so
+it has room to remove every row of 48 bytes or more. Puts could then stay refused on an empty store, whose reserve counted
+the dead rows. RocksDB now compacts once deletions outnumber the remaining keys.
 
-| Option | Problem |
-| --- | --- |
-| A larger journal, or a spare segment's space for RocksDB | It only raises the limit. The deletes need the spares as log space. |
-| Release dead segments without a checkpoint | After a crash, the durable index refers to missing files. It frees nothing until a whole segment is dead. |
+**Tests.** `test_checkpoints_continue_after_many_deletes_on_a_full_disk` and `RocksDbStoreTest.IndexShrinksAfterMostRowsAreRemoved`.
 
-**Test.** `test_checkpoints_continue_after_many_deletes_on_a_full_disk`, an expected failure.
+**Cost.** A start from such a journal scans the whole index.
+
+## Still open
+
+- Unflushed changes also stay in memory, so checkpoints wait beyond 170 MiB. By calculation, that is about 700,000 such deletes
+  that free no segment. A disk-based overlay would need the space that is lacking.
+- A snapshot stages every row of its group, and can exceed the journal (`test_node_on_a_full_disk_installs_snapshots`). A fix
+  would stage only the rows that differ, which changes how a table is replaced atomically. It was not tried.

@@ -11,5 +11,5 @@ index, because the error may be transient.
 
 **Test.** `IndexErrorTest.OnlyRecurringErrorsStopTheNodeAndTheIndexIsKept` fails without the fix.
 
-**Cost.** Two transient errors that are 5 s to 10 minutes apart stop a node. The sector is not repaired: a restarted node
-exits again when it reads it, until its disk is emptied or replaced.
+**Cost.** Two transient errors that are 5 s to 10 minutes apart stop a node. See bug-unreadable-index-table.md for how the index is
+replaced.

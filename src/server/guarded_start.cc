@@ -141,10 +141,12 @@ void GuardedStart::send_queries() {
 void GuardedStart::finish_round() {
   const std::string reason = get_refusal_reason();
   const bool may_skip_data = reason.empty();
-  if (!may_skip_data && std::exchange(logged_refusal_reason_, reason) != reason) {
-    log(LogLevel::kWarning, "cannot skip the unreadable data: {}", reason);
+  if (std::exchange(logged_refusal_reason_, reason) != reason) {
+    log(LogLevel::kWarning, "{}",
+        may_skip_data ? "the other copies are intact"
+                      : "cannot skip the unreadable data: " + reason);
   }
-  if (!may_skip_data && runtime_.get_time() < retry_time_) return send_queries();
+  if (runtime_.get_time() < retry_time_) return send_queries();
   const Status status = start_(may_skip_data);
   retry_time_ = runtime_.get_time() + kRetryInterval;
   if (status.code() == StatusCode::kUnavailable) return send_queries();

@@ -58,7 +58,7 @@ class GuardedStart final : private MessageHandler {
   std::vector<std::string> monitor_addresses_;
   StartFunction start_;
   std::string wait_reason_;
-  std::string logged_refusal_reason_;
+  std::optional<std::string> logged_refusal_reason_;
   std::unique_ptr<MonitorClient> monitors_;  // Only while a node waits.
   bool has_current_map_ = false;
   uint64_t nonce_ = 0;

@@ -52,8 +52,10 @@ void run_node(ServerConfig& config) {
   std::unique_ptr<Store> store;
   std::unique_ptr<Node> node;
   std::optional<ReclaimerSupervisor> reclaimer;
+  const TimePoint index_deadline = loop->get_time() + config.store.index_error_timeout;
   const auto start_node = [&](bool may_skip_data) -> Status {
     config.store.skips_unreadable_blocks = may_skip_data;
+    config.store.replaces_unreadable_index = may_skip_data && loop->get_time() >= index_deadline;
     auto opened =
         open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store);
     if (!opened.ok()) return opened.status();

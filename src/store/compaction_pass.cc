@@ -173,7 +173,7 @@ void CompactionPass::search_window(SegmentName name, uint64_t segment_size, uint
                                      dropped_tables);
       },
       [this, end_offset](Result<WindowBodies> found) {
-        if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
+        if (!found.ok()) return context_.stop_on_index_failure("read its index", found.status());
         for (std::string& row_key : found->dropped_row_keys) {
           writer_.add_operation(
               {.type = ObjectOperation::Type::kRemove, .row_key = std::move(row_key)});
@@ -199,7 +199,7 @@ void CompactionPass::scan_index() {
         return find_bodies_in_index(*context_.index, row_key, segments, table_groups);
       },
       [this](Result<ScannedBodies> found) {
-        if (!found.ok()) return context_.stop_on_failure("read its index", found.status());
+        if (!found.ok()) return context_.stop_on_index_failure("read its index", found.status());
         is_complete_ = !found->next_row_key;
         row_key_ = found->next_row_key.value_or("");
         move_bodies(std::move(found->bodies));

@@ -1,7 +1,11 @@
 #include "store/index_journal.h"
 
 #include <fcntl.h>
+#include <openssl/sha.h>
 
+#include <unordered_set>
+
+#include "base/check.h"
 #include "base/log.h"
 #include "io/descriptor.h"
 #include "store/rocksdb_files.h"
@@ -11,6 +15,15 @@ namespace picket {
 namespace {
 
 constexpr uint64_t kStepBytes = uint64_t{1} << 20;
+// Clients choose the keys, so the hash must resist a search for collisions.
+constexpr size_t kKeyHashBytes = 12;
+
+std::string hash_key(std::string_view key) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  PICKET_CHECK(SHA256(reinterpret_cast<const unsigned char*>(key.data()), key.size(),
+                      digest.data()) != nullptr);
+  return {digest.begin(), digest.begin() + kKeyHashBytes};
+}
 
 // Returns fewer than `length` bytes only at the end of the file.
 Result<std::string> read_prefix(const std::filesystem::path& path, size_t length) {
@@ -48,6 +61,20 @@ Descriptor open_for_writing(const std::filesystem::path& path) {
 
 }  // namespace
 
+Status resolve_removed_keys(IndexReader& database, JournalContent& content) {
+  const std::string_view bytes = content.removed_key_hashes;
+  if (bytes.empty()) return {};
+  std::unordered_set<std::string_view> hashes;
+  for (size_t offset = 0; offset < bytes.size(); offset += kKeyHashBytes) {
+    hashes.insert(bytes.substr(offset, kKeyHashBytes));
+  }
+  // Every key starts with a letter.
+  return database.scan_verified_range("", "\xff", [&](std::string_view key, std::string_view) {
+    if (hashes.contains(hash_key(key))) content.changes.try_emplace(std::string(key));
+    return true;
+  });
+}
+
 Result<JournalContent> IndexJournal::read_content() {
   const std::scoped_lock lock(mutex_);
   JournalContent content;
@@ -63,6 +90,7 @@ Result<JournalContent> IndexJournal::read_content() {
     content = {message->base_write_number(), message->last_write_number()};
     for (const auto& row : message->rows()) content.changes[row.key()] = row.value();
     for (const std::string& key : message->removed_keys()) content.changes[key] = std::nullopt;
+    content.removed_key_hashes = message->removed_key_hashes();
     next_file_index_ = (file_index + 1) % kFileCount;
   }
   return content;
@@ -104,6 +132,11 @@ Status IndexJournal::write_content(const JournalContent& content) {
     } else {
       message.add_removed_keys(key);
     }
+  }
+  if (kSealBytes + message.ByteSizeLong() > reserved_bytes_) {
+    for (const std::string& key : message.removed_keys())
+      message.mutable_removed_key_hashes()->append(hash_key(key));
+    message.clear_removed_keys();
   }
   const std::string sealed = seal_message(message, 0);
   const std::scoped_lock lock(mutex_);

@@ -18,7 +18,12 @@ struct JournalContent {
   uint64_t base_write_number = 0;
   uint64_t last_write_number = 0;
   IndexOverlay changes;
+  std::string removed_key_hashes;  // Only from read_content(): see resolve_removed_keys().
 };
+
+// Adds the keys of `database` that have one of the removed_key_hashes to the changes. If there are
+// any such hashes, it scans all of `database`.
+Status resolve_removed_keys(IndexReader& database, JournalContent& content);
 
 class IndexJournal {
  public:

@@ -128,7 +128,7 @@ Result<IndexUpdate> IndexWriter::execute_task(const Task& task) {
 }
 
 bool IndexWriter::check_update(const Result<IndexUpdate>& update) {
-  if (!update.ok()) context_.stop_on_failure("write its index", update.status());
+  if (!update.ok()) context_.stop_on_index_failure("write its index", update.status());
   return !context_.has_failed;
 }
 

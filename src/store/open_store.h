@@ -13,7 +13,8 @@
 namespace picket {
 
 // Recovers the store, and blocks while it does. `index` is not yet open. It fails only for an I/O
-// error or an unknown format version: damage is reported by Store::start().
+// error or an unknown format version: damage is reported by Store::start(). After kUnavailable
+// (see StoreSettings::skips_unreadable_blocks), the call may be repeated.
 //
 // `runtime`, `disk` and `settings` must outlive the store. Destroy the store only once the runtime
 // runs no more callbacks and no more background work.

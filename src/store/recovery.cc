@@ -1,6 +1,7 @@
 #include "store/recovery.h"
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
@@ -61,20 +62,42 @@ Status check_index_age(RecoveryReader& reader, const SegmentMap& segments,
   return {};
 }
 
+// A file of the index that the device cannot read is damage only if the other files are readable,
+// and the settings say so.
+Status classify_index_error(const Status& status, const StoreSettings& settings,
+                            const RecoveryReader& reader) {
+  if (status.code() != StatusCode::kIoError ||
+      status.message().find(std::generic_category().message(EIO)) == std::string::npos) {
+    return status;
+  }
+  const bool is_damage = settings.replaces_unreadable_index && reader.get_skipped_count() == 0;
+  return {is_damage ? StatusCode::kCorruption : StatusCode::kUnavailable, status.message()};
+}
+
+Result<IndexImage> read_index(KeyValueIndex& index, bool verifies_files) {
+  if (Status status = index.open_read_only(); !status.ok()) return status;
+  for (std::string name; verifies_files; verifies_files = !name.empty()) {
+    const Result<VerifiedIndexFile> file = index.verify_next_file(name);
+    if (!file.ok()) return file.status();
+    name = file->name;
+  }
+  return load_index_image(index);
+}
+
 // The index is opened for writing only once it has proved usable, because that deletes the tables
 // which a damaged MANIFEST does not list.
-Result<IndexImage> open_index(KeyValueIndex& index, RecoveryReader& reader,
+Result<IndexImage> open_index(const StoreContext& context, RecoveryReader& reader,
                               const SegmentMap& segments, const disk_format::State& state,
                               bool needs_checkpoint) {
-  Status status = index.open_read_only();
-  if (!status.ok()) return status;
-  Result<IndexImage> image = load_index_image(index);
-  if (!image.ok()) return image;
+  KeyValueIndex& index = *context.index;
+  Result<IndexImage> image = read_index(index, state.has_index_io_error());
+  if (!image.ok()) return classify_index_error(image.status(), context.settings, reader);
   const Status journal_error = index.get_journal_error();
   if (!image->checkpoint && needs_checkpoint) {
     if (!journal_error.ok()) return journal_error;
     return Status(StatusCode::kCorruption, "it is absent or empty");
   }
+  Status status;
   if (image->checkpoint) {
     status = check_index_age(reader, segments, image->checkpoint->tail(), state, journal_error);
   }
@@ -214,8 +237,9 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   const bool needs_checkpoint = !is_log_complete(segments.log, state, context.settings);
   Result<IndexImage> image =
       resets_index ? reset_index(*context.index)
-                   : open_index(*context.index, reader, segments.log, state, needs_checkpoint);
+                   : open_index(context, reader, segments.log, state, needs_checkpoint);
   if (!image.ok()) return image.status();
+  parts.state_file.get_state().clear_has_index_io_error();
 
   const bool is_index_lost = !image->checkpoint && needs_checkpoint;
   const disk_format::Checkpoint checkpoint =

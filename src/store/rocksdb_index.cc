@@ -44,6 +44,8 @@ constexpr int kUnlimitedCount = 1 << 20;
 constexpr int kCompactionTrigger = 4;
 constexpr int kSmallFileCompactionTrigger = 16;
 constexpr uint64_t kSmallFileBytes = uint64_t{2} << 20;
+// From this many deletions in level 0 on, one file is enough if they outnumber the remaining keys.
+constexpr uint64_t kMinCompactedDeletionCount = 10'000;
 
 // DBImpl::CheckConsistency() reports every failed stat() of a table as corruption.
 bool is_failed_stat(const rocksdb::Status& status) {
@@ -85,9 +87,14 @@ void update_compaction_trigger(rocksdb::DB& database) {
   rocksdb::ColumnFamilyMetaData metadata;
   database.GetColumnFamilyMetaData(&metadata);
   const rocksdb::LevelMetaData& level = metadata.levels.front();
-  const int trigger = level.size < level.files.size() * kSmallFileBytes
-                          ? kSmallFileCompactionTrigger
-                          : kCompactionTrigger;
+  int trigger = level.size < level.files.size() * kSmallFileBytes ? kSmallFileCompactionTrigger
+                                                                  : kCompactionTrigger;
+  // The store reserves a multiple of the tables' size, so dead rows could keep it full.
+  uint64_t deletion_count = 0;
+  for (const rocksdb::SstFileMetaData& file : level.files) deletion_count += file.num_deletions;
+  uint64_t key_count = 0;
+  database.GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
+  if (deletion_count >= std::max(key_count, kMinCompactedDeletionCount)) trigger = 1;
   if (level.files.empty() || database.GetOptions().level0_file_num_compaction_trigger == trigger) {
     return;
   }
@@ -512,6 +519,8 @@ class RocksDbIndex final : public KeyValueIndex {
     write_number_ = std::max(flushed_number_, content->last_write_number);
     if (flushed_number_ < content->base_write_number || flushed_number_ == write_number_) {
       content->changes.clear();
+    } else if (Status status = resolve_removed_keys(*this, *content); !status.ok()) {
+      return status;
     }
     replace_overlay(std::move(content->changes));
     return {};
@@ -632,6 +641,11 @@ class RocksDbIndex final : public KeyValueIndex {
 
   // Releases `lock`, which holds write_mutex_.
   Status write_journal(std::unique_lock<std::mutex>& lock) {
+    // Without checkpoints, deletes wait before they reach kMaxUnflushedBytes.
+    if (unflushed_bytes_ > kMaxUnflushedBytes / 3) {
+      return {StatusCode::kNoSpace, fmt::format("{} has no space for {} bytes of changes",
+                                                path_.string(), unflushed_bytes_.load())};
+    }
     JournalContent content{flushed_number_, write_number_, overlay_ ? *overlay_ : IndexOverlay()};
     const std::deque<UnflushedWrite> writes = unflushed_writes_;
     lock.unlock();

@@ -30,13 +30,18 @@ struct StoreContext {
   const StoreSettings& settings;
   std::function<void(const Status&)> on_index_corruption;
   std::function<void(const Status&)> on_index_io_error;
+  // As stop_on_failure(), after the state file has recorded any I/O error of the index.
+  std::function<void(const std::string& operation, const Status&)> stop_on_index_failure;
   LatencyWindow sync_latency{runtime};
   LatencyWindow read_latency{runtime};
   bool is_started = false;  // Until then, nothing asynchronous begins.
   bool has_failed = false;  // From then on, nothing is confirmed.
 
   void stop_on_failure(const std::string& operation, const Status& status) {
-    if (std::exchange(has_failed, true)) return;
+    if (!std::exchange(has_failed, true)) stop_runtime(operation, status);
+  }
+
+  void stop_runtime(const std::string& operation, const Status& status) const {
     runtime.stop("the store cannot " + operation + ": " + status.message());
   }
 

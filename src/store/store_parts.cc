@@ -27,7 +27,8 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
               std::move(index),
               settings,
               [this](const Status& status) { on_index_corruption(status); },
-              [this](const Status& status) { on_index_io_error(status); }},
+              [this](const Status& status) { on_index_io_error(status); },
+              std::bind_front(&StoreParts::stop_on_index_failure, this)},
       state_file(context),
       files(context),
       pool(context, files,
@@ -189,14 +190,20 @@ void StoreParts::on_index_corruption(const Status& status) {
 
 // The node's groups then move to other primaries. The index is kept, because the error may pass.
 void StoreParts::on_index_io_error(const Status& status) {
+  state_file.get_state().set_has_index_io_error(true);
   const TimePoint now = context.runtime.get_time();
   if (!first_index_error_time_ || now - last_index_error_time_ > kMaxIndexErrorInterval) {
     first_index_error_time_ = now;
   }
   last_index_error_time_ = now;
   if (now - *first_index_error_time_ >= kIndexErrorTimeout) {
-    context.stop_on_failure("read its index", status);
+    stop_on_index_failure("read its index", status);
   }
+}
+
+void StoreParts::stop_on_index_failure(const std::string& operation, const Status& status) {
+  if (std::exchange(context.has_failed, true)) return;
+  update_state_file().write_state([=, this] { context.stop_runtime(operation, status); });
 }
 
 void StoreParts::report_missing_bodies(GroupId group) const {

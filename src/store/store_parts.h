@@ -53,6 +53,7 @@ struct StoreParts {
   void on_batch_written();
   void on_index_corruption(const Status& status);
   void on_index_io_error(const Status& status);
+  void stop_on_index_failure(const std::string& operation, const Status& status);
   void report_missing_bodies(GroupId group) const;
 
   bool had_lost_segments_ = false;

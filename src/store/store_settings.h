@@ -31,11 +31,14 @@ struct StoreSettings {
   uint64_t burst_garbage_bytes = uint64_t{1} << 30;
   Duration probe_interval = std::chrono::milliseconds(500);
   Duration erase_time = std::chrono::days(30);
+  Duration index_error_timeout = std::chrono::minutes(10);
   // Not registered. A tool that only reads turns off expiry, erasure and compaction.
   bool runs_maintenance = true;
   // Not registered. If false, an unreadable block that may hold data fails open_store() with
   // kUnavailable. Otherwise it is damage.
   bool skips_unreadable_blocks = false;
+  // Not registered. Likewise for an unreadable file of the index, which then counts as corrupt.
+  bool replaces_unreadable_index = false;
 
   void register_settings(SettingRegistry& registry);
   [[nodiscard]] bool is_large_body(uint64_t size) const { return size >= large_body_bytes; }

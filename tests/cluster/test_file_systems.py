@@ -259,24 +259,6 @@ def test_node_starts_without_space_for_its_marker(mount_file_system, start_clust
     assert "running without a marker" in log
 
 
-@mark_known_issue("a read error of the index stops the start")
-def test_node_starts_with_an_unreadable_index_table(start_cluster):
-    cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=8)
-    cluster.inject_fault("kill", "node:0", graceful=True)
-    cluster.wait_until_down(0)
-    process = cluster.get_process("node", 0)
-    table = max(Path(process["data_dir"]).glob("index/*.sst"))
-    with subprocess.Popen(["strace", "-D", "-f", "-o", os.devnull, "-P", table,
-                           "-e", "inject=pread64:error=EIO", PICKET, "node",
-                           "--config", process["config"]]) as node:
-        try:
-            cluster.wait_for_status(
-                lambda status: status["nodes"][0]["up"] or node.poll() is not None, "node 0 is up")
-            check_promise(node.poll() is None, "node 0 exited")
-        finally:
-            node.kill()
-
-
 def test_node_starts_with_unreadable_sectors_in_a_spare_segment(start_cluster):
     cluster = start_cluster(nodes=3, gateways=0)
     cluster.run("bucket", "create", "photos")

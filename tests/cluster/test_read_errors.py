@@ -18,7 +18,7 @@ BODIES = {f"photos/{index}": b"photo %d" % index for index in range(8)}
 class FailingServer:
     """A server whose every pread() of the files that match `pattern` fails."""
 
-    def __init__(self, cluster, role, server_id, pattern):
+    def __init__(self, cluster, role, server_id, pattern, *arguments):
         record = cluster.get_process(role, server_id)
         self.log_path = Path(record["log"])
         self.log_offset = self.log_path.stat().st_size
@@ -27,7 +27,7 @@ class FailingServer:
         with open(self.log_path, "a") as log:
             self.process = subprocess.Popen(
                 ["strace", "-D", "-o", os.devnull, *paths, "-e", "inject=pread64:error=EIO",
-                 PICKET, role, "--config", record["config"]], stderr=log)
+                 PICKET, role, "--config", record["config"], *arguments], stderr=log)
 
     def read_log(self):
         return self.log_path.read_bytes()[self.log_offset:].decode()
@@ -115,3 +115,26 @@ def test_bad_blocks_are_repaired_once_the_other_copies_run(cluster, start_failin
     cluster.inject_fault("kill", f"{role}:1")
     cluster.run("bucket", "create", "videos")
     assert {path: cluster.get(path) for path in BODIES} == BODIES
+
+
+@pytest.mark.parametrize("timeout_ms", [0, 600_000])
+def test_unreadable_index_is_rebuilt_only_after_the_timeout(cluster, start_failing_server,
+                                                            timeout_ms):
+    for _ in range(3):  # The new index must not reuse the table's name at once.
+        cluster.inject_fault("restart", "node:0", graceful=True)
+        cluster.wait_until_clean()
+    kill_servers(cluster, "node")
+    directory = Path(cluster.get_process("node", 0)["data_dir"])
+    table = max(directory.glob("index/*.sst"))
+    server = start_failing_server("node", 0, f"index/{table.name}",
+                                  "--set", f"store_index_error_timeout_ms={timeout_ms}")
+    server.wait_for_log("cannot skip the unreadable data")
+    assert not (directory / "index.damaged").exists()
+    for node in (1, 2):
+        cluster.inject_fault("restart", f"node:{node}")
+    server.wait_for_log("the other copies are intact")
+    if timeout_ms == 0:
+        server.wait_for_log("moving the damaged index")
+    server.end_read_errors()
+    check_objects(cluster)
+    assert (directory / "index.damaged" / table.name).exists() == (timeout_ms == 0)

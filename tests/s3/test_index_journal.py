@@ -71,7 +71,6 @@ def test_node_on_a_full_disk_installs_snapshots(mount_file_system, start_cluster
     check_promise(not has_overflowed, "node 0 rejoined its group only once space was freed")
 
 
-@mark_known_issue("the deletes exceed the journal")
 def test_checkpoints_continue_after_many_deletes_on_a_full_disk(mount_file_system, start_cluster):
     cluster = start_cluster(nodes=3, monitors=1, groups=1,
                             settings={"store_checkpoint_entries": 500})
@@ -83,7 +82,14 @@ def test_checkpoints_continue_after_many_deletes_on_a_full_disk(mount_file_syste
         send_requests(gateway, "PUT", prefix, 100, b"body")
     cluster.inject_fault("restart", "node:0", graceful=True)
     cluster.wait_until_clean()
-    for prefix in prefixes[::2] + prefixes[1::2]:  # No segment dies in the first half.
+    for prefix in prefixes[::2] + prefixes[1:-1:2]:  # No segment dies in the first half.
         allocate_all_space(directory)
         send_requests(gateway, "DELETE", prefix, 100)
-        check_promise(not has_journal_overflowed(cluster, 0), "node 0 can release no segment")
+        assert not has_journal_overflowed(cluster, 0), "node 0 can release no segment"
+        if prefix == prefixes[-2]:  # This start loads the journal.
+            cluster.inject_fault("restart", "node:0", graceful=True)
+            cluster.wait_until_clean()
+    (directory / "filler").unlink()
+    cluster.wait_until_clean()
+    report = cluster.scrub()
+    assert (report["object_count"], report["mismatch_count"]) == (100, 0)

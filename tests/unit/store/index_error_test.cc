@@ -20,6 +20,10 @@ class FailingIndex final : public KeyValueIndex {
   Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
     return index_->scan_range(begin, end, visit);
   }
+  Result<VerifiedIndexFile> verify_next_file(const std::string& /*previous_name*/) override {
+    if (failure_count_ == 0) return VerifiedIndexFile{};
+    return Status(StatusCode::kIoError, "Input/output error");
+  }
   Status open() override { return index_->open(); }
   Status reset() override { return index_->reset(); }
   // RocksDB may flush after any write.
@@ -67,6 +71,18 @@ TEST_F(IndexErrorTest, OnlyRecurringErrorsStopTheNodeAndTheIndexIsKept) {
   EXPECT_THAT(exit_error, testing::HasSubstr("cannot read its index: injected EIO"));
   EXPECT_FALSE(restart().damaged);
   expect_body(entry);
+}
+
+TEST_F(IndexErrorTest, StartAfterAFailedBatchFindsTheUnreadableFile) {
+  put_object(kGroup, "a");
+  write_checkpoint();
+  failure_count_ = 1000;
+  put_object(kGroup, "b");
+  world.run_for(5s);
+  ASSERT_THAT(exit_error, testing::HasSubstr("cannot write its index"));
+  EXPECT_EQ(try_open().code(), StatusCode::kUnavailable);
+  settings.replaces_unreadable_index = true;
+  EXPECT_TRUE(restart().damaged);
 }
 
 TEST_F(IndexErrorTest, BatchBehindAFailedBatchIsNotWritten) {

@@ -187,6 +187,8 @@ TEST_F(LargeBodyTest, ExtentsOfALostIndexStayUntilTheirSpaceIsNeeded) {
   ASSERT_TRUE(restart().damaged);
   EXPECT_TRUE(disk.read_blocking(name, kExtentHeaderBytes, kLargeBytes)->view() ==
               make_body(entry.object()).view());
+  store->write_boot_record({.cluster_id = 1});
+  wait_until([&] { return store->get_available_bytes() > settings.capacity_bytes / 2; });
   for (int index = 0; index < count * 3 / 4; ++index) {
     put_object(kOtherGroup, std::to_string(index), kLargeBytes);
   }

@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "store/segment_format.h"
 #include "unit/store/real_store.h"
@@ -94,6 +95,23 @@ class RocksDbStoreTest : public testing::Test, protected RealStore {
 };
 
 // With PICKET_STORE_FIXTURE set, it also archives the directory as a fixture for a new version.
+TEST_F(RocksDbStoreTest, IndexShrinksAfterMostRowsAreRemoved) {
+  std::filesystem::create_directory(directory);
+  const auto index = create_rocksdb_index(directory, settings);
+  ASSERT_TRUE(index->open().ok());
+  const uint64_t max_bytes = index->get_disk_bytes() + 100'000;
+  for (const auto type : {IndexChange::Type::kPut, IndexChange::Type::kRemove}) {
+    std::vector<IndexChange> changes;
+    while (changes.size() < 20'000) changes.push_back({type, fmt::format("o{}", changes.size())});
+    ASSERT_TRUE(index->write(changes).ok());
+    ASSERT_TRUE(index->flush().ok());
+  }
+  for (int count = 0; count < 6000 && index->get_disk_bytes() > max_bytes; ++count) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_LE(index->get_disk_bytes(), max_bytes);
+}
+
 TEST_F(RocksDbStoreTest, RecoversFromCheckpointAndLog) {
   write_sample();
   if (const char* archive = std::getenv("PICKET_STORE_FIXTURE")) {
