@@ -16,6 +16,8 @@
 namespace picket {
 namespace {
 
+constexpr Duration kPeerReplyTimeout = std::chrono::seconds(10);
+
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -56,6 +58,9 @@ void run_node(ServerConfig& config) {
   const auto start_node = [&](bool may_skip_data) -> Status {
     config.store.skips_unreadable_blocks = may_skip_data;
     config.store.replaces_unreadable_index = may_skip_data && loop->get_time() >= index_deadline;
+    // Without intact peers, an index that is mostly readable is better than none.
+    config.store.verifies_index_after_error =
+        may_skip_data || loop->get_time() < index_deadline + kPeerReplyTimeout;
     auto opened =
         open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store);
     if (!opened.ok()) return opened.status();

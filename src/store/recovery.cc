@@ -90,7 +90,8 @@ Result<IndexImage> open_index(const StoreContext& context, RecoveryReader& reade
                               const SegmentMap& segments, const disk_format::State& state,
                               bool needs_checkpoint) {
   KeyValueIndex& index = *context.index;
-  Result<IndexImage> image = read_index(index, state.has_index_io_error());
+  Result<IndexImage> image =
+      read_index(index, state.has_index_io_error() && context.settings.verifies_index_after_error);
   if (!image.ok()) return classify_index_error(image.status(), context.settings, reader);
   const Status journal_error = index.get_journal_error();
   if (!image->checkpoint && needs_checkpoint) {
@@ -271,7 +272,7 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   if (!bodies.ok()) return bodies.status();
   const bool has_damaged_groups = parts.groups.finish_replay();
 
-  status = parts.writer.write_batch_blocking();
+  status = classify_index_error(parts.writer.write_batch_blocking(), context.settings, reader);
   // New frames may overwrite the evidence of damage, so the index must record it first.
   if (status.ok() && (has_lost_frames || has_damaged_groups)) status = context.index->flush();
   if (!status.ok()) return status;

@@ -39,6 +39,8 @@ struct StoreSettings {
   bool skips_unreadable_blocks = false;
   // Not registered. Likewise for an unreadable file of the index, which then counts as corrupt.
   bool replaces_unreadable_index = false;
+  // Not registered. Reads every file of an index that has had an I/O error.
+  bool verifies_index_after_error = false;
 
   void register_settings(SettingRegistry& registry);
   [[nodiscard]] bool is_large_body(uint64_t size) const { return size >= large_body_bytes; }

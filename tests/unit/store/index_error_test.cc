@@ -6,16 +6,17 @@
 namespace picket::test {
 namespace {
 
-// Each lookup fails with kIoError, and decrements `failure_count`, until that is 0.
+// Each lookup of objects fails with kIoError, and decrements `failure_count`, until that is 0.
 class FailingIndex final : public KeyValueIndex {
  public:
   FailingIndex(MemoryIndexState& state, int& failure_count)
       : index_(create_memory_index(state)), failure_count_(failure_count) {}
 
   Result<Values> get_values(std::span<const std::string_view> keys) override {
-    if (failure_count_ == 0 || keys.empty()) return index_->get_values(keys);
+    if (failure_count_ == 0 || keys.empty() || !keys[0].starts_with('o'))
+      return index_->get_values(keys);
     --failure_count_;
-    return Status(StatusCode::kIoError, "injected EIO");
+    return Status(StatusCode::kIoError, "injected EIO: Input/output error");
   }
   Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
     return index_->scan_range(begin, end, visit);
@@ -76,6 +77,7 @@ TEST_F(IndexErrorTest, OnlyRecurringErrorsStopTheNodeAndTheIndexIsKept) {
 TEST_F(IndexErrorTest, StartAfterAFailedBatchFindsTheUnreadableFile) {
   put_object(kGroup, "a");
   write_checkpoint();
+  settings.verifies_index_after_error = true;
   failure_count_ = 1000;
   put_object(kGroup, "b");
   world.run_for(5s);
@@ -83,6 +85,21 @@ TEST_F(IndexErrorTest, StartAfterAFailedBatchFindsTheUnreadableFile) {
   EXPECT_EQ(try_open().code(), StatusCode::kUnavailable);
   settings.replaces_unreadable_index = true;
   EXPECT_TRUE(restart().damaged);
+}
+
+TEST_F(IndexErrorTest, StartMayBeRepeatedAfterAFailedLookupOfItsReplay) {
+  const proto::LogEntry entry = put_object(kGroup, "a");
+  write_checkpoint();
+  wait_for_call([&](auto done) {
+    const MemoryIndexState flushed_state = index_state;
+    store->restore_body(kGroup, entry.object(), make_body(entry.object()), [=, this] {
+      index_state = flushed_state;
+      done();
+    });
+  });
+  failure_count_ = 1;
+  EXPECT_EQ(try_open().code(), StatusCode::kUnavailable);
+  EXPECT_FALSE(restart().damaged);
 }
 
 TEST_F(IndexErrorTest, BatchBehindAFailedBatchIsNotWritten) {
