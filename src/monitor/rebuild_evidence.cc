@@ -187,11 +187,18 @@ void RebuildEvidence::retire_members_without_copy(size_t group, GroupRecord& rec
 }
 
 // The lost monitors may have recorded a loss that the map predates. A copy that they kept cannot be
-// told from one that only lags, unless it ends in the newest interval.
+// told from one that only lags, unless it ends in the newest interval. The epochs between the
+// copies that have called get losses of their own, for disks that return after those were
+// discarded.
 void RebuildEvidence::protect_older_copies(size_t group, GroupRecord& record) const {
   if (!has_newer_log(group) || PICKET_WEAKENED("rebuild_forgets_kept_copies")) return;
+  Epoch previous_epoch{};
   for (const Copy& copy : copies_[group] | std::views::reverse) {
     const Version version = copy.last_version;
+    if (to_number(previous_epoch) + 1 < to_number(version.epoch)) {
+      record_loss(record, version.epoch, {previous_epoch, UINT64_MAX});
+    }
+    previous_epoch = version.epoch;
     if (version.epoch == copies_[group].front().last_version.epoch) return;
     if (version.sequence == 0 || exceeds_loss(record, version)) continue;
     record_loss(record, Epoch{to_number(version.epoch) + 1}, {version.epoch, version.sequence - 1});

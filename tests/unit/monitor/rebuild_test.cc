@@ -254,6 +254,22 @@ TEST_F(KeptCopyTest, StaysKeptAlthoughTheBackupPredatesItsLoss) {
   EXPECT_TRUE(is_copy_kept_after_rebuild());
 }
 
+TEST_F(KeptCopyTest, IsKeptOnADiskThatReturnsAfterTheRebuildAndADiscard) {
+  const Version late_version{Epoch{to_number(map.epoch) - 1}, 9};
+  const Version kept_version{map.epoch, 7};
+  ASSERT_TRUE(is_copy_kept_after_rebuild());
+  ASSERT_TRUE(wait_until_clean());
+  proto::ReplicaPosition& copy = *nodes[0].report_template.add_idle_replicas();
+  set_version(copy, kept_version);
+  copy.set_is_kept(true);
+  world.run_for(2s);
+  proto::AdminRequest request;
+  request.mutable_discard_copies()->set_all(true);
+  ASSERT_TRUE(run_command(request).ok());
+  EXPECT_FALSE(exceeds_loss(map.groups[0], kept_version));
+  EXPECT_TRUE(exceeds_loss(map.groups[0], late_version));
+}
+
 TEST_F(KeptCopyTest, EntriesBeforeItsLastMayBeLostToo) {
   const Version first_version{map.epoch, 1};
   EXPECT_FALSE(may_have_unrecorded_loss(map.groups[0], first_version));
@@ -293,13 +309,20 @@ class ForcedRebuildTest : public RebuildTest {
   // Forces a rebuild without nodes 6 to 8. Returns for how many groups a copy on one of those would
   // be kept if it had one more entry than any copy that was found.
   size_t count_protected_groups() {
+    const Epoch backup_epoch = map.epoch;
     const std::string backup = grow_after_backup();
     admin = &add_client(true);
     EXPECT_TRUE(rebuild(backup, true).ok());
     size_t count = 0;
     for (size_t group = 0; group < map.groups.size(); ++group) {
       const GroupRecord& record = map.groups[group];
-      EXPECT_FALSE(exceeds_loss(record, {Epoch{1}, 1}));
+      const GroupRecord& lost_record = lost_map.groups[group];
+      const bool has_copy = std::ranges::any_of(
+          lost_record.members, [](Member member) { return member.node < NodeId{6}; });
+      EXPECT_FALSE(has_copy && exceeds_loss(record, {lost_record.interval_epoch, 0}));
+      // Only a group with a log that is newer than the backup can have had a forgotten loss.
+      EXPECT_EQ(exceeds_loss(record, {Epoch{1}, 1}),
+                has_copy && lost_record.interval_epoch > backup_epoch);
       count += exceeds_loss(record, {lost_map.epoch, 1}) ? 1 : 0;
     }
     return count;
