@@ -25,7 +25,9 @@ void wait_until_empty(Session& session, const proto::NodeSelector& selector, dou
   proto::AdminRequest query;
   query.mutable_get_status();
   session.wait_until(query, timeout_s, "the nodes hold no replica", [&](const auto& result) {
-    return std::ranges::none_of(result.status().nodes(), holds_replicas);
+    // Monitors that wait for a rebuild list no node, at epoch 0.
+    return result.status().epoch() != 0 &&
+           std::ranges::none_of(result.status().nodes(), holds_replicas);
   });
 }
 

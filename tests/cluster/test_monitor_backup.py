@@ -4,7 +4,9 @@ import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import EXIT_UNAVAILABLE, EXIT_USAGE, SHORT_TIMEOUT
+import pytest
+
+from harness import EXIT_UNAVAILABLE, EXIT_USAGE, PICKET, SHORT_TIMEOUT, TIMEOUT_S
 from test_losses import repeat_until_accepted
 from test_monitors import bootstrap_empty_monitors
 
@@ -24,6 +26,27 @@ def test_empty_monitors_replace_no_backup_and_deny_no_bucket(start_cluster, tmp_
     (tmp_path / "empty").touch()
     cluster.run("monitor", "rebuild", "--backup", tmp_path / "empty", expected_code=EXIT_USAGE)
     cluster.run("monitor", "rebuild", "--backup", backup)
+
+
+def test_drain_waits_through_a_rebuild(start_cluster):
+    cluster = start_cluster(nodes=4, gateways=0, groups=8)
+    cluster.wait_until_clean()
+    cluster.run("recovery", "pause")
+    with subprocess.Popen([PICKET, "node", "drain", "node:0", "--wait",
+                           "--config", cluster.config]) as drain:
+        try:
+            cluster.wait_for_status(lambda status: not status["nodes"][0]["in"], "node 0 is out")
+            bootstrap_empty_monitors(cluster)
+            cluster.wait_for_status(lambda status: "monitor_leader" in status, "a monitor leads")
+            with pytest.raises(subprocess.TimeoutExpired):
+                drain.wait(3)
+            cluster.run("monitor", "rebuild")
+            cluster.run("node", "out", "node:0")  # The nodes may have missed the drain's map.
+            cluster.run("recovery", "resume")
+            assert drain.wait(TIMEOUT_S) == 0
+        finally:
+            drain.kill()
+    assert cluster.run_json("status")["nodes"][0]["replica_count"] == 0
 
 
 def test_backup_replaces_no_link_or_special_file(start_cluster, tmp_path):
