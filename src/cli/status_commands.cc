@@ -290,7 +290,7 @@ void check_stop(Session& session, const StatusArguments& arguments) {
   }
   if (!check.ok()) {
     throw_error(StatusCode::kConditionFailed,
-                "{} groups would have fewer than two complete replicas:\n  {}",
+                "{} groups would have fewer than two complete replicas that can commit:\n  {}",
                 check.blocked_group_count(), fmt::join(check.reasons(), "\n  "));
   }
 }

@@ -196,6 +196,11 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
     case Command::kAdvanceDocumentImport:
       status_time_.reset();
       return advance_document_import(view_, request.advance_document_import(), get_status());
+    case Command::kForgetGateways: {
+      const size_t gateway_count = context_.servers.forget_gateways();
+      store_gateways();
+      return make_message_result(fmt::format("forgot {} gateways that were down", gateway_count));
+    }
     case Command::kRevokeAccessKey:
       return revoke_access_key(view_, request.revoke_access_key().id());
     default:

@@ -149,12 +149,18 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     leader_change_time_ = runtime_.get_time();
     if (leader_ && (!log_->is_leader() || leader_->get_term() != log_->get_term())) leader_.reset();
     if (!leader_ && log_->is_leader()) {
+      // A leader of an earlier release may have known gateways that it did not store.
+      constexpr uint32_t kGatewayListFeatureVersion = 4;
+      if (get_map().feature_version >= kGatewayListFeatureVersion) {
+        servers_.forget_unlisted_gateways(state_.get_tables().gateways);
+      }
       servers_.adopt_gateway_list(state_.get_tables().gateways);
       leader_ = std::make_unique<Leader>(Leader::Context{
           runtime_, settings_, state_, *log_, *publisher_, servers_, options_.validate_setting,
           options_.find_base_value, [this](proto::ClusterStatus& status) {
             health_judge_->complete_status(get_map().feature_version, status);
           }});
+      leader_->store_gateways();  // Before it can raise the feature version.
     }
     publisher_->announce_leader();
   }
@@ -221,8 +227,6 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       declare_monitors_lost(sender, message.command_request());
     } else if (!log_->is_cluster_confirmed()) {
       return;
-    } else if (leader_ && message.command_request().request().has_forget_gateways()) {
-      forget_gateways(sender, message.command_request());
     } else if (leader_) {
       leader_->on_message(sender, message, bodies);
     } else {
@@ -271,15 +275,6 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     sole_guard_.on_declaration();
     update_sole_wait();
     return {};
-  }
-
-  void forget_gateways(const Endpoint& sender, const proto::CommandRequest& command) {
-    const Status status = check_permission(sender, command.request());
-    const CommandResult result =
-        status.ok() ? CommandResult(make_message_result(fmt::format(
-                          "forgot {} gateways that were down", servers_.forget_gateways())))
-                    : status;
-    send_reply(runtime_, sender, encode_reply(command.command_id(), result));
   }
 
   // The leader's last status stands in during an election, and until its successor sends one.

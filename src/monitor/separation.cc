@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <utility>
 
 #include "base/test_hooks.h"
 
@@ -78,9 +79,9 @@ Status check_separation(const ClusterView& view, std::span<const NodeId> leaving
   const auto holds_data = [&](NodeId id) {
     return view.get_map().get_node(id).in && view.get_map().get_node(id).weight > 0;
   };
-  // Without a spare node, every copy stays where it is.
-  const size_t holder_count = std::ranges::count_if(view.get_node_ids(), holds_data);
-  if (holder_count <= kReplicaCount) return {};
+  // Without a spare node, every copy stays where it is. A node that is out counts as a spare: its
+  // copies may still have to move, and it receives others when it is marked in.
+  if (std::cmp_less_equal(std::ranges::distance(view.get_node_ids()), kReplicaCount)) return {};
   if (Status status = compare_domains(view, leaving, holds_data); !status.ok()) return status;
   // A node that is down receives no copy, and will be marked out unless it returns.
   return compare_domains(

@@ -211,6 +211,17 @@ size_t ServerRegistry::forget_gateways() {
                        [&](const auto& entry) { return !is_recent(entry.second.report_time); });
 }
 
+void ServerRegistry::forget_unlisted_gateways(const proto::GatewayList& list) {
+  std::erase_if(gateways_, [&](const auto& known) {
+    const auto is_same_gateway = [&](const proto::GatewayStatus& gateway) {
+      return known.first.name == std::pair(gateway.host(), gateway.address()) &&
+             (known.first.source_address == gateway.source_address() ||
+              known.second.report.process_token() == gateway.process_token());
+    };
+    return !is_recent(known.second.time) && std::ranges::none_of(list.gateways(), is_same_gateway);
+  });
+}
+
 proto::GatewayList ServerRegistry::list_gateways(Epoch max_epoch) const {
   proto::ClusterStatus status;
   add_gateways(status);

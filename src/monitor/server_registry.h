@@ -32,6 +32,8 @@ class ServerRegistry {
   void adopt_gateways(const google::protobuf::RepeatedPtrField<proto::GatewayStatus>& gateways);
   // Returns how many gateways and unlisted processes were down.
   size_t forget_gateways();
+  // Removes the gateways that are down and not in `list`, since an earlier leader forgot them.
+  void forget_unlisted_gateways(const proto::GatewayList& list);
   // Returns the gateways in the form in which the leader replicates them. Their epochs are limited
   // to `max_epoch`, so that the list does not change with every map.
   [[nodiscard]] proto::GatewayList list_gateways(Epoch max_epoch) const;

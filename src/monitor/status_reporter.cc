@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/median.h"
+#include "monitor/failure_detector.h"
 #include "monitor/loss_commands.h"
 #include "monitor/recovered_buckets.h"
 #include "monitor/separation.h"
@@ -89,6 +90,35 @@ bool is_uncounted(const ClusterView& view, GroupId group, Member member) {
 
 bool holds_replica(const GroupRecord& record, Member member) {
   return contains_member(record.members, member) || contains_member(list_holders(record), member);
+}
+
+// A node that is out stays a member until its moves end.
+bool is_group_member(const ClusterView& view, NodeId id) {
+  const Member member{id, view.get_map().get_node(id).incarnation};
+  return std::ranges::any_of(view.get_node(id).groups, [&](GroupId group) {
+    const GroupRecord& record = view.get_map().get_group(group);
+    return contains_member(record.members, member) || contains_member(record.next_members, member);
+  });
+}
+
+// Returns why no two of `nodes`, which are at least two, could commit a write. Empty if two could.
+std::string explain_missing_quorum(const ClusterView& view, std::span<const NodeId> nodes) {
+  std::string cause;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const NodeId first = nodes[index];
+    for (const NodeId second : nodes.subspan(index + 1)) {
+      if (view.has_hung_disk(first) || view.has_hung_disk(second)) {
+        cause = fmt::format("the disk of node {} hangs",
+                            to_number(view.has_hung_disk(first) ? first : second));
+      } else if (!has_working_link(view, first, second)) {
+        cause = fmt::format("nodes {} and {} do not reach each other", to_number(first),
+                            to_number(second));
+      } else {
+        return {};
+      }
+    }
+  }
+  return cause;
 }
 
 void encode_report(GroupId group, const GroupObservation& observation, proto::GroupReport& output) {
@@ -402,7 +432,9 @@ CommandResult StatusReporter::describe_scrub() const {
     const bool is_finished =
         view_.get_node(id).has_reported && report.scrub_id() >= scrub.scrub_id();
     if (!is_finished && (!record.up || to_number(record.boot_id) >= scrub.scrub_id())) {
-      scrub.set_skipped_node_count(scrub.skipped_node_count() + (record.in ? 1 : 0));
+      if (record.in || is_group_member(view_, id)) {
+        scrub.set_skipped_node_count(scrub.skipped_node_count() + 1);
+      }
       continue;
     }
     scrub.set_node_count(scrub.node_count() + 1);
@@ -436,23 +468,33 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
   proto::StopCheck& check = *result.mutable_stop_check();
   for (uint32_t index = 0; index < view_.get_map().groups.size(); ++index) {
     const GroupId group{index};
-    const auto is_endangered = [&](const auto& members) {
+    // Returns an empty string if the stop leaves `members` a quorum.
+    const auto explain_refusal = [&](const auto& members) -> std::string {
       const auto is_stopped = [&](Member member) {
         return is_selected(member) && view_.is_available(member);
       };
-      const auto remains = [&](Member member) {
-        return !is_selected(member) && view_.is_active(group) && holds_copy(group, member);
-      };
-      return std::ranges::any_of(members, is_stopped) &&
-             std::ranges::count_if(members, remains) < 2;
+      if (std::ranges::none_of(members, is_stopped)) return {};
+      std::vector<NodeId> remaining_nodes;
+      for (const Member& member : members) {
+        if (!is_selected(member) && view_.is_active(group) && holds_copy(group, member)) {
+          remaining_nodes.push_back(member.node);
+        }
+      }
+      if (remaining_nodes.size() < 2) {
+        const std::string cause = explain_group(group);
+        return "would keep fewer than two complete replicas: " +
+               (cause.empty() ? "several of its members would stop" : cause);
+      }
+      const std::string cause = explain_missing_quorum(view_, remaining_nodes);
+      return cause.empty() ? "" : "could not commit writes: " + cause;
     };
     const GroupRecord& record = view_.get_map().get_group(group);
-    if (!is_endangered(record.members) && !is_endangered(record.next_members)) continue;
+    std::string reason = explain_refusal(record.members);
+    if (reason.empty()) reason = explain_refusal(record.next_members);
+    if (reason.empty()) continue;
     check.set_blocked_group_count(check.blocked_group_count() + 1);
     if (check.blocked_group_count() > kMaxExampleCount) continue;
-    const std::string cause = explain_group(group);
-    check.add_reasons(fmt::format("group {} would keep fewer than two complete replicas: {}", index,
-                                  cause.empty() ? "several of its members would stop" : cause));
+    check.add_reasons(fmt::format("group {} {}", index, reason));
   }
   check.set_ok(check.blocked_group_count() == 0);
   return result;

@@ -284,6 +284,71 @@ TEST_F(CommandTest, AScrubFinishesWhenEveryRunningNodeHas) {
   EXPECT_EQ(scrub.skipped_node_count(), 1);
 }
 
+TEST_F(CommandTest, ScrubCountsARestartedOutNodeAsSkippedWhileItIsAMember) {
+  for (const bool is_paused : {true, false}) {
+    proto::AdminRequest request;
+    request.set_set_recovery_paused(is_paused);
+    ASSERT_TRUE(run_command(request).ok());
+    ASSERT_TRUE(is_paused ? change_node(0, proto::NODE_DRAIN).ok() : wait_until_clean());
+    request.mutable_start_scrub();
+    ASSERT_TRUE(run_command(request).ok());
+    nodes[0].host.kill_process();
+    nodes[0].start();
+    world.run_for(3s);
+    request.mutable_get_scrub();
+    EXPECT_EQ(run_command(request)->scrub().skipped_node_count(), is_paused ? 1 : 0);
+  }
+}
+
+TEST_F(CommandTest, OkToStopRefusesIfARemainingMemberHasAHungDisk) {
+  nodes[0].report_template.mutable_disk()->set_sync_max_us(40'000'000);
+  world.run_for(10s);
+  ASSERT_EQ(get_status().groups().degraded(), 0);
+  EXPECT_FALSE(is_ok_to_stop({1, 4}));
+  EXPECT_TRUE(is_ok_to_stop({0, 3}));
+}
+
+TEST_F(CommandTest, OkToStopRefusesIfTheRemainingMembersDoNotReachEachOther) {
+  for (const uint32_t id : {0, 1}) {
+    ASSERT_TRUE(change_node(id, proto::NODE_SET_PRIMARY_AFFINITY, 0).ok());
+  }
+  ASSERT_TRUE(wait_until([&] { return count_primaries(0) + count_primaries(1) == 0; }, 60s));
+  nodes[0].edit_report = [&](proto::NodeReport& report) {
+    proto::Suspect& suspect = *report.add_suspects();
+    suspect.set_node(1);
+    suspect.set_boot_id(to_number(map.nodes[1].boot_id));
+  };
+  world.run_for(10s);
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_FALSE(is_ok_to_stop({2, 5}));
+  EXPECT_TRUE(is_ok_to_stop({0, 3}));
+}
+
+TEST_F(CommandTest, SeparationIsCheckedWhileOnlyThreeOfMoreNodesAreIn) {
+  for (const uint32_t id : {0, 1, 2}) ASSERT_TRUE(change_node(id, proto::NODE_MARK_OUT).ok());
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_EQ(change_node(5, proto::NODE_MARK_OUT).code(), StatusCode::kConditionFailed);
+  ASSERT_TRUE(change_node(0, proto::NODE_MARK_IN).ok());
+  ASSERT_TRUE(wait_until_clean());
+  EXPECT_EQ(get_status().groups().unseparated(), 0);
+}
+
+TEST_F(CommandTest, ForgottenGatewayStaysForgottenAfterTheLeaderCrashes) {
+  proto::Envelope envelope;
+  envelope.mutable_monitor()->mutable_ping()->mutable_server()->set_kind(
+      proto::ServerReport::KIND_GATEWAY);
+  monitors[*find_leader()]->on_message({.role = Role::kClient, .id = 99, .is_gateway = true},
+                                       envelope, {});
+  world.run_for(20s);
+  ASSERT_EQ(get_status().gateways_size(), 1);
+  proto::AdminRequest request;
+  request.mutable_forget_gateways();
+  EXPECT_THAT(run_command(request)->message(), HasSubstr("forgot 1"));
+  monitor_hosts[*find_leader()]->cut_power();
+  world.run_for(20s);
+  EXPECT_EQ(get_status().gateways_size(), 0);
+}
+
 TEST_F(CommandTest, ClientsFollowTheReplacementOfEveryMonitor) {
   for (uint32_t id = 3; id < 6; ++id) {
     monitor_addresses.push_back("monitor" + std::to_string(id) + ":1");
