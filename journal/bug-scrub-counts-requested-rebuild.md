@@ -6,10 +6,11 @@
 - **Fix.** The scrub repeats the comparison, after 1, 2, 4 s and so on, for up to 60 s, and counts a repair only
   when a comparison of all members confirms it. A group with a rebuilt replica counts as skipped, because the
   wrong index may have hidden bodies; the command then repeats the scrub. A primary keeps a reply with a
-  mismatch, and sends it again if the request is retried. If that reply is lost and the primary changes once
-  more, a completed repair can be missing from both counts; damage that remains is still found.
+  mismatch, and sends it again if the request is retried. A retry also goes to the earlier primaries that got the request. If that reply is lost and
+  its primary restarts, or the new primary answers first, a completed repair can be missing from both counts; damage that remains is still found.
 - **Tests.** `CheckedIndex.ScrubCountsNoUnfinishedRebuildAsRepaired`,
   `ScrubThatRebuildsAReplicaCountsItsGroupAsSkipped` and `ScrubReportsTheRepairOfALaterPrimaryWhoseReplyIsLost`.
-  `KnownIssueScrubReportsARepairAfterASecondPrimaryChange`, an expected failure, shows the missing repair. Its fix,
+  `ScrubReportsARepairAfterASecondPrimaryChange` failed while only the current primary got the retry.
+  `KnownIssueScrubReportsARepairAfterItsPrimaryRestarts`, an expected failure, shows the missing repair. Its fix,
   which was not tried, would have to replicate the reply.
 - **Cost.** After a rebuild, `scrub --wait` scrubs the cluster a second time.

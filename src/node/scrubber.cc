@@ -190,6 +190,14 @@ void Scrubber::request_comparison(GroupId id, Comparison& comparison) {
   proto::Comparison& request = *envelope.mutable_comparison();
   request.set_request_id(comparison.request_id);
   request.set_group(to_number(id));
+  // An earlier primary runs no comparison for its ended interval, but repeats a reply that was
+  // lost.
+  for (const auto& [node, interval_epoch] : comparison.asked_primaries) {
+    if (node == record.primary || node == context_.self.node) continue;
+    request.set_interval_epoch(to_number(interval_epoch));
+    context_.runtime.send(make_endpoint(node), Lane::kData, envelope, {});
+  }
+  comparison.asked_primaries[record.primary] = record.interval_epoch;
   request.set_interval_epoch(to_number(record.interval_epoch));
   if (record.primary == context_.self.node) return runner_.on_request(record.primary, request);
   PICKET_COVER("scrub_follows_primary");
@@ -205,6 +213,7 @@ void Scrubber::add_result(const proto::Comparison& reply) {
   if (found == comparisons_.end() || found->second.request_id != reply.request_id()) return;
   Comparison& comparison = found->second;
   comparison.request_id = 0;
+  comparison.asked_primaries.clear();
   comparison.result = reply.result();
   comparison.max_mismatch_count =
       std::max(comparison.max_mismatch_count, reply.result().mismatch_count());

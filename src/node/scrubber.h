@@ -32,7 +32,8 @@ class Scrubber {
     Epoch interval_epoch{};  // Of the last request; 0 before the first.
     TimePoint retry_time;
     TimePoint deadline = TimePoint::max();
-    uint64_t request_id = 0;  // 0 while no request is unanswered.
+    uint64_t request_id = 0;                  // 0 while no request is unanswered.
+    std::map<NodeId, Epoch> asked_primaries;  // With the intervals for which they got request_id.
     Duration repeat_delay = std::chrono::seconds(1);
     proto::Comparison::Result result;  // The newest.
     uint64_t max_mismatch_count = 0;

@@ -314,13 +314,23 @@ TEST_F(CheckedIndex, ScrubReportsTheRepairOfALaterPrimaryWhoseReplyIsLost) {
 }
 
 // Only the previous primary has the lost reply.
-TEST_F(CheckedIndex, KnownIssueScrubReportsARepairAfterASecondPrimaryChange) {
+TEST_F(CheckedIndex, ScrubReportsARepairAfterASecondPrimaryChange) {
   repair_index_and_drop_reply();
   move_primary_to(&get_primary() == b ? *c : *b);
   clear_message_rules();
+  EXPECT_EQ(wait_for_scrub().repaired_count(), 1);
+  expect_values_on_every_member();
+}
+
+// The lost reply was only in that primary's memory.
+TEST_F(CheckedIndex, KnownIssueScrubReportsARepairAfterItsPrimaryRestarts) {
+  repair_index_and_drop_reply();
+  NodeServer& primary = get_primary();
+  primary.kill();
+  primary.start();
+  clear_message_rules();
   const uint64_t repaired_count = wait_for_scrub().repaired_count();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repaired_count, 1), "repaired_count");
-  expect_values_on_every_member();
 }
 
 // The parameter is recovery_rate_bytes. At the lower rate, a scrub outlasts each process.
