@@ -19,3 +19,8 @@ sends far more than the others is not demoted for its link. Nodes of earlier rel
 **Still open.** The queue delay and the round trips include a node's own loop on purpose, so that a weak host loses its
 roles. They also demote a host that is only weak or stalling during a surge: `picket_simulator --capacity --seeds 120`
 misses its limit of roles in three seeds, before and after this fix.
+
+**An attempt that was not kept.** A node counted as busy with 20% more than its own usual load, whatever the others' load. That halved the
+demotions in 120 capacity seeds, from four to two, and left the miss of latency in seed 34. But a node's usual load is frozen while it has a
+queue, so a faulty link can then stay excused for as long as the load lasts. A node on a link of 5 Mbit/s kept its roles in 10 of 40 seeds,
+not 8. `tests/cluster/test_corrupt_index.py` therefore still raises `slow_link_floor_ms` (K49).

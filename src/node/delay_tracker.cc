@@ -163,7 +163,23 @@ Duration DelayTracker::measure_link_backlog(TimePoint now) {
   }
   if (waits.size() < 2) return {};
   std::ranges::sort(waits, std::greater());
-  return std::min({waits[std::max<size_t>(waits.size() / 3, 2) - 1], tick_wait, 2 * earlier_wait});
+  return std::min({waits[std::max<size_t>(waits.size() / 3, 2) - 1], tick_wait, 2 * earlier_wait,
+                   find_second_rack_wait(now)});
+}
+
+// Waits for the peers of only one rack are that rack's, if another rack has exchanged bodies with
+// this node in the same period. Returns Duration::max() if none has.
+Duration DelayTracker::find_second_rack_wait(TimePoint now) {
+  std::vector<std::pair<Duration, uint32_t>> waits;
+  for (const auto& [node, peer] : transfers_) {
+    if (now - peer.peak_time > kMaxBodyAge + kPeakLifetime) continue;
+    waits.emplace_back(peer.peak_wait, racks_[node]);
+  }
+  std::ranges::sort(waits, std::greater());
+  for (const auto& [wait, rack] : waits) {
+    if (rack != waits.front().second) return wait;
+  }
+  return Duration::max();
 }
 
 void DelayTracker::on_tick(bool has_long_write_queue, TimePoint now) {

@@ -22,6 +22,7 @@ class DelayTracker {
  public:
   DelayTracker(BootId boot_id, TimePoint now) : boot_id_(boot_id), window_start_time_(now) {}
 
+  void set_rack(NodeId peer, uint32_t rack) { racks_[peer] = rack; }
   // Call for every peer message and request.
   void count_message(std::span<const Buffer> bodies);
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,
@@ -66,6 +67,7 @@ class DelayTracker {
 
   void update_sent_bodies(NodeId receiver, uint64_t received_body_id, TimePoint now);
   Duration measure_link_backlog(TimePoint now);
+  Duration find_second_rack_wait(TimePoint now);
   Duration measure_inbound_backlog(TimePoint now);
   [[nodiscard]] Duration get_stall_duration() const;
 
@@ -78,6 +80,7 @@ class DelayTracker {
   Duration base_round_trip_ = Duration::max();  // Without queues.
 
   boost::unordered_flat_map<NodeId, Transfers> transfers_;
+  boost::unordered_flat_map<NodeId, uint32_t> racks_;
   // By how much the test body was overdue when each of its senders was last heard.
   boost::unordered_flat_map<NodeId, Duration> test_waits_;
   TimePoint test_due_time_;

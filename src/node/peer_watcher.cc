@@ -50,6 +50,7 @@ void PeerWatcher::set_peers(const std::set<NodeId>& nodes) {
   const auto is_removed = [&](const auto& item) { return !nodes.contains(item.first); };
   peers_.erase(std::remove_if(peers_.begin(), peers_.end(), is_removed), peers_.end());
   for (const NodeId node : nodes) {
+    delays_.set_rack(node, map_.get_node(node).rack);
     Peer& peer = peers_[node];
     const BootId boot_id = map_.get_node(node).boot_id;
     if (peer.boot_id != boot_id) peer = {boot_id, runtime_.get_time(), peer.was_ever_heard};

@@ -26,7 +26,7 @@ TEST_F(KnownIssues, DeletePassesABodyThatTwoMembersCannotStore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
 }
 
-// Two of six nodes are over a third of each other node's peers, so every node reports a backlog.
+// Under this light load, only one of the two is demoted.
 TEST_F(KnownIssues, ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted) {
   start_cluster({.node_racks = {0, 0, 1, 1, 2, 2}, .group_count = 16});
   run_for(30s);
@@ -35,7 +35,7 @@ TEST_F(KnownIssues, ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted) {
     get_network().set_link_conditions(cluster->get_node(id).get_host(), {.bytes_per_s = 625'000});
   }
   for (int index = 0; index < 50; ++index) {
-    client->start_put(std::to_string(index), {.size = 1'200'000});
+    client->start_put(std::to_string(index), {.size = 300'000});
     run_for(400ms);
   }
   std::vector<NodeId> slow_nodes;

@@ -155,6 +155,29 @@ TEST_F(FaultyNode, PrimaryBehindAnInboundMtuBlackHoleIsReplacedUntilItsRepair) {
   EXPECT_TRUE(cluster->wait_until(is_restored, 20min, 100ms));
 }
 
+// The parameter is the seed.
+using FaultyRack = ScenarioWith<uint64_t>;
+INSTANTIATE_TEST_SUITE_P(Seed, FaultyRack, testing::Range<uint64_t>(1, 4));
+
+// Two of six nodes are over a third of each other node's peers.
+TEST_P(FaultyRack, NarrowLinksDemoteNoNodeOfAnotherRack) {
+  start_cluster({.seed = GetParam(), .node_racks = {0, 0, 1, 1, 2, 2}, .group_count = 16});
+  run_for(30s);
+  const std::vector<NodeId> rack_nodes{NodeId{0}, NodeId{1}};
+  for (const NodeId id : rack_nodes) {
+    get_network().set_link_conditions(cluster->get_node(id).get_host(), {.bytes_per_s = 625'000});
+  }
+  for (uint64_t index = 0; index < 50; ++index) {
+    client->start_put(std::to_string((50 * (GetParam() - 1)) + index), {.size = 1'200'000});
+    run_for(400ms);
+  }
+  std::vector<NodeId> slow_nodes;
+  for (NodeServer& node : cluster->get_nodes()) {
+    if (cluster->get_map().get_node(node.get_id()).slow) slow_nodes.push_back(node.get_id());
+  }
+  EXPECT_THAT(slow_nodes, testing::IsSubsetOf(rack_nodes));
+}
+
 // At four puts a second, the late syncs are 25 s apart.
 TEST_F(FaultyNode, DiskWithOnePercentOfLateSyncsIsDemotedUnderLightLoad) {
   start_cluster();
