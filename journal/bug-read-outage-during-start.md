@@ -13,5 +13,5 @@ Found by a tester (a model).
 - **Tests:** `test_read_outage_of_every_copy_loses_nothing` failed before, for nodes and for monitors. See also
   `test_bad_blocks_are_repaired_once_the_other_copies_run`, `UnreadableBlockTest` and `DependentGroupTest`.
 - **Cost:** Two new messages, which older releases ignore. A node with a bad block in the log after its checkpoint stays down while another
-  member of any of its groups is down, damaged or of an older release. If that lasts, an operator must copy the file. `read-copy` no longer
+  member of any of its groups is down, damaged or of an older release. If that lasts, an operator must set `skip_unreadable_data`. `read-copy` no longer
   skips such a block.

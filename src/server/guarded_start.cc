@@ -14,54 +14,73 @@ bool intersects_every_majority(size_t count, size_t voter_count) {
   return 2 * count >= voter_count;
 }
 
-bool is_group_redundant(uint32_t group, std::span<const Member> members,
-                        const IntegrityReplies& replies) {
-  size_t intact_count = 0;
-  std::pair<Version, bool> newest;  // A last version, and whether its replica has every body.
+std::vector<proto::ReplicaPosition> list_intact_replicas(GroupId group,
+                                                         std::span<const Member> members,
+                                                         const IntegrityReplies& replies) {
+  std::vector<proto::ReplicaPosition> positions;
   for (const Member member : members) {
     const auto reply = replies.find(to_number(member.node));
     if (reply == replies.end() || reply->second.incarnation() != member.incarnation) continue;
     const auto& replicas = reply->second.replicas();
-    const auto replica = std::ranges::find(replicas, group, &proto::ReplicaPosition::group);
-    if (replica == replicas.end()) continue;
-    ++intact_count;
-    newest = std::max(newest, {get_version(*replica), replica->missing_body_count() == 0});
+    const auto replica =
+        std::ranges::find(replicas, to_number(group), &proto::ReplicaPosition::group);
+    if (replica != replicas.end()) positions.push_back(*replica);
   }
-  return intersects_every_majority(intact_count, members.size()) && newest.second;
+  return positions;
 }
 
 }  // namespace
 
-std::optional<GroupId> find_dependent_group(const ClusterMap& map, NodeId node,
-                                            const IntegrityReplies& replies) {
-  for (uint32_t group = 0; group < map.groups.size(); ++group) {
-    const GroupRecord& record = map.get_group(GroupId{group});
-    for (const auto members : {get_members(record), std::span<const Member>(record.next_members)}) {
-      if (contains_node(members, node) && !is_group_redundant(group, members, replies)) {
-        return GroupId{group};
-      }
+std::vector<GroupId> list_held_groups(const ClusterMap& map, NodeId node,
+                                      const StoredEpochs& stored) {
+  std::vector<GroupId> groups;
+  for (uint32_t index = 0; index < map.groups.size(); ++index) {
+    if (stored.groups.contains(GroupId{index}) ||
+        contains_node(list_holders(map.groups[index]), node)) {
+      groups.push_back(GroupId{index});
     }
+  }
+  return groups;
+}
+
+std::optional<GroupId> find_later_loss(const ClusterMap& map, const StoredEpochs& stored) {
+  for (uint32_t index = 0; index < map.groups.size(); ++index) {
+    const auto found = stored.groups.find(GroupId{index});
+    const Epoch epoch = found == stored.groups.end() ? stored.boot_epoch : found->second;
+    const std::vector<GroupLoss>& losses = map.groups[index].losses;
+    if (!losses.empty() && epoch < losses.back().epoch) return GroupId{index};
   }
   return std::nullopt;
 }
 
-GuardedStart::GuardedStart(Runtime& runtime, Endpoint self,
-                           std::vector<std::string> monitor_addresses, StartFunction start)
-    : runtime_(runtime),
-      self_(self),
-      monitor_addresses_(std::move(monitor_addresses)),
-      start_(std::move(start)) {}
+bool has_other_copies(const ClusterMap& map, GroupId group, size_t copy_count,
+                      const IntegrityReplies& replies, const IntegrityReplies& later_replies) {
+  const auto has_copies = [&](std::span<const Member> members) {
+    const auto intact = list_intact_replicas(group, members, replies);
+    Version newest;
+    for (const auto& replica : intact) newest = std::max(newest, get_version(replica));
+    size_t complete_count = 0;
+    for (const auto& replica : list_intact_replicas(group, members, later_replies)) {
+      if (get_version(replica) >= newest && replica.missing_body_count() == 0) ++complete_count;
+    }
+    return intersects_every_majority(intact.size(), members.size()) && complete_count >= copy_count;
+  };
+  const GroupRecord& record = map.get_group(group);
+  return has_copies(get_members(record)) &&
+         (record.next_members.empty() || has_copies(record.next_members));
+}
 
 Status GuardedStart::start_server() {
-  Status status = start_(false);
+  Status status = options_.start(options_.skips_without_replies);
   if (status.code() != StatusCode::kUnavailable) return status;
-  if (self_.role == Role::kNode) {
-    monitors_ = MonitorClient::create(runtime_, {Role::kNode, monitor_addresses_});
+  if (options_.self.role == Role::kNode) {
+    monitors_ = MonitorClient::create(runtime_, {Role::kNode, options_.monitor_addresses});
+    stored_epochs_ = options_.read_stored_epochs();
   } else if (list_peers().empty()) {
     return {StatusCode::kIoError, status.message()};
   } else {
     for (const uint64_t id : list_peers())
-      runtime_.set_address({Role::kMonitor, id}, monitor_addresses_[id]);
+      runtime_.set_address({Role::kMonitor, id}, options_.monitor_addresses[id]);
   }
   wait_reason_ = status.message() +
                  "; the start waits until the read succeeds, or the servers with the other "
@@ -76,7 +95,7 @@ void GuardedStart::on_message(const Endpoint& sender, const proto::Envelope& env
                               std::span<const Buffer> bodies) {
   if (envelope.has_monitor() && monitors_) {
     monitors_->on_message(sender, envelope.monitor(), bodies);
-  } else if (envelope.has_integrity_reply() && sender.role == self_.role &&
+  } else if (envelope.has_integrity_reply() && sender.role == options_.self.role &&
              envelope.integrity_reply().nonce() == nonce_) {
     replies_[sender.id] = envelope.integrity_reply();
   }
@@ -86,20 +105,24 @@ void GuardedStart::on_connection_lost(const Endpoint& peer, bool refused) {
   if (monitors_) monitors_->on_connection_lost(peer, refused);
 }
 
+std::vector<GroupId> GuardedStart::list_own_groups() const {
+  return list_held_groups(monitors_->get_map(), NodeId{static_cast<uint32_t>(options_.self.id)},
+                          stored_epochs_);
+}
+
 std::set<uint64_t> GuardedStart::list_peers() const {
   std::set<uint64_t> ids;
   if (monitors_) {
-    for (const GroupRecord& record : monitors_->get_map().groups) {
-      const std::vector<Member> voters = list_voters(record);
-      if (!contains_node(voters, NodeId{static_cast<uint32_t>(self_.id)})) continue;
+    for (const GroupId group : list_own_groups()) {
+      const std::vector<Member> voters = list_voters(monitors_->get_map().get_group(group));
       for (const Member voter : voters) ids.insert(to_number(voter.node));
     }
   } else {
-    for (uint64_t id = 0; id < monitor_addresses_.size(); ++id) {
-      if (!monitor_addresses_[id].empty()) ids.insert(id);
+    for (uint64_t id = 0; id < options_.monitor_addresses.size(); ++id) {
+      if (!options_.monitor_addresses[id].empty()) ids.insert(id);
     }
   }
-  ids.erase(self_.id);
+  ids.erase(options_.self.id);
   return ids;
 }
 
@@ -111,12 +134,20 @@ std::string GuardedStart::get_refusal_reason() const {
   }
   const ClusterMap& map = monitors_->get_map();
   // Monitors that wait for a rebuild know no node.
-  if (!has_current_map_ || self_.id >= map.nodes.size())
+  if (!has_current_map_ || options_.self.id >= map.nodes.size())
     return "the monitors have sent no current map";
-  const auto group = find_dependent_group(map, NodeId{static_cast<uint32_t>(self_.id)}, replies_);
-  return group ? fmt::format("another member of group {} is down, damaged or lacks a body",
-                             to_number(*group))
-               : "";
+  if (const std::optional<GroupId> group = find_later_loss(map, stored_epochs_)) {
+    return fmt::format("it may hold writes that group {} has lost", to_number(*group));
+  }
+  const size_t copy_count = runtime_.get_time() < options_.deadline ? 2 : 1;
+  for (const GroupId group : list_own_groups()) {
+    if (!has_other_copies(map, group, copy_count, previous_replies_, replies_)) {
+      return fmt::format(
+          "a member of group {} is down, damaged, incomplete or older than release 0.4.0",
+          to_number(group));
+    }
+  }
+  return "";
 }
 
 void GuardedStart::sync_map() {
@@ -128,12 +159,12 @@ void GuardedStart::sync_map() {
 }
 
 void GuardedStart::send_queries() {
-  replies_.clear();
+  previous_replies_ = std::exchange(replies_, {});
   nonce_ = runtime_.get_random();
   proto::Envelope envelope;
   envelope.mutable_integrity_query()->set_nonce(nonce_);
   for (const uint64_t id : list_peers())
-    runtime_.send({self_.role, id}, Lane::kControl, envelope, {});
+    runtime_.send({options_.self.role, id}, Lane::kControl, envelope, {});
   if (monitors_ && !has_current_map_) sync_map();
   runtime_.start_timer(kQueryInterval, [this] { finish_round(); });
 }
@@ -147,7 +178,7 @@ void GuardedStart::finish_round() {
                       : "cannot skip the unreadable data: " + reason);
   }
   if (runtime_.get_time() < retry_time_) return send_queries();
-  const Status status = start_(may_skip_data);
+  const Status status = options_.start(may_skip_data);
   retry_time_ = runtime_.get_time() + kRetryInterval;
   if (status.code() == StatusCode::kUnavailable) return send_queries();
   if (!status.ok()) return runtime_.stop(status.message());

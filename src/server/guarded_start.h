@@ -16,15 +16,23 @@
 
 #include "monitor_client/monitor_client.h"
 #include "proto/envelope.pb.h"
+#include "store/stored_epochs.h"
 
 namespace picket {
 
 using IntegrityReplies = std::map<uint64_t, proto::IntegrityReply>;  // By server id.
 
-// Returns a group that may need the copy of `node`: one of its commit quorums has no intact member
-// in `replies`, or the newest log among those lacks a body.
-std::optional<GroupId> find_dependent_group(const ClusterMap& map, NodeId node,
-                                            const IntegrityReplies& replies);
+// Returns the groups that the map or the index of `node` assigns to it.
+std::vector<GroupId> list_held_groups(const ClusterMap& map, NodeId node,
+                                      const StoredEpochs& stored);
+
+// Returns a group that may have continued without entries that the disk holds (S17).
+std::optional<GroupId> find_later_loss(const ClusterMap& map, const StoredEpochs& stored);
+
+// Whether every commit quorum of `group` has an intact member in `replies`, and `copy_count`
+// members in `later_replies` hold the newest log among those, with every body.
+bool has_other_copies(const ClusterMap& map, GroupId group, size_t copy_count,
+                      const IntegrityReplies& replies, const IntegrityReplies& later_replies);
 
 class GuardedStart final : private MessageHandler {
  public:
@@ -32,9 +40,19 @@ class GuardedStart final : private MessageHandler {
   // effect, if it would have to skip unreadable data.
   using StartFunction = std::function<Status(bool may_skip_data)>;
 
+  struct Options {
+    Endpoint self;
+    std::vector<std::string> monitor_addresses;
+    StartFunction start;
+    bool skips_without_replies = false;  // An operator's decision.
+    // The rest is for a node. Until `deadline`, it needs two other complete copies, and then one.
+    TimePoint deadline;
+    std::function<StoredEpochs()> read_stored_epochs;
+  };
+
   // `runtime` must run no callback after this object is destroyed.
-  GuardedStart(Runtime& runtime, Endpoint self, std::vector<std::string> monitor_addresses,
-               StartFunction start);
+  GuardedStart(Runtime& runtime, Options options)
+      : runtime_(runtime), options_(std::move(options)) {}
 
   // Succeeds if the server has started or waits. A later failure stops the runtime.
   Status start_server();
@@ -46,6 +64,7 @@ class GuardedStart final : private MessageHandler {
                   std::span<const Buffer> bodies) override;
   void on_connection_lost(const Endpoint& peer, bool refused) override;
 
+  [[nodiscard]] std::vector<GroupId> list_own_groups() const;
   [[nodiscard]] std::set<uint64_t> list_peers() const;
   // Empty if the start may skip data.
   [[nodiscard]] std::string get_refusal_reason() const;
@@ -54,15 +73,15 @@ class GuardedStart final : private MessageHandler {
   void finish_round();
 
   Runtime& runtime_;
-  Endpoint self_;
-  std::vector<std::string> monitor_addresses_;
-  StartFunction start_;
+  Options options_;
+  StoredEpochs stored_epochs_;
   std::string wait_reason_;
   std::optional<std::string> logged_refusal_reason_;
   std::unique_ptr<MonitorClient> monitors_;  // Only while a node waits.
   bool has_current_map_ = false;
   uint64_t nonce_ = 0;
   IntegrityReplies replies_;  // To the queries with `nonce_`.
+  IntegrityReplies previous_replies_;
   TimePoint retry_time_;
 };
 

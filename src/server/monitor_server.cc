@@ -60,7 +60,8 @@ void run_monitor(ServerConfig& config) {
     if (started.ok()) monitor = std::move(*started);
     return started.status();
   };
-  GuardedStart start(*loop, {Role::kMonitor, config.id}, addresses, start_monitor);
+  GuardedStart start(
+      *loop, {{Role::kMonitor, config.id}, addresses, start_monitor, config.skip_unreadable_data});
   throw_if_failed(start.start_server());
   const auto collect_metrics = [&](MetricSink& sink) {
     if (monitor) monitor->collect_metrics(sink);

@@ -54,13 +54,14 @@ void run_node(ServerConfig& config) {
   std::unique_ptr<Store> store;
   std::unique_ptr<Node> node;
   std::optional<ReclaimerSupervisor> reclaimer;
-  const TimePoint index_deadline = loop->get_time() + config.store.index_error_timeout;
+  const TimePoint deadline = loop->get_time() + config.store.read_error_timeout;
   const auto start_node = [&](bool may_skip_data) -> Status {
     config.store.skips_unreadable_blocks = may_skip_data;
-    config.store.replaces_unreadable_index = may_skip_data && loop->get_time() >= index_deadline;
+    config.store.replaces_unreadable_index =
+        config.skip_unreadable_data || (may_skip_data && loop->get_time() >= deadline);
     // Without intact peers, an index that is mostly readable is better than none.
     config.store.verifies_index_after_error =
-        may_skip_data || loop->get_time() < index_deadline + kPeerReplyTimeout;
+        may_skip_data || loop->get_time() < deadline + kPeerReplyTimeout;
     auto opened =
         open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store);
     if (!opened.ok()) return opened.status();
@@ -71,7 +72,11 @@ void run_node(ServerConfig& config) {
     reclaimer.emplace(process, *loop, *node, *store, identity.id, config.client);
     return {};
   };
-  GuardedStart start(*loop, make_endpoint(identity.id), identity.monitor_addresses, start_node);
+  const auto read_epochs = [&] {
+    return read_stored_epochs(*create_rocksdb_index(config.data_dir, config.store));
+  };
+  GuardedStart start(*loop, {make_endpoint(identity.id), identity.monitor_addresses, start_node,
+                             config.skip_unreadable_data, deadline, read_epochs});
   throw_if_failed(start.start_server());
   const auto collect_metrics = [&](MetricSink& sink) {
     if (node) node->collect_metrics(sink);

@@ -35,6 +35,10 @@ ServerConfig::ServerConfig() {
   add_text("data_dir", data_dir, "The directory of the node's or monitor's data.");
   add_text("fault_injection_file", fault_injection_file,
            "For tests: the file through which faults are injected. Empty disables them.");
+  registry_
+      .add("skip_unreadable_data", skip_unreadable_data,
+           "For one start: discards unreadable data as damaged, without asking other servers.")
+      .is_tunable = false;
   add_text("host", host, "The name of the node's machine. Empty: the system's host name.");
   registry_.add("rack", rack, 0, kMaxServerId, "The node's failure domain.").is_tunable = false;
   registry_.add("weight", weight, 0.01, 1000.0, "A new node's share of the data, such as its TB.")

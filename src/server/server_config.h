@@ -60,6 +60,7 @@ class ServerConfig {
   // Off if empty. It lets whoever can write the file slow the disk and drop messages, so only test
   // clusters set it (journal/disk-io.md).
   std::string fault_injection_file;
+  bool skip_unreadable_data = false;
 
   ConnectionConfig connection;
   NetSettings net;

@@ -17,7 +17,8 @@ Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& file
   const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
   if (file == files.end()) return {};
   has_file_ = file->size >= kFileBytes;
-  const Result<Buffer> content = reader.read_range(kFileName, 0, kFileBytes);
+  std::vector<UnreadableBlock> blocks;
+  const Result<Buffer> content = reader.read_with_zero_fill(kFileName, 0, kFileBytes, blocks);
   if (!content.ok()) return content.status();
   for (uint64_t slot = 0; slot < kSlotCount; ++slot) {
     disk_format::State state;
@@ -26,6 +27,11 @@ Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& file
       return {status.code(), std::string(kFileName) + " " + status.message()};
     }
     if (status.ok() && state.sequence() > state_.sequence()) state_ = std::move(state);
+  }
+  // One intact slot is all that a torn write leaves, too.
+  if (state_.sequence() != 0) return {};
+  for (const UnreadableBlock& block : blocks) {
+    if (Status status = reader.skip_block(block); !status.ok()) return status;
   }
   return {};
 }

@@ -50,8 +50,9 @@ void StoreSettings::register_settings(SettingRegistry& registry) {
   registry.add("store_erase_time_ms", erase_time, 10'000, kMaxEraseTimeMs,
                "Time within which a deleted or replaced body leaves the store's files");
   registry
-      .add("store_index_error_timeout_ms", index_error_timeout, 0, kMaxEraseTimeMs,
-           "Time for which a start repeats failed reads of the index before it rebuilds it")
+      .add("store_read_error_timeout_ms", read_error_timeout, 0, kMaxEraseTimeMs,
+           "Time for which a start repeats failed reads of its index, or of data with only one "
+           "other copy")
       .is_tunable = false;
 }
 

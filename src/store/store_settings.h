@@ -31,7 +31,7 @@ struct StoreSettings {
   uint64_t burst_garbage_bytes = uint64_t{1} << 30;
   Duration probe_interval = std::chrono::milliseconds(500);
   Duration erase_time = std::chrono::days(30);
-  Duration index_error_timeout = std::chrono::minutes(10);
+  Duration read_error_timeout = std::chrono::minutes(10);
   // Not registered. A tool that only reads turns off expiry, erasure and compaction.
   bool runs_maintenance = true;
   // Not registered. If false, an unreadable block that may hold data fails open_store() with

@@ -106,7 +106,8 @@ def test_bad_blocks_are_repaired_once_the_other_copies_run(cluster, start_failin
     server.wait_for_log("cannot skip the unreadable data")
     server.process.terminate()
     assert server.process.wait() == 0
-    server = start_failing_server(role, 0, pattern)
+    # The other two logs may differ.
+    server = start_failing_server(role, 0, pattern, "--set", "store_read_error_timeout_ms=0")
     cluster.inject_fault("restart", f"{role}:2")
     server.wait_for_log("taken as zeros")
     server.end_read_errors()
@@ -123,14 +124,16 @@ def test_unreadable_index_is_rebuilt_only_after_the_timeout(cluster, start_faili
     for _ in range(3):  # The new index must not reuse the table's name at once.
         cluster.inject_fault("restart", "node:0", graceful=True)
         cluster.wait_until_clean()
-    kill_servers(cluster, "node")
+    stopped_peers = (1, 2) if timeout_ms == 0 else ()
+    for node in (0, *stopped_peers):
+        cluster.inject_fault("kill", f"node:{node}")
     directory = Path(cluster.get_process("node", 0)["data_dir"])
     table = max(directory.glob("index/*.sst"))
     server = start_failing_server("node", 0, f"index/{table.name}",
-                                  "--set", f"store_index_error_timeout_ms={timeout_ms}")
+                                  "--set", f"store_read_error_timeout_ms={timeout_ms}")
     server.wait_for_log("cannot skip the unreadable data")
     assert not (directory / "index.damaged").exists()
-    for node in (1, 2):
+    for node in stopped_peers:
         cluster.inject_fault("restart", f"node:{node}")
     server.wait_for_log("the other copies are intact")
     if timeout_ms == 0:
@@ -138,3 +141,12 @@ def test_unreadable_index_is_rebuilt_only_after_the_timeout(cluster, start_faili
     server.end_read_errors()
     check_objects(cluster)
     assert (directory / "index.damaged" / table.name).exists() == (timeout_ms == 0)
+
+
+@ROLES
+def test_operator_skips_blocks_as_damage(cluster, start_failing_server, role, pattern):
+    cluster.inject_fault("restart", "node:0", graceful=True)  # Its index then has the groups.
+    cluster.wait_until_clean()
+    kill_servers(cluster, role)
+    server = start_failing_server(role, 0, pattern, "--set", "skip_unreadable_data=true")
+    server.wait_for_log("marked as rolled back" if role == "node" else "RAFT_TRUST_ROLLED_BACK")

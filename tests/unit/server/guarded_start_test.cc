@@ -20,10 +20,14 @@ class DependentGroupTest : public testing::Test {
     return position;
   }
 
-  [[nodiscard]] bool may_skip(uint32_t node = 0) const {
-    return !find_dependent_group(map_, NodeId{node}, replies_);
+  [[nodiscard]] bool may_skip(uint32_t node = 0, size_t copy_count = 1) const {
+    return !find_later_loss(map_, stored_) &&
+           std::ranges::all_of(list_held_groups(map_, NodeId{node}, stored_), [&](GroupId group) {
+             return has_other_copies(map_, group, copy_count, replies_, replies_);
+           });
   }
 
+  StoredEpochs stored_;
   ClusterMap map_;
   IntegrityReplies replies_;
 };
@@ -52,6 +56,42 @@ TEST_F(DependentGroupTest, NewestLogMustHaveEveryBody) {
   EXPECT_FALSE(may_skip());
   complete.set_sequence(5);
   EXPECT_TRUE(may_skip());
+}
+
+TEST_F(DependentGroupTest, FormerMemberAndStrayNeedACompleteMember) {
+  map_.groups[0].former_members = {{NodeId{3}, 1}};
+  add_reply(0, 5).set_missing_body_count(1);
+  add_reply(1, 5).set_missing_body_count(1);
+  EXPECT_FALSE(may_skip(3));
+  stored_.groups[GroupId{0}] = Epoch{1};
+  EXPECT_FALSE(may_skip(4));
+  add_reply(2, 5);
+  EXPECT_TRUE(may_skip(3));
+  EXPECT_TRUE(may_skip(4));
+}
+
+TEST_F(DependentGroupTest, DiskMayHoldWritesOfALaterLoss) {
+  add_reply(1, 5);
+  add_reply(2, 5);
+  map_.groups[0].losses = {{.epoch = Epoch{7}}};
+  stored_.boot_epoch = Epoch{6};
+  EXPECT_FALSE(may_skip(3));
+  stored_.boot_epoch = Epoch{9};
+  EXPECT_TRUE(may_skip(3));
+  stored_.groups[GroupId{0}] = Epoch{6};
+  EXPECT_FALSE(may_skip(3));
+  stored_.groups[GroupId{0}] = Epoch{7};
+  EXPECT_TRUE(may_skip(3));
+}
+
+TEST_F(DependentGroupTest, SecondCopyMustHaveCaughtUpWithEveryBody) {
+  add_reply(1, 5);
+  proto::ReplicaPosition& second = add_reply(2, 4);
+  EXPECT_FALSE(may_skip(0, 2));
+  second.set_sequence(5);
+  EXPECT_TRUE(may_skip(0, 2));
+  second.set_missing_body_count(1);
+  EXPECT_FALSE(may_skip(0, 2));
 }
 
 TEST_F(DependentGroupTest, NextMembersMustReplyToo) {

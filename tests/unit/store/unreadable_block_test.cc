@@ -39,6 +39,17 @@ TEST_F(UnreadableBlockTest, NoBlockLosesAnEntryWithoutPermission) {
   EXPECT_EQ(result_counts.size(), 2);
 }
 
+TEST_F(UnreadableBlockTest, OneReadableStateSlotIsEnough) {
+  put_object(kGroup, "a");
+  world.run_for(2s);
+  for (const uint64_t slot : {0, 1}) {
+    disk.unreadable_offsets = {{"store-state", slot * kDiskBlockBytes}};
+    EXPECT_FALSE(restart().groups.at(0).rolled_back);
+  }
+  disk.unreadable_offsets.emplace("store-state", 0);
+  EXPECT_EQ(try_open().code(), StatusCode::kUnavailable);
+}
+
 TEST_F(UnreadableBlockTest, SkippedLastFrameIsDamageAndNotATornWrite) {
   put_object(kGroup, "a", 100);
   put_object(kGroup, "b", 100);
