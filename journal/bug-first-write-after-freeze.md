@@ -26,3 +26,6 @@ Up to 1,024 map entries for each group of a primary.
 ## Still open
 
 A second tester showed it after 1,100 other clients had written. The outcome is unknown, and never wrong. `FrozenClient.KnownIssue*` shows it.
+
+No fix is possible with bounded memory. Once the primary has forgotten a client, two histories look alike to both: the client froze
+before its lost attempt, or after an attempt that was applied and then forgotten. Accepting the retry would apply the second twice.
