@@ -6,7 +6,7 @@ Found by a tester (a model).
 - **Cause:** A start took up to 64 unreadable blocks of a file as zeros, and its next checkpoint made that permanent. The monitors had the
   same mistake.
 - **Failed attempts:** Three probes tried to tell an outage from a bad block: by a neighboring block, by a block that holds data, and after
-  a delay of 10 s. Testers (models) defeated them with unwritten extents and with a read cache in the device. All three are removed.
+  a delay of 10 s. Testers (models) defeated them with unwritten extents and with a read cache in the device. The probe is removed. The delay stays, so that a brief error costs no copy.
 - **Fix:** A start that cannot read a block which may hold data changes nothing, and is repeated. It skips the block only after the
   holders of the other copies have answered that they are intact (`src/server/guarded_start.h`). It is then rolled back, so none of
   them gets that answer from it before it is repaired.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kQueryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::seconds(3);
+// A skip leaves one copy fewer until the repair, so a brief error must not cause one.
+constexpr Duration kMinSkipDelay = std::chrono::seconds(10);
 
 // Whether `count` of `voter_count` servers include a member of every majority.
 bool intersects_every_majority(size_t count, size_t voter_count) {
@@ -86,6 +88,7 @@ Status GuardedStart::start_server() {
                  "; the start waits until the read succeeds, or the servers with the other "
                  "copies are running and intact";
   log(LogLevel::kError, "{}", wait_reason_);
+  earliest_skip_time_ = runtime_.get_time() + kMinSkipDelay;
   runtime_.set_handler(this);
   send_queries();
   return {};
@@ -171,14 +174,14 @@ void GuardedStart::send_queries() {
 
 void GuardedStart::finish_round() {
   const std::string reason = get_refusal_reason();
-  const bool may_skip_data = reason.empty();
+  const bool is_redundant = reason.empty();
   if (std::exchange(logged_refusal_reason_, reason) != reason) {
     log(LogLevel::kWarning, "{}",
-        may_skip_data ? "the other copies are intact"
-                      : "cannot skip the unreadable data: " + reason);
+        is_redundant ? "the other copies are intact"
+                     : "cannot skip the unreadable data: " + reason);
   }
   if (runtime_.get_time() < retry_time_) return send_queries();
-  const Status status = options_.start(may_skip_data);
+  const Status status = options_.start(is_redundant && runtime_.get_time() >= earliest_skip_time_);
   retry_time_ = runtime_.get_time() + kRetryInterval;
   if (status.code() == StatusCode::kUnavailable) return send_queries();
   if (!status.ok()) return runtime_.stop(status.message());

@@ -83,6 +83,7 @@ class GuardedStart final : private MessageHandler {
   IntegrityReplies replies_;  // To the queries with `nonce_`.
   IntegrityReplies previous_replies_;
   TimePoint retry_time_;
+  TimePoint earliest_skip_time_;
 };
 
 }  // namespace picket

@@ -16,7 +16,7 @@
 namespace picket {
 namespace {
 
-constexpr Duration kPeerReplyTimeout = std::chrono::seconds(10);
+constexpr Duration kPeerReplyTimeout = std::chrono::seconds(20);
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -106,10 +107,12 @@ def test_bad_blocks_are_repaired_once_the_other_copies_run(cluster, start_failin
     server.wait_for_log("cannot skip the unreadable data")
     server.process.terminate()
     assert server.process.wait() == 0
+    start_time = time.monotonic()
     # The other two logs may differ.
     server = start_failing_server(role, 0, pattern, "--set", "store_read_error_timeout_ms=0")
     cluster.inject_fault("restart", f"{role}:2")
     server.wait_for_log("taken as zeros")
+    assert time.monotonic() - start_time >= 10, "the errors might have been a short outage"
     server.end_read_errors()
     check_objects(cluster)
     cluster.wait_until_healthy()
