@@ -108,4 +108,12 @@ Task<> migrate_documents(Runtime& runtime, ClientCore& client, const Configurati
   }
 }
 
+Task<> keep_documents_migrated(Runtime& runtime, ClientCore& client,
+                               const ConfigurationCache& cache) {
+  while (true) {
+    co_await migrate_documents(runtime, client, cache);
+    while (cache.get_documents()) co_await sleep_for(runtime, ConfigurationCache::kRefreshInterval);
+  }
+}
+
 }  // namespace picket::gateway

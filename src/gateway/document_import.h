@@ -19,4 +19,9 @@ Task<bool> import_documents(ClientCore& client);
 // of release 0.2.0 that was cut off applies no rule that has been removed since.
 Task<> migrate_documents(Runtime& runtime, ClientCore& client, const ConfigurationCache& cache);
 
+// Runs migrate_documents(), and again whenever a rebuild of the monitors from an older backup has
+// undone the import. Never returns.
+Task<> keep_documents_migrated(Runtime& runtime, ClientCore& client,
+                               const ConfigurationCache& cache);
+
 }  // namespace picket::gateway

@@ -56,7 +56,7 @@ class ThreadedGateway final : public Gateway {
         client_(ClientCore::create(loop, options.client_settings, options.monitor_addresses)),
         cache_(loop, *client_),
         configuration_(loop, *client_, cache_),
-        migration_(gateway::migrate_documents(loop, *client_, cache_)),
+        migration_(gateway::keep_documents_migrated(loop, *client_, cache_)),
         lifecycle_runner_(loop, *client_, shared_.settings, shared_.access_log, configuration_),
         timer_(loop.get_reactor()) {
     const uint64_t thread_count = options.settings.thread_count != 0 ? options.settings.thread_count

@@ -186,7 +186,14 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
                                  node_map.access_key_version == backup_map.access_key_version &&
                                  evidence.is_map_confirmed();
   const std::string key_text = is_backup_current ? "" : suspend_access_keys(tables);
-  const std::string document_text = is_backup_current ? "" : suspend_documents(tables, next_epoch);
+  std::string document_text = is_backup_current ? "" : suspend_documents(tables, next_epoch);
+  // The gateways delete the objects of release 0.2.0 after their import.
+  if (!is_backup_current && !backup_map.groups.empty() && map.refuses_old_gateways &&
+      tables.document_import != proto::IMPORT_FINISHED) {
+    document_text +=
+        "; the backup predates the import of the bucket policies and rules: put the missing ones "
+        "again";
+  }
   view_.get_draft().restore(std::move(map), std::move(tables), next_epoch);
   view_.rebuild_indexes();
   if (backup_map.groups.empty()) skip_document_import(view_.get_draft());

@@ -158,3 +158,27 @@ def test_node_refuses_a_cluster_that_the_first_release_can_still_join(start_clus
     config.write_text(config.read_text().replace("max_feature_version = 1", ""))
     result = run_picket("node", "--config", config, expected_code=EXIT_FAILED)
     assert "finish the upgrade to release 0.2.0 first" in result.stderr
+
+
+def test_rebuild_from_a_backup_before_the_import_finishes_the_upgrade_again(
+        start_cluster, previous_binary, tmp_path):
+    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=1, groups=4)
+    cluster.run("bucket", "create", "stored")
+    configure_bucket(Gateway.from_cluster(cluster, 0))
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    cluster.inject_fault("restart", "all", binary=PICKET, graceful=True)
+    cluster.binary = PICKET
+    cluster.wait_until_clean()
+
+    def is_upgrade_finished():
+        return "upgrade" not in cluster.run("bucket", "list").stderr
+
+    wait_until(is_upgrade_finished, "the documents are imported")
+    wait_until(lambda: b"policy" not in cluster.run("list", "picket.gateway").stdout,
+               "the policy's object is deleted")
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    output = cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup").stdout
+    wait_until(is_upgrade_finished, "the import is repeated")
+    assert b"put the missing ones again" in output
