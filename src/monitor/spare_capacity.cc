@@ -9,10 +9,15 @@ namespace {
 
 constexpr double kMaxFillAfterMarkOut = 0.85;
 
+// Returns the bytes that grow with the node's replicas.
+double get_data_bytes(const proto::DiskReport& disk) {
+  return static_cast<double>(disk.live_bytes() + disk.index_bytes());
+}
+
 // Nodes that are being filled have less than their groups' bytes, so they count only if all are.
 double estimate_replica_bytes(const ClusterView& view) {
   for (const bool omits_incomplete_nodes : {true, false}) {
-    double live_bytes = 0;
+    double data_bytes = 0;
     size_t replica_count = 0;
     for (const NodeId id : view.get_node_ids()) {
       const NodeObservation& node = view.get_node(id);
@@ -22,7 +27,7 @@ double estimate_replica_bytes(const ClusterView& view) {
         continue;
       }
       const Member member{id, view.get_map().get_node(id).incarnation};
-      live_bytes += static_cast<double>(node.disk.live_bytes());
+      data_bytes += get_data_bytes(node.disk);
       replica_count += std::ranges::count_if(node.groups, [&](GroupId group) {
         const GroupRecord& record = view.get_map().get_group(group);
         return contains_member(record.members, member) ||
@@ -30,15 +35,14 @@ double estimate_replica_bytes(const ClusterView& view) {
                contains_member(record.former_members, member);
       });
     }
-    if (replica_count != 0) return live_bytes / static_cast<double>(replica_count);
+    if (replica_count != 0) return data_bytes / static_cast<double>(replica_count);
   }
   return 0;
 }
 
 double get_non_live_bytes(const proto::DiskReport& disk) {
   return std::max(static_cast<double>(disk.capacity_bytes()) -
-                      static_cast<double>(disk.free_bytes()) -
-                      static_cast<double>(disk.live_bytes()),
+                      static_cast<double>(disk.free_bytes()) - get_data_bytes(disk),
                   0.0);
 }
 
@@ -49,9 +53,8 @@ bool has_space_for_share(const ClusterView& view, NodeId node) {
   nodes[to_number(node)].weight = view.get_map().get_node(node).weight;
   const double share = compute_replica_shares(nodes, view.get_map().groups.size())[to_number(node)];
   const proto::DiskReport& disk = view.get_node(node).disk;
-  const double live_bytes =
-      std::max(static_cast<double>(disk.live_bytes()), share * estimate_replica_bytes(view));
-  return get_non_live_bytes(disk) + live_bytes <
+  const double data_bytes = std::max(get_data_bytes(disk), share * estimate_replica_bytes(view));
+  return get_non_live_bytes(disk) + data_bytes <
          kMaxFillAfterMarkOut * static_cast<double>(disk.capacity_bytes());
 }
 
@@ -95,11 +98,14 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
     }
     const proto::DiskReport& disk = view.get_node(NodeId{node}).disk;
     if (disk.capacity_bytes() == 0) continue;
-    const double expected_bytes =
-        std::max(static_cast<double>(disk.live_bytes()), old_shares[node] * replica_bytes) +
-        get_gain(node) * gain_factor * replica_bytes +
-        (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
-    const double fill = expected_bytes / static_cast<double>(disk.capacity_bytes());
+    const double expected_bytes = std::max(get_data_bytes(disk), old_shares[node] * replica_bytes) +
+                                  get_gain(node) * gain_factor * replica_bytes +
+                                  (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
+    const double usable_bytes =
+        usage == SpaceUsage::kAllBytes
+            ? static_cast<double>(disk.capacity_bytes())
+            : get_data_bytes(disk) + static_cast<double>(disk.free_bytes() + disk.garbage_bytes());
+    const double fill = expected_bytes / std::max(usable_bytes, 1.0);
     if (fill <= kMaxFillAfterMarkOut) continue;
     return {StatusCode::kNoSpace,
             fmt::format("node {} would be {:.0f}% full, and the limit is {:.0f}%", node, 100 * fill,

@@ -8,8 +8,8 @@
 namespace picket {
 
 enum class SpaceUsage : uint8_t {
-  kLiveBytes,
-  kAllBytes,  // With the store's garbage and reserves, and the files of other programs.
+  kLiveBytes,  // With the index, as a fraction of the space that reserves and other files leave.
+  kAllBytes,   // With the store's garbage and reserves, and the files of other programs.
 };
 
 // Fails, with the cause, if the nodes that would receive the replicas of `leaving` lack the space.

@@ -229,6 +229,9 @@ class SegmentStore final : public Store {
     report.set_free_bytes(get_available_bytes());
     report.set_live_bytes(parts_->pool.get_live_bytes());
     report.set_object_count(count_objects());
+    report.set_index_bytes(parts_->context.index->get_disk_bytes() +
+                           parts_->files.get_index_reserve());
+    report.set_garbage_bytes(parts_->pool.get_garbage_bytes());
     return report;
   }
 

@@ -373,6 +373,31 @@ TEST_F(SpareCapacityTest, OnlyTheNodesOfTheSameRackCountInThreeRacks) {
   EXPECT_FALSE(map.nodes[0].in);
 }
 
+TEST_F(SpareCapacityTest, OtherFilesPreventAMoveOnlyIfTheDataDoesNotFit) {
+  settings.mark_out_delay = 5s;
+  start_cluster(make_racks(3, 2), 100);
+  fill_disks(1);
+  proto::DiskReport& disk = *nodes[3].report_template.mutable_disk();
+  disk.set_free_bytes(40);
+  nodes[0].host.cut_power();
+  world.run_for(20s);
+  EXPECT_TRUE(map.nodes[0].in);
+  EXPECT_EQ(change_node(0, proto::NODE_DRAIN).code(), StatusCode::kNoSpace);
+  disk.set_garbage_bytes(40);  // Other files still use 87% of the disk.
+  world.run_for(2s);
+  EXPECT_FALSE(map.nodes[0].in);
+}
+
+TEST_F(SpareCapacityTest, IndexOfTheReceivedReplicasCounts) {
+  start_cluster(make_racks(3, 2), 100);
+  for (ScriptedNode& node : nodes) {
+    node.report_template.mutable_disk()->set_index_bytes(250);
+    node.report_template.mutable_disk()->set_free_bytes(500);
+  }
+  fill_disks(5);
+  EXPECT_EQ(change_node(0, proto::NODE_DRAIN).code(), StatusCode::kNoSpace);
+}
+
 TEST_F(SpareCapacityTest, DownReceiverIsCheckedAgainstItsLastReport) {
   settings.mark_out_delay = 5s;
   start_cluster(make_racks(3, 2), 100);

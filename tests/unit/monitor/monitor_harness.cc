@@ -172,6 +172,10 @@ void ScriptedNode::run_tick() {
     replica.set_group(to_number(group));
     replica.set_sequence(boot->incarnation() == 1 ? 1 : 0);
   }
+  proto::DiskReport& disk = *report.mutable_disk();
+  if (disk.free_bytes() == 0 && disk.capacity_bytes() > disk.live_bytes()) {
+    disk.set_free_bytes(disk.capacity_bytes() - disk.live_bytes());
+  }
   if (edit_report) edit_report(report);
   process->monitors->send_to_leader(message);
 }
