@@ -41,3 +41,14 @@ Two variants were undone:
 - Growth during an overload cut that to 2,630. But in a real overload each client then took the others' requests for a link's delay,
   and the read p99 of 12 clients rose from 177 to 461 ms within 11 s.
 - Growth for clients whose share is below one request got healthy nodes demoted in two more of 40 capacity seeds, both with 150 clients.
+
+A model later found why a window that had grown before a surge is lost. Its latency adds the lower base latency, that of old writes, to the
+queueing delay of reads. As the base of reads adapts to the link, that sum falls, and the window is halved down to 32. No fix was kept:
+
+| Attempt | Result |
+| --- | --- |
+| The mean base of the recent samples | The tester's case passed twice, but its surge caused no refusal in those runs. The slowest refusal of `Overload` (quorum reads, 12 clients) took 1.3 s, against a limit of 1 s. That was not traced. |
+| The same, and growth in an overload for a client with over two thirds of a node's replies | In the tester's case, the refusals ended with the surge, and the 30,842 fell to 1,375. Capacity seed 12 had a false demotion, unless the share was averaged over 256 replies. `Overload` then failed as above. |
+| Ignoring a base that none of the last 256 samples has updated | `Overload` passed, but the tester's case failed. |
+| Growth in an overload against a frozen reference latency | No gain with four clients. |
+| Also requiring 800 ms of growth after a surge | No refusal for one client at 20 ms, but thousands at 30 ms. It delays the refusals of real overloads. |
