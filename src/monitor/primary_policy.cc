@@ -158,6 +158,14 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
   const bool must_yield = is_stalled || is_cut_off || needs_repair;
   if (!must_yield && fitness < Fitness::kImpaired) return;
   const bool is_active = view_.is_active(group);
+  // A hung primary still serves reads, and a successor needs a majority of working disks.
+  const size_t working_count = std::ranges::count_if(record.members, [&](Member member) {
+    return view_.is_available(member) && !view_.has_hung_disk(member.node);
+  });
+  if (is_active && !must_yield && fitness == Fitness::kHung &&
+      2 * working_count <= record.members.size()) {
+    return;
+  }
   // The wait for a lease ends by itself, and a handover would only start it again.
   const bool is_late = observation.phase != proto::GROUP_WAITING_FOR_LEASE &&
                        view_.get_time() - observation.interval_start_time >= kActivationTimeout;

@@ -124,7 +124,7 @@ void Rebuilder::update_node_details(const ClusterMap& map, MonitorTables& tables
     if (record.in || record.incarnation == 0) {
       details.set_out_reason(proto::OUT_NONE);
     } else if (record.is_out_until_up) {
-      details.set_out_reason(proto::OUT_DOWN);
+      details.set_out_reason(record.up ? proto::OUT_FULL : proto::OUT_DOWN);
     } else if (details.out_reason() == proto::OUT_NONE ||
                (id < backup_nodes.size() && backup_nodes[id].is_out_until_up)) {
       details.set_out_reason(proto::OUT_OPERATOR);

@@ -15,6 +15,7 @@ namespace {
 
 // Each fragment takes a round trip, and a command's fragments count towards the leader's backlog.
 constexpr uint64_t kMaxFragmentCount = 1024;
+constexpr int kHungDiskFactor = 10;  // A multiple of `disk_timeout`.
 
 uint64_t get_fragment_bytes(const RaftSettings& settings, uint64_t total_bytes) {
   return std::max(settings.chunk_bytes, total_bytes / kMaxFragmentCount + 1);
@@ -207,7 +208,7 @@ void RaftCore::on_leader_tick() {
   }
   if (!is_voter(configuration, identity_.id)) {
     transfer_leadership();
-  } else if (is_disk_stalled() && is_behind_follower()) {
+  } else if (should_yield_for_disk()) {
     PICKET_COVER("raft_leader_disk_stalled");
     transfer_leadership();
   } else {
@@ -215,10 +216,18 @@ void RaftCore::on_leader_tick() {
   }
 }
 
-bool RaftCore::is_behind_follower() const {
-  return std::ranges::any_of(leading_.followers, [this](const auto& follower) {
+// Unless the followers commit without this disk, the election may need it too. That is worth trying
+// only if it hangs, and is not merely slow.
+bool RaftCore::should_yield_for_disk() const {
+  if (!write_start_time_ || !is_disk_stalled()) {
+    return false;
+  }
+  const auto is_ahead = [this](const auto& follower) {
     return follower.second.durable_index > log_.get_durable_index();
-  });
+  };
+  return commit_index_ > log_.get_durable_index() ||
+         (now_ - *write_start_time_ >= kHungDiskFactor * settings_.disk_timeout &&
+          std::ranges::any_of(leading_.followers, is_ahead));
 }
 
 void RaftCore::promote_learner() {

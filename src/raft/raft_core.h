@@ -238,7 +238,7 @@ class RaftCore {
   [[nodiscard]] bool is_responsive(uint32_t id) const {
     return is_counted(id) && is_heard(id) && !get_condition(id).is_disk_stalled;
   }
-  [[nodiscard]] bool is_behind_follower() const;
+  [[nodiscard]] bool should_yield_for_disk() const;
   [[nodiscard]] uint64_t compute_quorum_value(
       const std::function<uint64_t(uint32_t id)>& get_value) const;
   [[nodiscard]] uint64_t get_quorum_value(uint64_t own_value, uint64_t Follower::* field) const;

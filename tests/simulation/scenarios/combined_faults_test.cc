@@ -47,6 +47,27 @@ TEST_F(CombinedFaults, HungPrimaryYieldsWhileOnlyTwoNodesReport) {
   put_large_objects();
 }
 
+TEST_F(CombinedFaults, HungPrimaryServesReadsUntilASuccessorCanActivate) {
+  c->kill();
+  wait_until([&] { return !is_up(*c); });
+  put_object("new");
+  p->get_disk().set_hung(true);
+  run_for(30s);
+  EXPECT_TRUE(client->get("old").is_ok());
+  c->start();
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
+}
+
+TEST_F(CombinedFaults, HungPrimaryServesReadsBesideAHungBackup) {
+  for (NodeServer* node : {p, c}) node->get_disk().set_hung(true);
+  run_for(30s);
+  EXPECT_TRUE(client->get("old").is_ok());
+  c->get_disk().set_hung(false);
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
+}
+
 TEST_F(CombinedFaults, UnheardMemberThatResumesIsMarkedUpWhenItsGroupNeedsIt) {
   cut_monitor_links(*b);
   b->pause();

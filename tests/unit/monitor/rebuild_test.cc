@@ -611,6 +611,21 @@ TEST_F(RebuildTest, KeepsHostsAndWeightsWithoutABackup) {
   EXPECT_EQ(map.nodes[2].weight, 2);
 }
 
+TEST_F(RebuildTest, AFullNodeIsMarkedInOnceItHasSpace) {
+  settings.mark_out_delay = 2s;
+  const std::string backup = get_backup();
+  for (ScriptedNode& node : nodes) node.report_template.mutable_disk()->set_capacity_bytes(1 << 30);
+  nodes[0].report_template.set_lacks_space_for_bodies(true);
+  nodes[0].edit_report = [](proto::NodeReport& report) { report.set_missing_body_count(1); };
+  ASSERT_TRUE(wait_until([&] { return !map.nodes[0].in; }, 30s));
+  world.run_for(1s);
+  replace_monitors();
+  ASSERT_TRUE(rebuild(backup).ok());
+  EXPECT_FALSE(wait_until([&] { return map.nodes[0].in; }, 30s));
+  nodes[0].edit_report = {};
+  EXPECT_TRUE(wait_until([&] { return map.nodes[0].in; }, 30s));
+}
+
 TEST_F(RebuildTest, AReturningNodeIsMarkedInUnlessAnOperatorMarkedItOut) {
   settings.mark_out_delay = 2s;
   const std::string backup = get_backup();

@@ -132,9 +132,21 @@ TEST(Replication, LeaderWithHungDiskHandsOverToTheOnlyFollowerThatItReaches) {
   cluster.get_network().partition({&cluster.get_host(0)}, {&cluster.get_host(2)});
   cluster.get_disk(0).set_hung(true);
   cluster.get_log(0).propose("a");
-  cluster.world.run_for(cluster.settings.disk_timeout + 1s);
+  cluster.world.run_for(10 * cluster.settings.disk_timeout + 1s);
   ASSERT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(0)));
   EXPECT_TRUE(cluster.commit(cluster.wait_for_leader(), "b"));
+}
+
+TEST(Replication, KeepsASlowLeaderThatEveryQuorumNeeds) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.kill(2);
+  const uint64_t term = cluster.get_log(0).get_term();
+  cluster.get_disk(0).conditions.write_latency = {1500ms, 1500ms};
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(cluster.commit(0, std::to_string(index), 4s));
+  }
+  EXPECT_EQ(cluster.get_log(0).get_term(), term);
 }
 
 TEST(Replication, RefusesARemovalThatLeavesAMajorityOnlyWithAHungDisk) {
