@@ -1,10 +1,16 @@
 #include "base/recovery_reader.h"
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/log.h"
 
 namespace picket {
+
+bool is_device_error(const Status& status) {
+  return status.code() == StatusCode::kIoError &&
+         status.message().find(std::generic_category().message(EIO)) != std::string::npos;
+}
 
 Result<Buffer> RecoveryReader::read_with_zero_fill(const std::string& name, uint64_t offset,
                                                    size_t length,
@@ -24,7 +30,8 @@ Result<Buffer> RecoveryReader::read_with_zero_fill(const std::string& name, uint
       bytes.append(block->view());
       continue;
     }
-    if (++unreadable_count > kMaxUnreadableBlockCount) return block.status();
+    if (!is_device_error(block.status()) || ++unreadable_count > kMaxUnreadableBlockCount)
+      return block.status();
     blocks.push_back({round_down_to_block(position), block.status()});
     bytes.append(step_bytes, '\0');
   }

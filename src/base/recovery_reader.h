@@ -15,6 +15,9 @@ namespace picket {
 // More in one read count as a failed device.
 inline constexpr size_t kMaxUnreadableBlockCount = 64;
 
+// Whether `status` reports EIO. No other error, such as ENOMEM, can mean a bad block.
+bool is_device_error(const Status& status);
+
 struct UnreadableBlock {
   uint64_t offset = 0;
   Status error;

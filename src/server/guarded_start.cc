@@ -10,6 +10,8 @@ constexpr Duration kQueryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::seconds(3);
 // A skip leaves one copy fewer until the repair, so a brief error must not cause one.
 constexpr Duration kMinSkipDelay = std::chrono::seconds(10);
+// The first two rounds always refuse: one lacks the map, and the other the previous replies.
+constexpr size_t kMaxRefusalCount = 5;
 
 // Whether `count` of `voter_count` servers include a member of every majority.
 bool intersects_every_majority(size_t count, size_t voter_count) {
@@ -50,7 +52,8 @@ std::optional<GroupId> find_later_loss(const ClusterMap& map, const StoredEpochs
     const auto found = stored.groups.find(GroupId{index});
     const Epoch epoch = found == stored.groups.end() ? stored.boot_epoch : found->second;
     const std::vector<GroupLoss>& losses = map.groups[index].losses;
-    if (!losses.empty() && epoch < losses.back().epoch) return GroupId{index};
+    if (!losses.empty() && epoch < losses.back().epoch && stored.may_hold_group(GroupId{index}))
+      return GroupId{index};
   }
   return std::nullopt;
 }
@@ -73,7 +76,7 @@ bool has_other_copies(const ClusterMap& map, GroupId group, size_t copy_count,
 }
 
 Status GuardedStart::start_server() {
-  Status status = options_.start(options_.skips_without_replies);
+  Status status = options_.start(options_.skips_without_replies, !options_.skips_without_replies);
   if (status.code() != StatusCode::kUnavailable) return status;
   if (options_.self.role == Role::kNode) {
     monitors_ = MonitorClient::create(runtime_, {Role::kNode, options_.monitor_addresses});
@@ -153,11 +156,14 @@ std::string GuardedStart::get_refusal_reason() const {
   return "";
 }
 
+// A peer may be intact only because a loss was accepted, so the map must be newer than every reply.
 void GuardedStart::sync_map() {
+  ++nonce_;
   proto::AdminRequest request;
   request.mutable_sync_map();
   monitors_->run_command(request, kRetryInterval, [this](const Result<proto::AdminResult>& result) {
-    has_current_map_ = has_current_map_ || result.ok();
+    has_current_map_ = result.ok();
+    runtime_.defer([this] { finish_round(); });  // It may destroy `monitors_`.
   });
 }
 
@@ -168,20 +174,21 @@ void GuardedStart::send_queries() {
   envelope.mutable_integrity_query()->set_nonce(nonce_);
   for (const uint64_t id : list_peers())
     runtime_.send({options_.self.role, id}, Lane::kControl, envelope, {});
-  if (monitors_ && !has_current_map_) sync_map();
-  runtime_.start_timer(kQueryInterval, [this] { finish_round(); });
+  runtime_.start_timer(kQueryInterval, [this] { monitors_ ? sync_map() : finish_round(); });
 }
 
 void GuardedStart::finish_round() {
   const std::string reason = get_refusal_reason();
   const bool is_redundant = reason.empty();
+  refusal_count_ = is_redundant ? 0 : refusal_count_ + 1;
   if (std::exchange(logged_refusal_reason_, reason) != reason) {
     log(LogLevel::kWarning, "{}",
         is_redundant ? "the other copies are intact"
                      : "cannot skip the unreadable data: " + reason);
   }
   if (runtime_.get_time() < retry_time_) return send_queries();
-  const Status status = options_.start(is_redundant && runtime_.get_time() >= earliest_skip_time_);
+  const Status status = options_.start(is_redundant && runtime_.get_time() >= earliest_skip_time_,
+                                       refusal_count_ <= kMaxRefusalCount);
   retry_time_ = runtime_.get_time() + kRetryInterval;
   if (status.code() == StatusCode::kUnavailable) return send_queries();
   if (!status.ok()) return runtime_.stop(status.message());

@@ -37,8 +37,9 @@ bool has_other_copies(const ClusterMap& map, GroupId group, size_t copy_count,
 class GuardedStart final : private MessageHandler {
  public:
   // Starts the server, which replaces the runtime's handler. Fails with kUnavailable, and has no
-  // effect, if it would have to skip unreadable data.
-  using StartFunction = std::function<Status(bool may_skip_data)>;
+  // effect, if it would have to skip unreadable data. If `expects_other_copies` is false, no other
+  // server can replace its data for now.
+  using StartFunction = std::function<Status(bool may_skip_data, bool expects_other_copies)>;
 
   struct Options {
     Endpoint self;
@@ -79,8 +80,9 @@ class GuardedStart final : private MessageHandler {
   std::optional<std::string> logged_refusal_reason_;
   std::unique_ptr<MonitorClient> monitors_;  // Only while a node waits.
   bool has_current_map_ = false;
+  size_t refusal_count_ = 0;  // Of consecutive rounds.
   uint64_t nonce_ = 0;
-  IntegrityReplies replies_;  // To the queries with `nonce_`.
+  IntegrityReplies replies_;  // Of the current round.
   IntegrityReplies previous_replies_;
   TimePoint retry_time_;
   TimePoint earliest_skip_time_;

@@ -47,7 +47,7 @@ void run_monitor(ServerConfig& config) {
     }
   };
   std::unique_ptr<Monitor> monitor;
-  const auto start_monitor = [&](bool may_skip_data) {
+  const auto start_monitor = [&](bool may_skip_data, bool /*expects_other_copies*/) {
     config.monitor.raft.skips_unreadable_blocks = may_skip_data;
     auto started = Monitor::start(
         *loop, *disk, config.monitor,

@@ -16,8 +16,6 @@
 namespace picket {
 namespace {
 
-constexpr Duration kPeerReplyTimeout = std::chrono::seconds(20);
-
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -55,13 +53,12 @@ void run_node(ServerConfig& config) {
   std::unique_ptr<Node> node;
   std::optional<ReclaimerSupervisor> reclaimer;
   const TimePoint deadline = loop->get_time() + config.store.read_error_timeout;
-  const auto start_node = [&](bool may_skip_data) -> Status {
+  const auto start_node = [&](bool may_skip_data, bool expects_other_copies) -> Status {
     config.store.skips_unreadable_blocks = may_skip_data;
     config.store.replaces_unreadable_index =
-        config.skip_unreadable_data || (may_skip_data && loop->get_time() >= deadline);
+        may_skip_data && expects_other_copies && loop->get_time() >= deadline;
     // Without intact peers, an index that is mostly readable is better than none.
-    config.store.verifies_index_after_error =
-        may_skip_data || loop->get_time() < deadline + kPeerReplyTimeout;
+    config.store.verifies_index_after_error = expects_other_copies;
     auto opened =
         open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store);
     if (!opened.ok()) return opened.status();
@@ -73,7 +70,7 @@ void run_node(ServerConfig& config) {
     return {};
   };
   const auto read_epochs = [&] {
-    return read_stored_epochs(*create_rocksdb_index(config.data_dir, config.store));
+    return read_stored_epochs(*disk, *create_rocksdb_index(config.data_dir, config.store));
   };
   GuardedStart start(*loop, {make_endpoint(identity.id), identity.monitor_addresses, start_node,
                              config.skip_unreadable_data, deadline, read_epochs});

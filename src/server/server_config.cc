@@ -37,7 +37,7 @@ ServerConfig::ServerConfig() {
            "For tests: the file through which faults are injected. Empty disables them.");
   registry_
       .add("skip_unreadable_data", skip_unreadable_data,
-           "For one start: discards unreadable data as damaged, without asking other servers.")
+           "For one start: discards unreadable blocks of the log, without asking other servers.")
       .is_tunable = false;
   add_text("host", host, "The name of the node's machine. Empty: the system's host name.");
   registry_.add("rack", rack, 0, kMaxServerId, "The node's failure domain.").is_tunable = false;

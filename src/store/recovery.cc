@@ -1,7 +1,6 @@
 #include "store/recovery.h"
 
 #include <algorithm>
-#include <system_error>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
@@ -66,10 +65,7 @@ Status check_index_age(RecoveryReader& reader, const SegmentMap& segments,
 // and the settings say so.
 Status classify_index_error(const Status& status, const StoreSettings& settings,
                             const RecoveryReader& reader) {
-  if (status.code() != StatusCode::kIoError ||
-      status.message().find(std::generic_category().message(EIO)) == std::string::npos) {
-    return status;
-  }
+  if (!is_device_error(status)) return status;
   const bool is_damage = settings.replaces_unreadable_index && reader.get_skipped_count() == 0;
   return {is_damage ? StatusCode::kCorruption : StatusCode::kUnavailable, status.message()};
 }

@@ -13,10 +13,8 @@ constexpr uint64_t kFileBytes = kSlotCount * kDiskBlockBytes;
 
 }  // namespace
 
-Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& files) {
-  const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
-  if (file == files.end()) return {};
-  has_file_ = file->size >= kFileBytes;
+Result<disk_format::State> read_state_file(RecoveryReader& reader) {
+  disk_format::State newest;
   std::vector<UnreadableBlock> blocks;
   const Result<Buffer> content = reader.read_with_zero_fill(kFileName, 0, kFileBytes, blocks);
   if (!content.ok()) return content.status();
@@ -24,15 +22,25 @@ Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& file
     disk_format::State state;
     const Status status = unseal_message(content->slice(slot * kDiskBlockBytes).view(), 0, state);
     if (status.code() == StatusCode::kInvalidArgument) {
-      return {status.code(), std::string(kFileName) + " " + status.message()};
+      return Status(status.code(), std::string(kFileName) + " " + status.message());
     }
-    if (status.ok() && state.sequence() > state_.sequence()) state_ = std::move(state);
+    if (status.ok() && state.sequence() > newest.sequence()) newest = std::move(state);
   }
   // One intact slot is all that a torn write leaves, too.
-  if (state_.sequence() != 0) return {};
+  if (newest.sequence() != 0) return newest;
   for (const UnreadableBlock& block : blocks) {
     if (Status status = reader.skip_block(block); !status.ok()) return status;
   }
+  return newest;
+}
+
+Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& files) {
+  const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
+  if (file == files.end()) return {};
+  has_file_ = file->size >= kFileBytes;
+  Result<disk_format::State> state = read_state_file(reader);
+  if (!state.ok()) return state.status();
+  state_ = std::move(*state);
   return {};
 }
 

@@ -15,11 +15,14 @@
 
 namespace picket {
 
+// Blocks. The state is empty if no slot is intact.
+Result<disk_format::State> read_state_file(RecoveryReader& reader);
+
 class StateFile {
  public:
   explicit StateFile(StoreContext& context) : context_(context) {}
 
-  // Blocks. The state is empty if no slot is intact.
+  // Blocks.
   Status load(RecoveryReader& reader, const std::vector<FileInfo>& files);
   disk_format::State& get_state() { return state_; }
   // `done`, which may be empty, also runs if the disk has no space for the file.

@@ -1,19 +1,29 @@
-// What the index's last checkpoint says about the replicas on a disk.
+// What the index's last checkpoint and the state file say about the replicas on a disk.
 #pragma once
 
 #include <map>
+#include <string>
 
+#include "base/disk.h"
 #include "base/types.h"
 #include "store/key_value_index.h"
 
 namespace picket {
 
+inline constexpr size_t kGroupBitmapBytes = 512;
+
+// `bitmap` has kGroupBitmapBytes.
+void set_group_bit(std::string& bitmap, GroupId group);
+
 struct StoredEpochs {
   std::map<GroupId, Epoch> groups;  // Of each one's last applied entry.
   Epoch boot_epoch{};               // Any other replica on the disk was created later.
+  std::string group_bitmap;         // The state file's. Empty if unknown.
+
+  [[nodiscard]] bool may_hold_group(GroupId group) const;
 };
 
-// Blocks. `index` is not yet open. The result is empty if it cannot be read.
-StoredEpochs read_stored_epochs(KeyValueIndex& index);
+// Blocks. `index` is not yet open. What cannot be read stays empty.
+StoredEpochs read_stored_epochs(Disk& disk, KeyValueIndex& index);
 
 }  // namespace picket

@@ -19,7 +19,7 @@ BODIES = {f"photos/{index}": b"photo %d" % index for index in range(8)}
 class FailingServer:
     """A server whose every pread() of the files that match `pattern` fails."""
 
-    def __init__(self, cluster, role, server_id, pattern, *arguments):
+    def __init__(self, cluster, role, server_id, pattern, *arguments, error="EIO"):
         record = cluster.get_process(role, server_id)
         self.log_path = Path(record["log"])
         self.log_offset = self.log_path.stat().st_size
@@ -27,7 +27,7 @@ class FailingServer:
         assert paths
         with open(self.log_path, "a") as log:
             self.process = subprocess.Popen(
-                ["strace", "-D", "-o", os.devnull, *paths, "-e", "inject=pread64:error=EIO",
+                ["strace", "-D", "-o", os.devnull, *paths, "-e", f"inject=pread64:error={error}",
                  PICKET, role, "--config", record["config"], *arguments], stderr=log)
 
     def read_log(self):
@@ -153,3 +153,35 @@ def test_operator_skips_blocks_as_damage(cluster, start_failing_server, role, pa
     kill_servers(cluster, role)
     server = start_failing_server(role, 0, pattern, "--set", "skip_unreadable_data=true")
     server.wait_for_log("marked as rolled back" if role == "node" else "RAFT_TRUST_ROLLED_BACK")
+
+
+@ROLES
+def test_error_other_than_eio_fails_the_start(cluster, role, pattern):
+    cluster.inject_fault("kill", f"{role}:0")
+    server = FailingServer(cluster, role, 0, pattern, "--set", "skip_unreadable_data=true",
+                           error="ENOMEM")
+    try:
+        wait_until(lambda: server.process.poll() or "listening on" in server.read_log(),
+                   "the start ends")
+    finally:
+        server.process.kill()
+        server.process.wait()
+    assert "Cannot allocate memory" in server.read_log()
+    assert "taken as zeros" not in server.read_log()
+
+
+def test_operator_skip_keeps_an_unreadable_index(cluster, start_failing_server):
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    server = start_failing_server("node", 0, "index/*.sst", "--set", "skip_unreadable_data=true")
+    server.end_read_errors()
+    server.wait_for_log("boots as incarnation")
+    assert "moving the damaged index" not in server.read_log()
+
+
+def test_waiting_node_needs_a_map_newer_than_the_replies(cluster, start_failing_server):
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    server = start_failing_server("node", 0, "index/*.sst")
+    server.wait_for_log("the other copies are intact")
+    kill_servers(cluster, "monitor")
+    wait_until(lambda: "no current map" in server.read_log().split("copies are intact")[-1],
+               "the node refuses to skip data")

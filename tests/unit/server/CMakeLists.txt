@@ -1,1 +1,1 @@
-picket_add_test(server picket_server)
+picket_add_test(server picket_server picket_test_support)

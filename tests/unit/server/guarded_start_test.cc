@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/world.h"
+
 namespace picket {
 namespace {
 
@@ -84,6 +86,14 @@ TEST_F(DependentGroupTest, DiskMayHoldWritesOfALaterLoss) {
   EXPECT_TRUE(may_skip(3));
 }
 
+TEST_F(DependentGroupTest, LossOfAGroupThatTheDiskLacksDoesNotCount) {
+  map_.groups[0].losses = {{.epoch = Epoch{7}}};
+  stored_.group_bitmap.resize(kGroupBitmapBytes);
+  EXPECT_TRUE(may_skip(3));
+  set_group_bit(stored_.group_bitmap, GroupId{0});
+  EXPECT_FALSE(may_skip(3));
+}
+
 TEST_F(DependentGroupTest, SecondCopyMustHaveCaughtUpWithEveryBody) {
   add_reply(1, 5);
   proto::ReplicaPosition& second = add_reply(2, 4);
@@ -101,6 +111,24 @@ TEST_F(DependentGroupTest, NextMembersMustReplyToo) {
   EXPECT_FALSE(may_skip());
   add_reply(3, 5);
   EXPECT_TRUE(may_skip());
+}
+
+// A node's start then keeps its index. The rounds are the same for a monitor.
+TEST(GuardedStartTest, StopsExpectingCopiesFromAbsentPeers) {
+  sim::World world(1);
+  const Endpoint self{Role::kMonitor, 0};
+  sim::Process& process = world.add_host("self:1").start_process(self);
+  world.add_host("peer:1");
+  const auto start_server = [](bool may_skip_data, bool expects_other_copies) {
+    EXPECT_FALSE(may_skip_data);
+    return expects_other_copies ? Status(StatusCode::kUnavailable, "unreadable") : Status();
+  };
+  GuardedStart start(process, {self, {"self:1", "peer:1"}, start_server});
+  ASSERT_TRUE(start.start_server().ok());
+  world.run_for(std::chrono::seconds(5));
+  EXPECT_NE(start.get_wait_reason(), "");
+  world.run_for(std::chrono::seconds(5));
+  EXPECT_EQ(start.get_wait_reason(), "");
 }
 
 }  // namespace

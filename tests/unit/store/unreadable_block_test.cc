@@ -1,6 +1,7 @@
 // Starts that meet unreadable blocks.
 #include "base/recovery_reader.h"
 #include "store/segment_format.h"
+#include "store/stored_epochs.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {
@@ -48,6 +49,15 @@ TEST_F(UnreadableBlockTest, OneReadableStateSlotIsEnough) {
   }
   disk.unreadable_offsets.emplace("store-state", 0);
   EXPECT_EQ(try_open().code(), StatusCode::kUnavailable);
+}
+
+TEST_F(UnreadableBlockTest, StateFileHasTheGroupsThatTheIndexLacks) {
+  put_object(kGroup, "a");
+  world.run_for(2s);
+  MemoryIndexState empty_state;
+  const StoredEpochs stored = read_stored_epochs(disk, *create_memory_index(empty_state));
+  for (uint32_t id = 0; id < 8 * kGroupBitmapBytes; ++id)
+    EXPECT_EQ(stored.may_hold_group(GroupId{id}), GroupId{id} == kGroup);
 }
 
 TEST_F(UnreadableBlockTest, SkippedLastFrameIsDamageAndNotATornWrite) {
