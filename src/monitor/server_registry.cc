@@ -146,6 +146,8 @@ void ServerRegistry::adopt_gateway_list(const proto::GatewayList& list) {
   std::set<uint64_t> listed_tokens;
   for (auto& [key, entry] : gateways_) {
     if (stopped_tokens.contains(entry.report.process_token())) entry.report.set_has_stopped(true);
+    // A stopped entry does not count for its successor, because any report can replace it.
+    if (entry.report.has_stopped()) continue;
     listed_tokens.insert(get_listener_token(entry.report.process_token()));
   }
   const auto add_process = [this](const proto::GatewayStatus& process) {
@@ -179,6 +181,7 @@ void ServerRegistry::adopt_gateways(
     if (const auto known = gateways_.find(key); known != gateways_.end()) {
       proto::ServerReport& report = known->second.report;
       if (known->second.is_adopted) {
+        if (report.process_token() != gateway.process_token()) report.clear_has_stopped();
         report.set_process_token(gateway.process_token());
         report.set_min_map_epoch(gateway.min_map_epoch());
       }

@@ -126,6 +126,31 @@ TEST_F(ServerRegistryTest, ANewLeaderKeepsTheEpochOfAReplacedProcessUnlessItHasS
   }
 }
 
+TEST_F(ServerRegistryTest, ANewLeaderKeepsTheEpochOfTheSuccessorOfAStoppedProcess) {
+  for (const bool is_stop_adopted : {false, true}) {
+    ServerRegistry old_leader(process_);
+    ServerRegistry leader(process_);
+    const proto::ServerReport stop_report = make_process_report(1, 5, true);
+    old_leader.on_report(kGateway, stop_report);
+    if (is_stop_adopted) {
+      leader.adopt_gateway_list(old_leader.list_gateways(Epoch{9}));
+    } else {
+      leader.on_report(kGateway, stop_report);
+    }
+    proto::ServerReport successor_report = make_process_report(1, 5);
+    successor_report.set_process_token(stop_report.process_token() + 1);
+    old_leader.on_report(kGateway, successor_report);
+    leader.adopt_gateway_list(old_leader.list_gateways(Epoch{9}));
+    EXPECT_THAT(leader.list_gateways(Epoch{9}).stopped_process_tokens(),
+                testing::Not(testing::Contains(successor_report.process_token())));
+    leader.on_report(kGateway, make_process_report(2, 9));
+    EXPECT_EQ(leader.find_gateway_epoch(0), Epoch{5});
+    successor_report.set_min_map_epoch(9);
+    leader.on_report(kGateway, successor_report);
+    EXPECT_EQ(leader.find_gateway_epoch(0), Epoch{9});
+  }
+}
+
 TEST_F(ServerRegistryTest, BoundsTheProcessesOfACrashLoopAndKeepsTheirMinEpoch) {
   for (uint64_t token = 1; token <= 2000; ++token) {
     registry_.on_report(kGateway, make_process_report(token, token == 1500 ? 5 : 9));
