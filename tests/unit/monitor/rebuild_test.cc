@@ -168,19 +168,21 @@ TEST_F(RebuildTest, WithoutCountingCopiesItOmitsNodesThatTheBackupLacks) {
 
 class StoredBucketTest : public RebuildTest {
  protected:
-  // "deleted" is deleted before the backup, and "photos" is deleted and created again after it.
-  // Node 0 has records of all three buckets. Returns the backup.
-  std::string lose_monitors_after_bucket_changes() {
+  // "deleted" is deleted before the backup, and "photos" is deleted and created again after it,
+  // `recreation_count` times. Node 0 has records of all these buckets. Returns the backup.
+  std::string lose_monitors_after_bucket_changes(int recreation_count = 1) {
     for (const char* name : {"deleted", "photos"}) {
       EXPECT_TRUE(create_bucket(name).ok());
       nodes[0].boot_request.add_bucket_ids(to_number(map.bucket_ids.at(name)));
     }
     EXPECT_TRUE(remove_bucket(mark_bucket("deleted")).ok());
     const std::string backup = get_backup();
-    EXPECT_TRUE(remove_bucket(mark_bucket("photos")).ok());
-    EXPECT_TRUE(create_bucket("photos").ok());
-    newest_id = map.bucket_ids.at("photos");
-    nodes[0].boot_request.add_bucket_ids(to_number(newest_id));
+    for (int index = 0; index < recreation_count; ++index) {
+      EXPECT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+      EXPECT_TRUE(create_bucket("photos").ok());
+      newest_id = map.bucket_ids.at("photos");
+      nodes[0].boot_request.add_bucket_ids(to_number(newest_id));
+    }
     lose_power_and_monitors();
     admin = &add_client(true);
     return backup;
@@ -217,6 +219,15 @@ TEST_F(StoredBucketTest, IsRecoveredAndGetsItsNameBack) {
   EXPECT_THAT(map.bucket_ids, testing::ElementsAre(testing::Pair("photos", newest_id)));
   ASSERT_TRUE(create_bucket("later").ok());
   EXPECT_GT(map.bucket_ids.at("later"), newest_id);
+}
+
+TEST_F(StoredBucketTest, DoesNotTakeTheNameOfAnExistingBucket) {
+  const std::string backup = lose_monitors_after_bucket_changes(2);
+  start_nodes(0, 6);
+  ASSERT_TRUE(rebuild(backup).ok());
+  ASSERT_TRUE(restore_bucket_name("photos").ok());
+  EXPECT_EQ(restore_bucket_name("photos").code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(map.bucket_ids.at("photos"), newest_id);
 }
 
 TEST_F(StoredBucketTest, IsHiddenIfOnlyTheBackupCounts) {
