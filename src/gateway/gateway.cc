@@ -183,9 +183,11 @@ class ThreadedGateway final : public Gateway {
 
   void stop_when_idle(TimePoint deadline) {
     constexpr Duration kPollInterval = std::chrono::milliseconds(20);
-    const bool is_idle = count_connections() == 0;
-    if (is_idle) on_drained_();
-    if (is_idle || loop_.get_time() >= deadline) return loop_.stop("");
+    if (count_connections() == 0 || loop_.get_time() >= deadline) {
+      for (const auto& worker : workers_) worker->stop_thread();
+      on_drained_();
+      return loop_.stop("");
+    }
     timer_.start(kPollInterval, [this, deadline] { stop_when_idle(deadline); });
   }
 

@@ -24,7 +24,7 @@ struct GatewayOptions {
   std::function<std::unique_ptr<EventLoop>()> create_loop;
   // Receives the cluster's overrides of settings on the main loop, after each change.
   std::function<void(const std::map<std::string, std::string>&)> on_overrides;
-  // Runs on the main loop when the last connection has closed after shut_down().
+  // Runs on the main loop after shut_down(), when no thread serves requests any more.
   std::function<void()> on_drained = [] {};
 };
 

@@ -26,7 +26,10 @@ Worker::Worker(SharedState& shared, std::unique_ptr<EventLoop> loop,
   });
 }
 
-Worker::~Worker() {
+Worker::~Worker() { stop_thread(); }
+
+void Worker::stop_thread() {
+  if (!thread_.joinable()) return;
   loop_->post([this] { loop_->stop(""); });
   thread_.join();
 }

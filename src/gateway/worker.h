@@ -33,6 +33,8 @@ class Worker {
   ~Worker();
 
   void add_connection(Descriptor socket, const SocketAddress& peer, bool requires_https);
+  // Blocks until the thread has exited, after which no request is admitted or continued.
+  void stop_thread();
 
   [[nodiscard]] size_t get_connection_count() const { return connection_count_; }
   [[nodiscard]] bool has_access_keys() const { return has_access_keys_; }

@@ -1,6 +1,7 @@
 """Access that was withdrawn stays withdrawn, and the monitors know every gateway."""
 
 import contextlib
+import dataclasses
 import signal
 import subprocess
 import time
@@ -38,6 +39,17 @@ def start_clone(cluster):
             yield clone
         finally:
             clone.kill()
+
+
+def find_listening_port(pid):
+    targets = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(str(descriptor.readlink()))
+    listen_state = "0A"
+    rows = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines())
+    return next(int(row[1].partition(":")[2], 16) for row in rows
+                if row[3] == listen_state and f"socket:[{row[9]}]" in targets)
 
 
 def wait_for_revocation(cluster, access_key):
@@ -80,13 +92,21 @@ def test_revocation_waits_for_each_of_two_equal_gateways(start_cluster):
             wait_for_revocation(cluster, gateway.access_key)
 
 
-def test_revocation_does_not_wait_for_a_gateway_process_that_has_shut_down(start_cluster):
-    cluster, gateway = start_small_cluster(start_cluster)
-    with start_clone(cluster) as first_clone:
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_revocation_does_not_wait_for_a_gateway_process_that_has_shut_down(start_cluster, is_busy):
+    cluster, gateway = start_small_cluster(start_cluster, gateway_shutdown_timeout_ms=100)
+    with start_clone(cluster) as first_clone, contextlib.ExitStack() as stack:
         # The main thread publishes each epoch, and needs its connection for the stop report.
         epoch = get_clone_field(cluster, "min_map_epoch")
         cluster.run("bucket", "create", "other")
         wait_until(lambda: get_clone_field(cluster, "min_map_epoch") > epoch, "its epoch rises")
+        if is_busy:
+            clone_gateway = dataclasses.replace(
+                gateway, endpoint=f"http://127.0.0.1:{find_listening_port(first_clone.pid)}")
+            upload = stack.enter_context(clone_gateway.connect())
+            headers = {"content-length": 4, "expect": "100-continue"}
+            upload.sendall(clone_gateway.sign_header("PUT", "/bucket/key", headers))
+            assert upload.recv(100).startswith(b"HTTP/1.1 100 ")
         first_clone.terminate()
         wait_until(lambda: first_clone.poll() == 0, "the clone has exited")
     with start_clone(cluster):
