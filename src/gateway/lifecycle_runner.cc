@@ -47,9 +47,11 @@ Task<> LifecycleRunner::run_round() {
   const std::vector<std::string> record_keys =
       co_await list_configuration_keys(context_.client, kRecordPrefix);
   std::map<std::string, ExpiryScope> scopes = co_await list_scopes();
-  // A prefix whose rules are disabled keeps its record, and so its ages, but gets no new one.
+  // A prefix whose rules are disabled keeps its progress, stored or unsaved, but gets no new one.
   std::erase_if(scopes, [&](const auto& entry) {
+    const auto observation = observations_.find(entry.first);
     return entry.second.ages == ExpiryAges() &&
+           (observation == observations_.end() || !observation->second.unsaved_progress) &&
            !std::ranges::binary_search(record_keys, entry.first);
   });
   if (!scopes.empty()) co_await create_configuration_bucket(context_.client);
@@ -122,6 +124,8 @@ Task<> LifecycleRunner::advance_scope(const std::string& record_key, const Expir
   if (!observation.is_own && context_.runtime.get_time() < observation.time + takeover_delay) {
     co_return;
   }
+  const bool resets_stored_ages = (!scope.keeps_object_ages && !progress.checkpoints().empty()) ||
+                                  (!scope.keeps_upload_ages && !progress.upload_times_ms().empty());
   if (observation.unsaved_progress) progress = *observation.unsaved_progress;
   co_await run_expiry_step(context_, scope, progress, observation.time);
   observation = {observation.version, context_.runtime.get_time(), true, progress};
@@ -131,6 +135,14 @@ Task<> LifecycleRunner::advance_scope(const std::string& record_key, const Expir
                       write.get_callback());
   Result<Version> version = co_await write;
   if (version.status().code() == StatusCode::kConditionFailed) co_return;
+  if (!version.ok() && resets_stored_ages) {
+    // Another process would use the stored ages. A delete succeeds on full disks too.
+    Completion<Status> removal;
+    context_.client.remove(store, record_key, options, removal.get_callback());
+    const Status status = co_await removal;
+    check_status(status);
+    observation.version = Version();
+  }
   observation = {take_value(std::move(version)), observation.time, true};
 }
 

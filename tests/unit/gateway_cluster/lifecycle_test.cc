@@ -1,5 +1,6 @@
 // Lifecycle rules on a simulated cluster, with days of one minute.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 #include <fstream>
@@ -152,6 +153,25 @@ class LifecycleTest : public GatewayTest {
     store_rules({});
   }
 
+  void run_with_full_disks_until(Duration end_time) {
+    while (world.get_time() < end_time) {
+      for (sim::NodeServer& node : cluster.get_nodes()) {
+        node.get_disk().conditions.capacity_bytes = node.get_disk().get_used_bytes();
+      }
+      world.run_for(1ms);
+    }
+  }
+
+  void fill_disks() {
+    run_with_full_disks_until(world.get_time() + 5s);
+    ASSERT_EQ(calls->put("other", "body").status().code(), StatusCode::kNoSpace);
+  }
+
+  void restart_gateways() {
+    for (SimulatedGateway& gateway : gateways) gateway.client.get_process().pause();
+    gateways.emplace_back(cluster.add_client(), settings);
+  }
+
   GatewaySettings settings{.lifecycle_interval = 1s, .lifecycle_day = kDay};
   std::list<LifecycleGateway> gateways;
 };
@@ -239,16 +259,7 @@ TEST_F(LifecycleTest, OutdatedClockSamplesDeleteNothingEarly) {
 
 TEST_F(LifecycleTest, ObjectsExpireWhileTheDisksAreFull) {
   put_objects("tmp/", 20);
-  const auto run_with_full_disks_until = [&](Duration end_time) {
-    while (world.get_time() < end_time) {
-      for (sim::NodeServer& node : cluster.get_nodes()) {
-        node.get_disk().conditions.capacity_bytes = node.get_disk().get_used_bytes();
-      }
-      world.run_for(1ms);
-    }
-  };
-  run_with_full_disks_until(world.get_time() + 5s);
-  ASSERT_EQ(calls->put("other", "body").status().code(), StatusCode::kNoSpace);
+  fill_disks();
   const Duration expiry_time = world.get_time() + kDay;
   store_rule();
   const Duration deadline = world.get_time() + kDay + kMaxLateness;
@@ -286,6 +297,48 @@ TEST_F(LifecycleTest, RemovingOnlyTheExpirationResetsTheAges) {
   EXPECT_EQ(count_objects("tmp/"), 20);
   world.run_for(kMaxLateness);
   EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+TEST_F(LifecycleTest, ResetOfTheAgesOnFullDisksSurvivesARestart) {
+  put_objects("tmp/", 20);
+  store_rule({.object_days = 365, .upload_days = 1});
+  world.run_for(2 * kDay);
+  fill_disks();
+  store_rule({.upload_days = 1});
+  run_with_full_disks_until(world.get_time() + 5s);
+  const Duration expiry_time = world.get_time() + kDay;
+  store_rule();
+  restart_gateways();
+  const Duration deadline = world.get_time() + kDay + kMaxLateness;
+  run_with_full_disks_until(expiry_time - 1s);
+  EXPECT_EQ(count_objects("tmp/"), 20);
+  run_with_full_disks_until(deadline);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+TEST_F(LifecycleTest, DisabledRuleKeepsTheAgesOnFullDisks) {
+  put_objects("tmp/", 5);
+  fill_disks();
+  store_rule();
+  run_with_full_disks_until(world.get_time() + 5s);
+  store_rules({{.prefix = "tmp/", .is_enabled = false, .ages = {.object_days = 1}}});
+  run_with_full_disks_until(world.get_time() + kDay);
+  EXPECT_EQ(count_objects("tmp/"), 5);
+  store_rule();
+  run_with_full_disks_until(world.get_time() + kMaxLateness);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+TEST_F(LifecycleTest, KnownIssueRestartOfAllGatewaysOnFullDisksDelaysExpiry) {
+  put_objects("tmp/", 5);
+  fill_disks();
+  store_rule();
+  const Duration deadline = world.get_time() + kDay + kMaxLateness;
+  run_with_full_disks_until(world.get_time() + kDay / 2);
+  restart_gateways();
+  run_with_full_disks_until(deadline);
+  const size_t object_count = count_objects("tmp/");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 0), "object_count");
 }
 
 TEST_F(LifecycleTest, LoweringTheDaysKeepsTheAges) {
