@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/sha.h>
+#include <sys/stat.h>
 
 #include <unordered_set>
 
@@ -57,6 +58,15 @@ Result<disk_format::IndexJournal> read_message(const std::filesystem::path& path
 
 Descriptor open_for_writing(const std::filesystem::path& path) {
   return Descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+}
+
+// Returns whether the kStepBytes at `offset` are allocated. A full XFS refuses fallocate() even for
+// a range that is.
+bool allocate_step(int descriptor, off_t offset) {
+  if (::fallocate(descriptor, 0, offset, kStepBytes) == 0) return true;
+  struct stat info{};
+  return ::fstat(descriptor, &info) == 0 &&
+         std::min<off_t>(info.st_size, info.st_blocks * S_BLKSIZE) >= offset + off_t{kStepBytes};
 }
 
 }  // namespace
@@ -160,7 +170,7 @@ void IndexJournal::reserve_space(uint64_t bytes) {
   for (; reserved_bytes_ < bytes; reserved_bytes_ += kStepBytes) {
     for (size_t file_index = 0; file_index < kFileCount; ++file_index) {
       const Descriptor file = open_for_writing(get_path(file_index));
-      if (::fallocate(file.get(), 0, static_cast<off_t>(reserved_bytes_), kStepBytes) != 0) return;
+      if (!allocate_step(file.get(), static_cast<off_t>(reserved_bytes_))) return;
     }
   }
 }

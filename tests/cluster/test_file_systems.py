@@ -284,3 +284,17 @@ def test_single_monitor_loses_nothing_to_a_transient_read_error(start_cluster, p
     cluster.inject_fault("restart", "monitor:0")
     cluster.wait_until_healthy()
     assert b"photos" in cluster.run("bucket", "list").stdout
+
+
+def test_journal_keeps_its_space_after_a_restart_on_a_full_xfs(mount_file_system, start_cluster):
+    """Compaction leaves the journal to deletes only if the node knows the journal's size."""
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=8)
+    directory = move_node(cluster, 0, mount_file_system("xfs", 400))
+    cluster.inject_fault("kill", "node:0")
+    allocate_all_space(directory)
+    cluster.inject_fault("restart", "monitor:0")  # Discards the previous disk report.
+    cluster.inject_fault("restart", "node:0")
+    status = cluster.wait_for_status(
+        lambda status: (status["nodes"][0].get("disk") or {}).get("index_bytes"),
+        "node 0 reports its index")
+    assert status["nodes"][0]["disk"]["index_bytes"] >= 4 * MEBIBYTE
