@@ -1,5 +1,6 @@
 """On a full disk, the index's changes must fit in its journal."""
 
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -93,3 +94,34 @@ def test_checkpoints_continue_after_many_deletes_on_a_full_disk(mount_file_syste
     cluster.wait_until_clean()
     report = cluster.scrub()
     assert (report["object_count"], report["mismatch_count"]) == (100, 0)
+
+
+@mark_known_issue("the rows of missing bodies double the index and its reserve")
+def test_nearly_full_node_is_refilled_after_it_loses_its_index(mount_file_system, start_cluster):
+    object_count = 10_000
+    cluster = start_cluster(nodes=3, monitors=1, groups=1, settings={
+        "recovery_mode": "unlimited", "store_min_segment_bytes": 1 << 20,
+        "store_max_segment_bytes": 1 << 20})
+    gateway = Gateway.from_cluster(cluster)
+    cluster.run("bucket", "create", "photos")
+    with ThreadPoolExecutor(16) as executor:  # RocksDB would compress a common prefix.
+        list(executor.map(
+            lambda seed: send_requests(gateway, "PUT", make_bytes(450, seed).hex(), 1, b"body"),
+            range(object_count)))
+    cluster.wait_until_clean()
+    directory = move_node(cluster, 0, mount_file_system("ext4", 130))
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    cluster.wait_until_down(0)
+    shutil.rmtree(directory / "index")
+    cluster.inject_fault("restart", "node:0")
+
+    def has_finished(status):
+        disk = status["nodes"][0].get("disk") or {}
+        return status["groups"]["clean"] == 1 or (
+            disk.get("object_count") == object_count and disk["free_bytes"] == 0
+            and disk["live_bytes"] < 900 * object_count)
+
+    cluster.wait_for_status(has_finished, "node 0 is refilled or full")
+    time.sleep(3)
+    status = cluster.get_status()
+    check_promise(status["groups"]["clean"] == 1, status["problems"])
