@@ -102,7 +102,9 @@ bool is_group_member(const ClusterView& view, NodeId id) {
 }
 
 // Returns why no two of `nodes`, which are at least two, could commit a write. Empty if two could.
-std::string explain_missing_quorum(const ClusterView& view, std::span<const NodeId> nodes) {
+// A member that `primary` does not reach still counts as complete just after it has missed a write.
+std::string explain_missing_quorum(const ClusterView& view, NodeId primary,
+                                   std::span<const NodeId> nodes) {
   std::string cause;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const NodeId first = nodes[index];
@@ -110,12 +112,16 @@ std::string explain_missing_quorum(const ClusterView& view, std::span<const Node
       if (view.has_hung_disk(first) || view.has_hung_disk(second)) {
         cause = fmt::format("the disk of node {} hangs",
                             to_number(view.has_hung_disk(first) ? first : second));
-      } else if (!has_working_link(view, first, second)) {
-        cause = fmt::format("nodes {} and {} do not reach each other", to_number(first),
-                            to_number(second));
-      } else {
-        return {};
+        continue;
       }
+      const std::array links{std::pair(first, second), std::pair(primary, first),
+                             std::pair(primary, second)};
+      const auto* const cut_link = std::ranges::find_if(links, [&](const auto& link) {
+        return !has_working_link(view, link.first, link.second);
+      });
+      if (cut_link == links.end()) return {};
+      cause = fmt::format("nodes {} and {} do not reach each other", to_number(cut_link->first),
+                          to_number(cut_link->second));
     }
   }
   return cause;
@@ -485,7 +491,8 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
         return "would keep fewer than two complete replicas: " +
                (cause.empty() ? "several of its members would stop" : cause);
       }
-      const std::string cause = explain_missing_quorum(view_, remaining_nodes);
+      const std::string cause =
+          explain_missing_quorum(view_, view_.get_map().get_group(group).primary, remaining_nodes);
       return cause.empty() ? "" : "could not commit writes: " + cause;
     };
     const GroupRecord& record = view_.get_map().get_group(group);

@@ -68,6 +68,16 @@ TEST_F(CombinedFaults, HungPrimaryServesReadsBesideAHungBackup) {
   put_large_objects();
 }
 
+TEST_F(CombinedFaults, PrimaryIsNotOkToStopAfterAPutThatACutOffBackupMissed) {
+  proto::AdminRequest request;
+  request.mutable_check_stop()->add_nodes(to_number(p->get_id()));
+  ASSERT_TRUE(cluster->get_admin().run_command(request)->stop_check().ok());
+  cut_link(*p, *b);
+  run_for(6s);
+  put_object("new");
+  EXPECT_FALSE(cluster->get_admin().run_command(request)->stop_check().ok());
+}
+
 TEST_F(CombinedFaults, UnheardMemberThatResumesIsMarkedUpWhenItsGroupNeedsIt) {
   cut_monitor_links(*b);
   b->pause();
