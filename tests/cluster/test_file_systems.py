@@ -259,14 +259,17 @@ def test_node_starts_without_space_for_its_marker(mount_file_system, start_clust
     assert "running without a marker" in log
 
 
-def test_node_starts_with_unreadable_sectors_in_a_spare_segment(start_cluster):
+@pytest.mark.parametrize("failing_reads, skipped_count", [("5..25+10", 2), ("5..13", 0)])
+def test_node_starts_with_unreadable_sectors_in_a_spare_segment(start_cluster, failing_reads,
+                                                                skipped_count):
+    """Consecutive errors include the first block. That may hold data, so the start rereads it."""
     cluster = start_cluster(nodes=3, gateways=0)
     cluster.run("bucket", "create", "photos")
     cluster.put("photos/a", b"photo")
     spare = max(Path(cluster.get_process("node", 0)["data_dir"]).glob("segment-*"))
     log = rejoin_node(cluster, ["strace", "-D", "-o", os.devnull, "-P", spare,
-                                "-e", "inject=pread64:error=EIO:when=5..25+10"], [])
-    assert log.count("the unused block") == 2 and "rolled back" not in log
+                                "-e", f"inject=pread64:error=EIO:when={failing_reads}"], [])
+    assert log.count("the unused block") == skipped_count and "rolled back" not in log
 
 
 @pytest.mark.parametrize("pattern", ["raft-checkpoint", "raft-log-*"])

@@ -76,6 +76,18 @@ TEST_F(LargeObjectTest, WriterBoundsItsChunksInFlightAndShowsNothingBeforeCommit
   EXPECT_EQ(calls->stat("video")->etag, "late");
 }
 
+TEST_F(LargeObjectTest, WriterOfANewClientHasAtMostOneReadForEachChunkInFlight) {
+  const std::string body = make_body(5000, 1);
+  const auto writer = calls->core.open_writer(calls->bucket, "video");
+  for (size_t offset = 0; offset < body.size(); offset += 37) {
+    ASSERT_TRUE(calls->write(*writer, body.substr(offset, 37)).ok());
+    ASSERT_LE(calls->core.get_in_flight_count(), 2 * 4);
+  }
+  EXPECT_EQ(calls->get("video").status().code(), StatusCode::kNotFound);
+  ASSERT_TRUE(calls->commit(*writer).ok());
+  EXPECT_EQ(calls->get_body("video"), body);
+}
+
 TEST_F(LargeObjectTest, ConditionsApplyToTheManifest) {
   const Version first = *calls->put("video", make_body(300, 1), {.if_absent = true});
   EXPECT_EQ(calls->put("video", make_body(300, 2), {.if_absent = true}).status().code(),

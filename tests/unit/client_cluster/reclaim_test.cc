@@ -106,6 +106,17 @@ TEST_F(ReclaimTest, ChunksOfAWriterThatIsUnawareOfTheEndAreFreed) {
   }
 }
 
+TEST_F(ReclaimTest, ChunksOfANewClientThatWritesAfterTheEndAreFreed) {
+  const UploadRef upload = *calls->create_upload("video");
+  const auto writer = calls->core.open_part_writer(upload, 1);
+  ASSERT_TRUE(calls->write(*writer, make_body(150, 1)).ok());
+  ASSERT_TRUE(calls->abort(upload).ok());
+  while (calls->write(*writer, make_body(100, 2)).ok()) world.run_for(1s);
+  EXPECT_EQ(calls->commit(*writer).status().code(), StatusCode::kNotFound);
+  world.run_for(55s);
+  EXPECT_EQ(count_internal_records(), 0);
+}
+
 // Takes the steps of a completion of release 0.3.0, whose commit does not check its sweep record.
 TEST_F(ReclaimTest, PartThatCommitsDuringAnOlderClientsCompletionIsFreed) {
   const UploadRef reference = *calls->create_upload("video");
