@@ -131,6 +131,11 @@ class CopyReader {
 };
 
 void CopyReader::read_objects() {
+  if (copy_.is_rolled_back()) {
+    problems_.push_back(
+        fmt::format("this copy is damaged or outdated, and may lack writes after version {}",
+                    format_version(copy_.get_last_version().value_or(Version()))));
+  }
   if (saves_objects()) std::filesystem::create_directories(arguments_.output_directory);
   copy_.visit_records([&](const proto::ObjectRecord& record) {
     const std::optional<std::string_view> upload_prefix = find_upload_prefix(record.key());

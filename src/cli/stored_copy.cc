@@ -55,6 +55,11 @@ std::optional<Version> StoredCopy::get_last_version() const {
                                 : get_version(recovered->log.back().entry.object());
 }
 
+bool StoredCopy::is_rolled_back() const {
+  const auto recovered = std::ranges::find(state_.groups, group_, &RecoveredGroup::group);
+  return recovered != state_.groups.end() && recovered->rolled_back;
+}
+
 std::vector<GroupId> StoredCopy::list_aliases(GroupId group) const {
   std::vector<GroupId> aliases;
   for (const RetainedCopy& copy : state_.retained_copies) {

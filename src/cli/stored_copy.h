@@ -25,6 +25,8 @@ class StoredCopy {
   [[nodiscard]] uint64_t get_cluster_id() const { return state_.boot.cluster_id; }
   // The version of the log's last entry. Empty for a retained copy, which has no log.
   [[nodiscard]] std::optional<Version> get_last_version() const;
+  // Whether the replica is known to have lost entries.
+  [[nodiscard]] bool is_rolled_back() const;
   // Visits the records in the index, and then those that are only in the log.
   void visit_records(const std::function<void(const proto::ObjectRecord&)>& visit);
   // Empty if the disk lacks the body of `record`, or if that is damaged.

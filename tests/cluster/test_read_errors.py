@@ -185,3 +185,20 @@ def test_waiting_node_needs_a_map_newer_than_the_replies(cluster, start_failing_
     kill_servers(cluster, "monitor")
     wait_until(lambda: "no current map" in server.read_log().split("copies are intact")[-1],
                "the node refuses to skip data")
+
+
+def test_read_copy_fails_if_damage_has_shortened_the_log(start_cluster):
+    cluster = start_cluster(nodes=3, gateways=0, groups=1, settings=SMALL_FILES)
+    cluster.run("bucket", "create", "photos")
+    cluster.inject_fault("kill", "node:2")  # Every put then needs node 0.
+    for path, body in BODIES.items():
+        cluster.put(path, body)
+    cluster.inject_fault("kill", "node:0")
+    directory = Path(cluster.get_process("node", 0)["data_dir"])
+    segment, = (path for path in directory.glob("segment-*") if b"photo 2" in path.read_bytes())
+    with segment.open("r+b") as file:
+        file.seek(file.read().index(b"photo 2") // 4096 * 4096)
+        file.write(bytes(4096))
+    for _ in range(2):
+        result = cluster.run("read-copy", str(directory), "0", expected_code=5)
+        assert "may lack writes after version" in result.stderr

@@ -1,6 +1,7 @@
 // When a node may skip unreadable data.
 #include "server/guarded_start.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/world.h"
@@ -92,6 +93,16 @@ TEST_F(DependentGroupTest, LossOfAGroupThatTheDiskLacksDoesNotCount) {
   EXPECT_TRUE(may_skip(3));
   set_group_bit(stored_.group_bitmap, GroupId{0});
   EXPECT_FALSE(may_skip(3));
+}
+
+// The disk's log has continued after the loss. Its index predates that, or does not open (epoch 0).
+TEST_F(DependentGroupTest, KnownIssueOldOrUnreadableIndexPreventsARepairAfterALoss) {
+  map_.groups[0].losses = {{.epoch = Epoch{7}}};
+  for (const Epoch index_epoch : {Epoch{5}, Epoch{}}) {
+    stored_.boot_epoch = index_epoch;
+    const bool is_blocked = find_later_loss(map_, stored_).has_value();
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked), "is_blocked");
+  }
 }
 
 TEST_F(DependentGroupTest, SecondCopyMustHaveCaughtUpWithEveryBody) {
