@@ -5,7 +5,7 @@ A model found them in the git history. Each was run again in its original form, 
 | Test | In its original form | Now |
 | --- | --- | --- |
 | K49, `test_corrupt_index.py` with default demotion floors | 10 of 10 tests passed, one of them under each sanitizer. | **Both disk floors are restored. `slow_link_floor_ms` is still raised**, because a queue can still demote a saturated host; see [bug-load-demotes-nodes.md](bug-load-demotes-nodes.md). |
-| K50, the reflink test without waiting for every body | 12 of 12 passed. | **Still loosened**, likewise for K28. The counterpart is `KnownIssues.BodyThatAFullMemberLacksGetsAThirdCopy`. |
+| K50, the reflink test without waiting for every body | 12 of 12 passed. | **Still loosened**, because its three nodes have [no other disk for the body](bug-full-node-lacks-body.md). The counterpart is `FullNode.IsReplacedUntilItHasSpace`, which passes. |
 | K51, `test_saturated_links.py` under the sanitizers | Failed 1 of 50 with ASan, 5 of 30 with TSan, and 0 of 24 without. | **Its limits still apply only to the release build.** A second test runs the same load under both sanitizers. The counterpart is `QueuedLinks.SurgeAtTheSameTimeCausesNoRefusal`. |
 | K52, capacity seeds | Which seeds miss changes with most commits. | Seeds 1 to 40 run against `known_misses.txt`. **That loosens seeds 1 to 16:** they had to pass in 0.3.0 (efac66d), and the list can now excuse them. A miss with lease reads no longer skips the run with quorum reads. |
 | K52, retries to an overloaded node | 13,979 requests for 10,000 puts, against a limit of 11,500. | `OverloadedNodeTest.GetsFewRetriesInAShortBurst` has the original rate and limit, and passes since [its fix](bug-retries-of-refused-writes.md). |

@@ -1,6 +1,6 @@
 # Review of the changes since 622862f
 
-A reviewer who wrote none of the code read it for lost writes, stale reads, writes applied twice, erased last
+A model that wrote none of the code read it for lost writes, stale reads, writes applied twice, erased last
 copies and permanent unavailability, also during an upgrade. The reading ended at cba914d.
 
 ## Findings
@@ -65,7 +65,7 @@ only by reading the code that opens them.
 
 ## Second part
 
-Another reviewer continued at 5772973.
+Another model continued at 5772973.
 
 | Severity | Execution | Test | State |
 | --- | --- | --- | --- |
