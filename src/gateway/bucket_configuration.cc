@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "gateway/document_import.h"
 #include "gateway/s3_error.h"
+#include "map/recovered_names.h"
 #include "proto/admin.pb.h"
 
 namespace picket::gateway {
@@ -22,7 +23,11 @@ Task<std::optional<BucketId>> BucketConfiguration::find_bucket(std::string_view 
   if (id || !check_bucket_name(name).ok()) co_return id;
   co_await cache_.verify_copy();
   require_fresh_copy();
-  co_return find_bucket_id(client_, name);
+  const std::optional<BucketId> current_id = find_bucket_id(client_, name);
+  if (current_id) co_return current_id;
+  const Status status = make_missing_bucket_error(client_.get_map(), name);
+  if (status.code() != StatusCode::kNoBucket) check_status(status);
+  co_return std::nullopt;
 }
 
 Task<DocumentPointer> BucketConfiguration::get_document(BucketId bucket, proto::DocumentKind kind) {

@@ -15,7 +15,8 @@ class BucketConfiguration {
   BucketConfiguration(Runtime& runtime, ClientCore& client, ConfigurationCache& cache)
       : runtime_(runtime), client_(client), cache_(cache), objects_(runtime, client) {}
 
-  // Empty only if a fresh map lacks the bucket. `name` must stay valid.
+  // Empty only if a fresh map lacks the bucket. Throws ServiceUnavailable if a recovered bucket may
+  // have had `name`, which must stay valid.
   Task<std::optional<BucketId>> find_bucket(std::string_view name);
   // Without a fresh copy, it returns the last CORS rules, the last policy unless the copy is known
   // to be outdated, and no lifecycle rules. Those that it returns are current in the client's map.

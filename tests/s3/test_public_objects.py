@@ -145,6 +145,40 @@ def test_rebuild_suspends_the_documents_of_an_old_backup(start_cluster, tmp_path
 
 
 @pytest.mark.fault
+def test_name_of_a_recovered_bucket_gets_503_until_it_is_restored(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, monitors=1, settings={"gateway_lifecycle_interval_ms": 50})
+    gateway = Gateway.from_cluster(cluster)
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    for path in ("/bucket", "/bucket/a"):
+        assert gateway.send_request("PUT", path).status == 200
+    rule = format_expiry_rule("<Prefix>new/</Prefix>")
+    assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
+    wait_until(lambda: b"expiry/" in cluster.run("list", "picket.gateway").stdout,
+               "the rule's progress is stored")
+    cluster.inject_fault("kill", "all")
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    for target in ("monitor:0", "node:0", "node:1", "node:2"):
+        cluster.inject_fault("restart", target)
+    cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
+    cluster.run("access-key", "confirm")
+    cluster.inject_fault("restart", "gateway:0")
+    cluster.wait_until_clean()
+    wait_until(lambda: send_unsigned_request("GET", f"{gateway.endpoint}/other/a").status == 403,
+               "the gateway has the rebuilt map")
+    for response in (get_anonymously(gateway, "a"), gateway.send_request("GET", "/bucket/a"),
+                     send_unsigned_request("OPTIONS", f"{gateway.endpoint}/bucket/a",
+                                           headers=PREFLIGHT)):
+        assert response.status == 503 and b"restore-bucket bucket" in response.body
+    cluster.run("monitor", "restore-bucket", "bucket")
+    response = gateway.send_request("PUT", "/bucket?lifecycle", rule)
+    assert response.status == 503 and b"restore-bucket picket.gateway" in response.body
+    cluster.run("monitor", "restore-bucket", "picket.gateway")
+    assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
+    assert get_anonymously(gateway, "a").status == 403
+
+
+@pytest.mark.fault
 def test_gateway_that_was_paused_or_is_cut_off_accepts_no_revoked_key(start_cluster):
     cluster, gateway = start_small_cluster(start_cluster, gateway_threads=1)
     first_key, second_key = (create_key(cluster, "--read=bucket") for _ in range(2))
