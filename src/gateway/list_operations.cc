@@ -168,18 +168,20 @@ Task<> list_multipart_uploads(Exchange& exchange) {
     options.start_after_upload_id = take_until(marker, kExactKeySeparator);
     if (!marker.empty()) options.start_after_key = decode_uri(marker, UriPart::kPath);
   }
-  options.limit = get_page_limit(query, "max-uploads");
+  const uint32_t limit = get_page_limit(query, "max-uploads");
+  options.limit = std::max(limit, 1U);
   Completion<Result<UploadPage>> listing;
   ListingReservation reservation(exchange);
   exchange.client.list_uploads_within_budget(exchange.request.bucket, options,
                                              reservation.get_reserver(), listing.get_callback());
   Result<UploadPage> result = co_await listing;
-  const UploadPage page = take_value(std::move(result));
+  UploadPage page = take_value(std::move(result));
+  if (limit == 0) page = {};
   ListingWriter document("ListMultipartUploadsResult", exchange.request);
   document.add_key("KeyMarker", options.start_after_key);
   document.add_element("Bucket", exchange.request.bucket)
       .add_parsable_key("UploadIdMarker", options.start_after_upload_id)
-      .add_number("MaxUploads", options.limit)
+      .add_number("MaxUploads", limit)
       .add_flag("IsTruncated", page.truncated);
   if (page.truncated) {
     document.add_key("NextKeyMarker", page.next_key);

@@ -172,8 +172,12 @@ Task<> list_parts(Exchange& exchange) {
   const uint32_t limit = get_page_limit(request.query, "max-parts");
   const auto marker = static_cast<uint32_t>(std::min<uint64_t>(
       request.query.find_number("part-number-marker").value_or(0), kMaxPartCount));
-  Result<PartPage> result = co_await read_parts(exchange, marker, limit);
-  const PartPage page = take_value(std::move(result), kNoSuchUpload);
+  Result<PartPage> result = co_await read_parts(exchange, marker, std::max(limit, 1U));
+  PartPage page = take_value(std::move(result), kNoSuchUpload);
+  if (limit == 0) {
+    page.parts.clear();
+    page.truncated = false;
+  }
   XmlWriter document("ListPartsResult");
   document.add_element("Bucket", request.bucket)
       .add_parsable_key("Key", request.key)

@@ -117,6 +117,22 @@ def test_listing_with_a_delimiter(s3, bucket, operation, page_size):
     assert s3.list_objects_v2(Bucket=bucket, MaxKeys=0)["KeyCount"] == 0
 
 
+def test_page_limit_of_zero_returns_no_uploads_or_parts(s3, bucket):
+    upload = {"Bucket": bucket, "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    for number in (1, 2):
+        s3.upload_part(**upload, PartNumber=number, Body=b"part")
+    s3.create_multipart_upload(Bucket=bucket, Key="other")
+    page = s3.list_parts(**upload, MaxParts=0)
+    assert (page["MaxParts"], page["IsTruncated"], page.get("Parts")) == (0, False, None)
+    assert page["UploadId"] == upload["UploadId"]
+    page = s3.list_multipart_uploads(Bucket=bucket, MaxUploads=0)
+    assert (page["MaxUploads"], page["IsTruncated"], page.get("Uploads")) == (0, False, None)
+    s3.abort_multipart_upload(**upload)
+    with pytest.raises(s3.exceptions.NoSuchUpload):
+        s3.list_parts(**upload, MaxParts=0)
+
+
 def test_ranges(s3, bucket):
     body = make_bytes(9 * MIB)
     s3.put_object(Bucket=bucket, Key="key", Body=body)
