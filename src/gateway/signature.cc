@@ -173,8 +173,9 @@ std::string make_v4_message(const Request& request, const SignatureClaim& claim)
   return fmt::format("{}\n{}\n{}\n{}", kV4Algorithm, claim.time, claim.scope, hash_to_hex(text));
 }
 
+// An empty `response-` override is signed as "NAME=" if `has_override_separator`, else as "NAME".
 std::string make_v2_message(const Request& request, const SignatureClaim& claim,
-                            std::string_view path) {
+                            std::string_view path, bool has_override_separator = false) {
   std::map<std::string, std::string_view> headers;
   std::map<std::string_view, std::string_view> subresources;
   for (const auto& [name, value] : request.headers) {
@@ -196,8 +197,10 @@ std::string make_v2_message(const Request& request, const SignatureClaim& claim,
   text += path;
   char separator = '?';
   for (const auto& [name, value] : subresources) {
-    text += fmt::format("{}{}{}{}", std::exchange(separator, '&'), name, value.empty() ? "" : "=",
-                        value);
+    const bool has_value =
+        !value.empty() || (has_override_separator && name.starts_with("response-"));
+    text +=
+        fmt::format("{}{}{}{}", std::exchange(separator, '&'), name, has_value ? "=" : "", value);
   }
   return text;
 }
@@ -209,10 +212,11 @@ void verify_v2_signature(const Request& request, const SignatureClaim& claim,
       request.encoded_path;
   const std::string expected = key.sign_v2(make_v2_message(request, claim, path));
   if (is_same_signature(claim.signature, expected)) return;
-  // botocore signs "/BUCKET/" and requests "/BUCKET".
+  // botocore signs "/BUCKET/" and requests "/BUCKET". It also signs the "=" of an empty override.
   const bool is_bucket = request.key.empty() && !path.ends_with('/');
   check_signature(claim.signature,
-                  is_bucket ? key.sign_v2(make_v2_message(request, claim, path + "/")) : expected);
+                  key.sign_v2(make_v2_message(request, claim, is_bucket ? path + "/" : path,
+                                              /*has_override_separator=*/true)));
 }
 
 }  // namespace

@@ -78,6 +78,17 @@ def test_version_2_url_cannot_drop_an_override(clients, gateway, bucket):
     assert send_unsigned_request("GET", edited_url).code == "InvalidRequest"
 
 
+def test_version_2_url_can_have_an_empty_override(clients, gateway, bucket):
+    gateway.send_request("PUT", f"/{bucket}/key", b"body")
+    url = gateway.create_boto_client(signature_version="s3").generate_presigned_url("get_object", {
+        "Bucket": bucket, "Key": "key", "ResponseCacheControl": "",
+        "ResponseContentDisposition": "attachment"})
+    assert send_unsigned_request("GET", url).body == b"body"
+    for replacement in ("", "response-cache-control=public&"):
+        edited_url = url.replace("response-cache-control=&", replacement)
+        assert send_unsigned_request("GET", edited_url).code == "SignatureDoesNotMatch"
+
+
 def encode_digest(algorithm, body):
     return base64.b64encode(hashlib.new(algorithm, body).digest()).decode()
 
