@@ -50,7 +50,8 @@ std::vector<GroupId> list_held_groups(const ClusterMap& map, NodeId node,
 std::optional<GroupId> find_later_loss(const ClusterMap& map, const StoredEpochs& stored) {
   for (uint32_t index = 0; index < map.groups.size(); ++index) {
     const auto found = stored.groups.find(GroupId{index});
-    const Epoch epoch = found == stored.groups.end() ? stored.boot_epoch : found->second;
+    const Epoch epoch = std::max(stored.checked_loss_epoch,
+                                 found == stored.groups.end() ? stored.boot_epoch : found->second);
     const std::vector<GroupLoss>& losses = map.groups[index].losses;
     if (!losses.empty() && epoch < losses.back().epoch && stored.may_hold_group(GroupId{index}))
       return GroupId{index};

@@ -205,6 +205,10 @@ class SegmentStore final : public Store {
     state.set_scrub_next_group(to_number(schedule.next_group));
   }
 
+  void set_checked_loss_epoch(Epoch epoch) override {
+    parts_->state_file.get_state().set_checked_loss_epoch(to_number(epoch));
+  }
+
   [[nodiscard]] uint64_t get_available_bytes() const override {
     const uint64_t bytes = parts_->pool.get_available_bytes();
     return bytes - std::min(bytes, parts_->sequencer.get_queued_bytes());

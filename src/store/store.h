@@ -267,6 +267,8 @@ class Store {
   [[nodiscard]] virtual ScrubSchedule get_scrub_schedule() const = 0;
   // Is durable after the next probe of the disk, or write_checkpoint().
   virtual void set_scrub_schedule(ScrubSchedule schedule) = 0;
+  // Records that no replica is a kept copy (S17) in the map of `epoch`. Is durable likewise.
+  virtual void set_checked_loss_epoch(Epoch epoch) = 0;
 
   // Space and health.
 

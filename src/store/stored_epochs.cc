@@ -20,8 +20,10 @@ bool StoredEpochs::may_hold_group(GroupId group) const {
 StoredEpochs read_stored_epochs(Disk& disk, KeyValueIndex& index) {
   StoredEpochs epochs;
   RecoveryReader reader(disk, false);
-  if (const auto state = read_state_file(reader); state.ok())
+  if (const auto state = read_state_file(reader); state.ok()) {
     epochs.group_bitmap = state->group_bitmap();
+    epochs.checked_loss_epoch = Epoch{state->checked_loss_epoch()};
+  }
   if (!index.open_read_only().ok()) return epochs;
   const Result<IndexImage> image = load_index_image(index);
   if (!image.ok() || !image->checkpoint) return epochs;

@@ -19,6 +19,7 @@ struct StoredEpochs {
   std::map<GroupId, Epoch> groups;  // Of each one's last applied entry.
   Epoch boot_epoch{};               // Any other replica on the disk was created later.
   std::string group_bitmap;         // The state file's. Empty if unknown.
+  Epoch checked_loss_epoch{};       // The disk holds no entry of a loss up to this epoch.
 
   [[nodiscard]] bool may_hold_group(GroupId group) const;
 };

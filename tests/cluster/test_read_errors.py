@@ -121,6 +121,14 @@ def test_bad_blocks_are_repaired_once_the_other_copies_run(cluster, start_failin
     assert {path: cluster.get(path) for path in BODIES} == BODIES
 
 
+def test_bad_blocks_are_repaired_with_default_settings(cluster, start_failing_server):
+    cluster.inject_fault("kill", "node:0")
+    server = start_failing_server("node", 0, "segment-*")
+    server.wait_for_log("taken as zeros")
+    server.end_read_errors()
+    check_objects(cluster)
+
+
 @pytest.mark.parametrize("timeout_ms", [0, 600_000])
 def test_unreadable_index_is_rebuilt_only_after_the_timeout(cluster, start_failing_server,
                                                             timeout_ms):
@@ -185,6 +193,54 @@ def test_waiting_node_needs_a_map_newer_than_the_replies(cluster, start_failing_
     kill_servers(cluster, "monitor")
     wait_until(lambda: "no current map" in server.read_log().split("copies are intact")[-1],
                "the node refuses to skip data")
+
+
+def accept_loss(cluster):
+    wait_until(lambda: cluster.run("accept-loss", "--all", "--confirm-data-loss",
+                                   expected_code=None).returncode == 0
+               and cluster.run("list", "photos", expected_code=None).returncode == 0,
+               "every group continues from one copy")
+
+
+def kill_after_state_write(cluster, node_id):
+    path = Path(cluster.get_process("node", node_id)["data_dir"]) / "store-state"
+    for _ in range(3):
+        content = path.read_bytes()
+        wait_until(lambda: path.read_bytes() != content, "the node writes its state file")
+    cluster.inject_fault("kill", f"node:{node_id}")
+
+
+@pytest.mark.parametrize("pattern", ["segment-*", "index/*.sst"])
+def test_survivor_of_a_loss_repairs_itself(cluster, start_failing_server, pattern):
+    cluster.inject_fault("restart", "node:0", graceful=True)
+    cluster.wait_until_clean()
+    for node_id in (1, 2):
+        cluster.inject_fault("kill", f"node:{node_id}")
+    for node_id in (1, 2):
+        cluster.inject_fault("wipe_disk", f"node:{node_id}")
+        cluster.inject_fault("restart", f"node:{node_id}")
+    accept_loss(cluster)
+    check_objects(cluster)
+    kill_after_state_write(cluster, 0)
+    server = start_failing_server("node", 0, pattern, "--set", "store_read_error_timeout_ms=0")
+    server.wait_for_log("taken as zeros" if pattern == "segment-*" else "moving the damaged index")
+    server.end_read_errors()
+    check_objects(cluster)
+
+
+def test_node_that_has_run_with_a_kept_copy_skips_no_block(cluster, start_failing_server):
+    cluster.inject_fault("kill", "node:1")
+    cluster.put("photos/lost", b"lost")
+    for node_id in (0, 2):
+        cluster.inject_fault("kill", f"node:{node_id}")
+    cluster.inject_fault("wipe_disk", "node:2")
+    for node_id in (1, 2):
+        cluster.inject_fault("restart", f"node:{node_id}")
+    accept_loss(cluster)
+    cluster.inject_fault("restart", "node:0")
+    wait_until(lambda: b"discard-copies" in cluster.run("status").stdout, "node 0 keeps its copy")
+    kill_after_state_write(cluster, 0)
+    start_failing_server("node", 0, "segment-*").wait_for_log("it may hold writes that group")
 
 
 def test_read_copy_fails_if_damage_has_shortened_the_log(start_cluster):

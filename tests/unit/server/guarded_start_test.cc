@@ -1,7 +1,6 @@
 // When a node may skip unreadable data.
 #include "server/guarded_start.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/world.h"
@@ -96,12 +95,14 @@ TEST_F(DependentGroupTest, LossOfAGroupThatTheDiskLacksDoesNotCount) {
 }
 
 // The disk's log has continued after the loss. Its index predates that, or does not open (epoch 0).
-TEST_F(DependentGroupTest, KnownIssueOldOrUnreadableIndexPreventsARepairAfterALoss) {
+TEST_F(DependentGroupTest, LossThatTheNodeHasCheckedDoesNotCount) {
   map_.groups[0].losses = {{.epoch = Epoch{7}}};
   for (const Epoch index_epoch : {Epoch{5}, Epoch{}}) {
     stored_.boot_epoch = index_epoch;
-    const bool is_blocked = find_later_loss(map_, stored_).has_value();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_blocked), "is_blocked");
+    stored_.checked_loss_epoch = Epoch{6};
+    EXPECT_TRUE(find_later_loss(map_, stored_).has_value());
+    stored_.checked_loss_epoch = Epoch{7};
+    EXPECT_FALSE(find_later_loss(map_, stored_).has_value());
   }
 }
 
