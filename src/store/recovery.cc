@@ -24,8 +24,7 @@ bool is_log_complete(const SegmentMap& segments, const disk_format::State& state
 }
 
 // The flag reaches the index in a later write than the rows, so a crash only repeats the rebuild.
-Status add_bucket_rows(KeyValueIndex& index, const IndexTotals& totals,
-                       disk_format::Checkpoint& checkpoint) {
+Status add_bucket_rows(KeyValueIndex& index, const IndexTotals& totals) {
   std::vector<TableId> tables;
   uint64_t record_count = 0;
   for (const auto& [table, table_totals] : totals.tables) {
@@ -33,7 +32,6 @@ Status add_bucket_rows(KeyValueIndex& index, const IndexTotals& totals,
     record_count += table_totals.object_count;
   }
   log(LogLevel::kInfo, "computing the totals of each bucket from {} index records", record_count);
-  checkpoint.set_has_bucket_rows(true);
   return rebuild_bucket_rows(index, tables);
 }
 
@@ -80,8 +78,7 @@ Result<IndexImage> read_index(KeyValueIndex& index, bool verifies_files) {
   return load_index_image(index);
 }
 
-// The index is opened for writing only once it has proved usable, because that deletes the tables
-// which a damaged MANIFEST does not list.
+// Opens the index read-only, and fails unless it is usable.
 Result<IndexImage> open_index(const StoreContext& context, RecoveryReader& reader,
                               const SegmentMap& segments, const disk_format::State& state,
                               bool needs_checkpoint) {
@@ -97,10 +94,6 @@ Result<IndexImage> open_index(const StoreContext& context, RecoveryReader& reade
   Status status;
   if (image->checkpoint) {
     status = check_index_age(reader, segments, image->checkpoint->tail(), state, journal_error);
-  }
-  if (status.ok()) status = index.open();
-  if (status.ok() && image->checkpoint && !image->checkpoint->has_bucket_rows()) {
-    status = add_bucket_rows(index, image->totals, *image->checkpoint);
   }
   if (!status.ok()) return status;
   return image;
@@ -238,6 +231,11 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   if (!image.ok()) return image.status();
   parts.state_file.get_state().clear_has_index_io_error();
 
+  std::optional<IndexTotals> totals_without_bucket_rows;
+  if (image->checkpoint && !image->checkpoint->has_bucket_rows()) {
+    totals_without_bucket_rows = image->totals;
+    image->checkpoint->set_has_bucket_rows(true);
+  }
   const bool is_index_lost = !image->checkpoint && needs_checkpoint;
   const disk_format::Checkpoint checkpoint =
       image->checkpoint ? *image->checkpoint
@@ -268,6 +266,13 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   if (!bodies.ok()) return bodies.status();
   const bool has_damaged_groups = parts.groups.finish_replay();
 
+  // Opening for writing deletes the tables that a damaged MANIFEST does not list, and adds a file.
+  // So it follows the checks of the index, and the reads after which a start may be repeated.
+  if (!resets_index) status = context.index->open();
+  if (status.ok() && totals_without_bucket_rows) {
+    status = add_bucket_rows(*context.index, *totals_without_bucket_rows);
+  }
+  if (!status.ok()) return status;
   status = classify_index_error(parts.writer.write_batch_blocking(), context.settings, reader);
   // New frames may overwrite the evidence of damage, so the index must record it first.
   if (status.ok() && (has_lost_frames || has_damaged_groups)) status = context.index->flush();
