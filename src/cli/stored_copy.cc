@@ -34,15 +34,24 @@ StoredCopy::StoredCopy(const std::string& data_directory, GroupId group, uint32_
   store_ = get_or_throw(open_store(
       *loop_, *disk_, create_rocksdb_index(data_directory, store_settings_), store_settings_));
   state_ = store_->start({.on_durable = [] {}, .on_missing_bodies_change = [](GroupId) {}});
+  const std::vector<GroupId> aliases = list_aliases(group);
+  const bool has_copy = retained_number != 0
+                            ? retained_number <= aliases.size()
+                            : std::ranges::count(state_.groups, group, &RecoveredGroup::group) != 0;
+  if (!has_copy && state_.damaged) {
+    throw_error(StatusCode::kUnavailable,
+                "{} has lost its index or a part of its log: it may have held this copy of group "
+                "{}, which cannot be read",
+                data_directory, to_number(group));
+  }
   if (retained_number != 0) {
-    const std::vector<GroupId> aliases = list_aliases(group);
-    if (retained_number > aliases.size()) {
+    if (!has_copy) {
       throw_error(StatusCode::kNotFound,
                   "--retained is {}, but the disk retains {} copies of group {}", retained_number,
                   aliases.size(), to_number(group));
     }
     group_ = aliases[aliases.size() - retained_number];
-  } else if (std::ranges::count(state_.groups, group, &RecoveredGroup::group) == 0) {
+  } else if (!has_copy) {
     throw_error(StatusCode::kNotFound, "{} holds no copy of group {}", data_directory,
                 to_number(group));
   }

@@ -258,3 +258,22 @@ def test_read_copy_fails_if_damage_has_shortened_the_log(start_cluster):
     for _ in range(2):
         result = cluster.run("read-copy", str(directory), "0", expected_code=5)
         assert "may lack writes after version" in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [(), ("--retained", "1")])
+def test_read_copy_reports_a_damaged_index(cluster, arguments):
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    directory = Path(cluster.get_process("node", 0)["data_dir"])
+    for table in directory.glob("index/*.sst"):
+        table.write_bytes(bytes(table.stat().st_size))
+    for _ in range(2):  # The first run replaces the index.
+        result = cluster.run("read-copy", str(directory), "0", *arguments, expected_code=5)
+        assert "has lost its index or a part of its log" in result.stderr
+
+
+def test_waiting_start_does_not_write_to_the_index(cluster, start_failing_server):
+    kill_servers(cluster, "node")
+    directory = Path(cluster.get_process("node", 0)["data_dir"]) / "index"
+    file_names = sorted(os.listdir(directory))
+    start_failing_server("node", 0, "segment-*").wait_for_log("cannot skip the unreadable data")
+    assert sorted(os.listdir(directory)) == file_names
