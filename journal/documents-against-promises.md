@@ -43,7 +43,7 @@ compared with the source.
 | G5, O5: full disks serve deletes and restarts | Not behind a body that two members lack, or beyond the index's journal | [bug-open-availability-limits.md](bug-open-availability-limits.md), [bug-deletes-overflow-index-journal.md](bug-deletes-overflow-index-journal.md) |
 | C10: a completion is atomic | It can drop a replaced part of an upload that 0.1.0 created, or with an older client | [bug-completion-and-part-replacement.md](bug-completion-and-part-replacement.md) |
 | S9: no commit is sent after the client closes | Not behind over 64 KiB of pipelined requests | [bug-close-notify-not-seen.md](bug-close-notify-not-seen.md) |
-| S16: deleted bytes leave within 30 days | Not from a file with an unreadable body that no node can supply | [bug-read-errors.md](bug-read-errors.md) has the mechanism only. |
+| S16: deleted bytes leave within 30 days | Not from a file with an unreadable body that no node can supply | [bug-unreadable-body-prevents-erasure.md](bug-unreadable-body-prevents-erasure.md) |
 | L4: lateness of at most 9% | Not if all gateways restart on full disks | [bug-full-disks-restart-the-ages.md](bug-full-disks-restart-the-ages.md) |
 | O1, O3: no move fills a node beyond 85% | Nodes on one file system each count all of its free space | [bug-drain-guard-ignores-free-space.md](bug-drain-guard-ignores-free-space.md) |
 | O6: a scrub reports its repairs | One can be missing after a primary's restart | [bug-scrub-counts-requested-rebuild.md](bug-scrub-counts-requested-rebuild.md) |

@@ -1,5 +1,6 @@
 // The space of deleted bodies returns, and their bytes leave the disk, without further writes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/store/store_fixture.h"
 
@@ -73,6 +74,28 @@ TEST_P(DeletedDataTest, BodiesAreErasedInTimeFromRecycledFilesDespitePowerLosses
   }
   for (const proto::LogEntry& entry : replaced) ASSERT_FALSE(is_on_disk(entry));
   for (const proto::LogEntry& entry : live) expect_body(entry);
+}
+
+TEST_P(DeletedDataTest, KnownIssueBodiesAreErasedBesideAnUnreadableOne) {
+  const std::vector<proto::LogEntry> entries = put_objects(2);
+  const Buffer part = make_body(entries[0].object()).slice(0, 16);
+  std::multimap<std::string, uint64_t> body_offsets;
+  for (const auto& [name, file] : disk.get_image()) {
+    const size_t offset = disk.read_blocking(name, 0, SIZE_MAX)->view().find(part.view());
+    if (offset != std::string_view::npos) body_offsets.emplace(name, offset);
+  }
+  const auto is_erased_in_time = [&](const std::string& key) {
+    disk.unreadable_offsets = body_offsets;
+    delete_object(key);
+    world.run_for(settings.erase_time);
+    disk.unreadable_offsets.clear();
+    return !is_on_disk(entries[1]);
+  };
+  restart();  // Empties the object cache.
+  apply_recovered_entries();
+  const bool is_erased = is_erased_in_time("1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_erased), "is_erased");
+  EXPECT_TRUE(is_erased_in_time("0"));
 }
 
 TEST_P(DeletedDataTest, SegmentsOfALostIndexAreErasedOnceEveryGroupIsWhole) {
