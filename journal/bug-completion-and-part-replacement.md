@@ -9,8 +9,16 @@
   record, and removes the sweep record in the same log entry. A completion puts the sweep record before it lists the
   parts, requires that version, and starts again if it is gone. A second read of the upload record by the part's writer
   would not suffice: a completion that has already listed the parts can commit after it.
-- **Test:** `MultipartTest.CompletionAndReplacementOfItsPartExcludeEachOther`.
+- **Test:** `PartReplacementTest.CompletionAndReplacementOfItsPartExcludeEachOther`.
   `OneOfTwoCompletionsSucceedsBesideCommitsOfOtherParts` covers the restarts.
 - **Cost:** Two new fields of `WriteRequest`, used from feature version 4. The log's format is unchanged. Both clients
-  must be 0.4.0. A completion fails with `kUnavailable` if parts keep committing for a whole request timeout. An
-  upload that 0.1.0 created has its parts in other groups, and keeps the race.
+  must be 0.4.0. A completion fails with `kUnavailable` if parts keep committing for a whole request timeout.
+- **Uploads of 0.1.0:** Their parts are in other groups, so one log entry cannot do both. The part's writer overwrites the
+  sweep record after its commit, if the upload record exists, and only then reports success. That costs one more write, and
+  a commit that loses the race gets `kOutcomeUnknown`, because the completion may have listed either version.
+  `PartReplacementTest.CompletionOfUnindexedUploadDropsNoAcknowledgedPart` fails without it.
+- **Still open:** The race of a library before 0.4.0, or below feature version 4, which
+  `UnorderedPartReplacementTest.KnownIssueCompletionDropsAnAcknowledgedPart` shows at feature version 3. The released
+  libraries send no condition, and cannot be changed. Refusing their writes would break U1. The primary could derive the
+  conditions only by decoding each manifest and scanning the upload's part records inside its write path, where keys and
+  bodies are opaque, and the released library would take a refusal for the failure of its caller's condition. That was not built.

@@ -202,7 +202,7 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
     const Result<Buffer> body = build_manifest(parts_, scan, attributes);
     if (!body.ok()) return report_if_open<Version>(dispatcher_, upload_, body.status(), done_);
     const auto condition =
-        can_order_commits(dispatcher_, upload_) ? std::optional(sweep_version) : std::nullopt;
+        can_order_commits(dispatcher_) ? std::optional(sweep_version) : std::nullopt;
     commit_manifest(dispatcher_, upload_, condition, attributes, *body, options_,
                     [self = shared_from_this(), condition](const Result<Version>& version) {
                       if (!condition || get_status_code(version) != StatusCode::kConditionFailed) {

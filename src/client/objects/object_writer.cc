@@ -356,17 +356,21 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     WriteSpec spec{.key = upload_.make_part_key(part_number_, extent_.writer_id()),
                    .attributes = attributes.SerializeAsString(),
                    .is_cancelled = options_.is_cancelled};
-    if (can_order_commits(dispatcher_, upload_)) {
+    if (upload_.is_indexed() && can_order_commits(dispatcher_)) {
       spec.required_key = upload_.make_record_key();
       spec.consumed_key = upload_.make_completion_sweep().make_record_key();
       spec.consumed_key_may_be_absent = true;
     }
-    write_record(dispatcher_, std::move(spec), *deadline,
-                 [done = std::exchange(commit_done_, {}),
-                  exemption = exempt_request()](const Result<Version>& version) {
-                   const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;
-                   done(has_ended ? make_upload_not_found() : version);
-                 });
+    write_record(
+        dispatcher_, std::move(spec), *deadline,
+        [&dispatcher = dispatcher_, upload = upload_, done = std::exchange(commit_done_, {}),
+         exemption = exempt_request()](const Result<Version>& version) {
+          if (version.ok() && !upload.is_indexed() && can_order_commits(dispatcher)) {
+            return fence_completions(dispatcher, upload, *version, done);
+          }
+          const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;
+          done(has_ended ? make_upload_not_found() : version);
+        });
   }
 
   // If these writes fail too, the upload expires. The chunks of a failed part go with their upload.

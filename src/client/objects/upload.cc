@@ -173,10 +173,27 @@ void read_upload_record(Dispatcher& dispatcher, const Upload& upload, Callback<R
               });
 }
 
-bool can_order_commits(const Dispatcher& dispatcher, const Upload& upload) {
+bool can_order_commits(const Dispatcher& dispatcher) {
   // A primary of an earlier feature version ignores WriteRequest.required.
   constexpr uint32_t kRequiredKeyFeatureVersion = 4;
-  return upload.is_indexed() && dispatcher.get_map().feature_version >= kRequiredKeyFeatureVersion;
+  return dispatcher.get_map().feature_version >= kRequiredKeyFeatureVersion;
+}
+
+void fence_completions(Dispatcher& dispatcher, const Upload& upload, Version part_version,
+                       Callback<Version> done) {
+  write_record(
+      dispatcher,
+      {.key = upload.make_completion_sweep().make_record_key(),
+       .attributes = make_upload_attributes(dispatcher, upload, {}, {}).SerializeAsString(),
+       .required_key = upload.make_record_key()},
+      dispatcher.make_deadline(),
+      [part_version, done = std::move(done)](const Result<Version>& version) {
+        if (version.ok()) return done(part_version);
+        const bool has_ended = version.status().code() == StatusCode::kConditionFailed;
+        const Status cause = has_ended ? make_upload_not_found() : version.status();
+        done(Status(StatusCode::kOutcomeUnknown,
+                    "the part is stored, but a completion may have missed it: " + cause.message()));
+      });
 }
 
 void commit_manifest(Dispatcher& dispatcher, const Upload& upload,

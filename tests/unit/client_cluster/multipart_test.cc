@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "proto/envelope.pb.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
@@ -118,14 +120,20 @@ TEST_F(MultipartTest, CompleteAndAbortExcludeEachOther) {
   EXPECT_EQ(count_internal_records(), chunk_count);
 }
 
-TEST_F(MultipartTest, CompletionAndReplacementOfItsPartExcludeEachOther) {
-  UploadCalls other = make_calls(cluster.add_client());
-  std::set<bool> outcomes;
-  for (int step = -30; step < 30; ++step) {
+class PartReplacementTest : public ClusterTest {
+ protected:
+  struct RaceResult {
+    UploadRef upload;
+    Result<Version> new_version;
+    StatusCode completion_code;
+  };
+
+  // `other` replaces part 1 during a completion. That starts first if `step` is negative.
+  RaceResult run_race(UploadCalls& other, int step) {
     const UploadRef upload = *calls->create_upload(std::to_string(step));
     const PartRef part = *calls->put_part(upload, 1, "old");
     const auto writer = other.core.open_part_writer(upload, 1);
-    ASSERT_TRUE(other.write(*writer, "new").ok());
+    EXPECT_TRUE(other.write(*writer, "new").ok());
     std::shared_ptr<PendingCall<Result<Version>>> completion;
     std::shared_ptr<PendingCall<Result<Version>>> replacement;
     for (const bool starts_completion : {step < 0, step >= 0}) {
@@ -136,8 +144,16 @@ TEST_F(MultipartTest, CompletionAndReplacementOfItsPartExcludeEachOther) {
           });
       world.run_for(std::abs(step) * 300us);
     }
-    const Result<Version> new_version = finish_call(world, replacement);
-    const StatusCode completion_code = finish_call(world, completion).status().code();
+    return {upload, finish_call(world, replacement),
+            finish_call(world, completion).status().code()};
+  }
+};
+
+TEST_F(PartReplacementTest, CompletionAndReplacementOfItsPartExcludeEachOther) {
+  UploadCalls other = make_calls(cluster.add_client());
+  std::set<bool> outcomes;
+  for (int step = -30; step < 30; ++step) {
+    const auto [upload, new_version, completion_code] = run_race(other, step);
     outcomes.insert(new_version.ok());
     if (new_version.ok()) {
       ASSERT_EQ(completion_code, StatusCode::kInvalidArgument);
@@ -151,6 +167,44 @@ TEST_F(MultipartTest, CompletionAndReplacementOfItsPartExcludeEachOther) {
   EXPECT_EQ(outcomes.size(), 2);
   wait_for_reclaim();
   EXPECT_EQ(count_internal_records(), 60);
+}
+
+TEST_F(PartReplacementTest, CompletionOfUnindexedUploadDropsNoAcknowledgedPart) {
+  test_hooks.weakened_rule = "unindexed_upload";
+  UploadCalls other = make_calls(cluster.add_client());
+  std::set<bool> outcomes;
+  for (int step = -30; step < 30; ++step) {
+    const auto [upload, new_version, completion_code] = run_race(other, step);
+    outcomes.insert(new_version.ok());
+    if (new_version.ok()) {
+      ASSERT_EQ(completion_code, StatusCode::kInvalidArgument);
+      ASSERT_TRUE(calls->complete(upload, {{1, *new_version}}).ok());
+    } else {
+      ASSERT_THAT(new_version.status().code(),
+                  AnyOf(StatusCode::kNotFound, StatusCode::kOutcomeUnknown));
+      ASSERT_EQ(completion_code, StatusCode::kOk);
+    }
+    EXPECT_EQ(calls->get_body(upload.key), new_version.ok() ? "new" : "old");
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+  wait_for_reclaim();
+  EXPECT_EQ(count_internal_records(), 60);
+}
+
+// At feature version 3, the library sends no condition with either commit, as release 0.3.0 does.
+class UnorderedPartReplacementTest : public PartReplacementTest {
+ protected:
+  UnorderedPartReplacementTest() { cluster.get_settings().monitor.max_feature_version = 3; }
+};
+
+TEST_F(UnorderedPartReplacementTest, KnownIssueCompletionDropsAnAcknowledgedPart) {
+  UploadCalls other = make_calls(cluster.add_client());
+  int dropped_count = 0;
+  for (int step = -30; step < 30; ++step) {
+    const RaceResult result = run_race(other, step);
+    if (result.new_version.ok() && result.completion_code == StatusCode::kOk) ++dropped_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
 }
 
 TEST_F(MultipartTest, OneOfTwoCompletionsSucceedsBesideCommitsOfOtherParts) {
