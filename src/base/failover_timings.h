@@ -11,6 +11,8 @@
 
 namespace picket {
 
+inline constexpr Duration kHungSyncThreshold = std::chrono::seconds(5);
+
 struct FailoverTimings {
   static constexpr int kTicksPerHeartbeat = 2;
   static constexpr Duration kMaxReportInterval = std::chrono::milliseconds(400);

@@ -137,7 +137,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
                        ? node.full_time.value_or(time_)
                        : std::optional<TimePoint>();
   node.disk = report.disk();
-  node.hang_time = has_hung_disk(id) ? node.hang_time.value_or(time_) : std::optional<TimePoint>();
+  update_hang_time(id);
   node.map_epoch = Epoch{report.map_epoch()};
   node.load = report.load();
   node.scrub = report.scrub();
@@ -178,10 +178,25 @@ bool ClusterView::accept_peer_reports(const proto::NodeReport& report) {
   for (const NodeId peer : node.stalled_peers) {
     if (std::ranges::count(stalled_peers, peer) == 0) get_node(peer).answer_time = time_;
   }
+  std::vector<NodeId> hung_peers;
+  for (const proto::Suspect& peer : report.hung_peers() | std::views::filter(is_current)) {
+    hung_peers.push_back(NodeId{peer.node()});
+  }
+  const std::vector<NodeId> old_hung_peers = node.hung_peers;
+  replace_peers(kHang, id, std::move(hung_peers));
+  for (const NodeId peer : old_hung_peers) {
+    update_hang_time(peer);
+    if (has_relayed_hang(peer)) mark_groups_dirty(peer);
+  }
   const bool has_new_stalls = replace_peers(kStall, id, std::move(stalled_peers));
   if (!replace_peers(kSuspicion, id, std::move(suspects))) return has_new_stalls;
   mark_groups_dirty(id);
   return true;
+}
+
+void ClusterView::update_hang_time(NodeId id) {
+  std::optional<TimePoint>& time = get_node(id).hang_time;
+  time = has_hung_disk(id) ? time.value_or(time_) : std::optional<TimePoint>();
 }
 
 bool ClusterView::replace_peers(Relation relation, NodeId reporter, std::vector<NodeId> peers) {
@@ -257,7 +272,7 @@ const proto::ReplicaPosition* ClusterView::find_idle_replica(GroupId group, Node
 void ClusterView::reset_node(NodeId id) {
   grow_nodes();
   NodeObservation& node = get_node(id);
-  for (const Relation relation : {kSuspicion, kStall}) {
+  for (const Relation relation : {kSuspicion, kStall, kHang}) {
     replace_peers(relation, id, {});
     for (const NodeId reporter : std::exchange(node.*relation.reporters, {})) {
       std::erase(get_node(reporter).*relation.peers, id);

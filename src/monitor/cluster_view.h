@@ -21,7 +21,6 @@
 namespace picket {
 
 inline constexpr uint32_t kMaxFlapCount = 4;
-inline constexpr Duration kHungSyncThreshold = std::chrono::seconds(5);
 
 struct NodeObservation {
   // From the newest report of the current boot.
@@ -44,11 +43,13 @@ struct NodeObservation {
   std::vector<NodeId> heard_suspects;     // Sorted. The suspects that it had heard from before.
   std::vector<NodeId> stalled_peers;      // Sorted.
   std::vector<NodeId> stall_reporters;    // The nodes that list this one among their stalled_peers.
+  std::vector<NodeId> hung_peers;         // Sorted.
+  std::vector<NodeId> hang_reporters;     // The nodes that list this one among their hung_peers.
   std::map<NodeId, Duration> late_peers;  // With their round-trip times.
 
   std::optional<TimePoint> full_time;  // Since when it has lacked the space for missing bodies.
   std::optional<TimePoint> has_space_time;  // While it is out as full: since when its share fits.
-  std::optional<TimePoint> hang_time;       // Since when its reports have shown a hung disk.
+  std::optional<TimePoint> hang_time;       // Since when reports have shown a hung disk.
   Epoch map_epoch{};                        // Of its last report.
   TimePoint answer_time;                    // When one of its stall_reporters last heard from it.
 
@@ -164,9 +165,16 @@ class ClusterView {
   [[nodiscard]] bool has_recent_report(NodeId node) const {
     return get_map().get_node(node).up && is_heard(node) && get_node(node).has_reported;
   }
-  // Whether a sync of `node` has taken far longer than any load explains, by its last report.
+  // Whether a sync of `node` has taken far longer than any load explains, by its last report or
+  // by its peers' reports.
   [[nodiscard]] bool has_hung_disk(NodeId node) const {
-    return std::chrono::microseconds(get_node(node).disk.sync_max_us()) >= kHungSyncThreshold;
+    return std::chrono::microseconds(get_node(node).disk.sync_max_us()) >= kHungSyncThreshold ||
+           has_relayed_hang(node);
+  }
+  // Whether this leader does not hear `node`, and hears a peer that `node` has told of a hung disk.
+  [[nodiscard]] bool has_relayed_hang(NodeId node) const {
+    return !is_heard(node) && std::ranges::any_of(get_node(node).hang_reporters,
+                                                  [this](NodeId peer) { return is_heard(peer); });
   }
   [[nodiscard]] bool can_receive_replicas(NodeId node) const {
     return get_map().get_node(node).up && !has_hung_disk(node);
@@ -233,9 +241,11 @@ class ClusterView {
   static constexpr Relation kSuspicion{&NodeObservation::suspects, &NodeObservation::accusers};
   static constexpr Relation kStall{&NodeObservation::stalled_peers,
                                    &NodeObservation::stall_reporters};
+  static constexpr Relation kHang{&NodeObservation::hung_peers, &NodeObservation::hang_reporters};
 
   // Returns whether the lists of `report` differ from the reporter's previous ones.
   bool accept_peer_reports(const proto::NodeReport& report);
+  void update_hang_time(NodeId id);
   bool replace_peers(Relation relation, NodeId reporter, std::vector<NodeId> peers);
   void accept_group_report(const proto::NodeReport& sender, const proto::GroupReport& report);
   void accept_idle_replicas(const proto::NodeReport& report);

@@ -39,7 +39,8 @@ PrimaryPolicy::Fitness PrimaryPolicy::get_fitness(NodeId id) const {
   const NodeObservation& node = view_.get_node(id);
   const proto::NodeDetails& details = view_.get_draft().get_details(id);
   if (node.is_stopping) return Fitness::kStopping;
-  if (node.hang_time && node.heard_time - *node.hang_time >= kMinHangReportDuration &&
+  const TimePoint report_time = view_.has_relayed_hang(id) ? view_.get_time() : node.heard_time;
+  if (node.hang_time && report_time - *node.hang_time >= kMinHangReportDuration &&
       view_.get_settings().demote_slow_disks) {
     return Fitness::kHung;
   }
@@ -162,7 +163,7 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
   const size_t working_count = std::ranges::count_if(record.members, [&](Member member) {
     return view_.is_available(member) && !view_.has_hung_disk(member.node);
   });
-  if (is_active && !must_yield && fitness == Fitness::kHung &&
+  if ((is_active || view_.has_relayed_hang(primary)) && !must_yield && fitness == Fitness::kHung &&
       2 * working_count <= record.members.size()) {
     return;
   }

@@ -131,6 +131,7 @@ void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& env
   message.set_wall_time_s(
       std::chrono::ceil<std::chrono::seconds>(runtime_.get_wall_time()).time_since_epoch().count());
   message.set_available_bytes(store_.get_available_bytes());
+  message.set_has_hung_disk(has_hung_disk_);
   runtime_.send(make_endpoint(peer.node), lane, envelope, bodies);
 }
 

@@ -36,6 +36,8 @@ class PeerOutbox {
   // Sends a stamp at the end of this loop iteration, and so the newest grant too.
   void send_stamp(NodeId receiver, bool reply_requested);
   void acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id);
+  // Every later message carries this flag.
+  void set_hung_disk(bool has_hung_disk) { has_hung_disk_ = has_hung_disk; }
   BodyStager& get_stager() { return stager_; }
 
  private:
@@ -71,6 +73,7 @@ class PeerOutbox {
   std::map<NodeId, Peer> peers_;
   std::vector<std::pair<Peer*, Lane>> open_batches_;
   bool has_activity_ = false;
+  bool has_hung_disk_ = false;
   BodyStager stager_;
 };
 

@@ -88,6 +88,7 @@ void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, T
   peer->heard_time = now;
   peer->was_ever_heard = true;
   peer->available_bytes = message.available_bytes();
+  peer->has_hung_disk = message.has_hung_disk();
   set_flag(peer->is_suspect, false);
 }
 
@@ -262,6 +263,7 @@ void PeerWatcher::fill_report(proto::NodeReport& report) {
     entry.set_was_heard(peer.was_ever_heard);
     if (peer.is_suspect) *report.add_suspects() = entry;
     if (peer.is_stalled) *report.add_stalled_peers() = entry;
+    if (peer.has_hung_disk && !peer.is_suspect) *report.add_hung_peers() = entry;
   }
 }
 

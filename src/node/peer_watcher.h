@@ -68,6 +68,7 @@ class PeerWatcher {
     bool was_ever_heard = false;
     bool is_suspect = false;
     bool is_stalled = false;
+    bool has_hung_disk = false;
     uint64_t available_bytes = UINT64_MAX;
     std::optional<TimePoint> hedge_time;  // Of a hedged read that no message has followed.
     std::optional<TimePoint> probe_time;  // Of a probe that no message has followed.

@@ -113,12 +113,24 @@ TEST_F(CombinedFaults, PutsResumeWhenABackupGetsSpaceBehindACutLink) {
   EXPECT_TRUE(client->put("new").is_ok());
 }
 
-TEST_F(CombinedFaults, KnownIssueHungPrimaryWithoutMonitorLinksYields) {
+TEST_F(CombinedFaults, HungPrimaryWithoutMonitorLinksYields) {
   cut_monitor_links(*p);
   run_for(5s);
   p->get_disk().set_hung(true);
-  const bool is_replaced = wait_for_other_primary();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replaced), "is_replaced");
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
+  run_for(60s);
+  EXPECT_NE(&get_primary(), p);
+}
+
+TEST_F(CombinedFaults, HungPrimaryWithoutMonitorLinksServesReadsBesideAHungBackup) {
+  cut_monitor_links(*p);
+  for (NodeServer* node : {p, c}) node->get_disk().set_hung(true);
+  run_for(30s);
+  EXPECT_TRUE(client->get("old").is_ok());
+  c->get_disk().set_hung(false);
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
 }
 
 TEST_F(CombinedFaults, KnownIssuePutCommitsBesideACutLinkAndAHungBackup) {
