@@ -12,8 +12,10 @@ DocumentPointer parse_document(proto::DocumentKind kind, std::string text, bool 
   try {
     if (kind == proto::DOCUMENT_CORS) document->cors_rules = parse_cors_rules(text);
     if (kind == proto::DOCUMENT_POLICY) document->policy = parse_stored_policy(text);
-    if (kind == proto::DOCUMENT_LIFECYCLE && !is_suspended)
-      document->lifecycle_rules = parse_lifecycle_rules(text);
+    if (kind == proto::DOCUMENT_LIFECYCLE) document->lifecycle_rules = parse_lifecycle_rules(text);
+    if (is_suspended) {
+      for (LifecycleRule& rule : document->lifecycle_rules) rule.is_enabled = false;
+    }
   } catch (const S3Error& error) {
     document->parse_error = error.what();
   }

@@ -23,7 +23,7 @@ using DocumentKey = std::pair<BucketId, proto::DocumentKind>;
 struct Document {
   std::string text;
   std::optional<std::string> parse_error;
-  bool is_suspended = false;  // As in proto::BucketDocument. It then has no lifecycle rules.
+  bool is_suspended = false;  // As in proto::BucketDocument. Its lifecycle rules are then disabled.
   CorsRules cors_rules;
   BucketPolicy policy;
   LifecycleRules lifecycle_rules;

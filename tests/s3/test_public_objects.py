@@ -1,5 +1,6 @@
 """Who may publish, what operators see of it, and public reads while servers are down."""
 
+import re
 import subprocess
 import time
 
@@ -142,6 +143,31 @@ def test_rebuild_suspends_the_documents_of_an_old_backup(start_cluster, tmp_path
     assert get_anonymously(gateway, "a").status == 200
     wait_until(lambda: gateway.send_request("GET", "/bucket/new/a").status == 404, "it expires")
     cluster.wait_until_healthy()
+
+
+@pytest.mark.fault
+def test_suspended_lifecycle_rule_keeps_its_progress(start_cluster, tmp_path):
+    cluster, gateway = start_small_cluster(start_cluster, gateway_lifecycle_interval_ms=50)
+    rule = format_expiry_rule("<Prefix>new/</Prefix>")
+    assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
+    listing = wait_until(lambda: re.search(rb"expiry/\S+",
+                                           cluster.run("list", "picket.gateway").stdout),
+                         "the rule's progress is stored")
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    create_key(cluster, "--read=bucket")
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    output = cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup").stdout
+    assert b"are suspended" in output
+    cluster.wait_until_clean()
+    records = set()
+
+    def count_records():
+        records.add(cluster.get(f"picket.gateway/{listing[0].decode()}"))
+        return len(records)
+
+    wait_until(lambda: count_records() > 3, "several rounds have advanced the rule's clock")
 
 
 @pytest.mark.fault
