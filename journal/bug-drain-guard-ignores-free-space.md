@@ -16,3 +16,6 @@
   counts as used. Mark-outs are withheld earlier.
   Just after many small puts, the index's journal inflates the estimate: on disks of 300 MiB, a drain was refused at a
   fill of 56%, which then fell to 36%.
+- **Still open:** A report does not identify its file system, so nodes that share one each count all of its free space. A fix
+  needs such an identity across containers and pools. `SpareCapacityTest.KnownIssueCountsASharedFileSystemsFreeSpaceForEachNode`
+  is the expected failure.

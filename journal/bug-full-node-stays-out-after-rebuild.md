@@ -3,7 +3,6 @@
 - **Found by:** A tester (a model), on real processes.
 - **How it showed:** It was still out long after space had been freed, and the health named no problem.
 - **Cause:** The map tells only a mark-out for being down from the others, so the rebuild took it for an operator's.
-- **Fix:** The same flag is set for a full node. The rebuild takes a flagged node that is up for a full one. A node that
-  is out as slow still needs the backup, or `picket node in`.
+- **Fix:** The same flag is set for a full node. The rebuild takes a flagged node that is up for a full one.
 - **Test:** `RebuildTest.AFullNodeIsMarkedInOnceItHasSpace` failed before. The tester's case passes.
 - **Cost:** None.

@@ -13,4 +13,5 @@ Found by a tester (a model).
   it. In one run of each of the tester's two cases, exactly the rack's nodes were demoted, and no request failed after 20 s.
 - **Cost:** None was measured: with a single narrow link, its node was demoted within 20 s in 32 of 40 seeds, before and after.
 - **Still open:** At 2.5 puts a second, detection can take longer than 20 s. Both nodes were demoted by then in 16 of those 40 seeds (4 before),
-  and with puts of 300 KB in 2 of 20: `KnownIssues.ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted`.
+  and with puts of 300 KB in 2 of 20: `KnownIssues.ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted`. In two of the test's three
+  seeds, the second node still had its primaries after 2 minutes.

@@ -12,4 +12,4 @@
 - **Test:** Four tests of `SoleMonitorTest` failed before. The tester's three cases pass.
 - **Cost:** After a reboot, a single monitor has no leader until those nodes have started. Pings have two more fields;
   those of older nodes only count as contact. If the disk of a cluster's only monitor is replaced by an old one while
-  every node restarts, no ping shows it.
+  every node restarts, [a ping may not show it](bug-sole-monitor-with-restarted-nodes.md).

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxInlineBackupBytes = size_t{15} << 20;
 constexpr int kMaxTransferAttempts = 5;
 constexpr std::chrono::milliseconds kRetryInterval{500};
+constexpr std::chrono::seconds kForcedRebuildTimeout{30};
 
 constexpr double kChangeTimeoutSeconds = 30;
 
@@ -134,12 +135,18 @@ void request_rebuild(Session& session, const MonitorArguments& arguments,
   const auto deadline =
       std::chrono::steady_clock::now() + std::chrono::duration<double>(arguments.contact_timeout_s);
   while (true) {
-    const bool is_last_attempt = std::chrono::steady_clock::now() >= deadline;
-    request.mutable_rebuild()->set_force(arguments.force && is_last_attempt);
+    const bool is_deadline_past = std::chrono::steady_clock::now() >= deadline;
+    request.mutable_rebuild()->set_force(arguments.force && is_deadline_past);
     try {
       return session.run_and_report(request);
     } catch (const StatusError& error) {
-      if (error.get_code() != StatusCode::kConditionFailed || is_last_attempt) throw;
+      // A new leader refuses a forced attempt until it has heard the nodes itself.
+      const bool is_force_deferred =
+          request.rebuild().force() && error.get_code() == StatusCode::kUnavailable &&
+          std::chrono::steady_clock::now() < deadline + kForcedRebuildTimeout;
+      const bool awaits_nodes =
+          error.get_code() == StatusCode::kConditionFailed && !is_deadline_past;
+      if (!is_force_deferred && !awaits_nodes) throw;
     }
     std::this_thread::sleep_for(kRetryInterval);
   }

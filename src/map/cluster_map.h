@@ -47,7 +47,7 @@ struct NodeRecord {
   bool slow = false;
   bool long_down = false;
   Epoch down_since_epoch{};      // Set while !up.
-  bool is_out_until_up = false;  // It is out for being down or full. Only a rebuild reads this.
+  bool is_out_until_up = false;  // It is out as down, full or slow. Only a rebuild reads this.
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -27,6 +27,8 @@ constexpr Duration kStopNoticeLifetime = 1s;
 constexpr Duration kMaxStopDelay = 20s;
 // A node pings every monitor at least every 5 s.
 constexpr Duration kNodePingLifetime = 6s;
+// A node pings a monitor that has stopped answering every second.
+constexpr Duration kVerifiedSoleWaitTimeout = 3s;
 
 class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
  public:
@@ -43,6 +45,12 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     runtime_.set_handler(this);
     health_judge_.emplace(*log_, servers_);
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
+    if (log_->is_verified() && log_->is_unconfirmed_sole_monitor()) {
+      runtime_.start_timer(kVerifiedSoleWaitTimeout, [this] {
+        sole_guard_.on_declaration();
+        update_sole_wait();
+      });
+    }
     return {};
   }
 
@@ -172,7 +180,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   }
 
   void update_sole_wait() {
-    if (!log_->is_unverified_sole_monitor()) return;
+    if (!log_->is_unconfirmed_sole_monitor()) return;
     log_->set_sole_wait_reason(sole_guard_.explain_wait(log_->count_uncommitted_entries()));
   }
 
@@ -223,7 +231,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     } else if (message.has_map_request()) {
       publisher_->send_update(sender, Epoch{message.map_request().known_epoch()});
     } else if (message.command_request().request().has_declare_monitors_lost() &&
-               (log_->is_cluster_confirmed() || log_->is_unverified_sole_monitor())) {
+               (log_->is_cluster_confirmed() || log_->is_unconfirmed_sole_monitor())) {
       declare_monitors_lost(sender, message.command_request());
     } else if (!log_->is_cluster_confirmed()) {
       return;
@@ -269,7 +277,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   }
 
   Status declare_sole_monitor() {
-    if (!log_->is_unverified_sole_monitor() && (!leader_ || log_->get_monitors().size() > 1)) {
+    if (!log_->is_unconfirmed_sole_monitor() && (!leader_ || log_->get_monitors().size() > 1)) {
       return {StatusCode::kInvalidArgument, "ID is required, because there are several monitors"};
     }
     sole_guard_.on_declaration();

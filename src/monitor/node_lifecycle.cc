@@ -354,8 +354,7 @@ void mark_node_up(ClusterView& view, NodeId id) {
 void mark_node_out(ClusterView& view, NodeId id, proto::OutReason reason,
                    const std::string& explanation) {
   view.get_draft().edit_node(id).in = false;
-  view.get_draft().edit_node(id).is_out_until_up =
-      reason == proto::OUT_DOWN || reason == proto::OUT_FULL;
+  view.get_draft().edit_node(id).is_out_until_up = reason != proto::OUT_OPERATOR;
   view.get_draft().edit_details(id).set_out_reason(reason);
   view.get_draft().add_event(fmt::format("node {} is out: {}", to_number(id), explanation));
   view.request_placement(true);

@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr int64_t kMinBucketIdGap = int64_t{1} << 30;
 constexpr Duration kContactLifetime = 10s;
 constexpr Duration kMapRequestInterval = 300ms;
+// A node pings every monitor at least every 5 s, and so finds a new leader.
+constexpr Duration kNodeContactTimeout = 6s;
 
 Status load_backup(std::string_view bytes, MonitorState& state) {
   proto::MonitorBackup backup;
@@ -124,7 +126,11 @@ void Rebuilder::update_node_details(const ClusterMap& map, MonitorTables& tables
     if (record.in || record.incarnation == 0) {
       details.set_out_reason(proto::OUT_NONE);
     } else if (record.is_out_until_up) {
-      details.set_out_reason(record.up ? proto::OUT_FULL : proto::OUT_DOWN);
+      if (record.slow) {
+        details.set_out_reason(proto::OUT_SLOW);
+      } else if (details.out_reason() != proto::OUT_SLOW) {
+        details.set_out_reason(record.up ? proto::OUT_FULL : proto::OUT_DOWN);
+      }
     } else if (details.out_reason() == proto::OUT_NONE ||
                (id < backup_nodes.size() && backup_nodes[id].is_out_until_up)) {
       details.set_out_reason(proto::OUT_OPERATOR);
@@ -143,6 +149,24 @@ Status Rebuilder::update_backup(const proto::RebuildRequest& request, BackupTran
   Status status = bytes.ok() ? load_backup(*bytes, backup_) : bytes.status();
   if (status.ok()) backup_transfer_id_ = transfer_id;
   return status;
+}
+
+// The command has waited for the nodes, but their contacts may have gone to an earlier leader.
+Status Rebuilder::check_force(Epoch source_epoch) const {
+  if (view_.get_time() - start_time_ < kNodeContactTimeout) {
+    return {StatusCode::kUnavailable,
+            "the monitors' leader is new, and may not have heard every running node yet: repeat "
+            "the command"};
+  }
+  if (!request_time_ || view_.get_time() - *request_time_ >= kNodeContactTimeout) return {};
+  for (const auto& [node, epoch] : contacts_.running) {
+    if (epoch <= source_epoch) continue;
+    return {StatusCode::kUnavailable,
+            fmt::format("node {} has the map of epoch {}, which has not arrived yet: repeat the "
+                        "command, or restart that node",
+                        to_number(node), to_number(epoch))};
+  }
+  return {};
 }
 
 CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTransfers& transfers) {
@@ -165,8 +189,9 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
                   "no running node has supplied a map yet; repeat the command, or give a backup");
   }
   const RebuildEvidence evidence(source_map, contacts_);
-  if (Status status = evidence.check_completeness(); !status.ok() && !request.force()) {
-    return status;
+  if (Status status = evidence.check_completeness(); !status.ok()) {
+    if (request.force()) status = check_force(source_map.epoch);
+    if (!status.ok()) return status;
   }
 
   const Epoch source_epoch = source_map.epoch;

@@ -20,7 +20,7 @@ Result<std::string> make_backup(const MonitorState& state);
 // Acts only while the monitors have no map.
 class Rebuilder {
  public:
-  explicit Rebuilder(ClusterView& view) : view_(view) {}
+  explicit Rebuilder(ClusterView& view) : view_(view), start_time_(view.get_time()) {}
 
   // Whether nodes of an existing cluster are calling. No new cluster should be created then.
   [[nodiscard]] bool hears_existing_cluster() const;
@@ -39,10 +39,12 @@ class Rebuilder {
 
   void update_node_details(const ClusterMap& map, MonitorTables& tables) const;
   Status update_backup(const proto::RebuildRequest& request, BackupTransfers& transfers);
+  [[nodiscard]] Status check_force(Epoch source_epoch) const;
   [[nodiscard]] Epoch choose_next_epoch(const ClusterMap& map) const;
   void skip_bucket_ids(ClusterMap& map) const;
 
   ClusterView& view_;
+  TimePoint start_time_;
   MapStore newest_map_;
   NodeContacts contacts_;
   std::map<NodeId, NodeConfiguration> configurations_;  // Of the running nodes.

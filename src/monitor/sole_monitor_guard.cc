@@ -15,7 +15,8 @@ constexpr size_t kRequiredHostCount = 2;
 }  // namespace
 
 void SoleMonitorGuard::on_ping(NodeId node, const proto::MonitorPing& ping) {
-  views_[node] = {ping.cluster_id(), ping.known_epoch(), ping.monitor_count()};
+  views_[node] = {ping.cluster_id(), std::max(ping.known_epoch(), ping.stored_epoch()),
+                  ping.monitor_count()};
 }
 
 std::string SoleMonitorGuard::explain_wait(uint64_t uncommitted_count) const {
@@ -32,7 +33,7 @@ std::string SoleMonitorGuard::explain_wait(uint64_t uncommitted_count) const {
     if (view.cluster_id != 0 && map.cluster_id != 0 &&
         view.epoch > to_number(map.epoch) + uncommitted_count) {
       return fmt::format(
-          "node {} has the map of epoch {}, and the only monitor's log ends at epoch {}: see "
+          "node {} has seen the map of epoch {}, and the only monitor's log ends at epoch {}: see "
           "`picket monitor rebuild`",
           to_number(node), view.epoch, to_number(map.epoch));
     }

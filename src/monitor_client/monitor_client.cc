@@ -63,7 +63,7 @@ class MonitorClientImpl final : public MonitorClient {
   void send_to_leader(const proto::MonitorMessage& message) override {
     if (message.has_boot_request()) {
       boot_request_ = message.boot_request();
-      tracker_.set_own_address(boot_request_->address());
+      tracker_.on_boot_request(*boot_request_);
     }
     send_with_bodies(message, {});
   }

@@ -60,9 +60,14 @@ std::string MonitorTracker::get_problem() const {
   return problem;
 }
 
-void MonitorTracker::set_own_address(const std::string& address) {
-  if (own_address_ == address) return;
-  own_address_ = address;
+void MonitorTracker::on_boot_request(const proto::BootRequest& request) {
+  stored_cluster_id_ = request.cluster_id();
+  stored_epoch_ = request.last_boot_id();
+  for (const proto::ReplicaPosition& replica : request.replicas()) {
+    stored_epoch_ = std::max(stored_epoch_, replica.epoch());
+  }
+  if (own_address_ == request.address()) return;
+  own_address_ = request.address();
   for (auto& [id, link] : links_) link.next_ping_time = {};
   schedule_pings(0s);
 }
@@ -139,7 +144,9 @@ void MonitorTracker::send_due_pings() {
       proto::Envelope envelope;
       proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
       ping.set_known_epoch(to_number(map_.epoch));
-      ping.set_cluster_id(map_.cluster_id);
+      const bool has_map = map_.epoch != Epoch{};
+      ping.set_cluster_id(has_map ? map_.cluster_id : stored_cluster_id_);
+      if (!has_map) ping.set_stored_epoch(stored_epoch_);
       ping.set_monitor_count(links_.size());
       ping.set_subscribe(id == map_source_);
       ping.set_address(own_address_);

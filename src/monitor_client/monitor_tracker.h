@@ -30,8 +30,8 @@ class MonitorTracker {
   [[nodiscard]] std::vector<uint32_t> get_monitor_ids() const;
   // Returns a monitor's recent explanation of why there is no leader, or an empty string.
   [[nodiscard]] std::string get_problem() const;
-  // Lets monitors answer a node that their map does not have.
-  void set_own_address(const std::string& address);
+  // Lets monitors answer a node that their map does not have, and compare their log with its disk.
+  void on_boot_request(const proto::BootRequest& request);
 
   void on_notice(uint32_t monitor, const proto::MonitorNotice& notice);
   void on_connection_lost(uint32_t monitor);
@@ -66,6 +66,8 @@ class MonitorTracker {
   std::function<void()> on_leader_change_;
   std::map<uint32_t, Link> links_;
   std::string own_address_;
+  uint64_t stored_cluster_id_ = 0;
+  uint64_t stored_epoch_ = 0;
   std::optional<uint32_t> leader_;
   uint64_t leader_term_ = 0;
   uint32_t map_source_ = 0;

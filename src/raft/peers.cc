@@ -188,13 +188,13 @@ Votes RaftCore::collect_possible_votes(const MonitorIds& omitted_ids) const {
   return votes;
 }
 
-bool RaftCore::is_unverified_sole_monitor() const {
-  return !is_verified() && log_.get_last_index() != 0 &&
+bool RaftCore::is_unconfirmed_sole_monitor() const {
+  return (!is_verified() || !has_heard_own_cluster_) && log_.get_last_index() != 0 &&
          get_electorate() == MonitorIds{identity_.id};
 }
 
 std::string RaftCore::explain_sole_wait() const {
-  if (!is_unverified_sole_monitor()) {
+  if (!is_unconfirmed_sole_monitor()) {
     return {};
   }
   return trust_ == proto::RAFT_TRUST_ROLLED_BACK

@@ -99,7 +99,7 @@ class RaftCore {
   [[nodiscard]] uint32_t get_min_feature_version() const;
   [[nodiscard]] bool is_cluster_confirmed() const;
   [[nodiscard]] std::string explain_missing_leader() const;
-  [[nodiscard]] bool is_unverified_sole_monitor() const;
+  [[nodiscard]] bool is_unconfirmed_sole_monitor() const;
 
  private:
   // Bounds a follower's unsynced entries and a leader's uncommitted ones.

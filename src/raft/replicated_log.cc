@@ -88,8 +88,8 @@ class RaftLog final : public ReplicatedLog {
     core_.set_time(runtime_.get_time());
     return core_.declare_lost(ids);
   }
-  [[nodiscard]] bool is_unverified_sole_monitor() const override {
-    return core_.is_unverified_sole_monitor();
+  [[nodiscard]] bool is_unconfirmed_sole_monitor() const override {
+    return core_.is_unconfirmed_sole_monitor();
   }
   void set_sole_wait_reason(std::string reason) override {
     core_.set_sole_wait_reason(std::move(reason));

@@ -104,8 +104,9 @@ class ReplicatedLog {
   [[nodiscard]] virtual std::string explain_missing_leader() const = 0;
   // S16: for a few seconds, lets an election omit the monitors `ids`, if they have been silent.
   virtual Status declare_lost(const std::set<uint32_t>& ids) = 0;
-  // S16: whether this monitor is unverified, and knows no other that could contradict its log.
-  [[nodiscard]] virtual bool is_unverified_sole_monitor() const = 0;
+  // S16: whether this monitor is unverified or has not led since its start, and knows no other
+  // that could contradict its log.
+  [[nodiscard]] virtual bool is_unconfirmed_sole_monitor() const = 0;
   // Such a monitor does not elect itself while `reason` is not empty.
   virtual void set_sole_wait_reason(std::string reason) = 0;
   [[nodiscard]] virtual uint64_t count_uncommitted_entries() const = 0;

@@ -11,6 +11,7 @@ import pytest
 
 from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SHORT_TIMEOUT,
                      TIMEOUT_S, find_free_ports, wait_until)
+from known_issues import check_promise, mark_known_issue
 
 pytestmark = pytest.mark.fault
 
@@ -130,6 +131,26 @@ def get_member_nodes(cluster):
 def repeat_until_accepted(cluster, *arguments):
     wait_until(lambda: cluster.run(*arguments, expected_code=None).returncode == 0,
                f"{arguments} is accepted")
+
+
+@mark_known_issue("a scrub follows no manifest")
+def test_scrub_reports_an_object_whose_chunks_were_lost(start_cluster):
+    cluster = start_cluster(nodes=6, racks=6, groups=2, gateways=0)
+    cluster.run("bucket", "create", "videos")
+    path = next(path for path in (f"videos/{index}" for index in range(100))
+                if cluster.run_json("locate", path)["group"] == 1)
+    cluster.put(path, bytes(VIDEO_BYTES), *CHUNK_OPTIONS)
+    lost_nodes = get_member_nodes(cluster)
+    assert not set(lost_nodes) & set(cluster.run_json("locate", path)["members"])
+    for action in ("wipe_disk", "restart"):
+        for node_id in lost_nodes:
+            cluster.inject_fault(action, f"node:{node_id}")
+    repeat_until_accepted(cluster, "accept-loss", 0, "--confirm-data-loss")
+    cluster.wait_until_clean()
+    assert "accept-loss" in cluster.run("get", path, "-", expected_code=EXIT_UNAVAILABLE).stderr
+    result = cluster.run("scrub", "--wait", "--timeout", TIMEOUT_S, expected_code=None)
+    check_promise(result.returncode != 0 or cluster.get_status()["health"] != "ok",
+                  "nothing reports the unreadable object")
 
 
 def test_lost_node_returns_with_the_last_bodies(start_cluster):

@@ -27,7 +27,7 @@ Result<Buffer> check_chunk(Result<Record> chunk, uint64_t expected_size) {
     PICKET_COVER("client_chunk_reclaimed_during_read");
     return Status(StatusCode::kUnavailable,
                   "a chunk of the object is gone: the object was replaced or deleted during the "
-                  "read");
+                  "read, or `picket accept-loss` discarded the chunk");
   }
   if (!chunk.ok()) return chunk.status();
   if (chunk->size != expected_size) {

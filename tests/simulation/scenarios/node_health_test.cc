@@ -1,4 +1,6 @@
 // Which nodes lose their primary roles: faulty ones, and not those with load or a shortage of CPU.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace picket::sim {
@@ -120,6 +122,27 @@ TEST_F(FaultyNode, PrimaryBehindAnMtuBlackHoleIsReplaced) {
   EXPECT_TRUE(repeat_large_put());
 }
 
+// A client before 0.4.0 requests no link test.
+TEST_F(FaultyNode, KnownIssueMtuBlackHoleOfAPrimaryIsNotDetectedForAnOldClient) {
+  start_cluster();
+  put_object("photo", kPhotoBytes);
+  drop_messages({.from = p, .condition = is_bulk});
+  drop_messages({.to = p, .condition = is_bulk});
+  drop_messages({.to = p, .condition = [](const MessageView& message) {
+                   return message.sender.role == Role::kClient &&
+                          message.envelope.probe_request().tests_large_packets();
+                 }});
+  const bool is_stored = repeat_large_put();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+}
+
+TEST_F(FaultyNode, KnownIssueInboundMtuBlackHoleIsNotDetectedDuringAnUpgrade) {
+  start_cluster({.settings = {{"max_feature_version", "3"}}});
+  drop_messages({.to = p, .condition = is_bulk});
+  const bool is_stored = repeat_large_put();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+}
+
 // The first put is logged before the demotion, so neither backup is caught up then.
 TEST_F(FaultyNode, ImpairedPrimaryWhoseEntriesDoNotCommitIsReplaced) {
   start_cluster();
@@ -167,15 +190,18 @@ TEST_P(FaultyRack, NarrowLinksDemoteNoNodeOfAnotherRack) {
   for (const NodeId id : rack_nodes) {
     get_network().set_link_conditions(cluster->get_node(id).get_host(), {.bytes_per_s = 625'000});
   }
+  std::vector<NodeId> slow_nodes;
   for (uint64_t index = 0; index < 50; ++index) {
     client->start_put(std::to_string((50 * (GetParam() - 1)) + index), {.size = 1'200'000});
     run_for(400ms);
+    slow_nodes.clear();
+    for (NodeServer& node : cluster->get_nodes()) {
+      if (cluster->get_map().get_node(node.get_id()).slow) slow_nodes.push_back(node.get_id());
+    }
+    ASSERT_THAT(slow_nodes, testing::IsSubsetOf(rack_nodes));
   }
-  std::vector<NodeId> slow_nodes;
-  for (NodeServer& node : cluster->get_nodes()) {
-    if (cluster->get_map().get_node(node.get_id()).slow) slow_nodes.push_back(node.get_id());
-  }
-  EXPECT_THAT(slow_nodes, testing::IsSubsetOf(rack_nodes));
+  // That the second node can keep its primaries is a known issue.
+  EXPECT_THAT(slow_nodes, testing::Contains(rack_nodes.front()));
 }
 
 // At four puts a second, the late syncs are 25 s apart.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "map/losses.h"
 #include "map/members.h"
 #include "monitor_harness.h"
@@ -396,6 +398,16 @@ TEST_F(SpareCapacityTest, IndexOfTheReceivedReplicasCounts) {
   }
   fill_disks(5);
   EXPECT_EQ(change_node(0, proto::NODE_DRAIN).code(), StatusCode::kNoSpace);
+}
+
+// The disks of nodes 3 and 6 are one file system. It has room for either's half of node 0's data.
+TEST_F(SpareCapacityTest, KnownIssueCountsASharedFileSystemsFreeSpaceForEachNode) {
+  start_cluster(make_racks(3, 3), 90);
+  for (const uint32_t id : {3, 6}) nodes[id].report_template.mutable_disk()->set_free_bytes(290);
+  fill_disks(10);
+  ASSERT_GE(10 * count_memberships(0), 290);
+  const bool is_drained = change_node(0, proto::NODE_DRAIN).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_drained), "is_drained");
 }
 
 TEST_F(SpareCapacityTest, DownReceiverIsCheckedAgainstItsLastReport) {

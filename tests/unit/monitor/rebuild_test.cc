@@ -622,6 +622,37 @@ TEST_F(RebuildTest, KeepsHostsAndWeightsWithoutABackup) {
   EXPECT_EQ(map.nodes[2].weight, 2);
 }
 
+TEST_F(RebuildTest, ANewLeaderCollectsTheNodesContactsBeforeAForcedRebuild) {
+  const std::string backup = get_backup();
+  ASSERT_TRUE(create_bucket("photos").ok());
+  world.run_for(1s);
+  nodes[0].host.cut_power();
+  replace_monitors();
+  for (size_t id = 1; id < nodes.size(); ++id) nodes[id].host.get_process()->pause();
+  monitor_hosts.at(*find_leader())->kill_process();
+  ASSERT_EQ(rebuild(backup, /*force=*/true).code(), StatusCode::kUnavailable);
+  for (size_t id = 1; id < nodes.size(); ++id) nodes[id].host.get_process()->resume();
+  world.run_for(7s);
+  ASSERT_TRUE(rebuild(backup, /*force=*/true).ok());
+  EXPECT_TRUE(monitors.at(*find_leader())->get_map().bucket_ids.contains("photos"));
+}
+
+TEST_F(RebuildTest, AForcedRebuildWaitsForTheMapOfAReportingNode) {
+  const std::string backup = get_backup();
+  ASSERT_TRUE(create_bucket("photos").ok());
+  world.run_for(1s);
+  world.get_network().set_filter([](const sim::MessageView& message) {
+    return message.sender.role == Role::kNode && message.envelope.monitor().has_map_update()
+               ? sim::Verdict::kDrop
+               : sim::Verdict::kDeliver;
+  });
+  replace_monitors();
+  ASSERT_EQ(rebuild(backup, /*force=*/true).code(), StatusCode::kUnavailable);
+  for (ScriptedNode& node : nodes) node.host.cut_power();
+  world.run_for(7s);
+  EXPECT_TRUE(rebuild(backup, /*force=*/true).ok());
+}
+
 TEST_F(RebuildTest, AFullNodeIsMarkedInOnceItHasSpace) {
   settings.mark_out_delay = 2s;
   const std::string backup = get_backup();
@@ -635,6 +666,33 @@ TEST_F(RebuildTest, AFullNodeIsMarkedInOnceItHasSpace) {
   EXPECT_FALSE(wait_until([&] { return map.nodes[0].in; }, 30s));
   nodes[0].edit_report = {};
   EXPECT_TRUE(wait_until([&] { return map.nodes[0].in; }, 30s));
+}
+
+TEST_F(RebuildTest, ASlowNodeIsMarkedInOnceItsDiskRecoversUnlessAnOperatorMarkedItOut) {
+  settings.slow_disk_drain_delay = 20s;
+  settings.flap_backoff = 250ms;
+  const auto set_sync_time = [&](uint32_t sync_time_us) {
+    for (const size_t node : {0, 1}) {
+      nodes[node].report_template.mutable_disk()->set_sync_count(100);
+      nodes[node].report_template.mutable_disk()->set_sync_max_us(sync_time_us);
+    }
+  };
+  const std::string early_backup = get_backup();
+  set_sync_time(300'000);
+  ASSERT_TRUE(wait_until([&] { return !map.nodes[0].in && !map.nodes[1].in; }, 2min));
+  const std::string late_backup = get_backup();
+  ASSERT_TRUE(change_node(1, proto::NODE_MARK_OUT).ok());
+  for (const std::string& backup : {early_backup, late_backup}) {
+    world.run_for(1s);
+    replace_monitors();
+    ASSERT_TRUE(rebuild(backup).ok());
+    EXPECT_FALSE(wait_until([&] { return map.nodes[0].in; }, 1min));
+    set_sync_time(0);
+    EXPECT_TRUE(wait_until([&] { return map.nodes[0].in; }, 2min));
+    EXPECT_FALSE(wait_until([&] { return map.nodes[1].in; }, 1min));
+    set_sync_time(300'000);
+    ASSERT_TRUE(wait_until([&] { return !map.nodes[0].in; }, 2min));
+  }
 }
 
 TEST_F(RebuildTest, AReturningNodeIsMarkedInUnlessAnOperatorMarkedItOut) {

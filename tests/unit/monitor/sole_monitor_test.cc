@@ -1,5 +1,6 @@
 // A monitor whose log and configuration file name no other, after a reboot or damage (S16).
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "command_fixture.h"
 
@@ -18,6 +19,16 @@ class SoleMonitorTest : public CommandTest {
     get_host().cut_power();
     if (image) get_host().get_disk().restore_image(*image);
     start_monitor(0);
+  }
+
+  void reboot_all_hosts(const sim::DiskImage& monitor_image) {
+    get_host().cut_power();
+    for (ScriptedNode& node : nodes) {
+      node.host.cut_power();
+      node.start();
+    }
+    world.run_for(1s);
+    reboot_monitor(monitor_image);
   }
 
   bool leads_within(Duration timeout) {
@@ -80,6 +91,54 @@ TEST_F(SoleMonitorTest, DoesNotLeadWithALogThatItKnowsToBeIncomplete) {
   for (ScriptedNode& node : nodes) node.start();
   EXPECT_FALSE(leads_within(1min));
   EXPECT_THAT(create_bucket("videos").message(), HasSubstr("`picket monitor rebuild`"));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadOnAPreviousDirectoryThatStillHasItsMarker) {
+  get_host().kill_process();
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  const std::span<char> marker = get_host().get_disk().get_marker();
+  const std::vector<char> previous_marker(marker.begin(), marker.end());
+  start_monitor(0);
+  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
+  world.run_for(1s);
+  get_host().kill_process();
+  get_host().get_disk().restore_image(image);
+  std::ranges::copy(previous_marker, get_host().get_disk().get_marker().begin());
+  start_monitor(0);
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_THAT(create_bucket("logs").message(), HasSubstr("has seen the map of epoch"));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadWithALogThatLacksAnEpochOnARestartedNodesDisk) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
+  const uint64_t epoch = to_number(monitors.at(0)->get_map().epoch);
+  proto::BootRequest& request = nodes[0].boot_request;
+  request.set_last_boot_id(epoch);
+  reboot_all_hosts(image);
+  EXPECT_FALSE(leads_within(1min));
+  request.clear_last_boot_id();
+  request.add_replicas()->set_epoch(epoch);
+  reboot_all_hosts(image);
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_THAT(declare_others_lost().message(), HasSubstr("`picket monitor rebuild`"));
+}
+
+// A node stores no map, so its disk shows no change of the buckets or access keys.
+TEST_F(SoleMonitorTest, KnownIssueLeadsWithAnOldDiskIfEveryNodeRestartsToo) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
+  reboot_all_hosts(image);
+  const bool is_leader = leads_within(1min);
+  ASSERT_FALSE(monitors.at(0)->get_map().bucket_ids.contains("avatars"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
+}
+
+TEST_F(SoleMonitorTest, LeadsWithoutAnyNodeAfterAProcessCrash) {
+  for (ScriptedNode& node : nodes) node.host.cut_power();
+  get_host().kill_process();
+  start_monitor(0);
+  EXPECT_TRUE(leads_within(4s));
 }
 
 TEST_F(SoleMonitorTest, HostImageFromBeforeTheOtherMonitorsWaitsForThem) {
