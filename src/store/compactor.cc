@@ -54,8 +54,23 @@ void Compactor::on_tick() {
   // The index allocates space only when it is written.
   if (!has_index_space() && !pool_.is_file_system_full()) writer_.schedule_batch();
   dead_tick_count_ = pool_.has_dead_segments() ? dead_tick_count_ + 1 : 0;
+  shrink_index();
   update();
   continue_erasure();
+}
+
+// The store reserves a multiple of the index's size, so removed rows can keep it full. RocksDB
+// needs free space to compact them.
+void Compactor::shrink_index() {
+  const bool is_needed = pool_.get_available_bytes() < kMaxBodyBytes &&
+                         !pool_.is_file_system_full() &&
+                         files_.get_free_bytes() >= files_.get_index_reserve() / 2;
+  context_.index->set_early_compaction(is_needed);
+  full_tick_count_ = is_needed ? full_tick_count_ + 1 : 0;
+  if (full_tick_count_ >= kMaxDeadTicks && context_.index->may_shrink_by_flush()) {
+    full_tick_count_ = 0;
+    writer_.request_checkpoint({});
+  }
 }
 
 void Compactor::continue_erasure() {

@@ -45,6 +45,7 @@ class Compactor {
   [[nodiscard]] SegmentSelector::Limits get_limits() const;
   void start_space_passes();
   void continue_erasure();
+  void shrink_index();
   void start_pass(uint64_t id);
   void finish_pass(uint64_t id, bool is_conclusive);
 
@@ -70,6 +71,7 @@ class Compactor {
   uint64_t tick_position_ = 0;
   uint64_t lowest_garbage_bytes_ = 0;  // Since the last entry.
   uint32_t futile_pass_count_ = 0;     // Passes in a row that set no new low.
+  uint32_t full_tick_count_ = 0;
   uint32_t dead_tick_count_ = 0;
   uint64_t idle_tick_count_ = 0;  // Until the next pass for space may start.
   bool is_search_scheduled_ = false;

@@ -77,6 +77,10 @@ class KeyValueIndex : public IndexReader {
   // Whether the index uses the space that it keeps for deletes on a full file system.
   // Does not block.
   [[nodiscard]] virtual bool is_space_short() const { return false; }
+  // While this is set, a flush starts a compaction after far fewer removals. Does not block.
+  virtual void set_early_compaction(bool /*is_enabled*/) {}
+  // Whether a flush could lower get_disk_bytes(). Does not block.
+  [[nodiscard]] virtual bool may_shrink_by_flush() const { return false; }
 };
 
 }  // namespace picket

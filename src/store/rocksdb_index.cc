@@ -46,6 +46,8 @@ constexpr int kSmallFileCompactionTrigger = 16;
 constexpr uint64_t kSmallFileBytes = uint64_t{2} << 20;
 // From this many deletions in level 0 on, one file is enough if they outnumber the remaining keys.
 constexpr uint64_t kMinCompactedDeletionCount = 10'000;
+// With early compaction, one deletion for this many remaining keys is enough.
+constexpr uint64_t kEarlyCompactionDivisor = 16;
 
 // DBImpl::CheckConsistency() reports every failed stat() of a table as corruption.
 bool is_failed_stat(const rocksdb::Status& status) {
@@ -83,7 +85,7 @@ uint64_t get_table_bytes(rocksdb::DB& database) {
 
 // A compaction of level 0 rewrites the whole next level, however little it adds, and each
 // snapshot install flushes a small file (journal/recovery-rate.md).
-void update_compaction_trigger(rocksdb::DB& database) {
+void update_compaction_trigger(rocksdb::DB& database, bool compacts_early) {
   rocksdb::ColumnFamilyMetaData metadata;
   database.GetColumnFamilyMetaData(&metadata);
   const rocksdb::LevelMetaData& level = metadata.levels.front();
@@ -95,6 +97,7 @@ void update_compaction_trigger(rocksdb::DB& database) {
   uint64_t key_count = 0;
   database.GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
   if (deletion_count >= std::max(key_count, kMinCompactedDeletionCount)) trigger = 1;
+  if (compacts_early && deletion_count > key_count / kEarlyCompactionDivisor) trigger = 1;
   if (level.files.empty() || database.GetOptions().level0_file_num_compaction_trigger == trigger) {
     return;
   }
@@ -105,14 +108,15 @@ void update_compaction_trigger(rocksdb::DB& database) {
 
 class ProgressListener final : public rocksdb::EventListener {
  public:
-  ProgressListener(RocksDbProgress& progress, std::atomic<uint64_t>& table_bytes)
-      : progress_(progress), table_bytes_(table_bytes) {}
+  ProgressListener(RocksDbProgress& progress, std::atomic<uint64_t>& table_bytes,
+                   const std::atomic<bool>& compacts_early)
+      : progress_(progress), table_bytes_(table_bytes), compacts_early_(compacts_early) {}
 
   // The table and its record in the MANIFEST are synced by now.
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& job) override {
     table_bytes_ = get_table_bytes(*database);
     // This writes to the MANIFEST, so it needs a thread that may wait for space.
-    update_compaction_trigger(*database);
+    update_compaction_trigger(*database, compacts_early_);
     progress_.update_state([&](auto& state) {
       state.flushed_sequence = std::max(state.flushed_sequence, job.largest_seqno);
     });
@@ -140,6 +144,7 @@ class ProgressListener final : public rocksdb::EventListener {
  private:
   RocksDbProgress& progress_;
   std::atomic<uint64_t>& table_bytes_;
+  const std::atomic<bool>& compacts_early_;
 };
 
 // RocksDB calls these on the background thread that does the work.
@@ -468,6 +473,10 @@ class RocksDbIndex final : public KeyValueIndex {
     return bytes != 0 && bytes + (get_journal_headroom() / 4) < get_journal_target();
   }
 
+  void set_early_compaction(bool is_enabled) override { compacts_early_ = is_enabled; }
+
+  [[nodiscard]] bool may_shrink_by_flush() const override { return unflushed_bytes_ != 0; }
+
  private:
   struct UnflushedWrite {
     uint64_t number = 0;
@@ -528,7 +537,8 @@ class RocksDbIndex final : public KeyValueIndex {
 
   Status open_for_writing() {
     rocksdb::Options options = make_options(*environment_, cache_bytes_);
-    options.listeners.push_back(std::make_shared<ProgressListener>(progress_, table_bytes_));
+    options.listeners.push_back(
+        std::make_shared<ProgressListener>(progress_, table_bytes_, compacts_early_));
     progress_.update_state([](auto& state) { state.is_opening = true; });
     opened_database_ =
         std::async(std::launch::async, [this, options]() -> Result<std::shared_ptr<rocksdb::DB>> {
@@ -670,6 +680,7 @@ class RocksDbIndex final : public KeyValueIndex {
   IndexJournal journal_;
   RocksDbProgress progress_;
   std::atomic<uint64_t> table_bytes_ = 0;
+  std::atomic<bool> compacts_early_ = false;
   std::unique_ptr<rocksdb::Env> environment_;
 
   // A change of database_ or overlay_ holds both mutexes.

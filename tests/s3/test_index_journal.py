@@ -125,3 +125,21 @@ def test_nearly_full_node_is_refilled_after_it_loses_its_index(mount_file_system
     time.sleep(3)
     status = cluster.get_status()
     check_promise(status["groups"]["clean"] == 1, status["problems"])
+
+
+def test_puts_resume_after_deletes_on_a_disk_that_the_index_filled(mount_file_system,
+                                                                   start_cluster):
+    cluster = start_cluster(nodes=3, monitors=1, groups=1)
+    gateway = Gateway.from_cluster(cluster)
+    cluster.run("bucket", "create", "photos")
+    send_requests(gateway, "PUT", "photo-", 3000, b"", {"x-amz-meta-exif": "m" * 7000})
+    cluster.inject_fault("restart", "node:0", graceful=True)
+    cluster.wait_until_clean()
+    move_node(cluster, 0, mount_file_system("ext4", 130))
+
+    def get_free_bytes(status):
+        return (status["nodes"][0].get("disk") or {}).get("free_bytes")
+
+    cluster.wait_for_status(lambda status: get_free_bytes(status) == 0, "node 0 is full")
+    send_requests(gateway, "DELETE", "photo-", 3000)
+    send_requests(gateway, "PUT", "new-", 1, make_bytes(1_200_000))
