@@ -94,6 +94,7 @@ class MemoryIndex final : public KeyValueIndex {
   }
 
   Status flush() override {
+    if (state_.is_journal_full) return {StatusCode::kNoSpace, "the journal is full"};
     apply_changes(unflushed_changes_, state_.entries);
     unflushed_changes_.clear();
     return {};
@@ -104,6 +105,7 @@ class MemoryIndex final : public KeyValueIndex {
   }
 
   [[nodiscard]] uint64_t get_disk_bytes() const override { return 0; }
+  [[nodiscard]] bool is_space_short() const override { return state_.is_space_short; }
 
  private:
   MemoryIndexState& state_;

@@ -20,6 +20,8 @@ struct MemoryIndexState {
   // A snapshot's scan that reaches this key ends before it, with an OK status.
   std::string unscannable_key;
   bool shortens_every_scan = false;  // The scans outside snapshots end there too.
+  bool is_space_short = false;       // The result of KeyValueIndex::is_space_short().
+  bool is_journal_full = false;      // Makes flush() fail with kNoSpace.
 };
 
 // flush() updates `durable_state`, which must outlive the index. Other writes are lost with it.

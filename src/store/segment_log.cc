@@ -9,6 +9,9 @@ namespace {
 // for the write in flight, unless they are many or it is slow.
 constexpr Duration kSlowWriteTime = std::chrono::milliseconds(1);
 constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
+// Entries leave this much for boot records while a checkpoint may not fit in the index's journal.
+// Only a booted node applies entries and expires request ids, after which the checkpoint can fit.
+constexpr uint64_t kBootReserveBytes = uint64_t{256} << 10;
 
 }  // namespace
 
@@ -86,7 +89,10 @@ uint64_t SegmentLog::get_reserved_bytes(Queue queue, const QueuedRecord& queued,
   if (queue == kCompaction) return 0;
   if (queue == kRestore && !queued.body.empty()) return 2 * compaction_reserve;
   if (!queued.body.empty()) return compaction_reserve;
-  return is_compaction_blocked_ ? 0 : compaction_bytes_;
+  const bool keeps_boot_reserve =
+      queued.record.type() == disk_format::RECORD_ENTRY && context_.index->is_space_short();
+  return std::max(keeps_boot_reserve ? kBootReserveBytes : 0,
+                  is_compaction_blocked_ ? 0 : compaction_bytes_);
 }
 
 bool SegmentLog::start_write() {

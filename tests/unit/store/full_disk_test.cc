@@ -234,5 +234,34 @@ TEST_P(FullDiskTest, ReserveFileCostsNoCapacity) {
   EXPECT_LE(disk.get_used_bytes(), settings.capacity_bytes + (2 * kDiskBlockBytes));
 }
 
+TEST_F(StoreTest, DeletesLeaveSpaceForBootRecordsWhileNoCheckpointFits) {
+  settings.min_segment_bytes = settings.max_segment_bytes = 4 * uint64_t{kSegmentBytes};
+  stop_process();
+  disk.restore_image({});
+  index_state = {};
+  restart();
+  world.run_for(1s);
+  disk.conditions.capacity_bytes = disk.get_used_bytes();
+  index_state.is_space_short = index_state.is_journal_full = true;
+  const auto is_durable = [&](StorePosition position) {
+    return world.run_until([&] { return store->get_durable_position() >= position; }, 10s);
+  };
+  uint64_t sequence = 0;
+  const auto try_delete = [&] {
+    const proto::LogEntry entry =
+        make_entry(proto::ENTRY_DELETE, make_key("a"), {Epoch{1}, sequence + 1}, 0);
+    const bool is_stored = is_durable(store->append(kGroup, entry, std::nullopt, sequence));
+    sequence += is_stored ? 1 : 0;
+    return is_stored;
+  };
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    while (try_delete()) ASSERT_LT(sequence, 10'000);
+    restart();
+    ASSERT_TRUE(is_durable(store->write_boot_record({.cluster_id = 1}))) << restart_count;
+  }
+  index_state.is_journal_full = false;  // As after the request ids have expired.
+  for (int count = 0; count < 2000; ++count) ASSERT_TRUE(try_delete()) << count;
+}
+
 }  // namespace
 }  // namespace picket::test
