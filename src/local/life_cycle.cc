@@ -268,7 +268,14 @@ void register_with_monitors(LocalCluster& cluster, const proto::ClusterStatus& s
     if (std::ranges::count(status.monitors(), monitor->id, &proto::MonitorStatus::id) > 0) continue;
     request.mutable_change_monitor()->set_id(monitor->id);
     request.mutable_change_monitor()->set_address(cluster.get_listen_address(*monitor));
-    get_or_throw(client->run_command(request));
+    // A change is refused while the previous monitor's promotion to a voter has not committed.
+    const auto deadline = Clock::now() + 30s;
+    Result<proto::AdminResult> result = client->run_command(request);
+    while (result.status().code() == StatusCode::kUnavailable && Clock::now() < deadline) {
+      std::this_thread::sleep_for(50ms);
+      result = client->run_command(request);
+    }
+    throw_if_failed(result.status());
   }
   if (!cluster.key_cluster_id || cluster.key_cluster_id == status.cluster_id()) return;
   proto::AccessKey& key = *request.mutable_put_access_key();

@@ -84,8 +84,8 @@ std::optional<NodeId> PrimaryPolicy::find_successor(GroupId group,
   const auto get_cost = [&](Member member) {
     const bool leaves =
         !record.next_members.empty() && !contains_member(record.next_members, member);
-    return std::tuple(!view_.is_available(member), !is_responsive(member.node),
-                      !reaches_quorum(record, member.node),
+    return std::tuple(!view_.is_available(member), view_.has_kept_copy(group, member.node),
+                      !is_responsive(member.node), !reaches_quorum(record, member.node),
                       get_fitness(member.node) == Fitness::kStopping,
                       !view_.is_caught_up(group, member), get_fitness(member.node), leaves,
                       member.node != get_preferred_primary(view_, group),
@@ -142,8 +142,11 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
   const bool is_stalled = view_.get_node(primary).is_handing_over;
   const bool is_cut_off = !reaches_quorum(record, primary);
   const bool has_report = observation.interval_epoch == record.interval_epoch;
-  // S21: its index is wrong, or it cannot copy the newest log.
-  const bool needs_repair = has_report && observation.requests_handover;
+  // S21: its index is wrong, or it cannot copy the newest log. S17: that would erase a kept copy.
+  const bool needs_repair =
+      has_report &&
+      (observation.requests_handover ||
+       (observation.phase == proto::GROUP_COPYING_LOG && view_.has_kept_copy(group, primary)));
   // S15: after a reboot, a majority's replies may not suffice.
   const bool lacks_reply =
       has_report && observation.phase == proto::GROUP_QUERYING &&
@@ -152,6 +155,7 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
   if (lacks_reply && !is_cut_off) {
     const auto successor = find_successor(group, [&](Member member) {
       return can_lead(record, member) && reaches_every_member(view_, record, member.node) &&
+             !view_.has_kept_copy(group, member.node) &&
              get_fitness(member.node) != Fitness::kStopping;
     });
     if (successor) return set_primary(group, *successor);
@@ -180,6 +184,7 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
   const bool is_moving = !record.learners.empty() || !record.next_members.empty();
   const bool can_serve = !must_yield && !is_stuck && fitness < Fitness::kHung;
   const auto successor = find_successor(group, [&](Member member) {
+    if (view_.has_kept_copy(group, member.node)) return false;
     // The move would take the role from that member again, and never end.
     if (can_serve && is_moving && member.node == observation.leaving_node) return false;
     // A full member could not store the uncommitted entries, so it would not even serve reads.

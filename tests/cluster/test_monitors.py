@@ -320,3 +320,22 @@ def test_removal_that_outlives_its_leader_is_not_reported_as_unknown_monitor(sta
         assert result.result().returncode in (0, EXIT_UNAVAILABLE), result.result().stderr
     if result.result().returncode == 0:
         cluster.run(*removal, expected_code=EXIT_NOT_FOUND)
+
+
+def test_local_up_adds_a_monitor_while_another_change_is_uncommitted(start_cluster):
+    cluster = start_cluster(nodes=3, groups=1, monitors=1, gateways=0)
+    address = cluster.get_status()["monitors"][0]["address"]
+    cluster.inject_fault("slow_disk", "monitor:0", fsync_delay_ms=100)
+    deadline = time.monotonic() + 3
+
+    def repeat_change():
+        while time.monotonic() < deadline:
+            cluster.run("monitor", "add", 0, address, expected_code=None)
+
+    with ThreadPoolExecutor(8) as executor:
+        changes = [executor.submit(repeat_change) for _ in range(8)]
+        time.sleep(1)
+        cluster.start(monitors=2)
+        for change in changes:
+            change.result()
+    assert len(cluster.get_status()["monitors"]) == 2

@@ -281,6 +281,26 @@ TEST_F(KeptCopyTest, IsKeptOnADiskThatReturnsAfterTheRebuildAndADiscard) {
   EXPECT_TRUE(exceeds_loss(map.groups[0], late_version));
 }
 
+TEST_F(KeptCopyTest, ItsMemberLosesThePrimaryRoleAndSucceedsNoFailedPrimary) {
+  const NodeId keeper = map.groups[0].primary;
+  ScriptedNode& node = nodes[to_number(keeper)];
+  node.is_caught_up = false;
+  node.report_template.add_idle_replicas()->set_is_kept(true);
+  node.edit_report = [](proto::NodeReport& report) {
+    for (proto::GroupReport& group : *report.mutable_groups()) {
+      if (group.group() == 0) group.set_phase(proto::GROUP_COPYING_LOG);
+    }
+  };
+  ASSERT_TRUE(wait_until([&] { return map.groups[0].primary != keeper; }, 5s));
+  on_map = [&] { EXPECT_NE(map.groups[0].primary, keeper); };
+  for (ScriptedNode& other : nodes) other.is_caught_up = false;
+  world.run_for(5s);
+  const NodeId successor = map.groups[0].primary;
+  nodes[to_number(successor)].host.cut_power();
+  EXPECT_TRUE(wait_until([&] { return map.groups[0].primary != successor; }, 5s));
+  on_map = {};
+}
+
 TEST_F(KeptCopyTest, EntriesBeforeItsLastMayBeLostToo) {
   const Version first_version{map.epoch, 1};
   EXPECT_FALSE(may_have_unrecorded_loss(map.groups[0], first_version));
