@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/disk.h"
 
 namespace picket {
 namespace {
@@ -21,6 +22,10 @@ constexpr size_t kMaxExpiredRequestCount = 64;
 constexpr uint64_t kMinSampledBodyCount = 32;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kNoSpaceLifetime = 10 * kRetryDelay;
+// After a pass that repeated reads in vain, the next waits this long, or this many times as long
+// as that pass took.
+constexpr Duration kMinRereadDelay = std::chrono::seconds(10);
+constexpr int kRereadDelayFactor = 10;
 
 uint64_t sum_costs(const std::vector<proto::ObjectRecord>& records) {
   uint64_t cost = 0;
@@ -85,7 +90,9 @@ void BodyRecovery::schedule_tick() {
 void BodyRecovery::on_tick() {
   is_tick_scheduled_ = false;
   const TimePoint now = context_.runtime.get_time();
-  std::erase_if(retry_times_, [now](const auto& item) { return item.second <= now; });
+  for (auto* times : {&retry_times_, &reread_times_}) {
+    std::erase_if(*times, [now](const auto& item) { return item.second <= now; });
+  }
   check_requests();
   count_missing_bodies();
   if (missing_count_ != 0) start_passes();
@@ -237,20 +244,53 @@ void BodyRecovery::on_batch_listed(Fetch& fetch, RecordPage page) {
   while (count < page.records.size() && cost < kBatchBytes) {
     cost += get_body_cost(page.records[count++]);
   }
-  if (count == 0 || cost > context_.store.get_available_bytes()) {
-    if (count != 0) no_space_time_ = context_.runtime.get_time();
-    finish_fetch(fetch);
-    return;
+  if (count == 0) return finish_fetch(fetch);
+  const bool has_space = cost <= context_.store.get_available_bytes();
+  if (!has_space) {
+    no_space_time_ = context_.runtime.get_time();
+    if (reread_times_.contains(fetch.group)) return finish_fetch(fetch);
+    fetch.reread_start_time = fetch.reread_start_time.value_or(no_space_time_);
   }
-  listed_count_ += count;
-  listed_cost_ += cost;
   fetch.cursor.reset();
   if (page.truncated || count < page.records.size()) fetch.cursor = page.records[count - 1].key();
   page.records.resize(count);
-  fetch.records = std::move(page.records);
+  fetch.records.clear();
   fetch.attempt_count = 0;
+  fetch.released_segment = 0;
+  if (!has_space) return reread_bodies(fetch, std::move(page.records));
+  listed_count_ += count;
+  listed_cost_ += cost;
+  fetch.records = std::move(page.records);
   fetch.unpaid_cost = cost / kReceiverCostDivisor;
   start_attempt(fetch);
+}
+
+// A body that can be read is no longer missing.
+void BodyRecovery::reread_bodies(Fetch& fetch, std::vector<proto::ObjectRecord> records) {
+  if (records.empty()) {
+    budget_.acquire(std::exchange(fetch.unpaid_cost, 0),
+                    fetch.lifetime.guard_callback([this, &fetch] {
+                      fetch.records.empty() ? list_batch(fetch) : start_attempt(fetch);
+                    }));
+    return;
+  }
+  const std::string key = records.back().key();
+  auto on_read = [this, &fetch, records = std::move(records)](Result<ReadResult> result) mutable {
+    const uint64_t segment = result.ok() ? result->unreadable_segment : 0;
+    const bool has_read = segment != 0 || (result.ok() && result->body);
+    fetch.unpaid_cost += has_read ? get_body_cost(records.back()) : kDiskBlockBytes;
+    if ((fetch.records.empty() || segment == fetch.released_segment) &&
+        context_.store.can_release_segment(segment)) {
+      fetch.released_segment = segment;
+      fetch.records.push_back(records.back());
+    }
+    records.pop_back();
+    context_.runtime.defer(
+        fetch.lifetime.guard_callback([this, &fetch, rest = std::move(records)]() mutable {
+          reread_bodies(fetch, std::move(rest));
+        }));
+  };
+  context_.store.read_once(fetch.group, key, fetch.lifetime.guard_callback(std::move(on_read)));
 }
 
 void BodyRecovery::start_attempt(Fetch& fetch) {
@@ -339,10 +379,15 @@ void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
     ++recovered_count_;
     recovered_bytes_ += body.size();
     fetch.has_restored = true;
-    context_.store.restore_body(fetch.group, record, body,
-                                fetch.lifetime.guard_callback([this, &fetch] {
-                                  if (--fetch.restore_count == 0) continue_fetch(fetch);
-                                }));
+    const std::function<void()> on_restored = fetch.lifetime.guard_callback([this, &fetch] {
+      if (--fetch.restore_count == 0) continue_fetch(fetch);
+    });
+    if (fetch.released_segment == 0) {
+      context_.store.restore_body(fetch.group, record, body, on_restored);
+    } else {
+      context_.store.replace_unreadable_body(fetch.released_segment, fetch.group, record, body,
+                                             on_restored);
+    }
     record.clear_key();
   }
   std::erase_if(fetch.records, [](const auto& record) { return record.key().empty(); });
@@ -366,7 +411,12 @@ void BodyRecovery::finish_fetch(Fetch& fetch) {
       context_.runtime.defer([this] { start_passes(); });
     } else {
       if (fetch.has_missed_bodies) stalled_groups_.insert(fetch.group);
-      retry_times_[fetch.group] = context_.runtime.get_time() + kRetryDelay;
+      const TimePoint now = context_.runtime.get_time();
+      retry_times_[fetch.group] = now + kRetryDelay;
+      if (fetch.reread_start_time) {
+        reread_times_[fetch.group] =
+            now + std::max(kMinRereadDelay, kRereadDelayFactor * (now - *fetch.reread_start_time));
+      }
     }
   }
   std::erase_if(fetches_, [&fetch](const auto& other) { return other.get() == &fetch; });

@@ -7,6 +7,9 @@
 // A batch holds its part of the fetch window until it is durable. A request that is overdue gives
 // that up, and other holders are then preferred, so one slow source cannot fill the window.
 //
+// Without space, a pass instead repeats the reads of the bodies that were unreadable. It fetches
+// only those whose copies let the store release a segment.
+//
 // A request times out only after its source has stopped answering that it waits for the budget.
 // The timeout follows how long replies take on the link, so a slow link causes few repeats.
 #pragma once
@@ -69,6 +72,8 @@ class BodyRecovery {
     TimePoint poll_time;
     size_t restore_count = 0;  // Bodies on their way to the disk.
     bool has_restored = false;
+    std::optional<TimePoint> reread_start_time;  // Of the first batch that had no space.
+    uint64_t released_segment = 0;  // If not 0, `records` are unreadable bodies of this segment.
     Lifetime lifetime;
   };
 
@@ -87,6 +92,7 @@ class BodyRecovery {
   Fetch& add_fetch(GroupId group, bool is_urgent);
   void list_batch(Fetch& fetch);
   void on_batch_listed(Fetch& fetch, RecordPage page);
+  void reread_bodies(Fetch& fetch, std::vector<proto::ObjectRecord> records);
   void start_attempt(Fetch& fetch);
   void send_request(Fetch& fetch);
   void continue_fetch(Fetch& fetch);
@@ -101,6 +107,7 @@ class BodyRecovery {
   Duration reply_timeout_ = kBodyRequestTimeout;
   std::map<uint64_t, TimePoint> expired_requests_;  // The latest ones' progress times, by id.
   std::map<GroupId, TimePoint> retry_times_;        // Of groups whose last pass restored nothing.
+  std::map<GroupId, TimePoint> reread_times_;  // Until then, the group's passes repeat no read.
   // No source supplied a body in their last pass. They go last while no replica is complete.
   std::set<GroupId> stalled_groups_;
   TimePoint no_space_time_ = TimePoint::min();  // When a batch last exceeded the available bytes.

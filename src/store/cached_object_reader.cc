@@ -116,6 +116,8 @@ void CachedObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
       }
       if (request.caching == Caching::kOn) cache_.mark_body_used(entry);
       result.body = entry.body.slice(request.range.offset, request.range.length);
+    } else if (entry.row.is_unreadable()) {
+      result.unreadable_segment = entry.row.segment();
     }
   }
   request.done(std::move(result));

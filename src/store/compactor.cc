@@ -173,7 +173,7 @@ double Compactor::get_rate() const {
 }
 
 uint64_t Compactor::get_reserved_bytes() const {
-  uint64_t bytes = 0;
+  uint64_t bytes = replacement_bytes_;
   for (const auto& [id, pass] : passes_) bytes += pass.get_remaining_bytes();
   return bytes;
 }
@@ -196,6 +196,28 @@ double Compactor::get_pass_rate(uint64_t id) const {
 SegmentSelector::Limits Compactor::get_limits() const {
   return {[this](uint64_t id) { return passes_.contains(id) || postponed_ids_.contains(id); },
           subtract_saturating(pool_.get_writable_bytes(), get_reserved_bytes())};
+}
+
+// The pass that postponed the segment began with space for all of its bodies. So the rest fits,
+// unless a later pass has taken that space, and then the segment of that one can be released.
+bool Compactor::can_release_segment(uint64_t id) const {
+  const Segment* segment = pool_.find_segment(id);
+  return segment != nullptr && postponed_ids_.contains(id) && has_index_space() &&
+         get_move_bytes(*segment) + pool_.get_delete_reserve(id) <= get_limits().max_move_bytes;
+}
+
+void Compactor::replace_unreadable_body(uint64_t id, GroupId group,
+                                        const proto::ObjectRecord& record, Buffer body,
+                                        std::function<void()> done) {
+  if (!can_release_segment(id)) return context_.runtime.defer(std::move(done));
+  const uint64_t size = body.size();
+  replacement_bytes_ += size;
+  // Unlike a copy segment, the log is replayed, so the body stays present after a crash.
+  sequencer_.append_body(SegmentLog::kCompaction, to_number(group), record, std::move(body),
+                         [this, size, done = std::move(done)] {
+                           replacement_bytes_ -= size;
+                           writer_.wait_until_written(done);
+                         });
 }
 
 void Compactor::start_pass(uint64_t id) {

@@ -13,8 +13,8 @@ namespace picket {
 class Compactor {
  public:
   Compactor(StoreContext& context, const SegmentFiles& files, SegmentPool& pool, SegmentLog& log,
-            const RecordSequencer& sequencer, CopyWriter& copies, IndexWriter& writer,
-            GroupTable& groups, ObjectCache& cache)
+            RecordSequencer& sequencer, CopyWriter& copies, IndexWriter& writer, GroupTable& groups,
+            ObjectCache& cache)
       : context_(context),
         files_(files),
         pool_(pool),
@@ -30,6 +30,10 @@ class Compactor {
   void on_tick();
   // Starts the passes that are needed, and a checkpoint if enough dead segments wait for one.
   void update();
+  // See Store.
+  [[nodiscard]] bool can_release_segment(uint64_t id) const;
+  void replace_unreadable_body(uint64_t id, GroupId group, const proto::ObjectRecord& record,
+                               Buffer body, std::function<void()> done);
 
  private:
   // The garbage that the free space allows.
@@ -53,7 +57,7 @@ class Compactor {
   const SegmentFiles& files_;
   SegmentPool& pool_;
   SegmentLog& log_;
-  const RecordSequencer& sequencer_;
+  RecordSequencer& sequencer_;
   CopyWriter& copies_;
   IndexWriter& writer_;
   GroupTable& groups_;
@@ -61,6 +65,7 @@ class Compactor {
   SegmentSelector selector_;
   std::map<uint64_t, CompactionPass> passes_;  // By segment.
   std::set<uint64_t> postponed_ids_;           // Segments that keep an unreadable body.
+  uint64_t replacement_bytes_ = 0;             // Of such bodies' copies that are being written.
   uint64_t erased_id_ = 0;                     // The segment of the pass that erases, or 0.
   TimePoint checkpoint_time_ = context_.runtime.get_time();
   uint64_t rate_bytes_per_s_ = uint64_t{32} << 20;

@@ -172,6 +172,16 @@ class SegmentStore final : public Store {
         [this, done = std::move(done)] { parts_->writer.wait_until_written(done); });
   }
 
+  [[nodiscard]] bool can_release_segment(uint64_t segment) const override {
+    return parts_->compactor.can_release_segment(segment);
+  }
+
+  void replace_unreadable_body(uint64_t segment, GroupId group, const proto::ObjectRecord& record,
+                               Buffer body, std::function<void()> done) override {
+    parts_->compactor.replace_unreadable_body(segment, group, record, std::move(body),
+                                              std::move(done));
+  }
+
   void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
                      Done<VerifyProgress> done) override {
     parts_->scanner.verify_bodies(group, std::move(start_after), byte_limit, std::move(done));

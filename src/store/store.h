@@ -105,6 +105,7 @@ struct ReadResult {
   // Empty if it was not requested, or is missing. A body whose read or checksum fails is missing
   // until it is restored or a later read succeeds.
   std::optional<Buffer> body;
+  uint64_t unreadable_segment = 0;  // The segment of such a body, if its file exists.
 };
 
 struct ScanRequest {
@@ -259,6 +260,13 @@ class Store {
   // The body stops counting as missing, and `done` runs, only once it would survive a power loss.
   virtual void restore_body(GroupId group, const proto::ObjectRecord& record, Buffer body,
                             std::function<void()> done) = 0;
+  // Whether only unreadable bodies keep `segment`, and compaction has the space for their copies.
+  [[nodiscard]] virtual bool can_release_segment(uint64_t segment) const = 0;
+  // As restore_body(), for an unreadable body of `segment`, and into the space of compaction. Does
+  // nothing unless can_release_segment(segment).
+  virtual void replace_unreadable_body(uint64_t segment, GroupId group,
+                                       const proto::ObjectRecord& record, Buffer body,
+                                       std::function<void()> done) = 0;
   // Reads about `byte_limit` bytes of the group's bodies from the disk and verifies them.
   virtual void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
                              Done<VerifyProgress> done) = 0;

@@ -68,5 +68,61 @@ TEST_F(FullNode, StaysInAsTheOnlyNodeOfTheThirdRack) {
   EXPECT_FALSE(wait_for_mark_out(2min));
 }
 
+// All three disks are full of photos, so no replica can move.
+class FullNodes : public Scenario {
+ protected:
+  void fill_disks(size_t body_bytes) {
+    start_cluster({.node_racks = {0, 1, 2},
+                   .settings = {{"store_min_segment_bytes", "8388608"},
+                                {"store_max_segment_bytes", "8388608"}}});
+    for (NodeServer* node : {p, b, c}) node->get_disk().conditions.capacity_bytes = 256 << 20;
+    run_for(3s);
+    for (int failure_count = 0; failure_count < 10;) {
+      const Call& call = client->put(std::to_string(values.size()), {.size = body_bytes});
+      if (call.is_ok()) values.push_back(call.value);
+      failure_count = call.is_ok() ? 0 : failure_count + 1;
+      run_for(call.is_ok() ? 20ms : 2s);
+    }
+    ASSERT_TRUE(cluster->wait_until_clean(1min));
+    restart_b();  // It then caches no body.
+  }
+
+  void restart_b() {
+    b->kill();
+    b->start();
+    run_for(10s);
+  }
+  uint64_t get_missing_count() { return b->get_store().get_missing_body_count(kGroup); }
+
+  std::vector<Value> values;
+};
+
+TEST_F(FullNodes, BodiesArePresentAgainAfterBriefReadErrors) {
+  fill_disks(1'200'000);
+  b->get_disk().conditions.read_failure_probability = 1;
+  b->get_store().verify_bodies(kGroup, "", 50'000'000, [](const auto&) {});
+  run_for(15s);
+  ASSERT_GT(get_missing_count(), 20);
+  b->get_disk().conditions.read_failure_probability = 0;
+  EXPECT_TRUE(cluster->wait_until([&] { return get_missing_count() == 0; }, 1min));
+}
+
+TEST_F(FullNodes, DeletesFreeSpaceBesideDamagedBodies) {
+  fill_disks(1'200'000);
+  for (size_t index = 1; index < values.size(); index += 3) {
+    ASSERT_GT(b->get_disk().corrupt_occurrences(make_body_token(values[index])), 0);
+  }
+  restart_b();
+  convergence.scrub = true;
+  for (size_t index = 0; index < values.size(); index += 3) {
+    ASSERT_TRUE(client->remove(std::to_string(index)).is_ok());
+    run_for(200ms);
+  }
+  const auto is_repaired = [&] {
+    return get_missing_count() == 0 && b->get_store().get_available_bytes() > 20'000'000;
+  };
+  EXPECT_TRUE(cluster->wait_until(is_repaired, 2min, 100ms));
+}
+
 }  // namespace
 }  // namespace picket::sim
