@@ -154,21 +154,26 @@ bool FailureDetector::update_nodes() {
   return has_crashed_primary;
 }
 
-// A peer that has begun to watch a node accuses it only after a timeout, so the absence of an
-// accusation is evidence only once it has lasted longer.
 bool FailureDetector::check_unheard_node(NodeId id) {
-  const MonitorSettings& settings = view_.get_settings();
-  TimePoint& unconfirmed_time = unconfirmed_times_[to_number(id)];
-  if (view_.get_map().get_node(id).up || view_.is_heard(id) || view_.get_node(id).is_refusing ||
+  const bool is_up = view_.get_map().get_node(id).up;
+  if ((is_up && !view_.get_node(id).is_refusing) || view_.is_heard(id) ||
       !is_unsuspected_by_a_peer(view_, id)) {
-    unconfirmed_time = view_.get_time();
+    unconfirmed_times_[to_number(id)] = view_.get_time();
     return false;
   }
-  const Duration timeout =
-      std::max(settings.first_contact_timeout, 2 * settings.get_peer_timeout());
-  return view_.get_time() - unconfirmed_time >= timeout + 2 * settings.report_timeout &&
+  return !is_up && is_confirmed_by_a_peer(id) &&
          view_.get_draft().get_details(id).feature_version() >= view_.get_map().feature_version &&
          is_needed_for_quorum(id) && !find_failure(id);
+}
+
+// A peer that has begun to watch a node accuses it only after a timeout, so the absence of an
+// accusation is evidence only once it has lasted longer.
+bool FailureDetector::is_confirmed_by_a_peer(NodeId id) const {
+  const MonitorSettings& settings = view_.get_settings();
+  const Duration timeout =
+      std::max(settings.first_contact_timeout, 2 * settings.get_peer_timeout());
+  return view_.get_time() - unconfirmed_times_[to_number(id)] >=
+         timeout + 2 * settings.report_timeout;
 }
 
 // No request waits for a stalled node without primary roles. So it is marked down one report
@@ -230,7 +235,9 @@ std::optional<std::string> FailureDetector::find_silent_failure(NodeId id) const
   if (!accusations.spans_racks && (accusations.count == 0 || silence < 2 * timeout)) {
     return std::nullopt;
   }
-  if (!node.is_refusing && is_needed_for_quorum(id)) return std::nullopt;
+  // A firewall refuses connections too.
+  if ((!node.is_refusing || is_confirmed_by_a_peer(id)) && is_needed_for_quorum(id))
+    return std::nullopt;
   return fmt::format("{}, and {} peers miss its heartbeats", evidence, accusations.count);
 }
 

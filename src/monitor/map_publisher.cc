@@ -103,17 +103,14 @@ void MapPublisher::send_notice(const Endpoint& receiver) {
   send_monitor_message(runtime_, receiver, make_notice());
 }
 
-uint32_t MapPublisher::count_connected_nodes(Duration period) const {
+MapPublisher::NodeCounts MapPublisher::count_connected_nodes(Duration period) const {
   const std::vector<NodeRecord>& nodes = maps_.get_map().nodes;
-  uint32_t count = 0;
-  for (uint32_t id = 0; id < nodes.size(); ++id) {
-    const auto reader = readers_.find(make_endpoint(NodeId{id}));
-    if (nodes[id].up && reader != readers_.end() &&
-        runtime_.get_time() - reader->second.ping_time < period) {
-      ++count;
-    }
+  NodeCounts counts;
+  for (const auto& [peer, reader] : readers_) {
+    if (peer.role != Role::kNode || runtime_.get_time() - reader.ping_time >= period) continue;
+    ++(peer.id < nodes.size() && nodes[peer.id].up ? counts.up_count : counts.down_count);
   }
-  return count;
+  return counts;
 }
 
 void MapPublisher::expire_readers() {

@@ -30,8 +30,12 @@ class MapPublisher {
   void expire_readers();
 
   [[nodiscard]] size_t get_reader_count() const { return readers_.size(); }
-  // Counts the nodes that are up in the map, and have pinged within `period`.
-  [[nodiscard]] uint32_t count_connected_nodes(Duration period) const;
+  struct NodeCounts {
+    uint32_t up_count = 0;
+    uint32_t down_count = 0;  // Includes new nodes.
+  };
+  // Counts the nodes that have pinged within `period`, by their state in the map.
+  [[nodiscard]] NodeCounts count_connected_nodes(Duration period) const;
 
  private:
   struct Reader {

@@ -210,7 +210,8 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       } else if (message.has_server_report()) {
         servers_.on_report(sender, message.server_report());
       } else if (leader_) {
-        yield_if_isolated(static_cast<uint32_t>(sender.id), message.connected_node_count());
+        yield_if_isolated(static_cast<uint32_t>(sender.id),
+                          {message.connected_node_count(), message.connected_down_node_count()});
       }
     } else if (message.has_ping()) {
       if (message.ping().has_server()) {
@@ -242,15 +243,25 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
   }
 
-  // Nodes report only to the leader, so one that they cannot reach replaces no failed primary. The
-  // delay lets the follower's count expire too, if the nodes have failed.
-  void yield_if_isolated(uint32_t follower, size_t follower_node_count) {
+  // Nodes report to the leader and boot there, so one that they cannot reach replaces no failed
+  // primary, and starts no node. The delays let the follower's counts expire too, if the nodes have
+  // failed.
+  void yield_if_isolated(uint32_t follower, MapPublisher::NodeCounts follower_counts) {
     const size_t half_count = std::ranges::count_if(get_map().nodes, &NodeRecord::up) / 2;
-    if (follower_node_count <= half_count || leader_->get_minority_duration() < kNodePingLifetime ||
-        publisher_->count_connected_nodes(kNodePingLifetime) > half_count ||
-        log_->get_condition(follower).is_disk_stalled) {
-      return;
+    const MapPublisher::NodeCounts own_counts =
+        publisher_->count_connected_nodes(kNodePingLifetime);
+    const bool misses_majority = follower_counts.up_count > half_count &&
+                                 own_counts.up_count <= half_count &&
+                                 leader_->get_minority_duration() >= kNodePingLifetime;
+    const TimePoint now = runtime_.get_time();
+    TimePoint& miss_time = boot_miss_times_.try_emplace(follower, now).first->second;
+    if (follower_counts.up_count < own_counts.up_count ||
+        follower_counts.down_count <= own_counts.down_count) {
+      miss_time = now;
     }
+    const bool misses_boot =
+        now - std::max(miss_time, leader_change_time_) >= 2 * kNodePingLifetime;
+    if ((!misses_majority && !misses_boot) || log_->get_condition(follower).is_disk_stalled) return;
     log(LogLevel::kWarning, "monitor {} hears too few nodes, and hands over to monitor {}",
         options_.id, follower);
     log_->transfer_leadership_to(follower);
@@ -328,8 +339,9 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
     if (!leader_) {
       envelope.mutable_monitor()->Clear();
-      envelope.mutable_monitor()->set_connected_node_count(
-          publisher_->count_connected_nodes(kNodePingLifetime));
+      const MapPublisher::NodeCounts counts = publisher_->count_connected_nodes(kNodePingLifetime);
+      envelope.mutable_monitor()->set_connected_node_count(counts.up_count);
+      envelope.mutable_monitor()->set_connected_down_node_count(counts.down_count);
       if (const std::optional<uint32_t> leader = log_->get_leader()) {
         runtime_.send(make_monitor_endpoint(*leader), Lane::kBackground, envelope, {});
       }
@@ -374,6 +386,8 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   std::optional<HealthJudge> health_judge_;
   std::unique_ptr<Leader> leader_;
   TimePoint leader_change_time_;
+  // By follower: since when more down nodes have pinged it than this leader, and no fewer up ones.
+  std::map<uint32_t, TimePoint> boot_miss_times_;
   TimePoint earliest_stop_time_;
   proto::ClusterStatus leader_status_;
   std::optional<TimePoint> status_time_;

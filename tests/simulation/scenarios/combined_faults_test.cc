@@ -90,6 +90,43 @@ TEST_F(CombinedFaults, UnheardMemberThatResumesIsMarkedUpWhenItsGroupNeedsIt) {
   put_object("new");
 }
 
+TEST_F(CombinedFaults, MemberBehindARejectingFirewallIsMarkedUpWhenItsGroupNeedsIt) {
+  for (MonitorServer& monitor : cluster->get_monitors())
+    get_network().reject(b->get_host(), monitor.get_host());
+  get_network().reject(b->get_host(), c->get_host());
+  wait_until([&] { return !is_up(*b); });
+  c->kill();
+  ASSERT_TRUE(cluster->wait_until([&] { return is_up(*b); }, 15s));
+  put_object("new");
+  EXPECT_FALSE(cluster->wait_until([&] { return !is_up(*b); }, 30s));
+  b->kill();
+  EXPECT_TRUE(cluster->wait_until([&] { return !is_up(*b); }, 2s));
+}
+
+TEST_F(CombinedFaults, NodeStartsWithoutALinkToTheLeader) {
+  MonitorServer* const leader = cluster->find_leader();
+  cut_link(*b, *leader);
+  b->kill();
+  wait_until([&] { return !is_up(*b); });
+  run_for(30s);
+  ASSERT_EQ(cluster->find_leader(), leader);
+  b->start();
+  ASSERT_TRUE(cluster->wait_until([&] { return is_up(*b); }, 25s));
+  const MonitorServer* const successor = cluster->find_leader();
+  EXPECT_FALSE(cluster->wait_until([&] { return cluster->find_leader() != successor; }, 1min));
+}
+
+TEST_F(CombinedFaults, KnownIssueNodeStartsWhileEachMonitorLacksALink) {
+  const MonitorServer* const leader = cluster->find_leader();
+  for (MonitorServer& monitor : cluster->get_monitors())
+    cut_link(&monitor == leader ? *b : *c, monitor);
+  b->kill();
+  wait_until([&] { return !is_up(*b); });
+  b->start();
+  const bool has_booted = cluster->wait_until([&] { return is_up(*b); }, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_booted), "has_booted");
+}
+
 // After each boot, P accuses nobody for first_contact_timeout.
 TEST_F(CombinedFaults, SilentMemberStaysDownWhileItsLastPeerRestarts) {
   for (NodeServer* node : {b, c}) node->cut_power();

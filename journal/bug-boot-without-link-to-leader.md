@@ -1,0 +1,14 @@
+# A node without a link to the monitor leader never started
+
+- **Found by:** A tester (a model), on real processes, before the release of 0.4.0.
+- **How it showed:** Two of six nodes reached both followers and every node, but not the leader. They restarted, and had not booted
+  70 s later. 7 of 32 groups were down.
+- **Cause:** Only the leader boots a node, and it handed over only if it missed half of the nodes that were up.
+- **Fix:** Followers also count the down nodes that ping them. The leader hands over to one that more of those have pinged for 12 s,
+  and no fewer up nodes. Each such handover raises the number of connected nodes, so fixed faults cause no cycle. Forwarding boot
+  requests would cover more, but changes how a second process with the same id is detected.
+- **Test:** `CombinedFaults.NodeStartsWithoutALinkToTheLeader`.
+- **Cost:** One optional field between monitors, which older ones ignore.
+- **Still open:** If each follower lacks the link of some running node, no monitor is better, and the node still waits.
+  `CombinedFaults.KnownIssueNodeStartsWhileEachMonitorLacksALink` shows it. The tester also saw, in one of four runs, a leader keep its
+  role behind links that lose only large packets, because pings pass them.
