@@ -61,9 +61,13 @@ void read_host_keys(const toml::table& table, const std::string& path, HostKeys&
 SettingValues read_settings(const toml::table& table, const std::string& path) {
   SettingValues settings;
   for (const auto& [key, node] : table) {
-    const SettingValues entry{{std::string(key), get_or_throw(convert_to_text(key, node, path))}};
-    throw_if_failed(add_location(ServerConfig::validate_shared_settings(entry), key, path));
-    settings.insert(*entry.begin());
+    const std::string name(key);
+    const std::string value = get_or_throw(convert_to_text(key, node, path));
+    throw_if_failed(add_location(ServerConfig::validate_shared_setting(name, value), key, path));
+    settings[name] = value;
+  }
+  if (const Status status = ServerConfig::validate_shared_settings(settings); !status.ok()) {
+    throw_error(status.code(), "{}: {}", path, status.message());
   }
   return settings;
 }

@@ -58,6 +58,7 @@ ServerConfig::ServerConfig() {
 ServerConfig::ServerConfig(std::string config_path, const SettingValues& overrides)
     : ServerConfig() {
   path = std::move(config_path);
+  command_line_values = overrides;
   throw_if_failed(load_config_file(path, overrides, registry_));
   disk.max_open_files =
       std::min<uint64_t>(disk.max_open_files, get_descriptor_budget().cached_file_count);
@@ -109,12 +110,18 @@ std::optional<std::string> ServerConfig::find_base_value(const std::string& name
   return found->second;
 }
 
+Status ServerConfig::validate_shared_setting(const std::string& name, const std::string& value) {
+  if (std::ranges::count(kIdentityKeys, name) != 0) {
+    return {StatusCode::kInvalidArgument,
+            fmt::format("{} is generated for each server, and cannot be set for all", name)};
+  }
+  ServerConfig scratch;
+  return apply_settings({{name, value}}, scratch.registry_);
+}
+
 Status ServerConfig::validate_shared_settings(const SettingValues& values) {
-  for (const char* key : kIdentityKeys) {
-    if (values.contains(key)) {
-      return {StatusCode::kInvalidArgument,
-              fmt::format("{} is generated for each server, and cannot be set for all", key)};
-    }
+  for (const auto& [name, value] : values) {
+    if (Status status = validate_shared_setting(name, value); !status.ok()) return status;
   }
   ServerConfig scratch;
   const Status status = apply_settings(values, scratch.registry_);

@@ -42,12 +42,15 @@ class ServerConfig {
   // Returns the value that the override of `name` has replaced, if there is one.
   [[nodiscard]] std::optional<std::string> find_base_value(const std::string& name) const;
 
-  // Checks tuning values that are meant for every server of a cluster.
+  // Checks a tuning value that is meant for every server of a cluster.
+  static Status validate_shared_setting(const std::string& name, const std::string& value);
+  // Also checks `values` against each other, and against the defaults of the others.
   static Status validate_shared_settings(const SettingValues& values);
   // Checks a value for a running cluster.
   static Status validate_override(const std::string& name, const std::string& value);
 
   std::string path;
+  SettingValues command_line_values;  // They take precedence over the file at `path`.
   uint64_t id = kUnsetId;
   std::string listen_address;
   std::string advertise_address;

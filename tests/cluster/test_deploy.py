@@ -147,6 +147,10 @@ def test_certificate_that_cannot_be_issued_changes_no_file(tmp_path):
     check_refused_rerun(tmp_path, format_inventory("other.example"), "the certificate authority")
 
 
+def test_timings_are_checked_against_each_other(tmp_path):
+    deploy(tmp_path, "[settings]\nheartbeat_interval_ms = 500\npeer_timeout_ms = 2000\n" + CLUSTER)
+
+
 def test_renewal_extends_the_authority(tmp_path):
     output = tmp_path / "output"
 
@@ -253,6 +257,8 @@ def test_lost_secrets_are_not_replaced_silently(tmp_path):
     ("status_host = '0.0.0.0:80'\n" + CLUSTER, "status_host must be a host without a port"),
     (MONITORS + format_rack(0, 4097), "would get node id 4096"),
     ("[settings]\ninitial_node_count = 4\n" + CLUSTER, "the inventory has only 3 nodes"),
+    ("[settings]\nheartbeat_interval_ms = 400\npeer_timeout_ms = 600\n" + CLUSTER,
+     "peer_timeout_ms is 600"),
 ])
 def test_bad_inventories_are_refused(tmp_path, inventory, cause):
     assert cause in deploy(tmp_path, inventory, expected_code=EXIT_USAGE).stderr
