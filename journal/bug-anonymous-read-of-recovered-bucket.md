@@ -8,3 +8,5 @@
 - **Test:** `test_name_of_a_recovered_bucket_gets_503_until_it_is_restored` in tests/s3/test_public_objects.py.
 - **Cost:** Until `restore-bucket`, a caller without a key can tell that the name was in use.
 - **Not changed:** `picket.gateway` is recovered like any bucket. PutBucketLifecycle then gets 503, with the command to run.
+  A tester (a model) found that the status did not name that bucket. It does now, which the same test checks. The rebuild does not assign
+  the name itself, because a hash can collide, and the gateways delete objects in that bucket.

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "map/recovered_names.h"
+#include "monitor_client/command_kind.h"
 
 namespace picket {
 namespace {
@@ -15,10 +17,17 @@ namespace {
 constexpr std::string_view kReplacedPrefix = "replaced-";
 
 std::string describe_recovered_buckets(const std::vector<BucketId>& ids) {
+  const bool has_internal_bucket =
+      std::ranges::any_of(ids, [](BucketId id) { return matches_name(id, kConfigurationBucket); });
+  const std::string hint =
+      has_internal_bucket
+          ? fmt::format(", and `picket monitor restore-bucket {}` for that of the gateways",
+                        kConfigurationBucket)
+          : "";
   return fmt::format(
       "{} buckets were found on the nodes without their names (such as {}): run `picket monitor "
-      "restore-bucket NAME` for each",
-      ids.size(), make_recovered_name(ids.front()));
+      "restore-bucket NAME` for each{}",
+      ids.size(), make_recovered_name(ids.front()), hint);
 }
 
 void rename_bucket(ClusterMap& map, BucketId id, const std::string& name) {

@@ -197,6 +197,9 @@ def test_name_of_a_recovered_bucket_gets_503_until_it_is_restored(start_cluster,
                                            headers=PREFLIGHT)):
         assert response.status == 503 and b"restore-bucket bucket" in response.body
     cluster.run("monitor", "restore-bucket", "bucket")
+    cluster.wait_for_status(
+        lambda status: "restore-bucket picket.gateway" in " ".join(status["problems"]),
+        "the status names the gateways' bucket")
     response = gateway.send_request("PUT", "/bucket?lifecycle", rule)
     assert response.status == 503 and b"restore-bucket picket.gateway" in response.body
     cluster.run("monitor", "restore-bucket", "picket.gateway")
