@@ -29,13 +29,20 @@ MonitorTracker::MonitorTracker(Runtime& runtime, const ClusterMap& map,
       map_(map),
       on_leader_change_(std::move(on_leader_change)),
       search_interval_(kMinSearchInterval) {
+  add_links(addresses);
+  size_t link_count = 0;
+  for (const auto& [id, link] : links_) {
+    if (runtime_.get_random() % ++link_count == 0) map_source_ = id;
+  }
+  schedule_pings(0s);
+}
+
+void MonitorTracker::add_links(const std::vector<std::string>& addresses) {
   for (uint32_t id = 0; id < addresses.size(); ++id) {
     if (addresses[id].empty()) continue;
     runtime_.set_address(make_monitor_endpoint(id), addresses[id]);
     links_[id].address = addresses[id];
-    if (runtime_.get_random() % links_.size() == 0) map_source_ = id;
   }
-  schedule_pings(0s);
 }
 
 MonitorTracker::~MonitorTracker() { runtime_.cancel_timer(timer_); }
@@ -133,6 +140,11 @@ void MonitorTracker::schedule_pings(Duration delay) {
 
 void MonitorTracker::send_due_pings() {
   if (links_.empty()) return;
+  // The leader's next notice removes the links of former monitors.
+  if (auto addresses = get_reloaded_monitor_addresses(); addresses != reloaded_addresses_) {
+    reloaded_addresses_ = std::move(addresses);
+    add_links(reloaded_addresses_);
+  }
   const TimePoint now = runtime_.get_time();
   const std::optional<TimePoint> unanswered_since = links_.at(map_source_).unanswered_since;
   if (unanswered_since && now - *unanswered_since >= kPingTimeout) replace_map_source();

@@ -53,6 +53,7 @@ class MonitorTracker {
   [[nodiscard]] bool has_recent_notice(const Link& link) const;
   [[nodiscard]] int64_t get_wall_time_s() const;
   void update_clock_offset(Link& link, const proto::MonitorNotice& notice);
+  void add_links(const std::vector<std::string>& addresses);
   void send_due_pings();
   void schedule_pings(Duration delay);
   void update_leader(bool may_have_lost_messages);
@@ -65,6 +66,7 @@ class MonitorTracker {
   const ClusterMap& map_;
   std::function<void()> on_leader_change_;
   std::map<uint32_t, Link> links_;
+  std::vector<std::string> reloaded_addresses_;  // Those that were last added to `links_`.
   std::string own_address_;
   uint64_t stored_cluster_id_ = 0;
   uint64_t stored_epoch_ = 0;

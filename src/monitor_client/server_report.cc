@@ -11,6 +11,7 @@ struct Publication {
   std::chrono::seconds clock_offset{};
   std::string problem;
   uint64_t min_map_epoch = 0;
+  std::vector<std::string> monitor_addresses;
 };
 
 // Never destroyed, because a client's thread may run until the process ends.
@@ -55,6 +56,16 @@ void publish_clock_offset(std::chrono::seconds offset) {
 std::chrono::seconds get_clock_offset() {
   const std::lock_guard lock(get_publication().mutex);
   return get_publication().clock_offset;
+}
+
+void publish_reloaded_monitor_addresses(std::vector<std::string> addresses) {
+  const std::lock_guard lock(get_publication().mutex);
+  get_publication().monitor_addresses = std::move(addresses);
+}
+
+std::vector<std::string> get_reloaded_monitor_addresses() {
+  const std::lock_guard lock(get_publication().mutex);
+  return get_publication().monitor_addresses;
 }
 
 }  // namespace picket

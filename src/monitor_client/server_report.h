@@ -4,6 +4,8 @@
 
 #include <chrono>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "proto/monitor.pb.h"
 
@@ -22,5 +24,10 @@ void publish_min_map_epoch(uint64_t epoch);
 // report includes it. Both are thread-safe.
 void publish_clock_offset(std::chrono::seconds offset);
 std::chrono::seconds get_clock_offset();
+
+// The setting `monitors`, indexed by id, if a reload has changed it. Otherwise empty. Both are
+// thread-safe.
+void publish_reloaded_monitor_addresses(std::vector<std::string> addresses);
+std::vector<std::string> get_reloaded_monitor_addresses();
 
 }  // namespace picket

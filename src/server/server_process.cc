@@ -12,6 +12,7 @@
 #include "faults/fault_control.h"
 #include "io/descriptor.h"
 #include "io/signal_watch.h"
+#include "monitor_client/server_report.h"
 
 namespace picket {
 namespace {
@@ -81,6 +82,20 @@ void ServerProcess::reload_keys(const std::function<Status()>& reload) const {
   log(LogLevel::kInfo, "reloaded the credential and the certificates");
 }
 
+// An unchanged list is ignored, because the addresses that the monitors have named may be newer.
+void ServerProcess::reload_monitor_addresses() const {
+  const std::lock_guard lock(reload_mutex_);
+  try {
+    const ServerConfig config(config_.path, config_.command_line_values);
+    std::vector<std::string> addresses =
+        get_or_throw(config.connection.get_monitor_addresses(config.path));
+    if (addresses == monitor_addresses_ && get_reloaded_monitor_addresses().empty()) return;
+    publish_reloaded_monitor_addresses(std::move(addresses));
+  } catch (const StatusError& error) {
+    log(LogLevel::kError, "cannot reload the setting monitors after SIGHUP: {}", error.what());
+  }
+}
+
 void ServerProcess::run_loop(EventLoop& loop, StatusSources sources,
                              std::function<void()> shut_down,
                              const std::function<Status()>& reload) const {
@@ -97,7 +112,11 @@ void ServerProcess::run_loop(EventLoop& loop, StatusSources sources,
         shut_down();
       });
   const SignalWatch reload_watch(loop.get_reactor(), SIGHUP, [&] {
-    loop.run_in_background(Runtime::kUnorderedQueue, [&] { reload_keys(reload); }, nullptr);
+    const auto reload_files = [&] {
+      reload_monitor_addresses();
+      reload_keys(reload);
+    };
+    loop.run_in_background(Runtime::kUnorderedQueue, reload_files, nullptr);
   });
   log(LogLevel::kInfo, "listening on {}", config_.listen_address);
   report_started();

@@ -35,12 +35,13 @@ class ServerProcess {
 
   // Serves `sources` at status_address, reports that the server has started, and runs `loop` until
   // it stops. The first SIGTERM or SIGINT calls `shut_down`; a second one stops the loop at once.
-  // SIGHUP reloads the credential and the certificates of every loop, and then calls `reload` on a
-  // worker thread.
+  // SIGHUP reloads `monitors`, the credential and the certificates of every loop, and then calls
+  // `reload` on a worker thread.
   void run_loop(EventLoop& loop, StatusSources sources, std::function<void()> shut_down,
                 const std::function<Status()>& reload = {}) const;
 
  private:
+  void reload_monitor_addresses() const;
   void reload_keys(const std::function<Status()>& reload) const;
 
   const ServerConfig& config_;

@@ -1,14 +1,17 @@
 """The monitors fail, are replaced and are rebuilt while clients are served."""
 
+import os
 import shutil
+import signal
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SHORT_TIMEOUT,
-                     run_picket, wait_until)
+                     find_free_ports, run_picket, wait_until)
 
 pytestmark = pytest.mark.fault
 
@@ -165,6 +168,24 @@ def test_reclaimer_starts_after_every_monitor_was_replaced(start_cluster):
     cluster.run("delete", "videos/a")
     wait_until(lambda: cluster.run_json("bucket", "usage", "videos")["body_bytes"] == 0,
                "the chunks are reclaimed")
+
+
+def test_running_nodes_reload_the_address_of_a_rebuilt_monitor(start_cluster):
+    cluster = start_cluster(nodes=3, monitors=1, groups=1, gateways=0)
+    bodies = put_objects(cluster, 1)
+    monitor = cluster.get_process("monitor", 0)
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    old_address = tomllib.loads(Path(monitor["config"]).read_text())["listen_address"]
+    new_address = f"{old_address.partition(':')[0]}:{find_free_ports(1)}"
+    for path in cluster.directory.glob("**/*.toml"):
+        path.write_text(path.read_text().replace(old_address, new_address))
+    run_picket("monitor", "bootstrap", "--config", monitor["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    for node in range(3):
+        os.kill(cluster.get_process("node", node)["pid"], signal.SIGHUP)
+    cluster.run("monitor", "rebuild")
+    cluster.wait_until_clean()
+    assert {path: cluster.get(path) for path in bodies} == bodies
 
 
 @pytest.mark.parametrize("has_backup", [True, False])

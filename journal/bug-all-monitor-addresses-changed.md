@@ -1,0 +1,9 @@
+# A running node never found monitors that all had new addresses
+
+- **Found by:** A tester (a model), on the real programs. Promises B5 and O13.
+- **How it showed:** A node that was paused while every monitor was replaced stayed down. Monitors on new hosts could not be
+  rebuilt from the running nodes, and restarting those would have discarded the only maps.
+- **Cause:** A process learned addresses only from a monitor that it already knew.
+- **Fix:** SIGHUP reads `monitors` again. If the list has changed, every loop of the process also pings those addresses.
+- **Test:** `test_running_nodes_reload_the_address_of_a_rebuilt_monitor` in tests/cluster/test_monitors.py.
+- **Cost:** None. It still takes that signal, and an application that knows no current monitor needs a restart.
