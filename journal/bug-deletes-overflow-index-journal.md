@@ -17,7 +17,20 @@ the dead rows. RocksDB now compacts once deletions outnumber the remaining keys.
 
 ## Still open
 
-- Unflushed changes also stay in memory, so checkpoints wait beyond 170 MiB. By calculation, that is about 700,000 such deletes
-  that free no segment. A disk-based overlay would need the space that is lacking.
+- Unflushed changes also stay in memory, so checkpoints wait beyond 170 MiB. With keys of 1,000 bytes, that took
+  about 150,000 deletes. A disk-based overlay would need the space that is lacking. In one run with only one full node, deletes timed out for the 30 s that
+  they ran, because it kept its primaries. There is no expected failure: a run needs 260,000 objects, and one to three minutes.
+- Each delete also keeps its request id for 35 s. A tester (a model) overflowed the journal with about 90,000 in that time, and the
+  deletes waited. That depends on the rate, so it has no deterministic test. A fix would delay deletes at the primary, by each member's journal space.
+- The reclaim record of a chunked object copies all its attributes. A tester (a model) deleted 700 multipart objects with 6,000 bytes of metadata
+  each, and further deletes then filled the log. Only the reclaimer removes those rows, and it needs the log, so no group was active 130 s later.
+  `StoreTest.KnownIssueDeleteOfAChunkedObjectFitsInTheJournal` shows the row's size. No fix was built. A row without the metadata changes
+  the table's checksum, so all replicas must switch at the same entry. Log space for the reclaimer does not help behind a waiting delete, because
+  the log is one queue.
 - A snapshot stages every row of its group, and can exceed the journal (`test_node_on_a_full_disk_installs_snapshots`). A fix
   would stage only the rows that differ, which changes how a table is replaced atomically. It was not tried.
+
+## Not reproduced: a node stayed down after space was freed
+
+That was seen once, on XFS. Six runs overflowed the journal with deletes among 260,000 objects: on one or three nodes, and with a kill, an
+orderly restart or neither. In each, every group was clean within 9 s after space was freed.

@@ -1,5 +1,6 @@
 // Bodies that were admitted before another program filled the file system.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.h"
 #include "unit/store/store_fixture.h"
@@ -261,6 +262,28 @@ TEST_F(StoreTest, DeletesLeaveSpaceForBootRecordsWhileNoCheckpointFits) {
   }
   index_state.is_journal_full = false;  // As after the request ids have expired.
   for (int count = 0; count < 2000; ++count) ASSERT_TRUE(try_delete()) << count;
+}
+
+// The index's journal may have room for only a quarter of the rows' size.
+TEST_F(StoreTest, KnownIssueDeleteOfAChunkedObjectFitsInTheJournal) {
+  constexpr size_t kAttributeBytes = 6000;
+  proto::LogEntry put = make_entry(proto::ENTRY_PUT, make_key("a"), {Epoch{1}, 1}, 100);
+  put.mutable_object()->set_needs_reclaim(true);
+  put.mutable_object()->set_attributes(std::string(kAttributeBytes, 'm'));
+  const auto commit_entry = [this](const proto::LogEntry& entry) {
+    const uint64_t sequence = entry.object().sequence();
+    wait_for_position(store->append(kGroup, entry, make_entry_body(entry), sequence - 1));
+    store->apply(kGroup, entry, {});
+    write_checkpoint();
+  };
+  commit_entry(put);
+  const MemoryIndexState::Entries old_rows = index_state.entries;
+  commit_entry(make_entry(proto::ENTRY_DELETE, make_key("a"), {Epoch{1}, 2}));
+  size_t added_bytes = 0;
+  for (const auto& [key, value] : index_state.entries) {
+    if (!old_rows.contains(key)) added_bytes += key.size() + value.size();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(added_bytes, kAttributeBytes / 4), "added_bytes");
 }
 
 }  // namespace
