@@ -32,6 +32,23 @@ bool reaches_every_member(const ClusterView& view, const GroupRecord& record, No
   });
 }
 
+// Whether `node` has reported an intact log that is newer than the primary's, and no member a
+// newer.
+bool has_newest_log(const ClusterView& view, GroupId group, NodeId node) {
+  const GroupRecord& record = view.get_map().get_group(group);
+  const proto::ReplicaPosition* replica = view.find_idle_replica(group, node);
+  if (replica == nullptr || replica->is_kept() || replica->needs_snapshot() ||
+      replica->has_failed_check()) {
+    return false;
+  }
+  return std::ranges::all_of(record.members, [&](Member member) {
+    const proto::ReplicaPosition* other = view.find_idle_replica(group, member.node);
+    return other != nullptr &&
+           (member.node == record.primary ? get_version(*other) < get_version(*replica)
+                                          : get_version(*other) <= get_version(*replica));
+  });
+}
+
 }  // namespace
 
 PrimaryPolicy::Fitness PrimaryPolicy::get_fitness(NodeId id) const {
@@ -147,11 +164,21 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
       has_report &&
       (observation.requests_handover ||
        (observation.phase == proto::GROUP_COPYING_LOG && view_.has_kept_copy(group, primary)));
+  const bool is_overdue =
+      has_report && observation.report_time - observation.interval_start_time >= kActivationTimeout;
+  // The other two members can serve while this one catches up. An impaired successor could return
+  // the role, and each handover restarts the copy.
+  if (is_overdue && observation.phase == proto::GROUP_COPYING_LOG) {
+    const auto successor = find_successor(group, [&](Member member) {
+      return can_lead(record, member) && reaches_every_member(view_, record, member.node) &&
+             get_fitness(member.node) < Fitness::kImpaired &&
+             has_newest_log(view_, group, member.node);
+    });
+    if (successor) return set_primary(group, *successor);
+  }
   // S15: after a reboot, a majority's replies may not suffice.
-  const bool lacks_reply =
-      has_report && observation.phase == proto::GROUP_QUERYING &&
-      observation.report_time - observation.interval_start_time >= kActivationTimeout &&
-      !reaches_every_member(view_, record, primary);
+  const bool lacks_reply = is_overdue && observation.phase == proto::GROUP_QUERYING &&
+                           !reaches_every_member(view_, record, primary);
   if (lacks_reply && !is_cut_off) {
     const auto successor = find_successor(group, [&](Member member) {
       return can_lead(record, member) && reaches_every_member(view_, record, member.node) &&

@@ -347,6 +347,24 @@ TEST_F(MembershipTest, MovesToHungDisksDelayNoRefillAndResumeLater) {
   for (uint32_t id = 0; id < 6; ++id) EXPECT_NEAR(count_memberships(id), 48, 2);
 }
 
+TEST_F(MembershipTest, APrimaryThatCopiesTheLogForLongHandsOverToTheNewestMember) {
+  start_cluster(make_racks(3, 1), 1);
+  const uint32_t lagging = to_number(map.groups[0].primary);
+  const uint32_t newest = (lagging + 2) % 3;
+  for (uint32_t id = 0; id < nodes.size(); ++id) {
+    nodes[id].is_caught_up = false;
+    nodes[id].report_template.add_idle_replicas()->set_sequence(id == lagging ? 1 : 100);
+    nodes[id].edit_report = [](proto::NodeReport& report) {
+      for (auto& group : *report.mutable_groups()) group.set_phase(proto::GROUP_COPYING_LOG);
+    };
+  }
+  nodes[newest].report_template.mutable_idle_replicas(0)->set_sequence(101);
+  ASSERT_TRUE(wait_until([&] { return map.groups[0].primary == NodeId{newest}; }, 5s));
+  const Epoch interval_epoch = map.groups[0].interval_epoch;
+  world.run_for(1min);
+  EXPECT_EQ(map.groups[0].interval_epoch, interval_epoch);
+}
+
 class SpareCapacityTest : public MembershipTest {
  protected:
   // Each replica has `replica_bytes`, and each disk 1,000 bytes.
