@@ -10,3 +10,4 @@
 - **Test:** `MembershipTest.APrimaryThatCopiesTheLogForLongHandsOverToTheNewestMember` failed before. The tester's case
   passed in two of two runs.
 - **Cost:** The copy starts again, once. If only slow members, or those in maintenance, have the newest log, the group still waits.
+  The weakened rule `wait_for_failed_source` turns this handover off too, because it would end the same wait.

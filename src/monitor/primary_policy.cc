@@ -168,7 +168,8 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
       has_report && observation.report_time - observation.interval_start_time >= kActivationTimeout;
   // The other two members can serve while this one catches up. An impaired successor could return
   // the role, and each handover restarts the copy.
-  if (is_overdue && observation.phase == proto::GROUP_COPYING_LOG) {
+  if (is_overdue && observation.phase == proto::GROUP_COPYING_LOG &&
+      !PICKET_WEAKENED("wait_for_failed_source")) {
     const auto successor = find_successor(group, [&](Member member) {
       return can_lead(record, member) && reaches_every_member(view_, record, member.node) &&
              get_fitness(member.node) < Fitness::kImpaired &&
