@@ -376,6 +376,28 @@ def test_refused_read_is_not_taken_for_a_delete(pair):
     assert pair.list_keys(pair.remote) == ["latest/a"]
 
 
+@pytest.mark.parametrize("request_count", [1, 2])
+def test_delete_during_a_backup_leaves_no_replaced_version(pair, request_count):
+    requests = []
+
+    def delete_after_requests(request, forward):
+        response = forward()
+        if request.path.endswith("/a"):
+            requests.append(request)
+            if len(requests) == request_count:
+                pair.delete_object("a")
+        return response
+
+    pair.put_object("a", b"version 1")
+    pair.run_script(BACKUP_COMMAND)
+    pair.put_object("a", b"version 2")
+    with pair.intercept_requests("picket", delete_after_requests):
+        pair.run_script(BACKUP_COMMAND)
+    records = read_objects(pair.remote, pair.bucket)
+    keys = [key for key, item in records.items() if b"version 1" in item[0]]
+    assert keys and "latest/a" not in keys
+
+
 def test_retry_keeps_the_archived_version(pair):
     later_bodies = [b"version 3"]
 

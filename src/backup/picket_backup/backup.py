@@ -20,16 +20,26 @@ class Backup:
         self._latest = destination.append_prefix(LATEST_PREFIX)
         self._replaced = destination.append_prefix(f"replaced/{timestamp}")
         self._deleted = destination.append_prefix(f"deleted/{timestamp}")
+        self._unfinished_keys: set[bytes] = set()  # For the retries of _add_record().
 
     def update_objects(self, runner: Runner) -> None:
-        runner.process_keys(self._latest.list_keys(), self._archive_if_deleted)
-        runner.process_keys(self._source.list_keys(), self._update_object)
+        runner.process_keys(self._latest.list_keys(), self._update_record)
+        runner.process_keys(self._source.list_keys(), self._add_record)
 
     def check_objects(self, runner: Runner) -> None:
         runner.process_keys(self._latest.list_keys(), self._check_record)
         runner.process_keys(self._source.list_keys(), self._check_record_exists)
 
+    def _add_record(self, key: bytes) -> str | None:
+        if key not in self._unfinished_keys and self._latest.find_object(get_record_name(key)):
+            return None
+        self._unfinished_keys.add(key)
+        outcome = self._update_object(key)
+        self._unfinished_keys.discard(key)
+        return outcome
+
     def _update_object(self, key: bytes) -> str | None:
+        """Returns None if the source lacks `key`."""
         name = get_record_name(key)
         info = self._source.find_object(key)
         if info is None:
@@ -52,15 +62,15 @@ class Backup:
             check_omissions(download.info)
         return "replaced" if has_record else "copied"
 
-    def _archive_if_deleted(self, name: bytes) -> str | None:
+    def _update_record(self, name: bytes) -> str | None:
         key = urllib.parse.unquote_to_bytes(name)
         if not key or get_record_name(key) != name:
             with open_record(self._latest, name) as record:
                 if record is None:
                     return None
                 key = record.key
-        if self._source.find_object(key):
-            return None
+        if outcome := self._update_object(key):
+            return outcome
         self._archive_record(name, self._deleted)
         self._latest.delete_object(name)
         return "deleted"
