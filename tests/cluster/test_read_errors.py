@@ -1,7 +1,7 @@
 """Servers start while reads of their files fail."""
 
+import ctypes
 import os
-import re
 import signal
 import subprocess
 import time
@@ -37,11 +37,21 @@ class FailingServer:
         wait_until(lambda: text in self.read_log() or self.process.poll() is not None, text)
         assert self.process.poll() is None, self.read_log()
 
-    def end_read_errors(self):
+    def read_status_field(self, name: str, base: int = 10) -> int:
         status = Path(f"/proc/{self.process.pid}/status").read_text()
-        tracer_pid = int(re.search(r"TracerPid:\s*(\d+)", status)[1])
+        return int(status.split(f"{name}:")[1].split()[0], base)
+
+    def end_read_errors(self):
+        """A call that strace has begun to replace would fail with ENOSYS once strace is gone. So
+        the traced thread first takes a SIGSTOP, which it does only between two calls."""
+        pid, tracer_pid = self.process.pid, self.read_status_field("TracerPid")
         assert tracer_pid != 0
+        assert ctypes.CDLL(None).tgkill(pid, pid, signal.SIGSTOP) == 0
+        wait_until(lambda: self.read_status_field("SigPnd", 16) & (1 << (signal.SIGSTOP - 1)) == 0,
+                   "the server stops")
         os.kill(tracer_pid, signal.SIGKILL)
+        wait_until(lambda: self.read_status_field("TracerPid") == 0, "strace is detached")
+        os.kill(pid, signal.SIGCONT)
 
 
 @pytest.fixture
