@@ -13,7 +13,9 @@
 - **Cause:** Only a node's own report showed a hung disk. Replacing every unheard primary would let a leader with bad links move roles.
 - **Fix:** Every peer message says whether its sender's disk hangs, and reports list such peers. The leader uses that only for a node that it
   does not hear. The first version also replaced such a primary beside a hung backup, where no successor can activate, and so ended its reads.
-- **Tests:** `CombinedFaults.HungPrimaryWithoutMonitorLinksYields`, which was the expected failure, and `...ServesReadsBesideAHungBackup`.
+  A second tester showed that it did nothing under a new leader, which has no report of who has caught up. A successor now needs none.
+- **Tests:** `CombinedFaults.HungPrimaryWithoutMonitorLinksYields`, which was the expected failure, `...ServesReadsBesideAHungBackup`, and
+  `HungPrimaryYieldsUnderALeaderThatHasNeverHeardIt`.
 - **Cost:** Two optional fields, which older servers ignore. They then behave as before, so no feature version is needed.
 
 ## Still open

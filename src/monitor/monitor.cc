@@ -27,6 +27,8 @@ constexpr Duration kStopNoticeLifetime = 1s;
 constexpr Duration kMaxStopDelay = 20s;
 // A node pings every monitor at least every 5 s.
 constexpr Duration kNodePingLifetime = 6s;
+// A handover may boot no node, and each new term restarts the delays of all mark-outs.
+constexpr Duration kMinBootHandoverInterval = 1h;
 // A node pings a monitor that has stopped answering every second.
 constexpr Duration kVerifiedSoleWaitTimeout = 3s;
 
@@ -260,8 +262,13 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       miss_time = now;
     }
     const bool misses_boot =
+        now >= next_boot_handover_time_ &&
         now - std::max(miss_time, leader_change_time_) >= 2 * kNodePingLifetime;
     if ((!misses_majority && !misses_boot) || log_->get_condition(follower).is_disk_stalled) return;
+    if (misses_boot) {
+      next_boot_handover_time_ =
+          now + std::max(kMinBootHandoverInterval, 2 * settings_.mark_out_delay);
+    }
     log(LogLevel::kWarning, "monitor {} hears too few nodes, and hands over to monitor {}",
         options_.id, follower);
     log_->transfer_leadership_to(follower);
@@ -388,6 +395,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   TimePoint leader_change_time_;
   // By follower: since when more down nodes have pinged it than this leader, and no fewer up ones.
   std::map<uint32_t, TimePoint> boot_miss_times_;
+  TimePoint next_boot_handover_time_ = TimePoint::min();
   TimePoint earliest_stop_time_;
   proto::ClusterStatus leader_status_;
   std::optional<TimePoint> status_time_;

@@ -221,7 +221,8 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
       return false;
     }
     return can_lead(record, member) &&
-           (is_stalled || is_cut_off || is_stuck || view_.is_caught_up(group, member)) &&
+           (is_stalled || is_cut_off || is_stuck || view_.has_relayed_hang(primary) ||
+            view_.is_caught_up(group, member)) &&
            (must_yield ||
             (get_fitness(member.node) < fitness && (!needs_room || has_room(member.node))));
   });

@@ -116,6 +116,23 @@ TEST_F(CombinedFaults, NodeStartsWithoutALinkToTheLeader) {
   EXPECT_FALSE(cluster->wait_until([&] { return cluster->find_leader() != successor; }, 1min));
 }
 
+// As a link that loses large packets does, because the boot request blocks the pings behind it.
+TEST_F(CombinedFaults, NodeThatNoLeaderHearsCausesFewHandovers) {
+  b->kill();
+  wait_until([&] { return !is_up(*b); });
+  get_network().set_filter([&](const MessageView& message) {
+    const MonitorServer* leader = cluster->find_leader();
+    const bool is_lost = message.sender == make_endpoint(b->get_id()) &&
+                         (leader == nullptr || message.receiver == leader->get_endpoint());
+    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
+  });
+  b->start();
+  run_for(2min);
+  const MonitorServer* const leader = cluster->find_leader();
+  EXPECT_FALSE(cluster->wait_until([&] { return cluster->find_leader() != leader; }, 11min, 1s));
+  get_network().set_filter({});
+}
+
 TEST_F(CombinedFaults, KnownIssueNodeStartsWhileEachMonitorLacksALink) {
   const MonitorServer* const leader = cluster->find_leader();
   for (MonitorServer& monitor : cluster->get_monitors())
@@ -158,6 +175,19 @@ TEST_F(CombinedFaults, HungPrimaryWithoutMonitorLinksYields) {
   put_large_objects();
   run_for(60s);
   EXPECT_NE(&get_primary(), p);
+}
+
+TEST_F(CombinedFaults, HungPrimaryYieldsUnderALeaderThatHasNeverHeardIt) {
+  cut_monitor_links(*p);
+  MonitorServer* const leader = cluster->find_leader();
+  leader->kill();
+  run_for(5s);
+  leader->start();
+  run_for(15s);
+  ASSERT_EQ(&get_primary(), p);
+  p->get_disk().set_hung(true);
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
 }
 
 TEST_F(CombinedFaults, HungPrimaryWithoutMonitorLinksServesReadsBesideAHungBackup) {
