@@ -32,21 +32,14 @@ bool reaches_every_member(const ClusterView& view, const GroupRecord& record, No
   });
 }
 
-// Whether `node` has reported an intact log that is newer than the primary's, and no member a
-// newer.
-bool has_newest_log(const ClusterView& view, GroupId group, NodeId node) {
-  const GroupRecord& record = view.get_map().get_group(group);
+// Whether `node` has reported an intact log that is newer than the primary's.
+bool has_newer_log(const ClusterView& view, GroupId group, NodeId node) {
   const proto::ReplicaPosition* replica = view.find_idle_replica(group, node);
-  if (replica == nullptr || replica->is_kept() || replica->needs_snapshot() ||
-      replica->has_failed_check()) {
-    return false;
-  }
-  return std::ranges::all_of(record.members, [&](Member member) {
-    const proto::ReplicaPosition* other = view.find_idle_replica(group, member.node);
-    return other != nullptr &&
-           (member.node == record.primary ? get_version(*other) < get_version(*replica)
-                                          : get_version(*other) <= get_version(*replica));
-  });
+  const proto::ReplicaPosition* primary =
+      view.find_idle_replica(group, view.get_map().get_group(group).primary);
+  return replica != nullptr && primary != nullptr && !replica->is_kept() &&
+         !replica->needs_snapshot() && !replica->has_failed_check() &&
+         get_version(*primary) < get_version(*replica);
 }
 
 }  // namespace
@@ -173,7 +166,7 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
     const auto successor = find_successor(group, [&](Member member) {
       return can_lead(record, member) && reaches_every_member(view_, record, member.node) &&
              get_fitness(member.node) < Fitness::kImpaired &&
-             has_newest_log(view_, group, member.node);
+             has_newer_log(view_, group, member.node);
     });
     if (successor) return set_primary(group, *successor);
   }

@@ -126,11 +126,10 @@ void Rebuilder::update_node_details(const ClusterMap& map, MonitorTables& tables
     if (record.in || record.incarnation == 0) {
       details.set_out_reason(proto::OUT_NONE);
     } else if (record.is_out_until_up) {
-      if (record.slow) {
-        details.set_out_reason(proto::OUT_SLOW);
-      } else if (details.out_reason() != proto::OUT_SLOW) {
-        details.set_out_reason(record.up ? proto::OUT_FULL : proto::OUT_DOWN);
-      }
+      if (details.out_reason() == proto::OUT_SLOW) continue;
+      const bool is_slow = record.slow && details.out_reason() != proto::OUT_FULL;
+      const proto::OutReason up_reason = is_slow ? proto::OUT_SLOW : proto::OUT_FULL;
+      details.set_out_reason(record.up ? up_reason : proto::OUT_DOWN);
     } else if (details.out_reason() == proto::OUT_NONE ||
                (id < backup_nodes.size() && backup_nodes[id].is_out_until_up)) {
       details.set_out_reason(proto::OUT_OPERATOR);

@@ -363,6 +363,13 @@ TEST_F(MembershipTest, APrimaryThatCopiesTheLogForLongHandsOverToTheNewestMember
   const Epoch interval_epoch = map.groups[0].interval_epoch;
   world.run_for(1min);
   EXPECT_EQ(map.groups[0].interval_epoch, interval_epoch);
+
+  // The newest log is on a member in maintenance, and the third member's is almost as new.
+  const uint32_t third = (lagging + 1) % 3;
+  ASSERT_TRUE(change_node(lagging, proto::NODE_START_MAINTENANCE, 600'000).ok());
+  nodes[lagging].report_template.mutable_idle_replicas(0)->set_sequence(201);
+  nodes[third].report_template.mutable_idle_replicas(0)->set_sequence(200);
+  EXPECT_TRUE(wait_until([&] { return map.groups[0].primary == NodeId{third}; }, 5s));
 }
 
 class SpareCapacityTest : public MembershipTest {

@@ -715,6 +715,22 @@ TEST_F(RebuildTest, ASlowNodeIsMarkedInOnceItsDiskRecoversUnlessAnOperatorMarked
   }
 }
 
+TEST_F(RebuildTest, ASlowNodeThatIsOutForBeingDownIsMarkedInOnItsReturn) {
+  settings.mark_out_delay = 2s;
+  nodes[0].report_template.mutable_disk()->set_sync_count(100);
+  nodes[0].report_template.mutable_disk()->set_sync_max_us(300'000);
+  ASSERT_TRUE(wait_until([&] { return map.nodes[0].slow; }, 1min));
+  nodes[0].host.cut_power();
+  ASSERT_TRUE(wait_until([&] { return !map.nodes[0].in; }, 20s));
+  ASSERT_TRUE(wait_until_clean());
+  ASSERT_TRUE(map.nodes[0].slow);
+  const std::string backup = get_backup();
+  replace_monitors();
+  ASSERT_TRUE(rebuild(backup).ok());
+  start_nodes(0, 1);
+  EXPECT_TRUE(map.nodes[0].in);
+}
+
 TEST_F(RebuildTest, AReturningNodeIsMarkedInUnlessAnOperatorMarkedItOut) {
   settings.mark_out_delay = 2s;
   const std::string backup = get_backup();
