@@ -10,3 +10,6 @@
 - **Test:** `RebuildTest.ANewLeaderCollectsTheNodesContactsBeforeAForcedRebuild` and
   `AForcedRebuildWaitsForTheMapOfAReportingNode` failed before.
 - **Cost:** A forced rebuild takes up to 6 s longer after an election.
+- **A leader that is cut off (t30-6):** Another tester (a model) lost a bucket with a leader that heard no node for those 6 s. A leader
+  now also refuses `force` while a follower hears more nodes.
+  `RebuildTest.ALeaderThatHearsFewerNodesThanAFollowerRefusesAForcedRebuild` failed before.

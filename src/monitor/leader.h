@@ -60,6 +60,7 @@ class Leader {
   void on_change_applied();
   // Replicates the list of gateways, so that they are known after all monitors have restarted.
   void store_gateways();
+  void on_unheard_nodes() { rebuilder_.on_unheard_nodes(); }
 
  private:
   struct PeriodicTask {

@@ -252,6 +252,10 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     const size_t half_count = std::ranges::count_if(get_map().nodes, &NodeRecord::up) / 2;
     const MapPublisher::NodeCounts own_counts =
         publisher_->count_connected_nodes(kNodePingLifetime);
+    if (follower_counts.up_count + follower_counts.down_count >
+        own_counts.up_count + own_counts.down_count) {
+      leader_->on_unheard_nodes();
+    }
     const bool misses_majority = follower_counts.up_count > half_count &&
                                  own_counts.up_count <= half_count &&
                                  leader_->get_minority_duration() >= kNodePingLifetime;

@@ -157,6 +157,11 @@ Status Rebuilder::check_force(Epoch source_epoch) const {
             "the monitors' leader is new, and may not have heard every running node yet: repeat "
             "the command"};
   }
+  if (unheard_time_ && view_.get_time() - *unheard_time_ < kNodeContactTimeout) {
+    return {StatusCode::kUnavailable,
+            "another monitor hears more nodes than the leader: restore the leader's links to the "
+            "nodes, and repeat the command"};
+  }
   if (!request_time_ || view_.get_time() - *request_time_ >= kNodeContactTimeout) return {};
   for (const auto& [node, epoch] : contacts_.running) {
     if (epoch <= source_epoch) continue;

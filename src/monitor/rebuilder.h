@@ -28,6 +28,8 @@ class Rebuilder {
   void on_boot_request(const proto::BootRequest& request);
   void on_node_report(const proto::NodeReport& report);
   void on_map_update(std::span<const Buffer> bodies);
+  // A follower hears more nodes than this leader.
+  void on_unheard_nodes() { unheard_time_ = view_.get_runtime().get_time(); }
 
   CommandResult rebuild(const proto::RebuildRequest& request, BackupTransfers& transfers);
 
@@ -53,6 +55,7 @@ class Rebuilder {
   uint64_t backup_transfer_id_ = 0;
   std::optional<TimePoint> contact_time_;
   std::optional<TimePoint> request_time_;
+  std::optional<TimePoint> unheard_time_;
 };
 
 }  // namespace picket

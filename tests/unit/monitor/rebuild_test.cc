@@ -657,6 +657,18 @@ TEST_F(RebuildTest, ANewLeaderCollectsTheNodesContactsBeforeAForcedRebuild) {
   EXPECT_TRUE(monitors.at(*find_leader())->get_map().bucket_ids.contains("photos"));
 }
 
+TEST_F(RebuildTest, ALeaderThatHearsFewerNodesThanAFollowerRefusesAForcedRebuild) {
+  const std::string backup = get_backup();
+  for (ScriptedNode& node : nodes) node.host.get_process()->pause();
+  replace_monitors();
+  for (ScriptedNode& node : nodes) {
+    world.get_network().block(node.host, *monitor_hosts.at(*find_leader()));
+    node.host.get_process()->resume();
+  }
+  world.run_for(5s);
+  EXPECT_EQ(rebuild(backup, /*force=*/true).code(), StatusCode::kUnavailable);
+}
+
 TEST_F(RebuildTest, AForcedRebuildWaitsForTheMapOfAReportingNode) {
   const std::string backup = get_backup();
   ASSERT_TRUE(create_bucket("photos").ok());

@@ -134,6 +134,26 @@ TEST_F(SoleMonitorTest, KnownIssueLeadsWithAnOldDiskIfEveryNodeRestartsToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
 }
 
+TEST_F(SoleMonitorTest, KnownIssueKeepsLeadingOnAPreviousDirectoryIfTheNodesPingLate) {
+  get_host().kill_process();
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  const std::span<char> marker = get_host().get_disk().get_marker();
+  const std::vector<char> previous_marker(marker.begin(), marker.end());
+  start_monitor(0);
+  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
+  world.run_for(1s);
+  for (ScriptedNode& node : nodes) node.host.get_process()->pause();
+  get_host().kill_process();
+  get_host().get_disk().restore_image(image);
+  std::ranges::copy(previous_marker, get_host().get_disk().get_marker().begin());
+  start_monitor(0);
+  world.run_for(5s);
+  for (ScriptedNode& node : nodes) node.host.get_process()->resume();
+  world.run_for(2s);
+  const bool is_leader = monitors.at(0)->is_leader();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
+}
+
 TEST_F(SoleMonitorTest, LeadsWithoutAnyNodeAfterAProcessCrash) {
   for (ScriptedNode& node : nodes) node.host.cut_power();
   get_host().kill_process();
