@@ -119,7 +119,8 @@ const CacheEntry* ObjectCache::take_listed_entry(uint64_t segment) {
 
 void ObjectCache::list_entry(CacheEntry& entry) {
   unlist_entry(entry);
-  if (entry.row.segment() == 0) return;
+  // A compaction pass whose read fails would take the entry again.
+  if (entry.row.segment() == 0 || entry.row.is_unreadable()) return;
   entry.listed_segment = entry.row.segment();
   entry.listed_bytes = static_cast<uint32_t>(get_live_bytes(entry.row_key, entry.row));
   entry.is_listed_as_uncached = entry.body.empty();

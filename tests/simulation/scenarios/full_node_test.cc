@@ -124,5 +124,23 @@ TEST_F(FullNodes, DeletesFreeSpaceBesideDamagedBodies) {
   EXPECT_TRUE(cluster->wait_until(is_repaired, 2min, 100ms));
 }
 
+// Recovery puts its row into the cache, from which compaction takes the bodies of that segment.
+TEST_F(FullNodes, CompactionEndsBesideACachedRowOfADamagedBody) {
+  fill_disks(1'200'000);
+  ASSERT_GT(b->get_disk().corrupt_occurrences(make_body_token(values[20])), 0);
+  b->get_store().verify_bodies(kGroup, "1", 250'000'000, [](const auto&) {});
+  run_for(30s);
+  ASSERT_EQ(get_missing_count(), 1);
+  // The deletes in the damaged body's segment come before any that could free another.
+  for (const int index : {19, 21, 18, 22, 17, 23, 16, 24, 15, 25}) {
+    client->start_remove(std::to_string(index));
+  }
+  run_for(5s);
+  const uint64_t read_bytes = b->get_disk().get_read_bytes();
+  run_for(30s);
+  EXPECT_LT(b->get_disk().get_read_bytes() - read_bytes, 100'000'000);
+  EXPECT_EQ(get_missing_count(), 0);
+}
+
 }  // namespace
 }  // namespace picket::sim
