@@ -9,6 +9,8 @@
 - **Test:** `SoleMonitorTest.DoesNotLeadOnAPreviousDirectoryThatStillHasItsMarker` failed before.
   `LeadsWithoutAnyNodeAfterAProcessCrash` covers the timeout.
 - **Cost:** A single monitor's restart takes up to 3 s longer. It still leads if no node reaches it in that time.
-- **Still open (t30-7):** A tester (a model) cut it off for 5 s. It then kept leading, although the nodes showed a newer epoch. Stepping down
-  at such a ping would shorten that, and was not tried. `SoleMonitorTest.KnownIssueKeepsLeadingOnAPreviousDirectoryIfTheNodesPingLate`
+- **Second fix:** A tester (a model) cut it off for 5 s. It then kept leading, although the nodes showed a newer epoch. It now exits at such
+  a ping, and its next start waits.
+- **Still open:** Until that ping, it cannot tell this from a crash of its process while no node runs, after which it must lead.
+  `SoleMonitorTest.KnownIssueLeadsOnAPreviousDirectoryUntilANodePings`, which also checks the exit,
   is the expected failure.

@@ -186,6 +186,16 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     log_->set_sole_wait_reason(sole_guard_.explain_wait(log_->count_uncommitted_entries()));
   }
 
+  // A sole monitor leads after kVerifiedSoleWaitTimeout without a ping. Its next start waits.
+  void on_node_ping(NodeId node, const proto::MonitorPing& ping) {
+    sole_guard_.on_ping(node, ping);
+    update_sole_wait();
+    if (!leader_ || log_->get_monitors().size() != 1) return;
+    const std::string reason =
+        sole_guard_.explain_outdated_log(node, log_->count_uncommitted_entries());
+    if (!reason.empty()) runtime_.stop(reason);
+  }
+
   void on_map(const MapChange& change) {
     if (get_map().feature_version > kFeatureVersion) {
       runtime_.stop(fmt::format(
@@ -225,8 +235,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
         if (leader_ && servers_.get_gateway_count() > gateway_count) leader_->store_gateways();
       }
       if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
-        sole_guard_.on_ping(NodeId{static_cast<uint32_t>(sender.id)}, message.ping());
-        update_sole_wait();
+        on_node_ping(NodeId{static_cast<uint32_t>(sender.id)}, message.ping());
       }
       publisher_->on_ping(sender, message.ping());
     } else if (message.has_stop_notice() && sender.role == Role::kNode) {

@@ -19,6 +19,19 @@ void SoleMonitorGuard::on_ping(NodeId node, const proto::MonitorPing& ping) {
                   ping.monitor_count()};
 }
 
+std::string SoleMonitorGuard::explain_outdated_log(NodeId node, uint64_t uncommitted_count) const {
+  const ClusterMap& map = state_.get_map();
+  const NodeView& view = views_.at(node);
+  if (map.cluster_id == 0 || view.cluster_id != map.cluster_id ||
+      view.epoch <= to_number(map.epoch) + uncommitted_count) {
+    return {};
+  }
+  return fmt::format(
+      "node {} has seen the map of epoch {}, and the only monitor's log ends at epoch {}: see "
+      "`picket monitor rebuild`",
+      to_number(node), view.epoch, to_number(map.epoch));
+}
+
 std::string SoleMonitorGuard::explain_wait(uint64_t uncommitted_count) const {
   const ClusterMap& map = state_.get_map();
   std::set<NodeId> heard_nodes;
@@ -30,13 +43,8 @@ std::string SoleMonitorGuard::explain_wait(uint64_t uncommitted_count) const {
           "removed, run `picket monitor lost`",
           to_number(node), view.monitor_count);
     }
-    if (view.cluster_id != 0 && map.cluster_id != 0 &&
-        view.epoch > to_number(map.epoch) + uncommitted_count) {
-      return fmt::format(
-          "node {} has seen the map of epoch {}, and the only monitor's log ends at epoch {}: see "
-          "`picket monitor rebuild`",
-          to_number(node), view.epoch, to_number(map.epoch));
-    }
+    if (std::string reason = explain_outdated_log(node, uncommitted_count); !reason.empty())
+      return reason;
     heard_nodes.insert(node);
   }
   std::set<std::string_view> hosts;

@@ -23,6 +23,8 @@ class SoleMonitorGuard {
   // Returns why this monitor must not lead, with the remedy, or an empty string. Each of the log's
   // last `uncommitted_count` entries may issue an epoch that the state lacks.
   [[nodiscard]] std::string explain_wait(uint64_t uncommitted_count) const;
+  // The same, if the last ping of `node` shows that the log is outdated.
+  [[nodiscard]] std::string explain_outdated_log(NodeId node, uint64_t uncommitted_count) const;
 
  private:
   struct NodeView {

@@ -134,7 +134,7 @@ TEST_F(SoleMonitorTest, KnownIssueLeadsWithAnOldDiskIfEveryNodeRestartsToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
 }
 
-TEST_F(SoleMonitorTest, KnownIssueKeepsLeadingOnAPreviousDirectoryIfTheNodesPingLate) {
+TEST_F(SoleMonitorTest, KnownIssueLeadsOnAPreviousDirectoryUntilANodePings) {
   get_host().kill_process();
   const sim::DiskImage image = get_host().get_disk().get_image();
   const std::span<char> marker = get_host().get_disk().get_marker();
@@ -148,10 +148,13 @@ TEST_F(SoleMonitorTest, KnownIssueKeepsLeadingOnAPreviousDirectoryIfTheNodesPing
   std::ranges::copy(previous_marker, get_host().get_disk().get_marker().begin());
   start_monitor(0);
   world.run_for(5s);
-  for (ScriptedNode& node : nodes) node.host.get_process()->resume();
-  world.run_for(2s);
   const bool is_leader = monitors.at(0)->is_leader();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
+  for (ScriptedNode& node : nodes) node.host.get_process()->resume();
+  world.run_for(2s);
+  ASSERT_EQ(get_host().get_process(), nullptr);
+  start_monitor(0);
+  EXPECT_FALSE(leads_within(1min));
 }
 
 TEST_F(SoleMonitorTest, LeadsWithoutAnyNodeAfterAProcessCrash) {
