@@ -4,6 +4,9 @@
 - **How it showed:** A node that was paused while every monitor was replaced stayed down. Monitors on new hosts could not be
   rebuilt from the running nodes, and restarting those would have discarded the only maps.
 - **Cause:** A process learned addresses only from a monitor that it already knew.
-- **Fix:** SIGHUP reads `monitors` again. If the list has changed, every loop of the process also pings those addresses.
-- **Test:** `test_running_nodes_reload_the_address_of_a_rebuilt_monitor` in tests/cluster/test_monitors.py.
+- **Fix:** SIGHUP reads `monitors` again. Every loop of the process then uses those addresses for the monitors that it
+  lacks or does not hear. A first version acted only on a changed list, so a tester (a model) broke it by rebuilding on the
+  host with which the nodes had started.
+- **Tests:** `test_running_nodes_reload_the_address_of_a_rebuilt_monitor` and
+  `test_running_nodes_reload_the_monitor_with_which_they_started` in tests/cluster/test_monitors.py.
 - **Cost:** None. It still takes that signal, and an application that knows no current monitor needs a restart.

@@ -40,8 +40,11 @@ MonitorTracker::MonitorTracker(Runtime& runtime, const ClusterMap& map,
 void MonitorTracker::add_links(const std::vector<std::string>& addresses) {
   for (uint32_t id = 0; id < addresses.size(); ++id) {
     if (addresses[id].empty()) continue;
+    Link& link = links_[id];
+    // An address that works may be newer than the configured one.
+    if (has_recent_notice(link) && !link.lost_connection) continue;
     runtime_.set_address(make_monitor_endpoint(id), addresses[id]);
-    links_[id].address = addresses[id];
+    link.address = addresses[id];
   }
 }
 
@@ -141,9 +144,9 @@ void MonitorTracker::schedule_pings(Duration delay) {
 void MonitorTracker::send_due_pings() {
   if (links_.empty()) return;
   // The leader's next notice removes the links of former monitors.
-  if (auto addresses = get_reloaded_monitor_addresses(); addresses != reloaded_addresses_) {
-    reloaded_addresses_ = std::move(addresses);
-    add_links(reloaded_addresses_);
+  const ReloadedMonitorAddresses reloaded = get_reloaded_monitor_addresses();
+  if (std::exchange(reload_count_, reloaded.reload_count) != reloaded.reload_count) {
+    add_links(reloaded.addresses);
   }
   const TimePoint now = runtime_.get_time();
   const std::optional<TimePoint> unanswered_since = links_.at(map_source_).unanswered_since;

@@ -11,7 +11,7 @@ struct Publication {
   std::chrono::seconds clock_offset{};
   std::string problem;
   uint64_t min_map_epoch = 0;
-  std::vector<std::string> monitor_addresses;
+  ReloadedMonitorAddresses monitor_addresses;
 };
 
 // Never destroyed, because a client's thread may run until the process ends.
@@ -60,10 +60,11 @@ std::chrono::seconds get_clock_offset() {
 
 void publish_reloaded_monitor_addresses(std::vector<std::string> addresses) {
   const std::lock_guard lock(get_publication().mutex);
-  get_publication().monitor_addresses = std::move(addresses);
+  ReloadedMonitorAddresses& reloaded = get_publication().monitor_addresses;
+  reloaded = {reloaded.reload_count + 1, std::move(addresses)};
 }
 
-std::vector<std::string> get_reloaded_monitor_addresses() {
+ReloadedMonitorAddresses get_reloaded_monitor_addresses() {
   const std::lock_guard lock(get_publication().mutex);
   return get_publication().monitor_addresses;
 }

@@ -25,9 +25,14 @@ void publish_min_map_epoch(uint64_t epoch);
 void publish_clock_offset(std::chrono::seconds offset);
 std::chrono::seconds get_clock_offset();
 
-// The setting `monitors`, indexed by id, if a reload has changed it. Otherwise empty. Both are
-// thread-safe.
+// The setting `monitors` as the last reload has read it.
+struct ReloadedMonitorAddresses {
+  uint64_t reload_count = 0;
+  std::vector<std::string> addresses;  // Indexed by id.
+};
+
+// Both are thread-safe.
 void publish_reloaded_monitor_addresses(std::vector<std::string> addresses);
-std::vector<std::string> get_reloaded_monitor_addresses();
+ReloadedMonitorAddresses get_reloaded_monitor_addresses();
 
 }  // namespace picket

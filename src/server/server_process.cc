@@ -82,15 +82,12 @@ void ServerProcess::reload_keys(const std::function<Status()>& reload) const {
   log(LogLevel::kInfo, "reloaded the credential and the certificates");
 }
 
-// An unchanged list is ignored, because the addresses that the monitors have named may be newer.
 void ServerProcess::reload_monitor_addresses() const {
   const std::lock_guard lock(reload_mutex_);
   try {
     const ServerConfig config(config_.path, config_.command_line_values);
-    std::vector<std::string> addresses =
-        get_or_throw(config.connection.get_monitor_addresses(config.path));
-    if (addresses == monitor_addresses_ && get_reloaded_monitor_addresses().empty()) return;
-    publish_reloaded_monitor_addresses(std::move(addresses));
+    publish_reloaded_monitor_addresses(
+        get_or_throw(config.connection.get_monitor_addresses(config.path)));
   } catch (const StatusError& error) {
     log(LogLevel::kError, "cannot reload the setting monitors after SIGHUP: {}", error.what());
   }

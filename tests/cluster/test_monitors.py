@@ -188,6 +188,27 @@ def test_running_nodes_reload_the_address_of_a_rebuilt_monitor(start_cluster):
     assert {path: cluster.get(path) for path in bodies} == bodies
 
 
+def test_running_nodes_reload_the_monitor_with_which_they_started(start_cluster):
+    cluster = start_cluster(nodes=3, monitors=1, groups=1, gateways=0)
+    bodies = put_objects(cluster, 1)
+    original_texts = {path: path.read_text() for path in cluster.directory.glob("**/*.toml")}
+    cluster.start(monitors=2)
+    cluster.run("monitor", "remove", 0)
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    cluster.wait_until_clean()
+    time.sleep(6)  # Each node pings the leader within 5 s, and then drops the removed monitor.
+    cluster.inject_fault("kill", "monitor:1")
+    for path, text in original_texts.items():
+        path.write_text(text)
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    for node in range(3):
+        os.kill(cluster.get_process("node", node)["pid"], signal.SIGHUP)
+    cluster.run("monitor", "rebuild")
+    cluster.wait_until_clean()
+    assert {path: cluster.get(path) for path in bodies} == bodies
+
+
 @pytest.mark.parametrize("has_backup", [True, False])
 def test_monitors_are_rebuilt_after_every_one_is_wiped(cluster, tmp_path, has_backup):
     backup = tmp_path / "monitors.backup"
