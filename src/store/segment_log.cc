@@ -11,7 +11,9 @@ constexpr Duration kSlowWriteTime = std::chrono::milliseconds(1);
 constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
 // Entries leave this much for boot records while a checkpoint may not fit in the index's journal.
 // Only a booted node applies entries and expires request ids, after which the checkpoint can fit.
-constexpr uint64_t kBootReserveBytes = uint64_t{256} << 10;
+constexpr uint64_t kMaxBootReserveBytes = uint64_t{256} << 10;
+// A full disk may have only one writable segment, most of which must stay usable for deletes.
+constexpr uint64_t kBootReserveDivisor = 16;
 
 }  // namespace
 
@@ -91,7 +93,9 @@ uint64_t SegmentLog::get_reserved_bytes(Queue queue, const QueuedRecord& queued,
   if (!queued.body.empty()) return compaction_reserve;
   const bool keeps_boot_reserve =
       queued.record.type() == disk_format::RECORD_ENTRY && context_.index->is_space_short();
-  return std::max(keeps_boot_reserve ? kBootReserveBytes : 0,
+  const uint64_t boot_reserve = std::min(
+      kMaxBootReserveBytes, round_down_to_block(pool_.get_segment_size() / kBootReserveDivisor));
+  return std::max(keeps_boot_reserve ? boot_reserve : 0,
                   is_compaction_blocked_ ? 0 : compaction_bytes_);
 }
 

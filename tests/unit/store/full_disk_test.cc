@@ -242,6 +242,10 @@ TEST_F(StoreTest, DeletesLeaveSpaceForBootRecordsWhileNoCheckpointFits) {
   index_state = {};
   restart();
   world.run_for(1s);
+  // The store limits its segment size, and so the reserve, to a 32nd of the capacity.
+  wait_for_call([&](auto done) {
+    disk.create_file("filler", 32 * settings.max_segment_bytes, [done](const Status&) { done(); });
+  });
   disk.conditions.capacity_bytes = disk.get_used_bytes();
   index_state.is_space_short = index_state.is_journal_full = true;
   const auto is_durable = [&](StorePosition position) {
@@ -262,6 +266,13 @@ TEST_F(StoreTest, DeletesLeaveSpaceForBootRecordsWhileNoCheckpointFits) {
   }
   index_state.is_journal_full = false;  // As after the request ids have expired.
   for (int count = 0; count < 2000; ++count) ASSERT_TRUE(try_delete()) << count;
+}
+
+TEST_F(StoreTest, BootReserveLeavesSmallSegmentsToDeletes) {
+  world.run_for(1s);
+  disk.conditions.capacity_bytes = disk.get_used_bytes();
+  index_state.is_space_short = true;
+  for (int count = 0; count < 500; ++count) ASSERT_NO_THROW(delete_object("a")) << count;
 }
 
 // The index's journal may have room for only a quarter of the rows' size.

@@ -1,0 +1,8 @@
+# With small segments, the boot reserve stopped deletes on a full disk
+
+- **Found by:** A tester (a model), before release 0.4.0. [The reserve](bug-full-log-prevents-boot.md) had caused it.
+- **How it showed:** With `store_max_segment_bytes = 32768`, deletes stopped after about 330 of 1,200.
+- **Cause:** The reserve was always 256 KiB, which is more than such a head segment and its spares hold.
+- **Fix:** It is at most a sixteenth of a segment, rounded down to 4 KiB.
+- **Test:** `StoreTest.BootReserveLeavesSmallSegmentsToDeletes` failed before.
+- **Cost:** Segments below 64 KiB have no boot reserve.
