@@ -6,5 +6,6 @@
 - **Cause:** The first pass only checked that each record's key existed. The second, which copied, no longer listed the key.
 - **Fix:** The first pass updates or archives every record. The second adds only the keys that have none.
 - **Test:** `test_delete_during_a_backup_leaves_no_replaced_version` in tests/s3/test_backup.py.
-- **Cost:** For each unchanged object, one HEAD goes to the destination instead of the source. A record with a damaged
-  header whose name does not give its key fails each backup until it is deleted, instead of only the first.
+- **Cost:** For each unchanged object, one HEAD goes to the destination instead of the source.
+- **Regression:** The first version never replaced a damaged record with a hashed name, which a tester (a model) found. The second pass
+  now updates those too: `test_damaged_record_with_a_hashed_name_is_replaced`.

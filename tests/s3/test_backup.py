@@ -347,6 +347,15 @@ def test_damaged_records_are_named_and_not_restored(pair):
     assert pair.read_bodies() == dict.fromkeys(keys, b"live") | {"intact": b"image"}
 
 
+def test_damaged_record_with_a_hashed_name_is_replaced(pair):
+    pair.put_object("k" * 300)
+    pair.run_script(BACKUP_COMMAND)
+    [name] = pair.list_keys(pair.remote)
+    pair.remote.put_object(Bucket=pair.bucket, Key=name, Body=b"damaged")
+    assert "is damaged" in pair.run_script(BACKUP_COMMAND, expected_code=1)
+    pair.run_script(CHECK_COMMAND)
+
+
 def test_refused_object_is_named_and_transient_errors_are_retried(pair):
     errors = [format_error_response(503, "SlowDown"), b""]
 

@@ -20,7 +20,8 @@ class Backup:
         self._latest = destination.append_prefix(LATEST_PREFIX)
         self._replaced = destination.append_prefix(f"replaced/{timestamp}")
         self._deleted = destination.append_prefix(f"deleted/{timestamp}")
-        self._unfinished_keys: set[bytes] = set()  # For the retries of _add_record().
+        # The records that _add_record() must not skip: it is retried, or their key is unreadable.
+        self._unfinished_names: set[bytes] = set()
 
     def update_objects(self, runner: Runner) -> None:
         runner.process_keys(self._latest.list_keys(), self._update_record)
@@ -31,11 +32,12 @@ class Backup:
         runner.process_keys(self._source.list_keys(), self._check_record_exists)
 
     def _add_record(self, key: bytes) -> str | None:
-        if key not in self._unfinished_keys and self._latest.find_object(get_record_name(key)):
+        name = get_record_name(key)
+        if name not in self._unfinished_names and self._latest.find_object(name):
             return None
-        self._unfinished_keys.add(key)
+        self._unfinished_names.add(name)
         outcome = self._update_object(key)
-        self._unfinished_keys.discard(key)
+        self._unfinished_names.discard(name)
         return outcome
 
     def _update_object(self, key: bytes) -> str | None:
@@ -65,10 +67,12 @@ class Backup:
     def _update_record(self, name: bytes) -> str | None:
         key = urllib.parse.unquote_to_bytes(name)
         if not key or get_record_name(key) != name:
+            self._unfinished_names.add(name)
             with open_record(self._latest, name) as record:
                 if record is None:
                     return None
                 key = record.key
+            self._unfinished_names.discard(name)
         if outcome := self._update_object(key):
             return outcome
         self._archive_record(name, self._deleted)
