@@ -123,6 +123,7 @@ void update_cluster(LocalCluster& cluster, const ClusterShape& shape) {
   }
   SettingValues settings = shape.settings;
   settings.insert(cluster.settings.begin(), cluster.settings.end());
+  throw_if_failed(ServerConfig::validate_shared_settings(settings));
   if (shape.base_port && *shape.base_port != cluster.base_port) {
     throw_error(StatusCode::kInvalidArgument,
                 "--base-port cannot change: the cluster in {} was created with {}",

@@ -91,6 +91,15 @@ def test_failed_start_names_its_cause_and_leaves_no_process(start_cluster):
     cluster.start()
 
 
+def test_setting_is_checked_against_the_stored_ones(start_cluster):
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0,
+                            settings={"heartbeat_interval_ms": 500, "peer_timeout_ms": 2000})
+    result = run_picket("local", "up", "--dir", cluster.directory, "--set", "peer_timeout_ms=900",
+                        expected_code=EXIT_USAGE)
+    assert "peer_timeout_ms is 900" in result.stderr
+    assert all(map(is_running, get_pids(cluster).values()))
+
+
 def test_bad_faults_are_refused(start_cluster):
     cluster = start_cluster(nodes=3, monitors=1)
     for arguments, code, cause in [
