@@ -10,3 +10,5 @@
 - **Tests:** `test_running_nodes_reload_the_address_of_a_rebuilt_monitor` and
   `test_running_nodes_reload_the_monitor_with_which_they_started` in tests/cluster/test_monitors.py.
 - **Cost:** None. It still takes that signal, and an application that knows no current monitor needs a restart.
+- **Regression:** A reclaimer that started later applied an earlier reload over newer addresses, and reclaimed nothing. A tester (a model)
+  found it. Only later reloads count now: `MonitorClientTest.IgnoresAReloadThatPrecedesItsCreation`.

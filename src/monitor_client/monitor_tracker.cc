@@ -28,6 +28,7 @@ MonitorTracker::MonitorTracker(Runtime& runtime, const ClusterMap& map,
     : runtime_(runtime),
       map_(map),
       on_leader_change_(std::move(on_leader_change)),
+      reload_count_(get_reloaded_monitor_addresses().reload_count),
       search_interval_(kMinSearchInterval) {
   add_links(addresses);
   size_t link_count = 0;

@@ -6,6 +6,7 @@
 
 #include "map/map_codec.h"
 #include "map/map_store.h"
+#include "monitor_client/server_report.h"
 #include "proto/envelope.pb.h"
 #include "support/world.h"
 
@@ -121,6 +122,13 @@ TEST_F(MonitorClientTest, ContactsEveryMonitorAtLeastEveryTenSeconds) {
       EXPECT_LE(monitor.ping_times[index] - monitor.ping_times[index - 1], 10s);
     }
   }
+}
+
+TEST_F(MonitorClientTest, IgnoresAReloadThatPrecedesItsCreation) {
+  publish_reloaded_monitor_addresses({"former0", "former1", "former2"});
+  add_reader(Role::kClient);
+  world.run_for(1s);
+  for (const FakeMonitor& monitor : monitors) EXPECT_FALSE(monitor.ping_times.empty());
 }
 
 TEST_F(MonitorClientTest, SpreadsSubscribersAndMovesThemOffASilentMonitor) {
