@@ -8,5 +8,5 @@
 - **Tests:** `test_timings_are_checked_against_each_other` and `test_bad_inventories_are_refused` in tests/cluster/test_deploy.py.
 - **Cost:** None.
 - **Elsewhere:** A tester (a model) found that `picket local up --set` stored a timing that contradicts a stored one. It now checks the
-  merged settings too: `test_setting_is_checked_against_the_stored_ones` in tests/cluster/test_local.py. A timing that is valid only
-  beside a stored one is still refused, unless the command repeats both.
+  merged settings too: `test_setting_is_checked_against_the_stored_ones` in tests/cluster/test_local.py. It also accepts a timing that is valid only
+  beside a stored one.

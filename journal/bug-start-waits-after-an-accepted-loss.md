@@ -9,6 +9,7 @@
 - **Fix:** With each map in which it has no kept copy, a node notes the epoch in its state file. Losses up to that epoch no
   longer prevent a skip: the node refuses entries of older intervals from then on, so it cannot acquire lost writes.
   A node that crashes within the half second before that write still waits, which is the safe side.
+  Nothing is noted during the installation of a snapshot, which a tester saw in the code as a gap. No test covers that condition.
 - **Tests:** `test_survivor_of_a_loss_repairs_itself` timed out in both forms without the fix.
   `test_node_that_has_run_with_a_kept_copy_skips_no_block` shows that the guard still holds.
 - **Cost:** One more field in `store-state`, which older releases ignore.

@@ -19,7 +19,7 @@ struct LocalArguments {
 
 void run_up(LocalArguments& arguments) {
   arguments.shape.settings = get_or_throw(parse_assignments(arguments.assignments));
-  check_shape(arguments.shape);
+  check_shape(arguments.shape, arguments.directory);
   LocalCluster cluster(arguments.directory, /*may_create=*/true);
   bring_up(cluster, arguments.shape, arguments.timeout_s);
   const std::string config_path = cluster.get_client_config_path();

@@ -297,7 +297,7 @@ void register_with_monitors(LocalCluster& cluster, const proto::ClusterStatus& s
 
 }  // namespace
 
-void check_shape(const ClusterShape& shape) {
+void check_shape(const ClusterShape& shape, const std::filesystem::path& directory) {
   check_range("--nodes", shape.node_count, kReplicaCount, kMaxLocalNodeCount);
   check_range("--racks", shape.rack_count, 1, kMaxLocalNodeCount);
   check_range("--monitors", shape.monitor_count, 1, kMaxLocalMonitorCount);
@@ -305,7 +305,12 @@ void check_shape(const ClusterShape& shape) {
   check_range("--base-port", shape.base_port, 1, kMaxBasePort);
   SettingValues settings = shape.settings;
   if (shape.group_count) settings["group_count"] = fmt::to_string(*shape.group_count);
-  throw_if_failed(ServerConfig::validate_shared_settings(settings));
+  for (const auto& [name, value] : settings)
+    throw_if_failed(ServerConfig::validate_shared_setting(name, value));
+  // update_cluster() checks the settings of an existing cluster, together with the stored ones.
+  std::error_code error;
+  if (!std::filesystem::exists(directory / kRecordFileName, error))
+    throw_if_failed(ServerConfig::validate_shared_settings(settings));
 }
 
 void bring_up(LocalCluster& cluster, const ClusterShape& shape, double timeout_s) {

@@ -21,7 +21,7 @@ struct ClusterShape {
 };
 
 // Call this before bring_up(), and before anything is created.
-void check_shape(const ClusterShape& shape);
+void check_shape(const ClusterShape& shape, const std::filesystem::path& directory);
 
 // Creates the cluster or adds servers to it, ends every injected fault, starts the servers that do
 // not run, and returns when every group is active. Running servers restart only if the settings

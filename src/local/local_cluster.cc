@@ -19,7 +19,6 @@ using namespace std::chrono_literals;
 using Json = nlohmann::ordered_json;
 
 constexpr int kFormatVersion = 1;
-constexpr const char* kRecordFileName = "cluster.json";
 constexpr std::chrono::seconds kStartTimeout = 300s;
 constexpr std::chrono::seconds kStopTimeout = 60s;
 

@@ -22,6 +22,8 @@
 
 namespace picket {
 
+inline constexpr const char* kRecordFileName = "cluster.json";
+
 inline constexpr const char* kMonitorRole = "monitor";
 inline constexpr const char* kNodeRole = "node";
 inline constexpr const char* kGatewayRole = "gateway";

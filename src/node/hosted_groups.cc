@@ -73,10 +73,12 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
   }
   store_peers();
   std::set<NodeId> peers;
-  bool has_kept_copy = false;
+  bool may_have_kept_copy = false;
   for (const auto& [id, group] : groups_) {
     find_group(id)->on_map();
-    has_kept_copy = has_kept_copy || group->get_replica().exceeds_loss();
+    // A snapshot that is being installed may predate a loss, and is not in the log yet.
+    const Replica& replica = group->get_replica();
+    may_have_kept_copy = may_have_kept_copy || replica.exceeds_loss() || replica.is_installing();
     // Watching is mutual whatever the incarnation: a node that replaces a retired member is accused
     // by that member's peers until they hear from it.
     const std::vector<Member> replicas = list_replicas(context_.map.get_group(id));
@@ -89,7 +91,7 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
     }
   }
   watcher_.set_peers(peers);
-  if (!has_kept_copy) context_.store.set_checked_loss_epoch(context_.map.epoch);
+  if (!may_have_kept_copy) context_.store.set_checked_loss_epoch(context_.map.epoch);
 }
 
 // S17: if the monitors are lost, this tells their successors where the groups may have moved. It

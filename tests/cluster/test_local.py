@@ -98,6 +98,7 @@ def test_setting_is_checked_against_the_stored_ones(start_cluster):
                         expected_code=EXIT_USAGE)
     assert "peer_timeout_ms is 900" in result.stderr
     assert all(map(is_running, get_pids(cluster).values()))
+    run_picket("local", "up", "--dir", cluster.directory, "--set", "heartbeat_interval_ms=600")
 
 
 def test_bad_faults_are_refused(start_cluster):
