@@ -6,3 +6,11 @@
 - **Fix:** It is at most a sixteenth of a segment, rounded down to 4 KiB.
 - **Test:** `StoreTest.BootReserveLeavesSmallSegmentsToDeletes` failed before.
 - **Cost:** Segments below 64 KiB have no boot reserve.
+
+## With default settings, beside a small spare
+
+- **How it showed:** The same tester left 100 KiB of each disk. Deletes stopped after about 45,000, and gets failed for 35 s after a restart.
+- **Cause:** That space became a spare below the reserve. Entries never reached it, so the dead head was never closed and recycled.
+- **Fix:** A dead head is also closed if the other writable space is within the reserve.
+- **Failed attempt:** With a reserve only during a checkpoint, the test of the boot records failed.
+- **Test:** `StoreTest.DeletesContinueBesideASpareBelowTheBootReserve` failed before.

@@ -91,12 +91,14 @@ uint64_t SegmentLog::get_reserved_bytes(Queue queue, const QueuedRecord& queued,
   if (queue == kCompaction) return 0;
   if (queue == kRestore && !queued.body.empty()) return 2 * compaction_reserve;
   if (!queued.body.empty()) return compaction_reserve;
-  const bool keeps_boot_reserve =
-      queued.record.type() == disk_format::RECORD_ENTRY && context_.index->is_space_short();
-  const uint64_t boot_reserve = std::min(
-      kMaxBootReserveBytes, round_down_to_block(pool_.get_segment_size() / kBootReserveDivisor));
-  return std::max(keeps_boot_reserve ? boot_reserve : 0,
-                  is_compaction_blocked_ ? 0 : compaction_bytes_);
+  return std::max(get_boot_reserve(queued), is_compaction_blocked_ ? 0 : compaction_bytes_);
+}
+
+uint64_t SegmentLog::get_boot_reserve(const QueuedRecord& queued) const {
+  if (queued.record.type() != disk_format::RECORD_ENTRY || !context_.index->is_space_short())
+    return 0;
+  return std::min(kMaxBootReserveBytes,
+                  round_down_to_block(pool_.get_segment_size() / kBootReserveDivisor));
 }
 
 bool SegmentLog::start_write() {
@@ -155,7 +157,7 @@ bool SegmentLog::start_write() {
 // Returns whether `queued` has left the queue.
 bool SegmentLog::report_no_space(const QueuedRecord& queued, bool waits_for_spare) {
   if (queued.body.empty() && writes_.empty()) {
-    if (const std::optional<uint64_t> head_id = pool_.close_dead_head()) {
+    if (const std::optional<uint64_t> head_id = pool_.close_dead_head(get_boot_reserve(queued))) {
       tail_.set_segment(*head_id);
       tail_.set_offset(0);
     }

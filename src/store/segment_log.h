@@ -81,6 +81,7 @@ class SegmentLog {
   [[nodiscard]] bool should_start_write() const;
   [[nodiscard]] uint64_t get_reserved_bytes(Queue queue, const QueuedRecord& queued,
                                             uint64_t compaction_reserve) const;
+  [[nodiscard]] uint64_t get_boot_reserve(const QueuedRecord& queued) const;
   bool start_write();
   bool report_no_space(const QueuedRecord& queued, bool waits_for_spare);
   void submit_write(Write& write, std::vector<Buffer> bodies);

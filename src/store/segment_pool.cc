@@ -187,10 +187,11 @@ bool SegmentPool::retire_expired_head() {
   return true;
 }
 
-std::optional<uint64_t> SegmentPool::close_dead_head() {
+std::optional<uint64_t> SegmentPool::close_dead_head(uint64_t reserved_bytes) {
   const Segment* head = find_segment(head_id_);
-  if (head == nullptr || head->get_live_bytes() != 0 || get_writable_bytes() != get_head_space() ||
-      head_offset_ == 0 || is_preparing_spare()) {
+  if (head == nullptr || head->get_live_bytes() != 0 ||
+      get_writable_bytes() > get_head_space() + reserved_bytes || head_offset_ == 0 ||
+      is_preparing_spare()) {
     return std::nullopt;
   }
   head_id_ = next_id_;

@@ -67,7 +67,8 @@ class SegmentPool {
   bool retire_expired_head();
   // If the head is the last segment of a full file system and holds no live body, closes it, so
   // that it is recycled as the next head. Returns that head's id. No write may be in flight.
-  std::optional<uint64_t> close_dead_head();
+  // Up to `reserved_bytes` outside the head do not count as space.
+  std::optional<uint64_t> close_dead_head(uint64_t reserved_bytes);
   // Every frame in the segments before `id` is durable, and its bodies are pinned or indexed.
   void close_segments_before(uint64_t id);
 

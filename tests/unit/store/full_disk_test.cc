@@ -275,6 +275,25 @@ TEST_F(StoreTest, BootReserveLeavesSmallSegmentsToDeletes) {
   for (int count = 0; count < 500; ++count) ASSERT_NO_THROW(delete_object("a")) << count;
 }
 
+// The spare is smaller than the reserve, and the dead head is recycled only once the log has left
+// it.
+TEST_F(StoreTest, DeletesContinueBesideASpareBelowTheBootReserve) {
+  settings.min_segment_bytes = settings.max_segment_bytes = 4 * uint64_t{kSegmentBytes};
+  stop_process();
+  disk.restore_image({});
+  index_state = {};
+  restart();
+  world.run_for(1s);
+  wait_for_call([&](auto done) {
+    disk.create_file("filler", 32 * settings.max_segment_bytes, [done](const Status&) { done(); });
+  });
+  put_object(kGroup, "kept");  // Its segment stays.
+  disk.conditions.capacity_bytes = disk.get_used_bytes() + (32 << 10);
+  index_state.is_space_short = true;
+  world.run_for(1s);
+  for (int count = 0; count < 2000; ++count) ASSERT_NO_THROW(delete_object("a")) << count;
+}
+
 // The index's journal may have room for only a quarter of the rows' size.
 TEST_F(StoreTest, KnownIssueDeleteOfAChunkedObjectFitsInTheJournal) {
   constexpr size_t kAttributeBytes = 6000;
