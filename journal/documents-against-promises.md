@@ -52,3 +52,18 @@ compared with the source.
 
 Of the [15 in 0.3.0](bug-contradicting-documents.md), two remain, because the promise was kept beside a known issue: load demotes nobody
 (2), and full disks serve deletes (5). Repair without an operator (1) now has the exceptions of G4 above.
+
+## What followed
+
+The models that fix bugs, not the one that compared, wrote this section. It covers the second table above.
+
+| Promise | Result |
+| --- | --- |
+| G4, G6: a start after an accepted loss | Fixed |
+| G4, O4: the refill of a nearly full node | Open. An attempt covered only small indexes. |
+| G5, G7: hung disks and partitions | One combination is fixed. The other needs members that relay entries. |
+| G5, O5: deletes on full disks | Open. Three attempts for the large body failed. A node now boots after a burst of deletes. The other overflows of the journal had no attempt. |
+| C10: a completion is atomic | Fixed for uploads of 0.1.0. Older libraries are a known issue. |
+| S9: a close behind pipelined requests | Open. An attempt failed, and the gateway has no evidence of such a close. |
+| S16: a file with an unreadable body | Open. Each option could destroy a last copy. |
+| L4, O1, O3, O6 | Open, with an expected failure each, and no attempt that was built. |
