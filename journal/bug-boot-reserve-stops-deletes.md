@@ -14,3 +14,11 @@
 - **Fix:** A dead head is also closed if the other writable space is within the reserve.
 - **Failed attempt:** With a reserve only during a checkpoint, the test of the boot records failed.
 - **Test:** `StoreTest.DeletesContinueBesideASpareBelowTheBootReserve` failed before.
+
+## If only small files can be reused
+
+- **How it showed:** Another tester (a model) left 120 KiB of each disk, and compaction filled the large spares. Deletes stopped after about 40,000.
+- **Cause:** The reserve followed the size of a new segment, and so exceeded the files that existed.
+- **Fix:** It follows the smallest of the head and the spares.
+- **Test:** `StoreTest.DeletesContinueInSegmentsBelowTheBootReserve` failed before.
+- **Cost:** Beside such a file, the reserve is a few blocks or none. No test covers a restart in that state.

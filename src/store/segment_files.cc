@@ -62,6 +62,7 @@ void SegmentFiles::query_space(std::function<void()> done) {
     is_querying_ = false;
     has_queried_space_ = true;
     if (space.ok()) disk_space_ = *space;
+    queried_free_bytes_ = disk_space_.free_bytes;
     done();
   });
 }

@@ -64,6 +64,8 @@ class SegmentFiles {
   // Whether the files exceed settings.capacity_bytes, or the index lacks its reserve.
   [[nodiscard]] bool exceeds_limits() const;
   [[nodiscard]] uint64_t get_free_bytes() const { return disk_space_.free_bytes; }
+  // The same, without the files that were created or removed since the last query.
+  [[nodiscard]] uint64_t get_queried_free_bytes() const { return queried_free_bytes_; }
   // The index needs free space in the file system to flush and to rewrite its files.
   [[nodiscard]] uint64_t get_index_reserve() const;
   // Without the orphans and the reserve file.
@@ -97,6 +99,7 @@ class SegmentFiles {
   uint64_t reserve_file_bytes_ = 0;
   // An assumption until the first query returns. A creation that fails corrects it too.
   DiskSpace disk_space_{uint64_t{1} << 30, uint64_t{1} << 30};
+  uint64_t queried_free_bytes_ = disk_space_.free_bytes;
   bool is_changing_reserve_file_ = false;
   bool protects_orphans_ = true;
   bool is_querying_ = false;

@@ -12,7 +12,7 @@ constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
 // Entries leave this much for boot records while a checkpoint may not fit in the index's journal.
 // Only a booted node applies entries and expires request ids, after which the checkpoint can fit.
 constexpr uint64_t kMaxBootReserveBytes = uint64_t{256} << 10;
-// A full disk may have only one writable segment, most of which must stay usable for deletes.
+// A full disk may have only one segment to reuse, most of which must stay usable for deletes.
 constexpr uint64_t kBootReserveDivisor = 16;
 
 }  // namespace
@@ -98,7 +98,7 @@ uint64_t SegmentLog::get_boot_reserve(const QueuedRecord& queued) const {
   if (queued.record.type() != disk_format::RECORD_ENTRY || !context_.index->is_space_short())
     return 0;
   return std::min(kMaxBootReserveBytes,
-                  round_down_to_block(pool_.get_segment_size() / kBootReserveDivisor));
+                  round_down_to_block(pool_.get_smallest_writable_size() / kBootReserveDivisor));
 }
 
 bool SegmentLog::start_write() {

@@ -352,6 +352,14 @@ uint64_t SegmentPool::get_segment_size() const {
   return std::max(round_up_to_block(size), kSmallestSegmentBytes);
 }
 
+uint64_t SegmentPool::get_smallest_writable_size() const {
+  uint64_t size = get_segment_size();
+  for (auto item = segments_.lower_bound(head_id_); item != segments_.end(); ++item) {
+    size = std::min(size, item->second.size);
+  }
+  return size;
+}
+
 uint64_t SegmentPool::get_extent_segment_size() const {
   const uint64_t size = get_segment_size();
   const uint64_t factor = std::min({live_bytes_ / kTargetExtentSegmentCount / size,
@@ -395,10 +403,16 @@ bool SegmentPool::is_file_system_full() const {
 
 // That is the last file that the log can move to, or else the rest of the head.
 uint64_t SegmentPool::get_delete_reserve(uint64_t id) const {
-  if (!is_extent_segment(id) || lost_ids_.contains(id) || !is_file_system_full()) return 0;
+  // Another program may take the space of a removed file before the next query.
+  const bool may_be_full =
+      is_file_system_full() || files_.get_queried_free_bytes() < get_segment_size();
+  if (!is_extent_segment(id) || lost_ids_.contains(id) || !may_be_full) return 0;
+  const uint64_t unconfirmed_bytes = is_file_system_full() ? 0 : files_.get_unallocated_bytes(0);
   const uint64_t reserve_file_bytes = files_.get_reserve_file_bytes();
-  if (reserve_file_bytes != 0) return std::min(reserve_file_bytes, get_segment_size());
-  return get_spare_bytes() == 0 ? get_head_space() : segments_.rbegin()->second.size;
+  if (reserve_file_bytes != 0)
+    return unconfirmed_bytes + std::min(reserve_file_bytes, get_segment_size());
+  return unconfirmed_bytes +
+         (get_spare_bytes() == 0 ? get_head_space() : segments_.rbegin()->second.size);
 }
 
 uint64_t SegmentPool::get_available_bytes() const {

@@ -114,6 +114,8 @@ class SegmentPool {
   [[nodiscard]] bool is_file_system_full() const;
   [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] uint64_t get_segment_size() const;
+  // Of the head, the spares and a new segment.
+  [[nodiscard]] uint64_t get_smallest_writable_size() const;
   // At least get_segment_size().
   [[nodiscard]] uint64_t get_extent_segment_size() const;
   [[nodiscard]] uint64_t get_live_bytes() const { return live_bytes_; }

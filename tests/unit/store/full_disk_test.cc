@@ -294,6 +294,65 @@ TEST_F(StoreTest, DeletesContinueBesideASpareBelowTheBootReserve) {
   for (int count = 0; count < 2000; ++count) ASSERT_NO_THROW(delete_object("a")) << count;
 }
 
+TEST_F(StoreTest, DeletesContinueInSegmentsBelowTheBootReserve) {
+  settings.min_segment_bytes = settings.max_segment_bytes = 32 << 10;
+  stop_process();
+  disk.restore_image({});
+  index_state = {};
+  restart();
+  world.run_for(1s);
+  wait_for_call(
+      [&](auto done) { disk.create_file("filler", 128 << 20, [done](const Status&) { done(); }); });
+  disk.conditions.capacity_bytes = disk.get_used_bytes();
+  // The files then are far smaller than new ones would be, as those made of a disk's last space.
+  settings.min_segment_bytes = settings.max_segment_bytes = 4 << 20;
+  index_state.is_space_short = true;
+  world.run_for(1s);
+  for (int count = 0; count < 200; ++count) ASSERT_NO_THROW(delete_object("a")) << count;
+}
+
+// Another program takes the space of each file that compaction removes.
+class PermanentlyFullDiskTest : public StoreTest {
+ protected:
+  // Returns whether deletes continue after half of the large bodies have been deleted.
+  bool delete_after_compaction(uint64_t segment_bytes) {
+    settings.min_segment_bytes = settings.max_segment_bytes = segment_bytes;
+    for (int index = 0; index < 500; ++index) put_object(kGroup, std::to_string(index), 300'000);
+    world.run_for(30s);
+    fill_disk();
+    world.run_for(2s);
+    try {
+      for (int index = 0; index < 500; index += 2) delete_object(std::to_string(index));
+      world.run_for(60s);
+      for (int count = 0; count < 3000; ++count) delete_object("a");
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+    return true;
+  }
+
+  void fill_disk() {
+    disk.conditions.capacity_bytes = disk.get_used_bytes() / (fill_interval ? 1 : 2);
+    if (fill_interval) world.schedule(*fill_interval, [this] { fill_disk(); });
+  }
+
+  std::optional<Duration> fill_interval;  // Empty: no space is ever free.
+};
+
+TEST_F(PermanentlyFullDiskTest, CompactionOfLargeBodiesLeavesASpare) {
+  EXPECT_TRUE(delete_after_compaction(16 * uint64_t{kSegmentBytes}));
+}
+
+TEST_F(PermanentlyFullDiskTest, CompactionLeavesASpareBesideAReserveFile) {
+  EXPECT_TRUE(delete_after_compaction(4 * uint64_t{kSegmentBytes}));
+}
+
+// The store's queries then see the freed space.
+TEST_F(PermanentlyFullDiskTest, CompactionLeavesASpareIfTheSpaceIsTakenLater) {
+  fill_interval = 700ms;
+  EXPECT_TRUE(delete_after_compaction(16 * uint64_t{kSegmentBytes}));
+}
+
 // The index's journal may have room for only a quarter of the rows' size.
 TEST_F(StoreTest, KnownIssueDeleteOfAChunkedObjectFitsInTheJournal) {
   constexpr size_t kAttributeBytes = 6000;
