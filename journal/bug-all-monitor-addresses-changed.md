@@ -12,3 +12,5 @@
 - **Cost:** None. It still takes that signal, and an application that knows no current monitor needs a restart.
 - **Regression:** A reclaimer that started later applied an earlier reload over newer addresses, and reclaimed nothing. A tester (a model)
   found it. Only later reloads count now: `MonitorClientTest.IgnoresAReloadThatPrecedesItsCreation`.
+- **A later gap:** Another tester (a model) sent SIGHUP within 7 s of a host's silent failure, when its monitor still counted as heard. The
+  list is now applied again after 7 s. `MonitorClientTest.AppliesAReloadThatFollowsASilentFailureAtOnce` failed before.

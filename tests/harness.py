@@ -164,6 +164,13 @@ class Cluster:
             lambda status: status["groups"]["clean"] == status["groups"]["total"] > 0,
             "every group is clean")
 
+    def wait_for_state_write(self, node_id):
+        """Returns once the node has started and finished a write of its state file."""
+        path = Path(self.get_process("node", node_id)["data_dir"]) / "store-state"
+        for _ in range(3):
+            content = path.read_bytes()
+            wait_until(lambda: path.read_bytes() != content, "the node writes its state file")
+
     def wait_until_healthy(self):
         return self.wait_for_status(lambda status: status["health"] == "ok", "the health is ok")
 

@@ -85,7 +85,7 @@ Epoch Rebuilder::choose_next_epoch(const ClusterMap& map) const {
   for (const auto& [id, epoch] : contacts_.running) highest = std::max(highest, to_number(epoch));
   for (const auto& [id, request] : contacts_.booting) {
     if (request.cluster_id() != map.cluster_id) continue;
-    highest = std::max(highest, request.last_boot_id());
+    highest = std::max({highest, request.last_boot_id(), request.last_map_epoch()});
     for (const auto& replica : request.replicas()) highest = std::max(highest, replica.epoch());
   }
   const int64_t wall_time_ms = view_.get_runtime().get_wall_time().time_since_epoch() / 1ms;

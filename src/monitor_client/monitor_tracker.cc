@@ -73,7 +73,7 @@ std::string MonitorTracker::get_problem() const {
 
 void MonitorTracker::on_boot_request(const proto::BootRequest& request) {
   stored_cluster_id_ = request.cluster_id();
-  stored_epoch_ = request.last_boot_id();
+  stored_epoch_ = std::max(request.last_boot_id(), request.last_map_epoch());
   for (const proto::ReplicaPosition& replica : request.replicas()) {
     stored_epoch_ = std::max(stored_epoch_, replica.epoch());
   }
@@ -146,10 +146,15 @@ void MonitorTracker::send_due_pings() {
   if (links_.empty()) return;
   // The leader's next notice removes the links of former monitors.
   const ReloadedMonitorAddresses reloaded = get_reloaded_monitor_addresses();
+  const TimePoint now = runtime_.get_time();
   if (std::exchange(reload_count_, reloaded.reload_count) != reloaded.reload_count) {
     add_links(reloaded.addresses);
+    // By then, a monitor that had just failed has no recent notice.
+    reload_repeat_time_ = now + kNoticeLifetime;
+  } else if (reload_repeat_time_ && now >= *reload_repeat_time_) {
+    add_links(reloaded.addresses);
+    reload_repeat_time_.reset();
   }
-  const TimePoint now = runtime_.get_time();
   const std::optional<TimePoint> unanswered_since = links_.at(map_source_).unanswered_since;
   if (unanswered_since && now - *unanswered_since >= kPingTimeout) replace_map_source();
 

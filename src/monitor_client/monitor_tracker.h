@@ -67,6 +67,7 @@ class MonitorTracker {
   std::function<void()> on_leader_change_;
   std::map<uint32_t, Link> links_;
   uint64_t reload_count_;  // Of the reloads that were applied, or precede the construction.
+  std::optional<TimePoint> reload_repeat_time_;
   std::string own_address_;
   uint64_t stored_cluster_id_ = 0;
   uint64_t stored_epoch_ = 0;

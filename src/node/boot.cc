@@ -48,6 +48,7 @@ void Boot::send_request() {
   request.set_incarnation(recovered_.boot.incarnation);
   request.set_feature_version(kFeatureVersion);
   request.set_last_boot_id(to_number(recovered_.boot.boot_id));
+  request.set_last_map_epoch(to_number(recovered_.map_epoch));
   for (const NodeId peer : recovered_.peers) request.add_peers(to_number(peer));
   for (const RecoveredGroup& group : recovered_.groups) {
     proto::ReplicaPosition& position = *request.add_replicas();

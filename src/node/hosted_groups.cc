@@ -91,7 +91,7 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
     }
   }
   watcher_.set_peers(peers);
-  if (!may_have_kept_copy) context_.store.set_checked_loss_epoch(context_.map.epoch);
+  context_.store.set_map_epoch(context_.map.epoch, may_have_kept_copy);
 }
 
 // S17: if the monitors are lost, this tells their successors where the groups may have moved. It

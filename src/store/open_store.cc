@@ -215,8 +215,10 @@ class SegmentStore final : public Store {
     state.set_scrub_next_group(to_number(schedule.next_group));
   }
 
-  void set_checked_loss_epoch(Epoch epoch) override {
-    parts_->state_file.get_state().set_checked_loss_epoch(to_number(epoch));
+  void set_map_epoch(Epoch epoch, bool may_have_kept_copy) override {
+    disk_format::State& state = parts_->state_file.get_state();
+    state.set_map_epoch(to_number(epoch));
+    if (!may_have_kept_copy) state.set_checked_loss_epoch(to_number(epoch));
   }
 
   [[nodiscard]] uint64_t get_available_bytes() const override {

@@ -278,7 +278,9 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   if (status.ok() && (has_lost_frames || has_damaged_groups)) status = context.index->flush();
   if (!status.ok()) return status;
   parts.pool.finish_recovery(scanned->tail.segment());
-  return describe_state(parts, image->groups, *bodies);
+  RecoveredState recovered = describe_state(parts, image->groups, *bodies);
+  recovered.map_epoch = Epoch{state.map_epoch()};
+  return recovered;
 }
 
 }  // namespace picket

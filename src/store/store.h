@@ -85,6 +85,7 @@ struct RecoveredState {
   std::vector<RecoveredGroup> groups;
   std::vector<NodeId> peers;                  // As stored with `boot`.
   std::vector<RetainedCopy> retained_copies;  // Oldest first.
+  Epoch map_epoch{};                          // Of the last durable set_map_epoch().
 };
 
 enum class Caching : uint8_t { kOn, kOff };
@@ -275,8 +276,9 @@ class Store {
   [[nodiscard]] virtual ScrubSchedule get_scrub_schedule() const = 0;
   // Is durable after the next probe of the disk, or write_checkpoint().
   virtual void set_scrub_schedule(ScrubSchedule schedule) = 0;
-  // Records that no replica is a kept copy (S17) in the map of `epoch`. Is durable likewise.
-  virtual void set_checked_loss_epoch(Epoch epoch) = 0;
+  // Records the node's map, and whether a replica may be a kept copy in it (S17). Is durable
+  // likewise.
+  virtual void set_map_epoch(Epoch epoch, bool may_have_kept_copy) = 0;
 
   // Space and health.
 

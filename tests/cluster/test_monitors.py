@@ -240,6 +240,49 @@ def test_monitors_are_rebuilt_after_every_one_is_wiped(cluster, tmp_path, has_ba
     load.finish()
 
 
+def wait_for_state_writes(cluster, node_count):
+    for node in range(node_count):
+        cluster.wait_for_state_write(node)
+
+
+def test_rebuild_from_restarted_nodes_passes_the_epochs_of_earlier_rebuilds(start_cluster,
+                                                                            tmp_path):
+    cluster = start_cluster(nodes=3, gateways=0, groups=1)
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    epochs = []
+    for is_restart in (False, False, True):
+        if is_restart:
+            wait_for_state_writes(cluster, 3)
+            cluster.inject_fault("kill", "all")
+        bootstrap_empty_monitors(cluster)
+        for node in range(3 if is_restart else 0):
+            cluster.inject_fault("restart", f"node:{node}")
+        cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
+        cluster.wait_until_clean()
+        epochs.append(cluster.get_status()["epoch"])
+    assert epochs[2] > epochs[1] + 2**31
+
+
+def test_only_monitor_does_not_lead_with_an_old_disk_after_every_node_restarts(start_cluster,
+                                                                               tmp_path):
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=1)
+    monitor = cluster.get_process("monitor", 0)
+    cluster.inject_fault("kill", "monitor:0", graceful=True)
+    shutil.copytree(monitor["data_dir"], tmp_path / "old")
+    cluster.inject_fault("restart", "monitor:0")
+    for index in range(30):
+        cluster.run("bucket", "create", f"new-{index}")
+    cluster.run("list", "new-29")
+    wait_for_state_writes(cluster, 3)
+    cluster.inject_fault("kill", "all", power_loss=True)
+    shutil.rmtree(monitor["data_dir"])
+    shutil.copytree(tmp_path / "old", monitor["data_dir"])
+    for target in ("node:0", "node:1", "node:2", "monitor:0"):
+        cluster.inject_fault("restart", target)
+    wait_until(lambda: "has seen the map of epoch" in cluster.run(
+        "status", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE).stderr, "the monitor refuses")
+
+
 def test_buckets_are_created_in_parallel_after_a_rebuild(start_cluster):
     cluster = start_cluster(nodes=3, gateways=0, groups=8)
     bootstrap_empty_monitors(cluster)

@@ -213,10 +213,7 @@ def accept_loss(cluster):
 
 
 def kill_after_state_write(cluster, node_id):
-    path = Path(cluster.get_process("node", node_id)["data_dir"]) / "store-state"
-    for _ in range(3):
-        content = path.read_bytes()
-        wait_until(lambda: path.read_bytes() != content, "the node writes its state file")
+    cluster.wait_for_state_write(node_id)
     cluster.inject_fault("kill", f"node:{node_id}")
 
 

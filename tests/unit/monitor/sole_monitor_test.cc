@@ -124,7 +124,7 @@ TEST_F(SoleMonitorTest, DoesNotLeadWithALogThatLacksAnEpochOnARestartedNodesDisk
   EXPECT_THAT(declare_others_lost().message(), HasSubstr("`picket monitor rebuild`"));
 }
 
-// A node stores no map, so its disk shows no change of the buckets or access keys.
+// No node has stored the epochs of these changes, as after a crash right after them.
 TEST_F(SoleMonitorTest, KnownIssueLeadsWithAnOldDiskIfEveryNodeRestartsToo) {
   const sim::DiskImage image = get_host().get_disk().get_image();
   for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());

@@ -131,6 +131,17 @@ TEST_F(MonitorClientTest, IgnoresAReloadThatPrecedesItsCreation) {
   for (const FakeMonitor& monitor : monitors) EXPECT_FALSE(monitor.ping_times.empty());
 }
 
+TEST_F(MonitorClientTest, AppliesAReloadThatFollowsASilentFailureAtOnce) {
+  add_reader(Role::kNode);
+  world.run_for(1s);
+  for (FakeMonitor& monitor : monitors) monitor.runtime.pause();
+  const FakeMonitor& moved =
+      monitors.emplace_back(world.add_host("moved0").start_process({Role::kMonitor, 0}));
+  publish_reloaded_monitor_addresses({"moved0"});
+  world.run_for(20s);
+  EXPECT_FALSE(moved.ping_times.empty());
+}
+
 TEST_F(MonitorClientTest, SpreadsSubscribersAndMovesThemOffASilentMonitor) {
   for (int index = 0; index < 90; ++index) add_reader(Role::kClient);
   world.run_for(2s);
