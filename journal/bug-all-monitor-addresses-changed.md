@@ -14,3 +14,5 @@
   found it. Only later reloads count now: `MonitorClientTest.IgnoresAReloadThatPrecedesItsCreation`.
 - **A later gap:** Another tester (a model) sent SIGHUP within 7 s of a host's silent failure, when its monitor still counted as heard. The
   list is now applied again after 7 s. `MonitorClientTest.AppliesAReloadThatFollowsASilentFailureAtOnce` failed before.
+  That repetition added a removed monitor again, so that a single monitor waited for it after a reboot. It now changes only existing links
+  (`AddsARemovedMonitorOfAReloadOnlyOnce`).

@@ -9,3 +9,6 @@
   first half alone did not pass the tests.
 - **Tests:** `PermanentlyFullDiskTest.*`. The first two failed before.
 - **Cost:** After a full disk gets space, compaction of large bodies can wait half a second longer.
+- **Still open:** A second tester (a model) still saw one node stay down after the restart, in 4 of 18 runs. Probably a body that does not fit in the
+  head skips its remainder, which the estimate omits, and so enters the last spare. Three of ten combinations of body and segment size fail in the
+  unit test, and `KnownIssueCompactionLeavesASpareIfBodiesDoNotFillASegment` is one. Untried, for lack of time: enforce the reserve where a copy is written.

@@ -152,7 +152,12 @@ void MonitorTracker::send_due_pings() {
     // By then, a monitor that had just failed has no recent notice.
     reload_repeat_time_ = now + kNoticeLifetime;
   } else if (reload_repeat_time_ && now >= *reload_repeat_time_) {
-    add_links(reloaded.addresses);
+    // A link that is gone was removed by the leader.
+    std::vector<std::string> addresses = reloaded.addresses;
+    for (uint32_t id = 0; id < addresses.size(); ++id) {
+      if (!links_.contains(id)) addresses[id].clear();
+    }
+    add_links(addresses);
     reload_repeat_time_.reset();
   }
   const std::optional<TimePoint> unanswered_since = links_.at(map_source_).unanswered_since;

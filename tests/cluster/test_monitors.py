@@ -282,6 +282,19 @@ def test_only_monitor_does_not_lead_with_an_old_disk_after_every_node_restarts(s
     wait_until(lambda: "has seen the map of epoch" in cluster.run(
         "status", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE).stderr, "the monitor refuses")
 
+    # The manual's way to a backup, without which restarted nodes allow no rebuild.
+    cluster.inject_fault("kill", "all")
+    cluster.inject_fault("restart", "monitor:0")
+    wait_until(lambda: cluster.run("monitor", "lost", expected_code=None).returncode == 0,
+               "the monitor leads")
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", monitor["config"])
+    for target in ("monitor:0", "node:0", "node:1", "node:2"):
+        cluster.inject_fault("restart", target)
+    cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
+    cluster.wait_until_clean()
+
 
 def test_buckets_are_created_in_parallel_after_a_rebuild(start_cluster):
     cluster = start_cluster(nodes=3, gateways=0, groups=8)

@@ -142,6 +142,19 @@ TEST_F(MonitorClientTest, AppliesAReloadThatFollowsASilentFailureAtOnce) {
   EXPECT_FALSE(moved.ping_times.empty());
 }
 
+TEST_F(MonitorClientTest, AddsARemovedMonitorOfAReloadOnlyOnce) {
+  add_reader(Role::kNode);
+  world.run_for(1s);
+  const FakeMonitor& removed =
+      monitors.emplace_back(world.add_host("removed").start_process({Role::kMonitor, 3}));
+  publish_reloaded_monitor_addresses({"", "", "", "removed"});
+  world.run_for(6s);
+  const size_t ping_count = removed.ping_times.size();
+  ASSERT_NE(ping_count, 0);
+  world.run_for(20s);
+  EXPECT_EQ(removed.ping_times.size(), ping_count);
+}
+
 TEST_F(MonitorClientTest, SpreadsSubscribersAndMovesThemOffASilentMonitor) {
   for (int index = 0; index < 90; ++index) add_reader(Role::kClient);
   world.run_for(2s);

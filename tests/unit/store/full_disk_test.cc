@@ -315,9 +315,9 @@ TEST_F(StoreTest, DeletesContinueInSegmentsBelowTheBootReserve) {
 class PermanentlyFullDiskTest : public StoreTest {
  protected:
   // Returns whether deletes continue after half of the large bodies have been deleted.
-  bool delete_after_compaction(uint64_t segment_bytes) {
+  bool delete_after_compaction(uint64_t segment_bytes, uint32_t body_bytes = 300'000) {
     settings.min_segment_bytes = settings.max_segment_bytes = segment_bytes;
-    for (int index = 0; index < 500; ++index) put_object(kGroup, std::to_string(index), 300'000);
+    for (int index = 0; index < 500; ++index) put_object(kGroup, std::to_string(index), body_bytes);
     world.run_for(30s);
     fill_disk();
     world.run_for(2s);
@@ -345,6 +345,11 @@ TEST_F(PermanentlyFullDiskTest, CompactionOfLargeBodiesLeavesASpare) {
 
 TEST_F(PermanentlyFullDiskTest, CompactionLeavesASpareBesideAReserveFile) {
   EXPECT_TRUE(delete_after_compaction(4 * uint64_t{kSegmentBytes}));
+}
+
+TEST_F(PermanentlyFullDiskTest, KnownIssueCompactionLeavesASpareIfBodiesDoNotFillASegment) {
+  const bool can_delete = delete_after_compaction(6 * uint64_t{kSegmentBytes}, 560'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_delete), "can_delete");
 }
 
 // The store's queries then see the freed space.

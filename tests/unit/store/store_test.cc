@@ -1,6 +1,7 @@
 // Scripted scenarios for the store: damage, full and slow disks, compaction and scans.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include "store/index_rows.h"
@@ -567,6 +568,21 @@ TEST_F(StoreTest, DigestDependsOnRecordsButNotOnBodies) {
   EXPECT_EQ(compute_digest(kGroup), compute_digest(kOtherGroup));
   put_object(kGroup, "a");
   EXPECT_NE(compute_digest(kGroup), compute_digest(kOtherGroup));
+}
+
+// A restarted node applies its whole log at once.
+TEST_F(StoreTest, KnownIssueMostRequestsOfOneLargeBatchCanBeTrimmed) {
+  constexpr uint64_t kEntryCount = 5000;
+  std::vector<proto::LogEntry> entries;
+  for (uint64_t count = 0; count < kEntryCount; ++count) {
+    entries.push_back(append_entry(kGroup, proto::ENTRY_DELETE, "a"));
+  }
+  for (const proto::LogEntry& entry : entries) store->apply(kGroup, entry, {});
+  world.run_for(1s);
+  store->trim_requests(kGroup, kEntryCount - 1);
+  write_checkpoint();
+  const size_t request_count = restart().groups.at(0).requests.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(request_count, kEntryCount / 2), "request_count");
 }
 
 TEST_F(StoreTest, TrimmedRequestsLeaveTheIndex) {
