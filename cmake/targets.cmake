@@ -34,10 +34,16 @@ function(picket_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Declares the static library picket_<name> from every .cc file of the current directory. The
-# other arguments are its dependencies.
+# Declares the static library picket_<name> from every .cc file of the current directory, and of
+# its subdirectories that have no CMakeLists.txt. The other arguments are its dependencies.
 function(picket_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc */*.cc)
+  file(GLOB list_files */CMakeLists.txt)
+  foreach(list_file ${list_files})
+    get_filename_component(directory ${list_file} DIRECTORY)
+    file(GLOB excluded_sources ${directory}/*.cc)
+    list(REMOVE_ITEM sources ${excluded_sources})
+  endforeach()
   add_library(picket_${name} STATIC ${sources})
   target_include_directories(picket_${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)

@@ -8,8 +8,8 @@
 #include "config/config_file.h"
 #include "config/small_file.h"
 #include "deploy/access_key.h"
-#include "gateway/rights.h"
-#include "gateway/text.h"
+#include "gateway/auth/rights.h"
+#include "gateway/protocol/text.h"
 
 namespace picket {
 namespace {

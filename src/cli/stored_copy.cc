@@ -4,8 +4,8 @@
 #include <unistd.h>
 
 #include "config/status_error.h"
-#include "store/open_store.h"
-#include "store/rocksdb_index.h"
+#include "store/index/rocksdb_index.h"
+#include "store/startup/open_store.h"
 
 namespace picket {
 namespace {

@@ -4,10 +4,10 @@
 #include <ranges>
 
 #include "base/thread_scheduling.h"
-#include "gateway/document_import.h"
-#include "gateway/lifecycle_runner.h"
-#include "gateway/worker.h"
-#include "gateway/xml.h"
+#include "gateway/configuration/document_import.h"
+#include "gateway/lifecycle/lifecycle_runner.h"
+#include "gateway/protocol/xml.h"
+#include "gateway/server/worker.h"
 #include "monitor_client/server_report.h"
 #include "net/listener.h"
 

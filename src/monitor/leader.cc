@@ -2,9 +2,9 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "monitor/document_commands.h"
-#include "monitor/node_lifecycle.h"
-#include "monitor/stray_replicas.h"
+#include "monitor/commands/document_commands.h"
+#include "monitor/placement/node_lifecycle.h"
+#include "monitor/placement/stray_replicas.h"
 
 namespace picket {
 namespace {

@@ -9,17 +9,17 @@
 #include <set>
 
 #include "base/lifetime.h"
-#include "monitor/admin_commands.h"
-#include "monitor/command_fence.h"
-#include "monitor/failure_detector.h"
-#include "monitor/health_evaluator.h"
+#include "monitor/commands/admin_commands.h"
+#include "monitor/commands/command_fence.h"
+#include "monitor/commands/withdrawals.h"
+#include "monitor/health/failure_detector.h"
+#include "monitor/health/health_evaluator.h"
+#include "monitor/health/stall_detector.h"
 #include "monitor/map_publisher.h"
-#include "monitor/membership_policy.h"
-#include "monitor/rebuilder.h"
-#include "monitor/server_registry.h"
-#include "monitor/stall_detector.h"
-#include "monitor/status_reporter.h"
-#include "monitor/withdrawals.h"
+#include "monitor/placement/membership_policy.h"
+#include "monitor/recovery/rebuilder.h"
+#include "monitor/status/server_registry.h"
+#include "monitor/status/status_reporter.h"
 
 namespace picket {
 

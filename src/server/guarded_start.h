@@ -16,7 +16,7 @@
 
 #include "monitor_client/monitor_client.h"
 #include "proto/envelope.pb.h"
-#include "store/stored_epochs.h"
+#include "store/startup/stored_epochs.h"
 
 namespace picket {
 

@@ -10,8 +10,8 @@
 #include "server/reclaimer_supervisor.h"
 #include "server/server_process.h"
 #include "server/servers.h"
-#include "store/open_store.h"
-#include "store/rocksdb_index.h"
+#include "store/index/rocksdb_index.h"
+#include "store/startup/open_store.h"
 
 namespace picket {
 namespace {

@@ -13,9 +13,9 @@
 #include <map>
 #include <vector>
 
-#include "store/index_image.h"
-#include "store/index_writer.h"
-#include "store/log_scanner.h"
+#include "store/index/index_image.h"
+#include "store/index/index_writer.h"
+#include "store/startup/log_scanner.h"
 
 namespace picket {
 

@@ -1,7 +1,7 @@
 #include "store/snapshot_manager.h"
 
 #include "base/test_hooks.h"
-#include "store/page_reader.h"
+#include "store/read/page_reader.h"
 
 namespace picket {
 namespace {

@@ -14,8 +14,8 @@
 #include <vector>
 
 #include "store/group_table.h"
-#include "store/index_check.h"
-#include "store/record_sequencer.h"
+#include "store/index/index_check.h"
+#include "store/segments/record_sequencer.h"
 
 namespace picket {
 

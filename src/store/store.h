@@ -33,7 +33,7 @@
 #include "picket/result.h"
 #include "proto/object.pb.h"
 #include "proto/report.pb.h"
-#include "store/index_checksum.h"
+#include "store/index/index_checksum.h"
 
 namespace picket {
 

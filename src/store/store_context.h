@@ -9,7 +9,7 @@
 
 #include "base/disk.h"
 #include "base/runtime.h"
-#include "store/key_value_index.h"
+#include "store/index/key_value_index.h"
 #include "store/latency_window.h"
 #include "store/store_settings.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "store/stored_epochs.h"
+#include "store/startup/stored_epochs.h"
 
 namespace picket {
 namespace {

@@ -3,14 +3,14 @@
 
 #include <memory>
 
-#include "store/cached_object_reader.h"
-#include "store/compactor.h"
+#include "store/compaction/compactor.h"
 #include "store/group_table.h"
-#include "store/record_sequencer.h"
+#include "store/read/cached_object_reader.h"
+#include "store/read/table_scanner.h"
+#include "store/segments/record_sequencer.h"
 #include "store/snapshot_manager.h"
-#include "store/state_file.h"
+#include "store/startup/state_file.h"
 #include "store/store.h"
-#include "store/table_scanner.h"
 
 namespace picket {
 

@@ -22,8 +22,8 @@
 #include "base/storage_key.h"
 #include "disk/file_disk.h"
 #include "net/event_loop.h"
-#include "store/open_store.h"
-#include "store/rocksdb_index.h"
+#include "store/index/rocksdb_index.h"
+#include "store/startup/open_store.h"
 
 namespace picket {
 namespace {

@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "gateway/chunk_decoder.h"
-#include "gateway/s3_error.h"
+#include "gateway/protocol/chunk_decoder.h"
+#include "gateway/protocol/s3_error.h"
 
 namespace {
 

@@ -1,9 +1,9 @@
 // The form parser's result does not depend on how the input is cut, and any policy is either
 // accepted or refused with an S3Error.
 #include "base/check.h"
-#include "gateway/form_parser.h"
-#include "gateway/form_policy.h"
-#include "gateway/s3_error.h"
+#include "gateway/auth/form_policy.h"
+#include "gateway/protocol/form_parser.h"
+#include "gateway/protocol/s3_error.h"
 
 namespace picket::gateway {
 namespace {

@@ -1,8 +1,8 @@
 // Any request header is either refused with an S3Error or routed, and none passes for signed.
 #include "base/check.h"
-#include "gateway/object_attributes.h"
-#include "gateway/router.h"
-#include "gateway/storage.h"
+#include "gateway/operations/object_attributes.h"
+#include "gateway/operations/router.h"
+#include "gateway/transfer/storage.h"
 
 namespace picket::gateway {
 namespace {

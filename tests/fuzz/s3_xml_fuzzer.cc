@@ -2,12 +2,12 @@
 // text.
 #include "base/check.h"
 #include "base/utf8.h"
-#include "gateway/bucket_policy.h"
-#include "gateway/cors.h"
-#include "gateway/lifecycle_rules.h"
-#include "gateway/part_selection.h"
-#include "gateway/s3_error.h"
-#include "gateway/text.h"
+#include "gateway/auth/bucket_policy.h"
+#include "gateway/configuration/cors.h"
+#include "gateway/lifecycle/lifecycle_rules.h"
+#include "gateway/operations/part_selection.h"
+#include "gateway/protocol/s3_error.h"
+#include "gateway/protocol/text.h"
 
 namespace picket::gateway {
 namespace {

@@ -1,7 +1,7 @@
 // Recovers and uses a store whose index has arbitrary, changed or absent rows.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "store/index_rows.h"
+#include "store/index/index_rows.h"
 #include "store_fuzz_exercise.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -2,7 +2,7 @@
 // that the input reaches the code behind the checksum.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "store/segment_format.h"
+#include "store/segments/segment_format.h"
 #include "store_fuzz_exercise.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

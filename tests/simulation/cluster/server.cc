@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
-#include "store/open_store.h"
+#include "store/startup/open_store.h"
 
 namespace picket::sim {
 namespace {

@@ -9,7 +9,7 @@
 #include "monitor/monitor.h"
 #include "node/node.h"
 #include "simulation/cluster/settings.h"
-#include "store/memory_index.h"
+#include "store/index/memory_index.h"
 #include "support/world.h"
 
 namespace picket::sim {

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "monitor/monitor_state.h"
-#include "store/open_store.h"
+#include "store/startup/open_store.h"
 
 namespace picket::sim {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "simulation/random/fault_injector.h"
-#include "store/index_rows.h"
+#include "store/index/index_rows.h"
 
 namespace picket::sim {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "map/members.h"
 #include "simulation/scenarios/scenario.h"
-#include "store/index_rows.h"
+#include "store/index/index_rows.h"
 
 namespace picket::sim {
 namespace {

@@ -1,5 +1,5 @@
 // AdmissionQueue in front of a model of one thread, which works on at most 8 requests at once.
-#include "gateway/admission_queue.h"
+#include "gateway/server/admission_queue.h"
 
 #include <gtest/gtest.h>
 

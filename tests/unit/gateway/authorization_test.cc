@@ -3,9 +3,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "gateway/bucket_configuration.h"
-#include "gateway/form_policy.h"
-#include "gateway/signature.h"
+#include "gateway/auth/form_policy.h"
+#include "gateway/auth/signature.h"
+#include "gateway/configuration/bucket_configuration.h"
 #include "unit/gateway/expect_error.h"
 
 namespace picket::gateway {

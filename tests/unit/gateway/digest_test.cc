@@ -1,9 +1,9 @@
-#include "gateway/digest.h"
+#include "gateway/protocol/digest.h"
 
 #include <gtest/gtest.h>
 
-#include "gateway/object_attributes.h"
-#include "gateway/text.h"
+#include "gateway/operations/object_attributes.h"
+#include "gateway/protocol/text.h"
 
 namespace picket::gateway {
 namespace {

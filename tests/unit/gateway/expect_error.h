@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "gateway/s3_error.h"
+#include "gateway/protocol/s3_error.h"
 
 namespace picket::gateway {
 

@@ -2,12 +2,12 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "gateway/chunk_decoder.h"
-#include "gateway/form_parser.h"
-#include "gateway/lifecycle_rules.h"
-#include "gateway/router.h"
-#include "gateway/storage.h"
-#include "gateway/xml.h"
+#include "gateway/lifecycle/lifecycle_rules.h"
+#include "gateway/operations/router.h"
+#include "gateway/protocol/chunk_decoder.h"
+#include "gateway/protocol/form_parser.h"
+#include "gateway/protocol/xml.h"
+#include "gateway/transfer/storage.h"
 #include "unit/gateway/expect_error.h"
 
 namespace picket::gateway {

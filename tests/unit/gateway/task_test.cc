@@ -1,4 +1,4 @@
-#include "gateway/task.h"
+#include "gateway/server/task.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // The distribution of many access keys to a gateway.
-#include "gateway/s3_error.h"
+#include "gateway/protocol/s3_error.h"
 #include "proto/envelope.pb.h"
 #include "unit/gateway_cluster/gateway_fixture.h"
 

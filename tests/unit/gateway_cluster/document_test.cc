@@ -1,9 +1,9 @@
 // The distribution of buckets' documents, and their import from release 0.2.0's objects.
 #include <fmt/format.h>
 
-#include "gateway/document_import.h"
-#include "gateway/node_probe.h"
-#include "gateway/s3_error.h"
+#include "gateway/configuration/document_import.h"
+#include "gateway/protocol/s3_error.h"
+#include "gateway/server/node_probe.h"
 #include "proto/envelope.pb.h"
 #include "unit/gateway_cluster/gateway_fixture.h"
 

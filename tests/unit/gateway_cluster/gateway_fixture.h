@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "gateway/bucket_configuration.h"
+#include "gateway/configuration/bucket_configuration.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
 namespace picket::gateway {

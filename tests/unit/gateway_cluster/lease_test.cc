@@ -1,6 +1,6 @@
 // No partition and no stopped clock lets a gateway use a key or a policy that was withdrawn.
-#include "gateway/document_import.h"
-#include "gateway/s3_error.h"
+#include "gateway/configuration/document_import.h"
+#include "gateway/protocol/s3_error.h"
 #include "monitor_client/server_report.h"
 #include "proto/envelope.pb.h"
 #include "unit/gateway_cluster/gateway_fixture.h"

@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "base/test_hooks.h"
-#include "gateway/lifecycle_runner.h"
-#include "gateway/s3_error.h"
+#include "gateway/lifecycle/lifecycle_runner.h"
+#include "gateway/protocol/s3_error.h"
 #include "unit/gateway_cluster/gateway_fixture.h"
 
 namespace picket::gateway {

@@ -1,7 +1,7 @@
 // Modification times and If-Modified-Since on a simulated cluster whose clocks disagree.
 #include <gtest/gtest-spi.h>
 
-#include "gateway/object_attributes.h"
+#include "gateway/operations/object_attributes.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
 namespace picket::gateway {

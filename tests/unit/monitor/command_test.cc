@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "command_fixture.h"
-#include "monitor/command_reply.h"
+#include "monitor/commands/command_reply.h"
 
 namespace picket::test {
 namespace {

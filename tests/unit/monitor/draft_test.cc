@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "monitor/command_reply.h"
+#include "monitor/commands/command_reply.h"
 #include "support/world.h"
 
 namespace picket {

@@ -1,5 +1,5 @@
 // A leader that starts on the state of release 0.1.0.
-#include "monitor/node_lifecycle.h"
+#include "monitor/placement/node_lifecycle.h"
 #include "unit/monitor/monitor_harness.h"
 
 namespace picket::test {

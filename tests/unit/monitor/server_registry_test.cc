@@ -1,5 +1,5 @@
 // What the status makes of the servers' reports on themselves.
-#include "monitor/server_registry.h"
+#include "monitor/status/server_registry.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>

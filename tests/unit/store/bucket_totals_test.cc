@@ -1,5 +1,5 @@
 // The totals of each bucket. The property test checks them through snapshots and power losses.
-#include "store/bucket_counter.h"
+#include "store/index/bucket_counter.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {

@@ -11,9 +11,9 @@
 #include <thread>
 
 #include "base/test_hooks.h"
-#include "store/index_check.h"
-#include "store/index_image.h"
-#include "store/page_reader.h"
+#include "store/index/index_check.h"
+#include "store/index/index_image.h"
+#include "store/read/page_reader.h"
 #include "unit/store/real_store.h"
 
 namespace picket::test {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
-#include "store/extent_format.h"
+#include "store/segments/extent_format.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {

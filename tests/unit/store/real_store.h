@@ -5,7 +5,7 @@
 
 #include "disk/file_disk.h"
 #include "net/event_loop.h"
-#include "store/rocksdb_index.h"
+#include "store/index/rocksdb_index.h"
 #include "unit/store/simulated_store.h"
 
 namespace picket::test {

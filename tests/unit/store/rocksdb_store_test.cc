@@ -6,7 +6,7 @@
 #include <set>
 #include <thread>
 
-#include "store/segment_format.h"
+#include "store/segments/segment_format.h"
 #include "unit/store/real_store.h"
 
 namespace picket::test {

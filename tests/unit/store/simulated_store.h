@@ -10,8 +10,8 @@
 
 #include "base/checksum.h"
 #include "base/storage_key.h"
-#include "store/memory_index.h"
-#include "store/open_store.h"
+#include "store/index/memory_index.h"
+#include "store/startup/open_store.h"
 #include "support/world.h"
 
 namespace picket::test {

@@ -4,7 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
-#include "store/index_rows.h"
+#include "store/index/index_rows.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {

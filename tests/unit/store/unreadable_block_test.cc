@@ -1,7 +1,7 @@
 // Starts that meet unreadable blocks.
 #include "base/recovery_reader.h"
-#include "store/segment_format.h"
-#include "store/stored_epochs.h"
+#include "store/segments/segment_format.h"
+#include "store/startup/stored_epochs.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {

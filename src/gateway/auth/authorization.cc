@@ -1,0 +1,73 @@
+#include "gateway/auth/authorization.h"
+
+#include <algorithm>
+
+#include "gateway/configuration/bucket_configuration.h"
+
+namespace picket::gateway {
+namespace {
+
+[[noreturn]] void refuse_read(const Exchange& exchange, std::string_view bucket,
+                              std::string_view key) {
+  throw_s3_error(kAccessDenied, "{} may not get {:?} in bucket {:?}, or it does not exist",
+                 exchange.access_key ? "access key " + exchange.access_key->get_id()
+                                     : "a request that is not signed",
+                 key, bucket);
+}
+
+bool has_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
+                std::string_view key) {
+  return exchange.access_key && exchange.access_key->has_rights(rights, bucket, key);
+}
+
+}  // namespace
+
+void require_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
+                    std::string_view key) {
+  if (has_rights(exchange, rights, bucket, key)) return;
+  if (!exchange.access_key) throw_s3_error(kAccessDenied, "the request is not signed");
+  throw_s3_error(kAccessDenied, "access key {} lacks the right {} for {:?}",
+                 exchange.access_key->get_id(), format_rights(rights),
+                 key.empty() ? std::string(bucket) : fmt::format("{}/{}", bucket, key));
+}
+
+Task<> authorize_read(Exchange& exchange) {
+  const Request& request = exchange.request;
+  if (has_rights(exchange, kGetRight, request.bucket, request.key)) co_return;
+  BucketConfiguration& configuration = exchange.services.configuration;
+  const std::string_view bucket = request.bucket;
+  const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);
+  if (!id) refuse_read(exchange, request.bucket, request.key);
+  const DocumentPointer document = co_await configuration.get_document(*id, proto::DOCUMENT_POLICY);
+  if (!document->policy.allows_read(request.bucket, request.key)) {
+    if (!exchange.access_key) configuration.require_fresh_copy();
+    refuse_read(exchange, request.bucket, request.key);
+  }
+  if (document->is_suspended) {
+    throw_s3_error(kServiceUnavailable, "the bucket's policy is suspended until it is put again");
+  }
+  // Otherwise anyone could have a public object served as a script or a page.
+  if (std::ranges::any_of(request.query,
+                          [](const Field& field) { return field.name.starts_with("response-"); })) {
+    throw_s3_error(kInvalidRequest, "response- parameters need an access key with the right get");
+  }
+  exchange.public_bucket_id = id;
+}
+
+void check_lookup(const Exchange& exchange, const Status& status, std::string_view bucket,
+                  std::string_view key) {
+  // The lookup may have followed the name to a new bucket, to which the policy does not apply.
+  if (exchange.public_bucket_id) {
+    const std::optional<BucketId> id = find_bucket_id(exchange.client, bucket);
+    if (!id) refuse_read(exchange, bucket, key);
+    if (id != exchange.public_bucket_id) {
+      throw_s3_error(kServiceUnavailable, "bucket {:?} was replaced during the request", bucket);
+    }
+  }
+  if (status.code() == StatusCode::kNotFound && !has_rights(exchange, kListRight, bucket, key)) {
+    refuse_read(exchange, bucket, key);
+  }
+  if (status.code() != StatusCode::kInvalidRange) check_status(status);
+}
+
+}  // namespace picket::gateway

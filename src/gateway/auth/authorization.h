@@ -1,0 +1,23 @@
+// Decides what the sender of a request may do and may learn: by its access key, or, for reading an
+// object, by the bucket's policy. Every refusal is an S3Error.
+#pragma once
+
+#include <string_view>
+
+#include "gateway/server/exchange.h"
+
+namespace picket::gateway {
+
+// Requires one of `rights` for `key`. For a listing, `key` is its prefix.
+void require_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
+                    std::string_view key);
+
+// Requires that the access key or the bucket's policy allows reading the request's object.
+Task<> authorize_read(Exchange& exchange);
+
+// Throws for `status`, the outcome of a lookup of the object, unless it is ok or kInvalidRange. As
+// in S3, only a sender who may list `key` can tell an absent object from a forbidden one.
+void check_lookup(const Exchange& exchange, const Status& status, std::string_view bucket,
+                  std::string_view key);
+
+}  // namespace picket::gateway

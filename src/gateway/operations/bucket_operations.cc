@@ -1,0 +1,158 @@
+// The operations on buckets themselves.
+#include <algorithm>
+
+#include "gateway/auth/authorization.h"
+#include "gateway/configuration/bucket_configuration.h"
+#include "gateway/operations/operations.h"
+#include "gateway/transfer/payload.h"
+#include "proto/admin.pb.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr size_t kMaxConfigurationBytes = size_t{8} << 10;
+
+// Clients probe a bucket before they use it, so the nodes answer while the monitors are
+// unreachable.
+Task<Status> probe_bucket(Exchange& exchange) {
+  const std::string& bucket = exchange.request.bucket;
+  if (!exchange.services.cache.are_monitors_reachable() &&
+      exchange.client.get_map().bucket_ids.contains(bucket)) {
+    // They report a key as absent only in a bucket that is neither deleted nor marked.
+    const std::string key = fmt::format("probe-{:x}", exchange.services.runtime.get_random());
+    Completion<Result<ObjectInfo>> probe;
+    exchange.client.stat(bucket, key, probe.get_callback());
+    const Result<ObjectInfo> object = co_await probe;
+    if (object.status().code() == StatusCode::kNotFound) co_return Status();
+    co_return object.status();
+  }
+  Completion<Result<BucketInfo>> lookup;
+  exchange.client.stat_bucket(bucket, lookup.get_callback());
+  const Result<BucketInfo> info = co_await lookup;
+  co_return info.status();
+}
+
+// Ends a deletion that the map shows, which may have timed out and could still remove the bucket.
+// Returns whether there was one.
+Task<bool> cancel_deletion(Exchange& exchange) {
+  const std::optional<BucketId> id = find_bucket_id(exchange.client, exchange.request.bucket);
+  if (!id) co_return false;
+  const BucketRecord& record = exchange.client.get_map().buckets.at(*id);
+  if (!record.deleting) co_return false;
+  proto::AdminRequest request;
+  request.mutable_unmark_bucket()->set_bucket_id(to_number(*id));
+  request.mutable_unmark_bucket()->set_mark_epoch(to_number(record.mark_epoch));
+  Completion<Result<proto::AdminResult>> command;
+  exchange.client.run_command(request, command.get_callback());
+  const Result<proto::AdminResult> result = co_await command;
+  if (!result.ok()) {
+    throw_s3_error(kServiceUnavailable,
+                   "the bucket is being deleted, and the monitors did not end that: {}",
+                   result.status().message());
+  }
+  co_return true;
+}
+
+Task<> require_bucket(Exchange& exchange) {
+  const Status status = co_await probe_bucket(exchange);
+  check_status(status, kNoSuchBucket);
+}
+
+}  // namespace
+
+Task<> list_buckets(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  const std::string& region = exchange.services.shared.settings.region;
+  const uint64_t limit =
+      std::max<uint64_t>(query.find_number("max-buckets").value_or(UINT64_MAX), 1);
+  Completion<Result<std::vector<BucketInfo>>> listing;
+  exchange.client.list_buckets(listing.get_callback());
+  Result<std::vector<BucketInfo>> result = co_await listing;
+  std::vector<BucketInfo> buckets = take_value(std::move(result));
+  std::erase_if(buckets, [&](const BucketInfo& bucket) {
+    return !exchange.access_key->has_rights_for_some_prefix(kAnyRight, bucket.name) ||
+           !bucket.name.starts_with(query.get_value("prefix")) ||
+           bucket.name <= query.get_value("continuation-token") ||
+           query.find_value("bucket-region").value_or(region) != region;
+  });
+  std::ranges::sort(buckets, {}, &BucketInfo::name);
+  XmlWriter document("ListAllMyBucketsResult");
+  add_owner_element(document, "Owner");
+  if (const auto prefix = query.find_value("prefix"); prefix && is_header_name(*prefix)) {
+    document.add_element("Prefix", *prefix);
+  }
+  if (buckets.size() > limit) {
+    buckets.resize(limit);
+    document.add_element("ContinuationToken", buckets.back().name);
+  }
+  document.open_element("Buckets");
+  for (const BucketInfo& bucket : buckets) {
+    document.open_element("Bucket")
+        .add_element("Name", bucket.name)
+        .add_element("CreationDate", format_iso_time(bucket.creation_time))
+        .add_element("BucketRegion", region)
+        .close_element();
+  }
+  exchange.set_xml_body(document.finish_document());
+}
+
+// As in S3's us-east-1, creating an existing bucket succeeds. rclone does so before each upload.
+Task<> create_bucket(Exchange& exchange) {
+  const std::string& bucket = exchange.request.bucket;
+  const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
+  const std::string text = co_await read_document(exchange, expected, kMaxConfigurationBytes);
+  if (!text.empty()) {
+    const XmlElement root = parse_xml(text, "CreateBucketConfiguration");
+    root.check_children({"LocationConstraint"});
+    static_cast<void>(root.find_text("LocationConstraint"));  // Any region is accepted.
+  }
+  exchange.add_header("Location", "/" + bucket);
+  Status existence = co_await probe_bucket(exchange);
+  if (existence.ok()) {
+    const bool was_marked = co_await cancel_deletion(exchange);
+    if (was_marked) existence = co_await probe_bucket(exchange);
+  }
+  if (existence.ok()) co_return;
+  if (existence.code() != StatusCode::kNoBucket) check_status(existence);
+  require_rights(exchange, kConfigureRight, kEveryBucket, "");
+  exchange.require_connected_client();
+  Completion<Status> creation;
+  exchange.client.create_bucket(bucket, creation.get_callback());
+  const Status status = co_await creation;
+  if (status.code() != StatusCode::kAlreadyExists) check_status(status);
+}
+
+Task<> head_bucket(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  exchange.add_header("x-amz-bucket-region", exchange.services.shared.settings.region);
+}
+
+Task<> delete_bucket(Exchange& exchange) {
+  require_rights(exchange, kConfigureRight, kEveryBucket, "");
+  exchange.require_connected_client();
+  Completion<Status> deletion;
+  exchange.client.delete_bucket(exchange.request.bucket, deletion.get_callback());
+  const Status status = co_await deletion;
+  check_status(status, kNoSuchBucket);
+  exchange.status = 204;
+}
+
+Task<> get_bucket_location(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  const std::string& region = exchange.services.shared.settings.region;
+  exchange.set_xml_body(XmlWriter("LocationConstraint")
+                            .add_text(region == "us-east-1" ? "" : region)
+                            .finish_document());
+}
+
+Task<> get_bucket_versioning(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  exchange.set_xml_body(XmlWriter("VersioningConfiguration").finish_document());
+}
+
+Task<> get_object_lock_configuration(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  throw_s3_error(kNoObjectLock, "buckets have no object lock");
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,207 @@
+// The listings of a bucket: objects in three formats, and multipart uploads.
+#include "base/utf8.h"
+#include "gateway/operations/object_attributes.h"
+#include "gateway/operations/operations.h"
+
+namespace picket::gateway {
+namespace {
+
+// Where NextKeyMarker cannot be exact, NextUploadIdMarker carries the key after this character.
+constexpr char kExactKeySeparator = '.';
+
+// Writes the parts that all listings share, with keys encoded as the request asks.
+class ListingWriter : public XmlWriter {
+ public:
+  ListingWriter(std::string_view root_name, const Request& request)
+      : XmlWriter(root_name), lists_uploads_(request.query.contains("uploads")) {
+    const std::optional<std::string_view> encoding = request.query.find_value("encoding-type");
+    if (encoding.value_or("url") != "url") {
+      throw_s3_error(kInvalidArgument, "encoding-type must be url, not {:?}", *encoding);
+    }
+    is_url_encoded_ = encoding.has_value();
+    if (is_url_encoded_) add_element("EncodingType", "url");
+    add_key("Prefix", request.query.get_value("prefix"));
+    const std::string_view delimiter = request.query.get_value("delimiter");
+    if (!delimiter.empty()) add_key("Delimiter", delimiter);
+  }
+
+  void add_key(std::string_view name, std::string_view key) {
+    if (is_url_encoded_) {
+      add_element(name, encode_uri(key, UriPart::kPath));
+    } else {
+      // An object's key must be exact even if the client cannot parse it: any other text names
+      // another object. No client asks for the URL encoding of uploads.
+      lists_uploads_ ? add_parsable_key(name, key) : add_element(name, key);
+    }
+  }
+
+  void add_common_prefixes(const std::vector<std::string>& prefixes) {
+    for (const std::string& prefix : prefixes) {
+      open_element("CommonPrefixes");
+      add_key("Prefix", prefix);
+      close_element();
+    }
+  }
+
+  void add_page(const Request& request, const ListPage& page, std::string_view element,
+                bool has_owner) {
+    constexpr size_t kTypicalEntryBytes = 320;
+    reserve_bytes(kTypicalEntryBytes * page.objects.size());
+    add_element("Name", request.bucket);
+    add_number("MaxKeys", get_page_limit(request.query, "max-keys"));
+    add_flag("IsTruncated", page.next_start_after.has_value());
+    for (const ObjectInfo& object : page.objects) {
+      open_element(element);
+      add_key("Key", object.key);
+      if (element == "Version") add_markup("<VersionId>null</VersionId><IsLatest>true</IsLatest>");
+      add_markup("<LastModified>").add_text(format_iso_time(object.modified_time));
+      add_markup("</LastModified><ETag>").add_text(get_etag(object));
+      add_markup("</ETag><Size>").add_text(fmt::format_int(object.size).c_str());
+      add_markup("</Size><StorageClass>STANDARD</StorageClass>");
+      if (has_owner) add_owner_element(*this, "Owner");
+      close_element();
+    }
+    add_common_prefixes(page.common_prefixes);
+  }
+
+ private:
+  bool lists_uploads_;
+  bool is_url_encoded_ = false;
+};
+
+// Charges the nodes' pages, which a listing holds for as long as one group does not answer.
+class ListingReservation {
+ public:
+  explicit ListingReservation(const Exchange& exchange)
+      : account_(exchange.request.bucket + "/listings"),
+        reservation_(exchange.services.shared.transfer_budget, account_) {}
+
+  MemoryReserver get_reserver() {
+    return [this](size_t byte_count) {
+      return reservation_.try_resize(byte_count <= kUnreservedBytes ? 0 : byte_count);
+    };
+  }
+
+ private:
+  const std::string account_;
+  MemoryReservation reservation_;
+};
+
+Task<ListPage> read_page(Exchange& exchange, std::string_view start_after) {
+  const FieldList& query = exchange.request.query;
+  const uint32_t limit = get_page_limit(query, "max-keys");
+  ListOptions options;
+  options.prefix = query.get_value("prefix");
+  options.start_after = start_after;
+  options.delimiter = query.get_value("delimiter");
+  options.limit = std::max(limit, 1U);
+  Completion<Result<ListPage>> listing;
+  ListingReservation reservation(exchange);
+  exchange.client.list_within_budget(exchange.request.bucket, std::move(options),
+                                     reservation.get_reserver(), listing.get_callback());
+  Result<ListPage> result = co_await listing;
+  ListPage page = take_value(std::move(result));
+  if (limit == 0) page = {};
+  co_return page;
+}
+
+}  // namespace
+
+Task<> list_objects(Exchange& exchange) {
+  const std::string_view marker = exchange.request.query.get_value("marker");
+  const ListPage page = co_await read_page(exchange, marker);
+  ListingWriter document("ListBucketResult", exchange.request);
+  document.add_key("Marker", marker);
+  if (page.next_start_after) document.add_key("NextMarker", *page.next_start_after);
+  document.add_page(exchange.request, page, "Contents", true);
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> list_objects_v2(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  if (query.get_value("list-type") != "2") throw_s3_error(kInvalidArgument, "list-type must be 2");
+  const std::optional<std::string_view> token = query.find_value("continuation-token");
+  const std::optional<std::string> token_key = decode_hex(token.value_or(""));
+  if (!token_key) throw_s3_error(kInvalidArgument, "continuation-token is not from a listing");
+  // The response repeats it, also where the token takes precedence.
+  if (!is_valid_utf8(query.get_value("start-after"))) {
+    throw_s3_error(kInvalidArgument, "start-after is not valid UTF-8");
+  }
+  const std::string_view start_after =
+      token_key->empty() ? query.get_value("start-after") : *token_key;
+  const ListPage page = co_await read_page(exchange, start_after);
+  ListingWriter document("ListBucketResult", exchange.request);
+  if (token) document.add_element("ContinuationToken", *token);
+  if (query.contains("start-after")) document.add_key("StartAfter", query.get_value("start-after"));
+  if (page.next_start_after) {
+    document.add_element("NextContinuationToken", encode_hex(*page.next_start_after));
+  }
+  document.add_number("KeyCount", page.objects.size() + page.common_prefixes.size());
+  document.add_page(exchange.request, page, "Contents", query.get_value("fetch-owner") == "true");
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> list_object_versions(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  const std::string_view marker = query.get_value("key-marker");
+  const ListPage page = co_await read_page(exchange, marker);
+  ListingWriter document("ListVersionsResult", exchange.request);
+  document.add_key("KeyMarker", marker);
+  document.add_element("VersionIdMarker",
+                       query.get_value("version-id-marker").empty() ? "" : "null");
+  if (page.next_start_after) {
+    document.add_key("NextKeyMarker", *page.next_start_after);
+    document.add_element("NextVersionIdMarker", "null");
+  }
+  document.add_page(exchange.request, page, "Version", true);
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> list_multipart_uploads(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  UploadListOptions options;
+  options.prefix = query.get_value("prefix");
+  options.delimiter = query.get_value("delimiter");
+  options.start_after_key = query.get_value("key-marker");
+  if (!options.start_after_key.empty()) {
+    std::string_view marker = query.get_value("upload-id-marker");
+    options.start_after_upload_id = take_until(marker, kExactKeySeparator);
+    if (!marker.empty()) options.start_after_key = decode_uri(marker, UriPart::kPath);
+  }
+  const uint32_t limit = get_page_limit(query, "max-uploads");
+  options.limit = std::max(limit, 1U);
+  Completion<Result<UploadPage>> listing;
+  ListingReservation reservation(exchange);
+  exchange.client.list_uploads_within_budget(exchange.request.bucket, options,
+                                             reservation.get_reserver(), listing.get_callback());
+  Result<UploadPage> result = co_await listing;
+  UploadPage page = take_value(std::move(result));
+  if (limit == 0) page = {};
+  ListingWriter document("ListMultipartUploadsResult", exchange.request);
+  document.add_key("KeyMarker", options.start_after_key);
+  document.add_element("Bucket", exchange.request.bucket)
+      .add_parsable_key("UploadIdMarker", options.start_after_upload_id)
+      .add_number("MaxUploads", limit)
+      .add_flag("IsTruncated", page.truncated);
+  if (page.truncated) {
+    document.add_key("NextKeyMarker", page.next_key);
+    document.add_element("NextUploadIdMarker", is_xml_text(page.next_key)
+                                                   ? page.next_upload_id
+                                                   : page.next_upload_id + kExactKeySeparator +
+                                                         encode_uri(page.next_key, UriPart::kPath));
+  }
+  for (const UploadInfo& upload : page.uploads) {
+    document.open_element("Upload");
+    document.add_key("Key", upload.key);
+    document.add_element("UploadId", upload.upload_id)
+        .add_element("Initiated", format_iso_time(upload.creation_time))
+        .add_element("StorageClass", "STANDARD");
+    add_owner_element(document, "Initiator");
+    add_owner_element(document, "Owner");
+    document.close_element();
+  }
+  document.add_common_prefixes(page.common_prefixes);
+  exchange.set_xml_body(document.finish_document());
+}
+
+}  // namespace picket::gateway

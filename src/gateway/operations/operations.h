@@ -1,0 +1,74 @@
+// The handlers of the S3 operations. The router has checked the signature, the route's rights,
+// and that every header and parameter is supported. Each throws S3Error.
+#pragma once
+
+#include "gateway/protocol/xml.h"
+#include "gateway/server/exchange.h"
+
+namespace picket::gateway {
+
+// bucket_operations.cc
+Task<> list_buckets(Exchange& exchange);
+Task<> create_bucket(Exchange& exchange);
+Task<> head_bucket(Exchange& exchange);
+Task<> delete_bucket(Exchange& exchange);
+Task<> get_bucket_location(Exchange& exchange);
+Task<> get_bucket_versioning(Exchange& exchange);
+Task<> get_object_lock_configuration(Exchange& exchange);
+
+// configuration_operations.cc
+Task<> get_bucket_cors(Exchange& exchange);
+Task<> put_bucket_cors(Exchange& exchange);
+Task<> delete_bucket_cors(Exchange& exchange);
+Task<> get_bucket_policy(Exchange& exchange);
+Task<> put_bucket_policy(Exchange& exchange);
+Task<> delete_bucket_policy(Exchange& exchange);
+Task<> get_bucket_lifecycle(Exchange& exchange);
+Task<> put_bucket_lifecycle(Exchange& exchange);
+Task<> delete_bucket_lifecycle(Exchange& exchange);
+
+// cors_operations.cc
+Task<> answer_preflight(Exchange& exchange);
+// For any other request that has an Origin header, or whose response a shared cache may keep.
+Task<> add_cors_headers(Exchange& exchange);
+
+// list_operations.cc
+Task<> list_objects(Exchange& exchange);
+Task<> list_objects_v2(Exchange& exchange);
+Task<> list_object_versions(Exchange& exchange);
+Task<> list_multipart_uploads(Exchange& exchange);
+
+// read_operations.cc
+Task<> get_object(Exchange& exchange);  // Also for HEAD.
+Task<> get_object_attributes(Exchange& exchange);
+Task<> get_object_tagging(Exchange& exchange);
+
+// write_operations.cc
+Task<> put_object(Exchange& exchange);
+Task<> copy_object(Exchange& exchange);
+Task<> delete_object(Exchange& exchange);
+Task<> delete_objects(Exchange& exchange);
+
+// form_upload.cc. It authenticates the request itself, from the form.
+Task<> post_object(Exchange& exchange);
+
+// multipart_operations.cc
+Task<> create_multipart_upload(Exchange& exchange);
+Task<> upload_part(Exchange& exchange);
+Task<> upload_part_copy(Exchange& exchange);
+Task<> list_parts(Exchange& exchange);
+Task<> complete_multipart_upload(Exchange& exchange);
+Task<> abort_multipart_upload(Exchange& exchange);
+
+// Helpers that several of those files share.
+
+// Objects have no individual owners.
+void add_owner_element(XmlWriter& document, std::string_view name);
+// The URL of the request's bucket and key.
+std::string get_object_url(const Exchange& exchange);
+// The value of the parameter `name`, cut to S3's page size.
+uint32_t get_page_limit(const FieldList& query, std::string_view name);
+// Throws S3Error unless the parameter is absent or from 1 to 10,000.
+std::optional<uint32_t> find_part_number(const FieldList& query);
+
+}  // namespace picket::gateway

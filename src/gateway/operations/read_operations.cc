@@ -1,0 +1,261 @@
+// The calls that read an object. The headers, the conditions and every byte of a response come from
+// one reader, and so from one version.
+#include <algorithm>
+
+#include "gateway/auth/authorization.h"
+#include "gateway/operations/feature_check.h"
+#include "gateway/operations/native_metadata.h"
+#include "gateway/operations/operations.h"
+#include "gateway/transfer/download_buffer.h"
+#include "gateway/transfer/read_window.h"
+#include "gateway/transfer/storage.h"
+
+namespace picket::gateway {
+namespace {
+
+using ReaderResult = Result<std::shared_ptr<ObjectReader>>;
+
+constexpr int kMaxReadAttemptCount = 100;
+
+bool is_partial(const ReadOptions& options) {
+  return options.range || options.suffix_length || options.part_number;
+}
+
+ReadOptions make_read_options(const Request& request) {
+  check_version_id(request.query.find_value("versionId"));
+  ReadOptions options = parse_range(request.headers.get_value("range"));
+  options.part_number = find_part_number(request.query);
+  return options;
+}
+
+// Throws S3Error for every failure but kInvalidRange.
+Task<ReaderResult> open_reader(Exchange& exchange, const ReadOptions& options) {
+  Completion<ReaderResult> opening;
+  exchange.client.open_reader(exchange.request.bucket, exchange.request.key, options,
+                              opening.get_callback());
+  ReaderResult reader = co_await opening;
+  check_lookup(exchange, reader.status(), exchange.request.bucket, exchange.request.key);
+  co_return reader;
+}
+
+Task<ObjectInfo> stat_object(Exchange& exchange) {
+  Completion<Result<ObjectInfo>> lookup;
+  exchange.client.stat(exchange.request.bucket, exchange.request.key, lookup.get_callback());
+  Result<ObjectInfo> info = co_await lookup;
+  check_lookup(exchange, info.status(), exchange.request.bucket, exchange.request.key);
+  co_return take_value(std::move(info));
+}
+
+// Adds the object's headers. Returns false if the response is 304 Not Modified.
+bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) {
+  const FieldList& headers = exchange.request.headers;
+  const Precondition precondition =
+      evaluate_preconditions(headers, "", info, exchange.get_wall_time());
+  if (precondition == Precondition::kFailed) {
+    throw_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
+  }
+  exchange.add_header("ETag", get_etag(info));
+  exchange.add_header("Last-Modified", format_http_time(info.modified_time));
+  exchange.add_header("Accept-Ranges", "bytes");
+  if (is_native_metadata_requested(exchange)) {
+    add_native_metadata_headers(exchange, info);
+  } else {
+    add_metadata_headers(exchange, info.metadata);
+  }
+  if (precondition == Precondition::kNotModified) {
+    exchange.status = 304;
+    return false;
+  }
+  if (is_whole && headers.get_value("x-amz-checksum-mode") == "ENABLED") {
+    add_checksum_headers(exchange, load_object_checksum(info));
+  }
+  return true;
+}
+
+// Times have a resolution of one second, so only an ETag proves that the object is the same.
+bool is_range_outdated(const Request& request, const ObjectInfo& info) {
+  const std::optional<std::string_view> validator = request.headers.find_value("if-range");
+  return validator && request.headers.contains("range") && *validator != get_etag(info);
+}
+
+bool is_range_satisfiable(const ReadOptions& options, const ObjectInfo& info) {
+  if (options.part_number) return *options.part_number <= std::max(info.part_count, 1U);
+  if (options.range) return options.range->offset < info.size;
+  return !options.suffix_length || std::min(*options.suffix_length, info.size) > 0;
+}
+
+[[noreturn]] void refuse_range(Exchange& exchange, const ReadOptions& options,
+                               const ObjectInfo& info) {
+  exchange.add_common_header("Content-Range", fmt::format("bytes */{}", info.size));
+  if (options.part_number) {
+    throw_s3_error(kInvalidPartNumber, "part {} is beyond the object's {} parts",
+                   *options.part_number, std::max(info.part_count, 1U));
+  }
+  const std::string_view range = exchange.request.headers.get_value("range");
+  exchange.error_elements.add_field("RangeRequested", std::string(range));
+  exchange.error_elements.add_field("ActualObjectSize", fmt::to_string(info.size));
+  throw_s3_error(kInvalidRange, "the range {:?} selects none of the object's {} bytes", range,
+                 info.size);
+}
+
+Task<Buffer> read_piece(ObjectReader& reader) {
+  Completion<Result<Buffer>> read;
+  reader.read(read.get_callback());
+  Result<Buffer> result = co_await read;
+  Buffer piece = take_value(std::move(result));
+  if (piece.empty()) throw_s3_error(kInternalError, "the object ends before its size");
+  co_return piece;
+}
+
+// Reads the range of an object that is not chunked. A part of a body is copied, because a slice
+// would keep the whole body in memory.
+Task<Buffer> read_range(ObjectReader& reader) {
+  Buffer piece = co_await read_piece(reader);
+  if (piece.size() == reader.get_info().size) co_return piece;
+  std::string bytes;
+  bytes.reserve(reader.get_range().length);
+  while (bytes.append(piece.view()).size() < reader.get_range().length) {
+    piece = co_await read_piece(reader);
+  }
+  co_return Buffer::from_string(std::move(bytes));
+}
+
+// The header waits for the first bytes, so that a failure to read them gets an error response.
+Task<> send_pieces(Exchange& exchange, ObjectReader& reader) {
+  ReadWindow window(reader, exchange.services.shared.read_ahead_budget, exchange.request.bucket);
+  const uint64_t length = reader.get_range().length;
+  exchange.take_blocked_time();
+  for (uint64_t sent_bytes = 0; sent_bytes < length;) {
+    if (sent_bytes > 0) {
+      window.release_piece();
+      // A slow client's next piece then goes straight to the kernel.
+      if (window.get_byte_count() == ReadWindow::kMinBytes)
+        co_await exchange.wait_for_output_space();
+    }
+    const Buffer piece = co_await read_piece(reader);
+    for (size_t offset = 0; offset < piece.size(); offset += kSendStepBytes) {
+      if (offset > 0) co_await yield_to_loop(exchange.services.runtime);
+      const std::string_view bytes = piece.view().substr(offset, kSendStepBytes);
+      co_await exchange.send_body_bytes(length, bytes);
+      sent_bytes += bytes.size();
+      window.record_progress(bytes.size(), exchange.take_blocked_time());
+    }
+  }
+}
+
+// Returns false, and leaves the response unchanged, if `buffer` has no memory for the body.
+Task<bool> send_object(Exchange& exchange, ObjectReader& reader, const ReadOptions& options,
+                       DownloadBuffer& buffer) {
+  const Request& request = exchange.request;
+  const ObjectInfo& info = reader.get_info();
+  const ByteRange range = reader.get_range();
+  const bool needs_buffer = request.method != "HEAD" && !is_chunked(info);
+  if (!buffer.try_reserve(needs_buffer ? range.length : 0) &&
+      evaluate_preconditions(request.headers, "", info, exchange.get_wall_time()) ==
+          Precondition::kHolds) {
+    co_return false;
+  }
+  if (!describe_object(exchange, info, !is_partial(options))) co_return true;
+  if (options.part_number && info.part_count > 0) {
+    exchange.add_header("x-amz-mp-parts-count", fmt::to_string(info.part_count));
+  }
+  if (is_partial(options) && range.length > 0) {
+    exchange.status = 206;
+    exchange.add_header("Content-Range", fmt::format("bytes {}-{}/{}", range.offset,
+                                                     range.offset + range.length - 1, info.size));
+  }
+  if (request.method == "HEAD" || range.length == 0) {
+    co_await exchange.start_response(range.length, {});
+  } else if (needs_buffer) {
+    Buffer body = co_await read_range(reader);
+    co_await buffer.send_response(body);
+  } else {
+    co_await send_pieces(exchange, reader);
+  }
+  co_return true;
+}
+
+// Returns false as send_object() does, and also if a second read finds a version for which the
+// first read's decision does not hold.
+Task<bool> try_send_object(Exchange& exchange, const ReadOptions& options, DownloadBuffer& buffer) {
+  const Request& request = exchange.request;
+  ReaderResult reader = co_await open_reader(exchange, options);
+  if (!reader.ok()) {
+    // The range is invalid, but the conditions take precedence over it.
+    const ObjectInfo info = co_await stat_object(exchange);
+    if (!is_range_outdated(request, info)) {
+      if (is_range_satisfiable(options, info)) co_return false;
+      if (describe_object(exchange, info, false)) refuse_range(exchange, options, info);
+      co_return true;
+    }
+  } else if (!is_range_outdated(request, (*reader)->get_info())) {
+    co_return co_await send_object(exchange, **reader, options, buffer);
+  }
+  const ReadOptions whole_object;
+  reader = co_await open_reader(exchange, whole_object);
+  if (!is_range_outdated(request, (*reader)->get_info())) co_return false;
+  co_return co_await send_object(exchange, **reader, whole_object, buffer);
+}
+
+}  // namespace
+
+Task<> get_object(Exchange& exchange) {
+  const Request& request = exchange.request;
+  const ReadOptions options = make_read_options(request);
+  if (request.method == "HEAD" && !is_partial(options)) {
+    const ObjectInfo info = co_await stat_object(exchange);
+    if (describe_object(exchange, info, true)) co_await exchange.start_response(info.size, {});
+    co_return;
+  }
+  DownloadBuffer buffer(exchange);
+  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+    const bool is_answered = co_await try_send_object(exchange, options, buffer);
+    if (is_answered) co_return;
+    co_await buffer.wait_for_memory();
+  }
+  throw_s3_error(kSlowDown, "the object was replaced during each of {} attempts to read the range",
+                 kMaxReadAttemptCount);
+}
+
+// Parts have no checksums once their upload is complete, so only their count is reported.
+Task<> get_object_attributes(Exchange& exchange) {
+  constexpr std::string_view kNames = "ETag Checksum ObjectParts StorageClass ObjectSize";
+  const Request& request = exchange.request;
+  check_version_id(request.query.find_value("versionId"));
+  const std::vector<std::string_view> names =
+      split_items(request.headers.get_value("x-amz-object-attributes"), ',');
+  if (names.empty() ||
+      !std::ranges::all_of(names, [&](std::string_view name) { return is_listed(kNames, name); })) {
+    throw_s3_error(kInvalidArgument, "x-amz-object-attributes must list some of: {}", kNames);
+  }
+  const ObjectInfo info = co_await stat_object(exchange);
+  const auto is_requested = [&](std::string_view name) {
+    return std::ranges::count(names, name) > 0;
+  };
+  XmlWriter document("GetObjectAttributesResponse");
+  if (is_requested("ETag")) document.add_element("ETag", remove_quotes(get_etag(info)));
+  if (const Checksum checksum = load_object_checksum(info);
+      is_requested("Checksum") && checksum.kind != nullptr) {
+    // Here a composite checksum has no part count.
+    document.open_element("Checksum")
+        .add_element(checksum.kind->element, checksum.value.substr(0, checksum.value.find('-')))
+        .add_element("ChecksumType", checksum.get_type())
+        .close_element();
+  }
+  if (is_requested("ObjectParts") && info.part_count > 0) {
+    document.open_element("ObjectParts").add_number("PartsCount", info.part_count).close_element();
+  }
+  if (is_requested("StorageClass")) document.add_element("StorageClass", "STANDARD");
+  if (is_requested("ObjectSize")) document.add_number("ObjectSize", info.size);
+  exchange.add_header("Last-Modified", format_http_time(info.modified_time));
+  exchange.set_xml_body(document.finish_document());
+}
+
+// No object can have tags. The AWS CLI asks for them before a multipart copy.
+Task<> get_object_tagging(Exchange& exchange) {
+  check_version_id(exchange.request.query.find_value("versionId"));
+  co_await stat_object(exchange);
+  exchange.set_xml_body(XmlWriter("Tagging").open_element("TagSet").finish_document());
+}
+
+}  // namespace picket::gateway

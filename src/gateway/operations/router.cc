@@ -1,0 +1,178 @@
+#include "gateway/operations/router.h"
+
+#include <algorithm>
+
+#include "gateway/auth/authorization.h"
+#include "gateway/operations/feature_check.h"
+#include "gateway/operations/operations.h"
+
+namespace picket::gateway {
+namespace {
+
+using enum Target;
+
+constexpr std::string_view kCopySource = "x-amz-copy-source";
+constexpr std::string_view kReadParameters = "partNumber versionId response-*";
+constexpr std::string_view kReadHeaders = "if-*";
+
+// The first route that matches is taken, so those with a subresource come first. A route whose
+// headers start with x-amz-copy-source needs that header. mc sends `metadata` and `withUpdatedAt`,
+// with which only MinIO adds fields to a response, and works without those fields.
+constexpr auto kRoutes = std::to_array<Route>({
+    {"GetObjectTagging", "GET", kObject, "tagging", get_object_tagging, kGetRight, "versionId"},
+    {"GetObjectAttributes", "GET", kObject, "attributes", get_object_attributes, kGetRight,
+     "versionId", "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"},
+    {"ListParts", "GET", kObject, "uploadId", list_parts, kPutRight,
+     "max-parts part-number-marker"},
+    {"GetObject", "GET", kObject, "", get_object, kGetRight, kReadParameters, kReadHeaders},
+    {"HeadObject", "HEAD", kObject, "", get_object, kGetRight, kReadParameters, kReadHeaders},
+    {"UploadPartCopy", "PUT", kObject, "uploadId", upload_part_copy, kPutRight, "partNumber",
+     "x-amz-copy-source x-amz-copy-source-if-* x-amz-copy-source-range"},
+    {"UploadPart", "PUT", kObject, "uploadId", upload_part, kPutRight, "partNumber"},
+    {"CopyObject", "PUT", kObject, "", copy_object, kPutRight, "",
+     "x-amz-copy-source x-amz-copy-source-if-* x-amz-metadata-directive if-match if-none-match"},
+    {"PutObject", "PUT", kObject, "", put_object, kPutRight, "",
+     "if-match if-none-match x-amz-picket-metadata"},
+    {"AbortMultipartUpload", "DELETE", kObject, "uploadId", abort_multipart_upload, kPutRight},
+    {"DeleteObject", "DELETE", kObject, "", delete_object, kDeleteRight, "versionId",
+     "if-match x-amz-bypass-governance-retention"},
+    {"CreateMultipartUpload", "POST", kObject, "uploads", create_multipart_upload, kPutRight, "",
+     "x-amz-metadata-directive x-amz-picket-metadata"},
+    {"CompleteMultipartUpload", "POST", kObject, "uploadId", complete_multipart_upload, kPutRight,
+     "", "if-match if-none-match x-amz-mp-object-size"},
+
+    {"ListObjectsV2", "GET", kBucket, "list-type", list_objects_v2, kListRight,
+     "prefix delimiter encoding-type max-keys continuation-token start-after fetch-owner metadata"},
+    {"ListObjectVersions", "GET", kBucket, "versions", list_object_versions, kListRight,
+     "prefix delimiter encoding-type max-keys key-marker version-id-marker"},
+    {"ListMultipartUploads", "GET", kBucket, "uploads", list_multipart_uploads, kListRight,
+     "prefix delimiter encoding-type max-uploads key-marker upload-id-marker"},
+    {"GetBucketLocation", "GET", kBucket, "location", get_bucket_location, kAnyRight},
+    {"GetBucketVersioning", "GET", kBucket, "versioning", get_bucket_versioning, kAnyRight},
+    {"GetObjectLockConfiguration", "GET", kBucket, "object-lock", get_object_lock_configuration,
+     kAnyRight},
+    {"GetBucketCors", "GET", kBucket, "cors", get_bucket_cors, kAnyRight},
+    {"GetBucketPolicy", "GET", kBucket, "policy", get_bucket_policy, kConfigureRight},
+    {"GetBucketLifecycle", "GET", kBucket, "lifecycle", get_bucket_lifecycle, kConfigureRight,
+     "withUpdatedAt"},
+    {"ListObjects", "GET", kBucket, "", list_objects, kListRight,
+     "prefix delimiter encoding-type max-keys marker"},
+    {"HeadBucket", "HEAD", kBucket, "", head_bucket, kAnyRight},
+    {"PutBucketCors", "PUT", kBucket, "cors", put_bucket_cors, kConfigureRight},
+    {"PutBucketPolicy", "PUT", kBucket, "policy", put_bucket_policy, kConfigureRight, "",
+     "x-amz-confirm-remove-self-bucket-access"},
+    {"PutBucketLifecycle", "PUT", kBucket, "lifecycle", put_bucket_lifecycle, kConfigureRight, "",
+     "x-amz-transition-default-minimum-object-size"},
+    {"CreateBucket", "PUT", kBucket, "", create_bucket, kPutRight | kConfigureRight},
+    {"DeleteBucketCors", "DELETE", kBucket, "cors", delete_bucket_cors, kConfigureRight},
+    {"DeleteBucketPolicy", "DELETE", kBucket, "policy", delete_bucket_policy, kConfigureRight},
+    {"DeleteBucketLifecycle", "DELETE", kBucket, "lifecycle", delete_bucket_lifecycle,
+     kConfigureRight},
+    {"DeleteBucket", "DELETE", kBucket, "", delete_bucket, kConfigureRight},
+    {"DeleteObjects", "POST", kBucket, "delete", delete_objects, kDeleteRight, "",
+     "x-amz-bypass-governance-retention"},
+    {"PostObject", "POST", kBucket, "", post_object, kPutRight},
+
+    {"ListBuckets", "GET", kService, "", list_buckets, kAnyRight,
+     "prefix max-buckets continuation-token bucket-region"},
+    // A preflight carries the query of the request that it precedes, and has no signature.
+    {"Preflight", "OPTIONS", kObject, "", answer_preflight, 0},
+});
+
+const Route& kPreflightRoute = kRoutes.back();
+
+bool matches_route(const Route& route, const Request& request) {
+  const Target target = request.bucket.empty() ? kService : request.key.empty() ? kBucket : kObject;
+  return route.target == target && route.method == request.method &&
+         (route.subresource.empty() || request.query.contains(route.subresource)) &&
+         (!route.headers.starts_with(kCopySource) || request.headers.contains(kCopySource));
+}
+
+const Route* match_route(const Request& request) {
+  const auto* route = std::ranges::find_if(
+      kRoutes, [&](const Route& entry) { return matches_route(entry, request); });
+  return route == kRoutes.end() ? nullptr : route;
+}
+
+Task<> authenticate_request(Exchange& exchange) {
+  const Request& request = exchange.request;
+  const SignatureClaim claim = parse_signature_claim(request, exchange.get_wall_time());
+  if (claim.is_presigned && !claim.is_v4) {
+    if (const Route* route = match_route(request)) check_v2_url(request, route->parameters);
+  }
+  std::shared_ptr<AccessKey> key = co_await exchange.services.cache.find_key(claim.access_key_id);
+  verify_signature(request, claim, *key);
+  exchange.access_key = std::move(key);
+  exchange.access_key->check_expiry(exchange.get_wall_time());
+  if (claim.is_v4 && request.headers.get_value("x-amz-content-sha256").starts_with("STREAMING-")) {
+    exchange.chunk_verifier.emplace(exchange.access_key->get_signing_key(claim.scope), claim);
+  }
+}
+
+bool is_form_upload(const Request& request) {
+  return request.method == "POST" && !request.bucket.empty() && request.key.empty() &&
+         !request.query.contains("delete");
+}
+
+void check_route_rights(const Exchange& exchange, const Route& route) {
+  const Request& request = exchange.request;
+  if (!exchange.access_key) throw_s3_error(kAccessDenied, "the request is not signed");
+  if (route.target == kService) return;
+  // The other calls on a bucket concern no key, or check each of their keys.
+  const bool is_listing = route.rights == kListRight;
+  if (route.target == kBucket && !is_listing &&
+      exchange.access_key->has_rights_for_some_prefix(route.rights, request.bucket)) {
+    return;
+  }
+  require_rights(exchange, route.rights, request.bucket,
+                 is_listing ? request.query.get_value("prefix") : request.key);
+}
+
+}  // namespace
+
+const Route& find_route(const Request& request) {
+  if (request.method == kPreflightRoute.method) return kPreflightRoute;
+  const Route* route = match_route(request);
+  if (route == nullptr) {
+    throw_s3_error(kNotImplemented, "{:?} is not supported for this resource", request.method);
+  }
+  for (const Field& parameter : request.query) {
+    const std::string& name = parameter.name;
+    const bool is_supported = (!name.empty() && name == route->subresource) || name == "x-id" ||
+                              is_signature_parameter(name) || is_listed(route->parameters, name) ||
+                              is_ignored_parameter(request, parameter);
+    if (!is_supported) {
+      throw_s3_error(kNotImplemented, "the subresource or parameter {:?} is not supported here",
+                     name);
+    }
+  }
+  check_header_features(request.headers, route->headers);
+  return *route;
+}
+
+Task<> handle_request(Exchange& exchange, const Route*& route) {
+  const Request& request = exchange.request;
+  const bool is_preflight = request.method == kPreflightRoute.method;
+  const bool is_signed = !is_preflight && has_signature(request);
+  if (!is_preflight && (request.headers.contains("origin") || !is_signed)) {
+    co_await add_cors_headers(exchange);
+  }
+  // A browser sees this error only with the CORS headers, and after a successful preflight.
+  if (!is_preflight) check_key_length(request.key);
+  if (is_signed && !is_form_upload(request)) co_await authenticate_request(exchange);
+  copy_query_to_headers(exchange.request);
+  route = &find_route(request);
+  if (exchange.access_key && route->target != kService) {
+    if (const Status status = check_bucket_name(request.bucket); !status.ok()) {
+      throw S3Error(kInvalidBucketName, status.message());
+    }
+  }
+  if (route->handler == get_object) {
+    co_await authorize_read(exchange);
+  } else if (!is_preflight && route->handler != post_object) {
+    check_route_rights(exchange, *route);
+  }
+  co_await route->handler(exchange);
+}
+
+}  // namespace picket::gateway

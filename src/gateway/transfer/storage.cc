@@ -1,0 +1,206 @@
+#include "gateway/transfer/storage.h"
+
+#include "config/config_file.h"
+#include "gateway/auth/authorization.h"
+#include "gateway/operations/native_metadata.h"
+#include "gateway/transfer/block_writer.h"
+
+namespace picket::gateway {
+namespace {
+
+// A copy's digests take turns with those of uploads in steps of this size.
+constexpr size_t kCopyStepBytes = size_t{256} << 10;
+
+// Fails with kConditionFailed or kNotFound unless the object has one of `etags`.
+Task<Result<Version>> match_version(Exchange& exchange, const std::string& key,
+                                    const std::string& etags) {
+  Completion<Result<ObjectInfo>> lookup;
+  exchange.client.stat(exchange.request.bucket, key, lookup.get_callback());
+  const Result<ObjectInfo> info = co_await lookup;
+  if (info.status().code() == StatusCode::kNotFound) co_return info.status();
+  check_status(info.status());
+  if (matches_etag(etags, *info)) co_return info->version;
+  co_return Status(StatusCode::kConditionFailed, "If-Match does not hold for the object's ETag");
+}
+
+// A read does not show a write with an unknown outcome that is still to commit. This sends a delete
+// whose condition cannot hold through the log, after which no earlier write to `key` takes effect.
+Task<> settle_earlier_writes(Exchange& exchange, const std::string& key) {
+  WriteOptions options = exchange.make_write_options();
+  options.if_version = Version{};
+  Completion<Status> removal;
+  exchange.client.remove(exchange.request.bucket, key, options, removal.get_callback());
+  const Status status = co_await removal;
+  if (status.code() == StatusCode::kOutcomeUnknown) {
+    throw_s3_error(kServiceUnavailable,
+                   "the object is unchanged, because its group did not confirm its latest version");
+  }
+  if (status.code() != StatusCode::kConditionFailed) check_status(status);
+}
+
+void check_upload_size(uint64_t size) {
+  if (size <= kMaxUploadBytes) return;
+  throw_s3_error(kEntityTooLarge, "one request stores at most {} bytes; use a multipart upload",
+                 kMaxUploadBytes);
+}
+
+}  // namespace
+
+WriteCondition WriteCondition::from_headers(const FieldList& headers) {
+  const std::optional<std::string_view> if_none_match = headers.find_value("if-none-match");
+  WriteCondition condition{.if_absent = if_none_match.has_value()};
+  condition.if_match = headers.find_value("if-match");
+  if (if_none_match.value_or("*") != "*" || (condition.if_absent && condition.if_match)) {
+    throw_s3_error(kNotImplemented, "a write takes either If-Match or \"If-None-Match: *\"");
+  }
+  return condition;
+}
+
+void authorize_condition(const Exchange& exchange, std::string_view key,
+                         const WriteCondition& condition) {
+  if (condition.if_match) require_rights(exchange, kGetRight, exchange.request.bucket, key);
+}
+
+Task<> resolve_condition(Exchange& exchange, const std::string& key,
+                         const WriteCondition& condition, WriteOptions& options) {
+  options.if_absent = condition.if_absent;
+  options.if_version = condition.if_version;
+  if (!condition.if_match || condition.if_version) co_return;
+  Result<Version> version = co_await match_version(exchange, key, *condition.if_match);
+  if (!version.ok()) {
+    co_await settle_earlier_writes(exchange, key);
+    version = co_await match_version(exchange, key, *condition.if_match);
+  }
+  options.if_version = take_value(std::move(version));
+}
+
+Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondition& condition,
+                   const Status& status, const ErrorKind& not_found) {
+  if (status.code() == StatusCode::kConditionFailed &&
+      (condition.if_match || condition.if_version)) {
+    if (condition.if_match) {
+      // The newer version may have the same ETag.
+      const Result<Version> version = co_await match_version(exchange, key, *condition.if_match);
+      check_status(version.status());
+    }
+    throw_s3_error(kConditionConflict, "another write came first; send the request again");
+  }
+  check_status(status, not_found);
+}
+
+Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreRequest& request) {
+  authorize_condition(exchange, exchange.request.key, request.condition);
+  const uint64_t max_size = source.get_max_size();
+  if (max_size != UINT64_MAX) check_upload_size(max_size);
+  BlockWriter writer(exchange, request, max_size);
+  for (uint64_t size = 0;;) {
+    const std::string_view bytes = co_await source.read_bytes();
+    if (bytes.empty()) break;
+    check_upload_size(size += bytes.size());
+    co_await writer.add_bytes(bytes);
+  }
+  const FieldList trailers = source.get_trailers();
+  PayloadDigests digests = co_await writer.finish_input(trailers);
+
+  const std::string& key = exchange.request.key;
+  WriteOptions options = exchange.make_write_options();
+  options.etag = digests.etag;
+  options.metadata = std::move(request.metadata);
+  store_checksum(digests.checksum, options.metadata);
+  remove_excess_attributes(options);
+  co_await resolve_condition(exchange, key, request.condition, options);
+  const Result<Version> version = co_await writer.commit(options);
+  const Status status = version.status();
+  co_await check_write(exchange, key, request.condition, status, kNoSuchUpload);
+  digests.etag = get_stored_etag(options, *version);
+  StoredPayload stored{std::move(digests), *version};
+  co_return stored;
+}
+
+Task<CopySource> CopySource::open(Exchange& exchange) {
+  const Request& request = exchange.request;
+  const std::string_view body = co_await exchange.read_body_bytes();
+  if (!body.empty())
+    throw_s3_error(kInvalidRequest, "a request with x-amz-copy-source has no body");
+  std::string_view query = request.headers.get_value("x-amz-copy-source");
+  // As in S3, "+" is a space here. s5cmd relies on that.
+  const std::string decoded_path = decode_uri(take_until(query, '?'), UriPart::kQuery);
+  if (!query.empty()) {
+    if (take_until(query, '=') != "versionId") {
+      throw_s3_error(kInvalidArgument, "in x-amz-copy-source, a key's \"?\" must be written %3F");
+    }
+    check_version_id(query);
+  }
+  std::string_view key = decoded_path;
+  if (key.starts_with('/')) key.remove_prefix(1);
+  const std::string_view bucket = take_until(key, '/');
+  if (key.empty()) throw_s3_error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY");
+  require_rights(exchange, kGetRight, bucket, key);
+  exchange.start_keep_alive();
+  const bool is_destination = bucket == request.bucket && key == request.key;
+  // The conditions of a copy in place are evaluated on the version that it reads.
+  if (is_destination && !request.query.contains("uploadId")) {
+    co_await settle_earlier_writes(exchange, request.key);
+  }
+
+  const auto range_header = request.headers.find_value("x-amz-copy-source-range");
+  const ReadOptions options = parse_range(range_header.value_or(""));
+  Completion<Result<std::shared_ptr<ObjectReader>>> opening;
+  exchange.client.open_reader(std::string(bucket), std::string(key), options,
+                              opening.get_callback());
+  Result<std::shared_ptr<ObjectReader>> reader = co_await opening;
+  check_lookup(exchange, reader.status(), bucket, key);
+  CopySource source;
+  source.exchange_ = &exchange;
+  source.reader_ = take_value(std::move(reader));
+  source.is_destination_ = is_destination;
+  if (range_header && (!options.range || options.range->length != source.get_max_size())) {
+    throw_s3_error(kInvalidArgument,
+                   "x-amz-copy-source-range must be bytes=FIRST-LAST, within {} bytes",
+                   source.get_info().size);
+  }
+  if (evaluate_preconditions(request.headers, "x-amz-copy-source-", source.get_info(),
+                             exchange.get_wall_time()) != Precondition::kHolds) {
+    throw_s3_error(kPreconditionFailed, "a condition on the source does not hold");
+  }
+  if (is_chunked(source.get_info())) {
+    source.window_ = std::make_unique<ReadWindow>(
+        *source.reader_, exchange.services.shared.read_ahead_budget, request.bucket);
+  } else {
+    exchange.reserve_memory(source.get_max_size());
+  }
+  co_return source;
+}
+
+Task<std::string_view> CopySource::read_bytes() {
+  if (offset_ == buffer_.size()) {
+    exchange_->require_connected_client();
+    if (window_) window_->record_progress(buffer_.size(), {});
+    Completion<Result<Buffer>> read;
+    reader_->read(read.get_callback());
+    Result<Buffer> result = co_await read;
+    buffer_ = take_value(std::move(result));
+    offset_ = 0;
+  }
+  const std::string_view bytes = buffer_.view().substr(offset_, kCopyStepBytes);
+  offset_ += bytes.size();
+  co_return bytes;
+}
+
+ReadOptions parse_range(std::string_view header) {
+  if (take_until(header, '=') != "bytes" || header.find('-') == std::string_view::npos) return {};
+  const std::string_view first_text = take_until(header, '-');
+  const std::optional<uint64_t> first = parse_unsigned<uint64_t>(first_text);
+  const std::optional<uint64_t> last =
+      header.empty() ? UINT64_MAX : parse_unsigned<uint64_t>(header);
+  if (first_text.empty() && !header.empty()) return {.suffix_length = last};
+  if (!first || !last || *last < *first) return {};
+  return {.range = ByteRange{*first, std::min(*last - *first, kMaxObjectBytes) + 1}};
+}
+
+void check_version_id(std::optional<std::string_view> version_id) {
+  if (version_id.value_or("null") == "null") return;
+  throw_s3_error(kNoSuchVersion, "buckets have no versioning, so the only version id is \"null\"");
+}
+
+}  // namespace picket::gateway

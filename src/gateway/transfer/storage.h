@@ -1,0 +1,80 @@
+// Stores objects and parts, for every operation that uploads or copies.
+//
+// Nothing is committed before the source has reported its end and every digest has matched, so an
+// upload that is truncated, forged or damaged stores nothing. If-Match compares the ETag of one
+// version, and the commit is conditional on that version, which makes the two atomic.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "gateway/operations/object_attributes.h"
+#include "gateway/transfer/payload.h"
+#include "gateway/transfer/read_window.h"
+
+namespace picket::gateway {
+
+inline constexpr uint64_t kMaxUploadBytes = uint64_t{5} << 30;
+
+struct WriteCondition {
+  bool if_absent = false;
+  std::optional<std::string> if_match;
+  std::optional<Version> if_version;  // The version that a copy in place has read.
+
+  // Throws S3Error for a condition that cannot be made atomic.
+  static WriteCondition from_headers(const FieldList& headers);
+};
+
+// If-Match reveals the ETag, so it needs the right to get `key`. Throws S3Error.
+void authorize_condition(const Exchange& exchange, std::string_view key,
+                         const WriteCondition& condition);
+// Sets the conditions of `options` for a write to `key` in the request's bucket. Throws S3Error if
+// If-Match does not hold, and then only after every earlier write to `key` is settled.
+Task<> resolve_condition(Exchange& exchange, const std::string& key,
+                         const WriteCondition& condition, WriteOptions& options);
+// Throws S3Error unless `status`, the outcome of that write, is ok.
+Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondition& condition,
+                   const Status& status, const ErrorKind& not_found);
+
+struct StoreRequest {
+  ExpectedDigests expected;
+  Metadata metadata;
+  WriteCondition condition;
+  std::string upload_id;  // With `part_number`, stores a part.
+  uint32_t part_number = 0;
+};
+
+struct StoredPayload {
+  PayloadDigests digests;
+  Version version;
+};
+
+// Stores `source` under the request's bucket and key.
+Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreRequest& request);
+
+// The object that x-amz-copy-source names.
+class CopySource final : public ByteSource {
+ public:
+  // Checks the right to get it and the x-amz-copy-source- conditions, and starts the keep-alive.
+  static Task<CopySource> open(Exchange& exchange);
+
+  Task<std::string_view> read_bytes() override;
+  [[nodiscard]] uint64_t get_max_size() const override { return reader_->get_range().length; }
+  [[nodiscard]] const ObjectInfo& get_info() const { return reader_->get_info(); }
+  [[nodiscard]] bool is_destination() const { return is_destination_; }
+
+ private:
+  const Exchange* exchange_ = nullptr;
+  std::shared_ptr<ObjectReader> reader_;
+  std::unique_ptr<ReadWindow> window_;
+  Buffer buffer_;
+  size_t offset_ = 0;
+  bool is_destination_ = false;
+};
+
+// Parses "bytes=FIRST-LAST", "bytes=FIRST-" and "bytes=-LENGTH". Anything else selects the whole.
+ReadOptions parse_range(std::string_view header);
+// Throws S3Error unless the version is absent or "null".
+void check_version_id(std::optional<std::string_view> version_id);
+
+}  // namespace picket::gateway

@@ -1,0 +1,161 @@
+#include <fmt/format.h>
+
+#include "base/storage_key.h"
+#include "base/test_hooks.h"
+#include "map/recovered_names.h"
+#include "monitor/commands/admin_commands.h"
+#include "monitor/commands/document_commands.h"
+
+namespace picket {
+namespace {
+
+proto::AdminResult make_bucket_result(BucketId id, Epoch mark_epoch) {
+  proto::AdminResult result;
+  result.mutable_bucket()->set_bucket_id(to_number(id));
+  result.mutable_bucket()->set_mark_epoch(to_number(mark_epoch));
+  return result;
+}
+
+void erase_documents(Draft& draft, BucketId id) {
+  for (const proto::DocumentKind kind :
+       {proto::DOCUMENT_CORS, proto::DOCUMENT_POLICY, proto::DOCUMENT_LIFECYCLE}) {
+    if (!draft.get_tables().documents.contains({id, kind})) continue;
+    proto::BucketDocument erasure;
+    erasure.set_bucket_id(to_number(id));
+    erasure.set_kind(kind);
+    draft.put_document(erasure);
+  }
+}
+
+}  // namespace
+
+CommandResult BucketCommands::create_bucket(const std::string& name) {
+  if (Status status = check_bucket_name(name); !status.ok()) return status;
+  if (view_.get_map().groups.empty()) {
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("cannot create a bucket before the groups exist, which takes {} "
+                              "nodes (initial_node_count)",
+                              view_.get_settings().initial_node_count));
+  }
+  if (view_.get_map().bucket_ids.contains(name)) {
+    // The caller will use the bucket, so an unfinished deletion must not remove it.
+    const BucketId existing_id = view_.get_map().bucket_ids.at(name);
+    if (view_.get_map().buckets.at(existing_id).deleting) clear_mark(existing_id);
+    return Status(StatusCode::kAlreadyExists, fmt::format("bucket {:?} already exists", name));
+  }
+  // A new bucket would hide the objects of a recovered one with its name.
+  if (Status status = make_missing_bucket_error(view_.get_map(), name);
+      status.code() != StatusCode::kNoBucket) {
+    return status;
+  }
+  if (view_.get_map().buckets.size() >= kMaxBucketCount) {
+    return Status(StatusCode::kNoSpace,
+                  fmt::format("the cluster has {} buckets, which is the limit", kMaxBucketCount));
+  }
+  const std::optional<BucketId> next_id = make_bucket_id(name, view_.get_map().last_bucket_id);
+  if (!next_id) return Status(StatusCode::kNoSpace, "the cluster has used every bucket id");
+  const BucketId id = *next_id;
+  Draft& draft = view_.get_draft();
+  ClusterMap& map = draft.edit_bucket(id);
+  map.last_bucket_id = id;
+  map.buckets[id] = {.name = name, .creation_time = view_.get_runtime().get_wall_time()};
+  map.bucket_ids[name] = id;
+  draft.add_event(fmt::format("created bucket {:?}", name));
+  return make_bucket_result(id, Epoch{});
+}
+
+CommandResult BucketCommands::mark_bucket(const std::string& name) {
+  if (Status status = check_bucket_name(name); !status.ok()) return status;
+  const auto found = view_.get_map().bucket_ids.find(name);
+  if (found == view_.get_map().bucket_ids.end()) {
+    return make_missing_bucket_error(view_.get_map(), name);
+  }
+  const BucketId id = found->second;
+  if (!view_.get_map().buckets.at(id).deleting) {
+    BucketRecord& bucket = view_.get_draft().edit_bucket(id).buckets.at(id);
+    bucket.deleting = true;
+    bucket.mark_epoch = view_.get_draft().get_next_epoch();
+  }
+  mark_times_[id] = view_.get_time();
+  return make_bucket_result(id, view_.get_map().buckets.at(id).mark_epoch);
+}
+
+bool BucketCommands::is_in_force(const proto::BucketMark& mark) const {
+  const auto found = view_.get_map().buckets.find(BucketId{mark.bucket_id()});
+  return found != view_.get_map().buckets.end() && found->second.deleting &&
+         found->second.mark_epoch == Epoch{mark.mark_epoch()};
+}
+
+CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
+  const BucketId id{mark.bucket_id()};
+  if (!view_.get_map().buckets.contains(id)) {
+    return Status(StatusCode::kNoBucket, "the bucket has already been deleted");
+  }
+  if (!is_in_force(mark)) {
+    return Status(StatusCode::kConditionFailed,
+                  "the bucket has accepted puts since it was found empty; delete it again");
+  }
+  ClusterMap& map = view_.get_draft().edit_bucket(id);
+  const std::string name = map.buckets.at(id).name;
+  map.buckets.erase(id);
+  map.bucket_ids.erase(name);
+  mark_times_.erase(id);
+  erase_documents(view_.get_draft(), id);
+  view_.get_draft().add_event(fmt::format("deleted bucket {:?}", name));
+  return proto::AdminResult();
+}
+
+CommandResult BucketCommands::unmark_bucket(const proto::BucketMark& mark) {
+  if (is_in_force(mark)) clear_mark(BucketId{mark.bucket_id()});
+  return proto::AdminResult();
+}
+
+CommandResult BucketCommands::renew_mark(const proto::BucketMark& mark) {
+  if (is_in_force(mark)) mark_times_[BucketId{mark.bucket_id()}] = view_.get_time();
+  return proto::AdminResult();
+}
+
+void BucketCommands::clear_mark(BucketId id) {
+  BucketRecord& bucket = view_.get_draft().edit_bucket(id).buckets.at(id);
+  bucket.deleting = false;
+  bucket.mark_epoch = {};
+  mark_times_.erase(id);
+}
+
+Status BucketCommands::check_gateway(const Endpoint& sender, const proto::AdminRequest& request) {
+  const bool is_outdated_query =
+      request.has_list_access_keys() && !request.list_access_keys().includes_documents() &&
+      !request.list_access_keys().has_start_after_key_id() &&
+      view_.get_draft().get_tables().document_import != proto::IMPORT_NOT_STARTED;
+  if (!sender.is_gateway || (!is_outdated_query && !outdated_gateway_times_.contains(sender))) {
+    return {};
+  }
+  outdated_gateway_times_[sender] = view_.get_time();
+  return {StatusCode::kPermissionDenied, "the cluster refuses gateways of release 0.2.0"};
+}
+
+void BucketCommands::add_problems(proto::ClusterStatus& status) {
+  static constexpr Duration kGatewayMemoryTime = std::chrono::seconds(10);
+  std::erase_if(outdated_gateway_times_, [this](const auto& entry) {
+    return view_.get_time() - entry.second > kGatewayMemoryTime;
+  });
+  if (!outdated_gateway_times_.empty()) {
+    status.add_problems(
+        "a gateway of release 0.2.0 is running, and misses revoked keys: upgrade or stop it");
+  }
+  add_suspension_problem(view_, status);
+}
+
+void BucketCommands::expire_marks() {
+  for (const auto& [id, bucket] : view_.get_map().buckets) {
+    if (!bucket.deleting) continue;
+    const TimePoint mark_time = mark_times_.try_emplace(id, view_.get_time()).first->second;
+    if (view_.get_time() - mark_time < view_.get_settings().bucket_mark_timeout) continue;
+    PICKET_COVER("bucket_mark_expired");
+    clear_mark(id);
+    view_.get_draft().add_event(
+        fmt::format("the deletion of bucket {:?} was abandoned by its client", bucket.name));
+  }
+}
+
+}  // namespace picket

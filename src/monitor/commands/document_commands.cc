@@ -1,0 +1,229 @@
+#include "monitor/commands/document_commands.h"
+
+#include <fmt/format.h>
+
+#include "base/test_hooks.h"
+#include "monitor_client/command_kind.h"
+
+namespace picket {
+namespace {
+
+// Each thread of a gateway holds all documents. Only an import may exceed this.
+constexpr size_t kMaxTotalDocumentBytes = size_t{32} << 20;
+constexpr int kMaxEventKeyCount = 10;
+constexpr size_t kMaxEventFieldBytes = 256;
+
+size_t count_other_bytes(const MonitorTables& tables, const DocumentKey& excluded_key) {
+  size_t byte_count = 0;
+  for (const auto& [key, document] : tables.documents) {
+    if (key != excluded_key) byte_count += document.text().size();
+  }
+  return byte_count;
+}
+
+std::string describe_public_keys(const proto::BucketDocument& policy) {
+  if (policy.public_keys().empty()) return "nothing is public";
+  std::string text = "everyone may read";
+  for (int index = 0; index < std::min(policy.public_keys_size(), kMaxEventKeyCount); ++index) {
+    text += fmt::format(" {:?}", policy.public_keys(index).substr(0, kMaxEventFieldBytes));
+  }
+  const int omitted_count = policy.public_keys_size() - kMaxEventKeyCount;
+  return omitted_count > 0 ? fmt::format("{} and {} more", text, omitted_count) : text;
+}
+
+const char* get_kind_name(proto::DocumentKind kind) {
+  if (kind == proto::DOCUMENT_POLICY) return "policy";
+  return kind == proto::DOCUMENT_CORS ? "CORS rules" : "lifecycle rules";
+}
+
+std::string describe_change(const proto::DocumentChange& change, const std::string& bucket) {
+  const proto::BucketDocument& document = change.document();
+  std::string text = fmt::format(
+      "{} the {} of bucket {:?}",
+      change.is_import()
+          ? "imported"
+          : fmt::format("access key {:?} {}", change.access_key_id().substr(0, kMaxEventFieldBytes),
+                        document.text().empty() ? "deleted" : "set"),
+      get_kind_name(document.kind()), bucket);
+  if (document.kind() == proto::DOCUMENT_POLICY) text += ": " + describe_public_keys(document);
+  if (change.has_disabled_rules()) {
+    text +=
+        ", and disabled those that expire the whole bucket, because release 0.2.0 may have "
+        "dropped their prefix; put them again if they are intended";
+  }
+  return text;
+}
+
+bool is_outdated(const proto::GatewayStatus& gateway) {
+  return gateway.feature_version() < kDocumentFeatureVersion;
+}
+
+bool trusts_document_objects(const Draft& draft) {
+  const MonitorTables& tables = draft.get_tables();
+  // Release 0.3.0 logged this at the end of an upgrade, and not in a cluster that it created.
+  const auto is_upgrade = [](const proto::Event& event) {
+    return event.text().starts_with("the feature version is 3:");
+  };
+  return tables.trusts_document_objects ||
+         draft.get_map().feature_version < kDocumentFeatureVersion ||
+         std::ranges::any_of(tables.gateways.gateways(), is_outdated) ||
+         std::ranges::any_of(tables.events, is_upgrade);
+}
+
+}  // namespace
+
+CommandResult change_document(ClusterView& view, const proto::DocumentChange& change) {
+  const MonitorTables& tables = view.get_draft().get_tables();
+  proto::BucketDocument document = change.document();
+  const DocumentKey key(BucketId{document.bucket_id()}, document.kind());
+  if (!proto::DocumentKind_IsValid(document.kind())) {
+    return Status(StatusCode::kInvalidArgument, "the kind of the document is unknown");
+  }
+  if (change.is_import() && tables.document_import == proto::IMPORT_FINISHED &&
+      !PICKET_WEAKENED("late_document_import")) {
+    return proto::AdminResult();
+  }
+  if (tables.document_import <
+      (change.is_import() ? proto::IMPORT_STARTED : proto::IMPORT_FINISHED)) {
+    return Status(StatusCode::kUnavailable, "the buckets' documents have not been imported yet");
+  }
+  const auto bucket = view.get_map().buckets.find(key.first);
+  if (bucket == view.get_map().buckets.end()) {
+    return Status(StatusCode::kNoBucket, "the bucket has been deleted");
+  }
+  const auto stored = tables.documents.find(key);
+  const bool is_stored = stored != tables.documents.end();
+  if (change.is_import()) {
+    if (is_stored && stored->second.text() == document.text()) return proto::AdminResult();
+    document.set_is_suspended(key.second != proto::DOCUMENT_CORS &&
+                              !trusts_document_objects(view.get_draft()));
+  } else if (is_stored && stored->second.epoch() > change.known_epoch()) {
+    return Status(StatusCode::kConditionFailed, "another change of the document came first");
+  } else if (document.text().size() > (is_stored ? stored->second.text().size() : 0) &&
+             count_other_bytes(tables, key) + document.text().size() > kMaxTotalDocumentBytes) {
+    return Status(StatusCode::kNoSpace,
+                  fmt::format("the policies and rules of all buckets may have {} bytes in total",
+                              kMaxTotalDocumentBytes));
+  }
+  std::string event = describe_change(change, bucket->second.name);
+  if (document.is_suspended())
+    event += "; suspended, because a client may have written that object";
+  document.set_epoch(to_number(view.get_draft().get_next_epoch()));
+  view.get_draft().put_document(document);
+  view.get_draft().add_event(event);
+  return proto::AdminResult();
+}
+
+CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state,
+                                      const proto::ClusterStatus& status) {
+  const proto::DocumentImport current_state = view.get_draft().get_tables().document_import;
+  if (state <= current_state) return proto::AdminResult();
+  if (!proto::DocumentImport_IsValid(state) || state != current_state + 1) {
+    return Status(StatusCode::kInvalidArgument, "the import of documents has not started");
+  }
+  // One that is down may only be paused, and would acknowledge changes that have no effect.
+  if (state == proto::IMPORT_STARTED && (view.get_map().feature_version < kDocumentFeatureVersion ||
+                                         std::ranges::any_of(status.gateways(), is_outdated))) {
+    return Status(StatusCode::kConditionFailed, "a server of release 0.2.0 may still be running");
+  }
+  view.get_draft().set_document_import(state);
+  view.get_draft().edit_globals().access_key_version = to_number(view.get_draft().get_next_epoch());
+  lock_out_old_gateways(view.get_draft());
+  return proto::AdminResult();
+}
+
+void skip_document_import(Draft& draft) {
+  if (draft.get_map().feature_version < kDocumentFeatureVersion ||
+      PICKET_WEAKENED("import_in_new_cluster"))
+    return;
+  draft.set_document_import(proto::IMPORT_FINISHED);
+  lock_out_old_gateways(draft);
+}
+
+void update_document_trust(Draft& draft, bool is_version_rising) {
+  const MonitorTables& tables = draft.get_tables();
+  // Monitors of an earlier release drop the record. None is left when the version rises.
+  const bool is_due =
+      is_version_rising || (!tables.trusts_document_objects &&
+                            draft.get_map().feature_version >= kDocumentFeatureVersion);
+  if (tables.document_import != proto::IMPORT_FINISHED && is_due &&
+      trusts_document_objects(draft)) {
+    draft.trust_document_objects();
+    // Makes the gateways ask again. A rise of the version does not change the answer.
+    if (!is_version_rising)
+      draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
+  }
+}
+
+void lock_out_old_gateways(Draft& draft) {
+  if (draft.get_tables().document_import != proto::IMPORT_NOT_STARTED &&
+      !draft.get_map().refuses_old_gateways) {
+    draft.edit_globals().refuses_old_gateways = true;
+  }
+}
+
+std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
+  size_t count = 0;
+  for (auto& [key, document] : tables.documents) {
+    if (document.text().empty() || key.second == proto::DOCUMENT_CORS) continue;
+    document.set_is_suspended(true);
+    document.set_epoch(to_number(epoch));
+    ++count;
+  }
+  if (count == 0) return "";
+  return fmt::format("; {} bucket policies and lifecycle rules may be outdated, and are suspended",
+                     count);
+}
+
+void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& status) {
+  constexpr size_t kMaxExampleCount = 10;
+  std::vector<std::string> examples;
+  size_t count = 0;
+  for (const auto& [key, document] : view.get_draft().get_tables().documents) {
+    if (!document.is_suspended() || !view.get_map().buckets.contains(key.first)) continue;
+    if (count++ >= kMaxExampleCount) continue;
+    examples.push_back(fmt::format("the {} of {:?}", get_kind_name(key.second),
+                                   view.get_map().buckets.at(key.first).name));
+  }
+  if (count == 0) return;
+  status.add_problems(fmt::format(
+      "{} documents from a backup are suspended, such as {}: put each again, or delete it", count,
+      fmt::join(examples, ", ")));
+}
+
+void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
+                   proto::AdminResult& result) {
+  if (!query.includes_documents()) return;
+  const MonitorTables& tables = draft.get_tables();
+  if (tables.document_import != proto::IMPORT_FINISHED)
+    return result.set_suspends_document_objects(!trusts_document_objects(draft));
+  proto::DocumentList& list = *result.mutable_documents();
+  const proto::BucketDocument& last = query.start_after_document();
+  const auto first = query.has_start_after_document()
+                         ? tables.documents.upper_bound({BucketId{last.bucket_id()}, last.kind()})
+                         : tables.documents.begin();
+  size_t byte_count = 0;
+  for (const auto& [key, document] : std::ranges::subrange(first, tables.documents.end())) {
+    if (document.text().empty()) continue;
+    if (query.has_start_after_key_id() && byte_count >= kConfigurationPageBytes)
+      return list.set_has_more_documents(true);
+    proto::BucketDocument& entry = *list.add_documents();
+    entry.set_bucket_id(document.bucket_id());
+    entry.set_kind(document.kind());
+    entry.set_epoch(document.epoch());
+    entry.set_is_suspended(document.is_suspended());
+    if (document.epoch() > query.known_epoch()) entry.set_text(document.text());
+    byte_count += entry.ByteSizeLong();
+  }
+}
+
+void add_public_keys(const MonitorTables& tables, proto::AdminResult& result) {
+  if (tables.document_import != proto::IMPORT_FINISHED) return;
+  proto::DocumentList& list = *result.mutable_documents();
+  for (const auto& [key, document] : tables.documents) {
+    if (document.public_keys().empty() || document.is_suspended()) continue;
+    (*list.add_documents() = document).clear_text();
+  }
+}
+
+}  // namespace picket

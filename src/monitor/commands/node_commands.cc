@@ -1,0 +1,183 @@
+#include <fmt/format.h>
+
+#include "monitor/commands/admin_commands.h"
+#include "monitor/placement/node_lifecycle.h"
+#include "monitor/placement/separation.h"
+#include "monitor/placement/spare_capacity.h"
+#include "monitor/recovery/loss_commands.h"
+
+namespace picket {
+namespace {
+
+constexpr double kMinNodeWeight = 0.01;
+constexpr uint64_t kMaxMaintenanceMs = uint64_t{7} * 24 * 3600 * 1000;
+
+Status validate_range(std::string_view name, double value, double minimum, double maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return {StatusCode::kInvalidArgument,
+          fmt::format("{} must be from {} to {}, not {}", name, minimum, maximum, value)};
+}
+
+// A retired former member does not count: if its disk returns, its copy is a stray.
+size_t count_held_replicas(const ClusterView& view, NodeId id) {
+  const ClusterMap& map = view.get_map();
+  return std::ranges::count_if(view.get_node(id).groups, [&](GroupId group) {
+    const GroupRecord& record = map.get_group(group);
+    return contains_node(list_replicas(record), id) ||
+           contains_member(record.former_members, {id, map.get_node(id).incarnation});
+  });
+}
+
+Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) {
+  for (const NodeId id : nodes) {
+    if (const size_t group_count = count_held_replicas(view, id); group_count > 0) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} still holds replicas of {} groups; drain it first",
+                          to_number(id), group_count)};
+    }
+    if (const size_t copy_count = count_kept_copies(view, id); copy_count > 0) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} holds {} kept copies: save their writes with `picket "
+                          "read-copy`, then run `picket discard-copies`",
+                          to_number(id), copy_count)};
+    }
+    if (view.get_map().get_node(id).up) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} is still up; stop it first", to_number(id))};
+    }
+  }
+  return {};
+}
+
+Status validate_change(const ClusterView& view, const proto::NodeChange& change,
+                       std::span<const NodeId> nodes) {
+  const auto check_departure = [&] {
+    return change.force() ? Status() : check_separation(view, nodes);
+  };
+  switch (change.action()) {
+    case proto::NODE_MARK_IN:
+    case proto::NODE_END_MAINTENANCE:
+      return {};
+    case proto::NODE_MARK_OUT:
+      return check_departure();
+    case proto::NODE_DRAIN: {
+      Status status = check_spare_capacity(view, nodes);
+      if (status.ok()) status = check_departure();
+      return status.ok() ? status : Status(status.code(), "cannot drain: " + status.message());
+    }
+    case proto::NODE_REMOVE:
+      return validate_removal(view, nodes);
+    case proto::NODE_DECLARE_LOST:
+      return validate_lost_nodes(view, nodes);
+    case proto::NODE_SET_WEIGHT:
+      if (change.value() == 0) return check_departure();
+      return validate_range("a weight other than 0", change.value(), kMinNodeWeight,
+                            kMaxNodeWeight);
+    case proto::NODE_SET_PRIMARY_AFFINITY:
+      return validate_range("primary affinity", change.value(), 0, kMaxPrimaryAffinity);
+    case proto::NODE_START_MAINTENANCE:
+      return validate_range("duration_ms", static_cast<double>(change.duration_ms()), 1,
+                            kMaxMaintenanceMs);
+    default:
+      return {StatusCode::kInvalidArgument,
+              fmt::format("unknown node action {}", static_cast<int>(change.action()))};
+  }
+}
+
+void remove_node(ClusterView& view, NodeId id) {
+  for (const GroupId group : std::vector(view.get_node(id).groups)) {
+    GroupRecord record = view.get_map().get_group(group);
+    std::erase_if(record.former_members, [&](Member member) { return member.node == id; });
+    view.update_group(group, std::move(record));
+  }
+  view.reset_node(id);
+  Draft& draft = view.get_draft();
+  proto::NodeDetails details;
+  details.set_node(to_number(id));
+  details.set_last_incarnation(view.get_map().get_node(id).incarnation);
+  draft.edit_details(id) = details;
+  draft.edit_node(id) = {};
+  view.request_placement(true);
+}
+
+// Returns what was done, for the event log, unless that has been logged.
+std::string apply_change(ClusterView& view, const proto::NodeChange& change, NodeId id) {
+  Draft& draft = view.get_draft();
+  switch (change.action()) {
+    case proto::NODE_MARK_OUT:
+    case proto::NODE_DRAIN:
+      mark_node_out(view, id, proto::OUT_OPERATOR, "an operator asked for it");
+      return {};
+    case proto::NODE_MARK_IN:
+      mark_node_in(view, id);
+      // A node that is still down or full gets another mark_out_delay.
+      view.get_node(id).full_time.reset();
+      view.get_node(id).transition_time = view.get_time();
+      return {};
+    case proto::NODE_REMOVE:
+      remove_node(view, id);
+      return "was removed";
+    case proto::NODE_SET_WEIGHT:
+      draft.edit_node(id).weight = change.value();
+      view.request_placement(true);
+      return fmt::format("has weight {}", change.value());
+    case proto::NODE_SET_PRIMARY_AFFINITY:
+      draft.edit_details(id).set_primary_affinity(change.value());
+      view.request_placement(false);
+      return fmt::format("has primary affinity {}", change.value());
+    case proto::NODE_START_MAINTENANCE:
+      draft.edit_details(id).set_maintenance_remaining_ms(change.duration_ms());
+      view.get_node(id).maintenance_end_time =
+          view.get_time() + std::chrono::milliseconds(change.duration_ms());
+      view.mark_groups_dirty(id);
+      return fmt::format("is in maintenance for {} s", change.duration_ms() / 1000);
+    default:
+      draft.edit_details(id).set_maintenance_remaining_ms(0);
+      return "is no longer in maintenance";
+  }
+}
+
+}  // namespace
+
+Result<std::vector<NodeId>> select_nodes(const ClusterView& view,
+                                         const proto::NodeSelector& selector) {
+  std::set<NodeId> nodes;
+  for (const uint32_t node : selector.nodes()) {
+    if (!view.has_node(node)) {
+      return Status(StatusCode::kNotFound, fmt::format("node {} does not exist", node));
+    }
+    nodes.insert(NodeId{node});
+  }
+  for (const uint32_t rack : std::set(selector.racks().begin(), selector.racks().end())) {
+    bool has_node = false;
+    for (const NodeId id : view.get_node_ids()) {
+      if (view.get_map().get_node(id).rack != rack) continue;
+      nodes.insert(id);
+      has_node = true;
+    }
+    if (!has_node) return Status(StatusCode::kNotFound, fmt::format("rack {} has no node", rack));
+  }
+  if (nodes.empty()) return Status(StatusCode::kInvalidArgument, "no node or rack was named");
+  return std::vector(nodes.begin(), nodes.end());
+}
+
+Status validate_group(const ClusterView& view, uint32_t group) {
+  if (group < view.get_map().groups.size()) return {};
+  return {StatusCode::kNotFound, fmt::format("group {} does not exist; the cluster has {} groups",
+                                             group, view.get_map().groups.size())};
+}
+
+CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change) {
+  const Result<std::vector<NodeId>> nodes = select_nodes(view, change.selector());
+  if (!nodes.ok()) return nodes.status();
+  if (Status status = validate_change(view, change, *nodes); !status.ok()) return status;
+  if (change.action() == proto::NODE_DECLARE_LOST) return declare_nodes_lost(view, *nodes);
+  for (const NodeId id : *nodes) {
+    const std::string event = apply_change(view, change, id);
+    if (!event.empty()) view.get_draft().add_event(fmt::format("node {} {}", to_number(id), event));
+  }
+  return make_message_result(nodes->size() == 1 ? view.get_draft().get_tables().events.back().text()
+                                                : fmt::format("changed {} nodes", nodes->size()));
+}
+
+}  // namespace picket

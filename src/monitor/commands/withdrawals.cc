@@ -1,0 +1,163 @@
+#include "monitor/commands/withdrawals.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "monitor/commands/command_reply.h"
+#include "monitor_client/command_kind.h"
+#include "monitor_client/probe_quorum.h"
+
+namespace picket {
+namespace {
+
+constexpr Duration kTimeout = std::chrono::seconds(5);
+// Earlier gateways neither probe a quorum nor report their epoch.
+constexpr uint32_t kProbeFeatureVersion = 4;
+
+TimePoint get_lease_end(Runtime& runtime) {
+  return runtime.get_time() + kConfigurationLeaseDuration +
+         get_drift_margin(kConfigurationLeaseDuration);
+}
+
+}  // namespace
+
+Withdrawals::Withdrawals(ClusterView& view)
+    : view_(view),
+      default_key_expiry_time_(view.get_map().access_key_version == 0
+                                   ? TimePoint::min()
+                                   : get_lease_end(view.get_runtime())) {}
+
+void Withdrawals::on_node_report(const proto::NodeReport& report) {
+  const Epoch epoch{report.map_epoch()};
+  if (!view_.has_node(report.node()) || epoch > view_.get_map().epoch) return;
+  Epoch& known_epoch = node_epochs_[NodeId{report.node()}];
+  known_epoch = std::max(known_epoch, epoch);
+}
+
+Withdrawals::ReplySender Withdrawals::delay_reply(const proto::AdminRequest& request,
+                                                  ReplySender send_reply) {
+  bool needs_nodes = request.has_revoke_access_key() ||
+                     (request.has_change_document() && !request.change_document().is_import());
+  TimePoint earliest_time = TimePoint::min();
+  if (request.has_revoke_access_key() || request.has_put_access_key()) {
+    const std::string& id = request.has_put_access_key() ? request.put_access_key().id()
+                                                         : request.revoke_access_key().id();
+    if (view_.get_draft().get_tables().access_keys.contains(id)) {
+      key_expiry_times_[id] = get_lease_end(view_.get_runtime());
+      needs_nodes = true;
+    }
+    if (request.has_put_access_key() && !PICKET_WEAKENED("key_reuse_without_wait")) {
+      const auto found = key_expiry_times_.find(id);
+      earliest_time = found == key_expiry_times_.end() ? default_key_expiry_time_ : found->second;
+    }
+  }
+  if (!needs_nodes && earliest_time <= view_.get_runtime().get_time()) return send_reply;
+  return [this, needs_nodes, earliest_time,
+          send_reply = std::move(send_reply)](const proto::CommandReply& reply) {
+    // The repetition of a revocation that was not confirmed finds no key.
+    const auto code = static_cast<StatusCode>(reply.status_code());
+    if (code != StatusCode::kOk && code != StatusCode::kNotFound) return send_reply(reply);
+    const PendingReply pending{reply, send_reply, needs_nodes, earliest_time,
+                               view_.get_runtime().get_time() + kTimeout};
+    // A retry may come from a new connection.
+    replies_.try_emplace(reply.command_id(), pending).first->second.send_reply = send_reply;
+  };
+}
+
+Epoch Withdrawals::get_node_epoch(NodeId id) const {
+  const auto found = node_epochs_.find(id);
+  const Epoch boot_epoch{to_number(view_.get_map().get_node(id).boot_id)};
+  return found == node_epochs_.end() ? boot_epoch : std::max(boot_epoch, found->second);
+}
+
+// A gateway counts the nodes of its own map, and accepts those that have no newer one. So every
+// earlier map is tried that a node may still have.
+bool Withdrawals::can_majority_lack(Epoch epoch) const {
+  std::vector<Epoch> node_epochs;
+  std::vector<Epoch> join_epochs;
+  for (const NodeId id : view_.get_node_ids()) {
+    node_epochs.push_back(get_node_epoch(id));
+    join_epochs.push_back(Epoch{view_.get_draft().get_details(id).join_epoch()});
+  }
+  std::ranges::sort(node_epochs);
+  std::ranges::sort(join_epochs);
+  size_t vote_count = 0;
+  for (const Epoch node_epoch : node_epochs) {
+    if (node_epoch >= epoch) break;
+    const size_t node_count =
+        std::ranges::upper_bound(join_epochs, node_epoch) - join_epochs.begin();
+    if (++vote_count > node_count / 2) return !PICKET_WEAKENED("withdrawal_without_nodes");
+  }
+  return false;
+}
+
+// A rebuild of the monitors trusts a map if all of that map's nodes run without a newer one
+// (RebuildEvidence::is_map_confirmed). This finds the oldest map for which that is still possible.
+bool Withdrawals::can_rebuild_miss(Epoch epoch) const {
+  std::multimap<Epoch, NodeId> nodes_by_join_epoch;
+  for (const NodeId id : view_.get_node_ids()) {
+    nodes_by_join_epoch.emplace(Epoch{view_.get_draft().get_details(id).join_epoch()}, id);
+  }
+  if (nodes_by_join_epoch.empty()) return false;
+  Epoch min_trusted_epoch = nodes_by_join_epoch.begin()->first;
+  for (const auto& [join_epoch, id] : nodes_by_join_epoch) {
+    if (join_epoch > min_trusted_epoch) break;
+    min_trusted_epoch = std::max(min_trusted_epoch, get_node_epoch(id));
+  }
+  return min_trusted_epoch < epoch;
+}
+
+Epoch Withdrawals::get_rack_epoch(NodeId id) const {
+  // A node changes its rack only when it boots.
+  const uint64_t rack_epoch = view_.get_draft().get_details(id).rack_epoch();
+  return Epoch{rack_epoch != 0 ? rack_epoch : to_number(view_.get_map().get_node(id).boot_id)};
+}
+
+Epoch Withdrawals::get_max_rack_epoch() const {
+  Epoch max_epoch{};
+  for (const NodeId id : view_.get_node_ids()) max_epoch = std::max(max_epoch, get_rack_epoch(id));
+  return max_epoch;
+}
+
+bool Withdrawals::can_minority_quorum_lack(Epoch epoch, Epoch gateway_epoch) const {
+  std::vector<NodeId> outdated_nodes;
+  std::vector<NodeId> known_nodes;
+  for (const NodeId id : view_.get_node_ids()) {
+    if (get_node_epoch(id) < epoch) outdated_nodes.push_back(id);
+    if (get_rack_epoch(id) <= gateway_epoch) known_nodes.push_back(id);
+  }
+  return is_minority_quorum(view_.get_map(), outdated_nodes, known_nodes) &&
+         !PICKET_WEAKENED("withdrawal_without_probe_quorum");
+}
+
+bool Withdrawals::is_confirmed(Epoch epoch, const ServerRegistry& servers) const {
+  const Epoch gateway_epoch = servers.find_gateway_epoch(kProbeFeatureVersion).value_or(epoch);
+  if (gateway_epoch < epoch && can_minority_quorum_lack(epoch, gateway_epoch)) return false;
+  return !can_majority_lack(epoch) ||
+         (epoch <= servers.find_gateway_epoch(0).value_or(Epoch{}) && !can_rebuild_miss(epoch));
+}
+
+void Withdrawals::send_due_replies(const ServerRegistry& servers) {
+  const TimePoint now = view_.get_runtime().get_time();
+  std::erase_if(key_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
+  std::erase_if(replies_, [&](const auto& entry) {
+    const PendingReply& pending = entry.second;
+    if (now < pending.earliest_time) return false;
+    if (!pending.needs_nodes || is_confirmed(Epoch{pending.reply.epoch()}, servers)) {
+      pending.send_reply(pending.reply);
+      return true;
+    }
+    if (now < pending.deadline) return false;
+    pending.send_reply(encode_reply(
+        entry.first,
+        Status(
+            StatusCode::kOutcomeUnknown,
+            "the monitors have the change, but several nodes have not confirmed it, and a gateway "
+            "that is cut off with them may not apply it; repeat this when they are up or "
+            "removed, or after `picket gateway forget` if a gateway has stopped or crashed, even "
+            "if it runs again")));
+    return true;
+  });
+}
+
+}  // namespace picket

@@ -1,0 +1,178 @@
+#include "monitor/placement/membership_policy.h"
+
+#include <array>
+#include <tuple>
+
+#include "base/test_hooks.h"
+#include "monitor/placement/membership_change.h"
+#include "monitor/placement/stray_replicas.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A joint interval needs more replicas than `members` does, so one that stalls is aborted.
+constexpr Duration kJointTimeout = 10s;
+
+}  // namespace
+
+void MembershipPolicy::update_group(GroupId group) {
+  const GroupRecord& record = view_.get_map().get_group(group);
+  if (!record.next_members.empty()) update_joint_interval(group);
+  if (!record.learners.empty()) drop_obsolete_learners(group);
+  if (!record.next_members.empty() || !view_.is_active(group)) return;
+  if (!record.learners.empty()) {
+    promote_learners(group);
+  } else if (!record.former_members.empty()) {
+    clear_former_members(group);
+  }
+}
+
+bool MembershipPolicy::is_target(GroupId group, NodeId node) const {
+  return std::ranges::count(planner_.get_target(group).nodes, node) > 0;
+}
+
+void MembershipPolicy::update_joint_interval(GroupId group) {
+  GroupRecord record = view_.get_map().get_group(group);
+  const bool lost_new_member = std::ranges::any_of(record.next_members, [&](Member member) {
+    return !view_.is_available(member) && !contains_member(record.members, member);
+  });
+  const bool is_stuck =
+      view_.get_time() - view_.get_group(group).interval_start_time >= kJointTimeout;
+  if (!lost_new_member && (view_.is_active(group) || PICKET_WEAKENED("finish_joint_early"))) {
+    finish_joint_interval(view_.get_map(), record);
+  } else if (lost_new_member || is_stuck || !view_.has_available_majority(record.next_members)) {
+    abort_joint_interval(view_.get_map(), record);
+  }
+  view_.update_group(group, std::move(record));
+}
+
+// A learner that cannot make progress would hold its slots for nothing.
+void MembershipPolicy::drop_obsolete_learners(GroupId group) {
+  GroupRecord record = view_.get_map().get_group(group);
+  const bool has_quorum = view_.has_available_majority(record.members);
+  for (const Member& learner : std::exchange(record.learners, {})) {
+    const bool is_obsolete = (planner_.is_plan_current() && !is_target(group, learner.node)) ||
+                             view_.has_kept_copy(group, learner.node) ||
+                             view_.has_hung_disk(learner.node);
+    if (has_quorum && view_.is_available(learner) && !is_obsolete) {
+      record.learners.push_back(learner);
+    } else {
+      add_former_member(view_.get_map(), learner, record);
+      view_.request_placement(false);
+    }
+  }
+  view_.update_group(group, std::move(record));
+}
+
+std::optional<Member> MembershipPolicy::choose_leaving_member(GroupId group, Member learner) const {
+  const ClusterMap& map = view_.get_map();
+  const GroupRecord& record = map.get_group(group);
+  const auto get_priority = [&](Member member) {
+    return std::tuple(member.node == learner.node, !view_.is_available(member),
+                      map.get_node(member.node).rack == map.get_node(learner.node).rack,
+                      member.node != record.primary);
+  };
+  std::optional<Member> leaving;
+  for (const Member& member : record.members) {
+    // A retired member whose node is still a target waits for its own next incarnation.
+    if (is_target(group, member.node) && member.node != learner.node) continue;
+    if (!leaving || get_priority(member) > get_priority(*leaving)) leaving = member;
+  }
+  return leaving;
+}
+
+void MembershipPolicy::promote_learners(GroupId group) {
+  if (!planner_.is_plan_current()) return;
+  GroupRecord record = view_.get_map().get_group(group);
+  std::vector<Member> next(record.members.begin(), record.members.end());
+  for (const Member& learner : record.learners) {
+    if (!view_.is_caught_up(group, learner)) continue;
+    if (next.size() < kReplicaCount && !contains_node(next, learner.node)) {
+      next.push_back(learner);
+      continue;
+    }
+    const std::optional<Member> leaving = choose_leaving_member(group, learner);
+    if (next.size() > record.members.size() || !leaving) continue;
+    // A planned move waits for the bodies; the replacement of a lost member does not.
+    if (view_.is_available(*leaving) && !view_.is_complete(group, learner)) continue;
+    if (leaving->node == record.primary) {
+      primaries_.hand_over(group);
+      return;
+    }
+    std::ranges::replace(next, *leaving, learner);
+    break;
+  }
+  if (std::ranges::equal(next, record.members) || !view_.has_available_majority(next)) return;
+  std::erase_if(record.learners, [&](Member learner) { return contains_member(next, learner); });
+  record.next_members = std::move(next);
+  if (PICKET_WEAKENED("no_joint_interval")) finish_joint_interval(view_.get_map(), record);
+  view_.update_group(group, std::move(record));
+}
+
+void MembershipPolicy::clear_former_members(GroupId group) {
+  if (!has_three_complete_members(view_, group)) return;
+  GroupRecord record = view_.get_map().get_group(group);
+  // A node that is about to be a learner again keeps what it has.
+  std::erase_if(record.former_members, [&](Member member) {
+    return !planner_.has_targets() || !view_.is_available(member) || !is_target(group, member.node);
+  });
+  view_.update_group(group, std::move(record));
+}
+
+bool MembershipPolicy::has_free_slot(GroupId group, NodeId receiver) const {
+  const uint64_t limit = view_.get_settings().max_moves_per_node;
+  const NodeId primary = view_.get_map().get_group(group).primary;
+  return limit == 0 || (view_.get_node(receiver).incoming_move_count < limit &&
+                        view_.get_node(primary).outgoing_move_count < limit);
+}
+
+boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_new_learners(
+    GroupId group) const {
+  const ClusterMap& map = view_.get_map();
+  const GroupRecord& record = map.get_group(group);
+  boost::container::static_vector<Member, kReplicaCount> learners;
+  if (!record.next_members.empty()) return learners;
+  for (const NodeId node : planner_.get_target(group).nodes) {
+    if (node == kNoNode || !has_free_slot(group, node) || view_.has_kept_copy(group, node))
+      continue;
+    const Member member{node, map.get_node(node).incarnation};
+    const bool has_room = record.learners.size() + learners.size() < kReplicaCount;
+    if (has_room && view_.is_available(member) && view_.is_heard(node) &&
+        !view_.has_hung_disk(node) && !contains_member(record.members, member) &&
+        !contains_node(record.learners, node)) {
+      learners.push_back(member);
+    }
+  }
+  return learners;
+}
+
+void MembershipPolicy::start_moves() {
+  if (!planner_.is_plan_current() || view_.get_map().recovery_paused) return;
+  std::array<std::vector<GroupId>, kReplicaCount + 1> groups_by_copy_count;
+  for (const GroupId group : planner_.get_misplaced_groups()) {
+    const GroupRecord& record = view_.get_map().get_group(group);
+    planner_.avoid_kept_copies(group);
+    // Its last report may have arrived while the plan was not current.
+    if (!record.learners.empty()) view_.mark_group_dirty(group);
+    const bool lost_target = std::ranges::any_of(planner_.get_target(group).nodes, [&](NodeId id) {
+      return id != kNoNode && !view_.can_receive_replicas(id) &&
+             !contains_node(record.members, id) && record.next_members.empty();
+    });
+    if (lost_target) view_.request_placement(false);
+    if (find_new_learners(group).empty() || !view_.is_active(group)) continue;
+    const size_t copy_count = std::ranges::count_if(
+        record.members, [&](Member member) { return view_.is_complete(group, member); });
+    groups_by_copy_count[copy_count].push_back(group);
+  }
+  for (const std::vector<GroupId>& groups : groups_by_copy_count) {
+    for (const GroupId group : groups) {
+      GroupRecord record = view_.get_map().get_group(group);
+      for (const Member& learner : find_new_learners(group)) add_learner(learner, record);
+      view_.update_group(group, std::move(record));
+    }
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,45 @@
+// Moves groups to their target nodes (S13): learner, joint interval, final interval.
+//
+// Two sets of members never commit independently, because every change passes through an interval
+// that needs a majority of both, and the final one is published only on the joint interval's own
+// report that its activation entry committed. Until then `members` alone holds every commit, so an
+// abort is always safe.
+#pragma once
+
+#include "monitor/cluster_view.h"
+#include "monitor/placement/planner.h"
+#include "monitor/placement/primary_policy.h"
+
+namespace picket {
+
+class MembershipPolicy {
+ public:
+  static constexpr Duration kMoveInterval = std::chrono::milliseconds(100);
+
+  MembershipPolicy(ClusterView& view, Planner& planner, PrimaryPolicy& primaries)
+      : view_(view), planner_(planner), primaries_(primaries) {}
+
+  // Takes the next step of a move that is under way, or aborts it.
+  void update_group(GroupId group);
+  // Adds learners within max_moves_per_node, to the groups with the fewest copies first. Call every
+  // kMoveInterval.
+  void start_moves();
+
+ private:
+  void update_joint_interval(GroupId group);
+  void drop_obsolete_learners(GroupId group);
+  void promote_learners(GroupId group);
+  [[nodiscard]] std::optional<Member> choose_leaving_member(GroupId group, Member learner) const;
+  void clear_former_members(GroupId group);
+  [[nodiscard]] bool is_target(GroupId group, NodeId node) const;
+  [[nodiscard]] bool has_free_slot(GroupId group, NodeId receiver) const;
+  // Returns the target nodes that could become learners now.
+  [[nodiscard]] boost::container::static_vector<Member, kReplicaCount> find_new_learners(
+      GroupId group) const;
+
+  ClusterView& view_;
+  Planner& planner_;
+  PrimaryPolicy& primaries_;
+};
+
+}  // namespace picket

@@ -1,0 +1,191 @@
+#include "monitor/placement/planner.h"
+
+#include <fmt/format.h>
+
+namespace picket {
+namespace {
+
+constexpr size_t kDefaultReplicasPerNode = 200;
+
+}  // namespace
+
+std::vector<PlacementNode> list_placement_nodes(const ClusterView& view) {
+  const ClusterMap& map = view.get_map();
+  std::vector<PlacementNode> nodes(map.nodes.size());
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeRecord& record = map.get_node(id);
+    const proto::NodeDetails& details = view.get_draft().get_details(id);
+    nodes[to_number(id)] = {
+        .weight = record.in ? record.weight : 0,
+        .rack = record.rack,
+        .host = details.host(),
+        .can_receive = map.groups.empty() ? record.up : view.can_receive_replicas(id),
+        .primary_affinity = details.has_primary_affinity() ? details.primary_affinity() : 1};
+  }
+  return nodes;
+}
+
+void Planner::update_plan() {
+  if (job_ && job_->is_done) adopt_job(*std::exchange(job_, nullptr));
+  // A node that fails and returns between two plans needs no new one.
+  const auto can_receive = [this](NodeId id) { return view_.can_receive_replicas(id); };
+  if (!job_ && std::ranges::any_of(excluded_nodes_, can_receive)) view_.request_placement(false);
+  // initial_node_count may change without a request.
+  if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty())) {
+    start_job();
+  }
+}
+
+bool Planner::has_target_members(GroupId group) const {
+  const ClusterMap& map = view_.get_map();
+  return std::ranges::all_of(get_target(group).nodes, [&](NodeId node) {
+    return node == kNoNode ||
+           contains_member(map.get_group(group).members, {node, map.get_node(node).incarnation});
+  });
+}
+
+bool Planner::is_placed(GroupId group) const {
+  const GroupRecord& record = view_.get_map().get_group(group);
+  return has_targets() && !view_.get_placement_request().changes_capacity &&
+         !(job_ && job_->changes_capacity) && record.next_members.empty() &&
+         record.learners.empty() && has_target_members(group);
+}
+
+const std::vector<GroupId>& Planner::get_misplaced_groups() {
+  std::erase_if(misplaced_groups_, [this](GroupId group) {
+    return view_.get_map().get_group(group).learners.empty() &&
+           view_.get_map().get_group(group).next_members.empty() && has_target_members(group);
+  });
+  return misplaced_groups_;
+}
+
+std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_node) const {
+  const ClusterMap& map = view_.get_map();
+  const std::vector<Member> replicas = list_replicas(map.get_group(group));
+  const auto get_cost = [&](NodeId id) {
+    return std::pair(
+        !contains_node(replicas, id),
+        static_cast<double>(view_.get_node(id).groups.size()) / map.get_node(id).weight);
+  };
+  std::optional<NodeId> best;
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeRecord& record = map.get_node(id);
+    const bool shares_rack = std::ranges::any_of(get_target(group).nodes, [&](NodeId other) {
+      return other != kNoNode && other != replaced_node && map.get_node(other).rack == record.rack;
+    });
+    if (!view_.can_receive_replicas(id) || !record.in || record.weight == 0 || shares_rack ||
+        view_.has_kept_copy(group, id)) {
+      continue;
+    }
+    if (!best || get_cost(id) < get_cost(*best)) best = id;
+  }
+  return best;
+}
+
+void Planner::avoid_kept_copies(GroupId group) {
+  GroupPlacement& target = targets_[to_number(group)];
+  for (NodeId& node : target.nodes) {
+    if (node == kNoNode || !view_.has_kept_copy(group, node)) continue;
+    const std::optional<NodeId> substitute = find_substitute(group, node);
+    if (!substitute) continue;
+    if (target.primary == node) target.primary = *substitute;
+    node = *substitute;
+    view_.get_draft().set_preferred_primary(group, target.primary);
+  }
+}
+
+// A learner counts in place of the member that it is going to replace.
+GroupPlacement Planner::get_expected_placement(GroupId group) const {
+  const ClusterMap& map = view_.get_map();
+  const GroupRecord& record = map.get_group(group);
+  GroupPlacement placement;
+  placement.primary = view_.get_draft().get_tables().preferred_primaries[to_number(group)];
+  size_t count = 0;
+  const auto add_node = [&](NodeId node) {
+    if (count < kReplicaCount && std::ranges::count(placement.nodes, node) == 0) {
+      placement.nodes[count++] = node;
+    }
+  };
+  const auto add_members = [&](const auto& members) {
+    for (const Member& learner : record.learners) add_node(learner.node);
+    if (!record.learners.empty()) {
+      for (const Member& member : members) {
+        const bool stays =
+            has_targets()
+                ? std::ranges::count(get_target(group).nodes, member.node) > 0
+                : map.get_node(member.node).in &&
+                      std::ranges::none_of(record.learners, [&](Member learner) {
+                        return map.get_node(learner.node).rack == map.get_node(member.node).rack;
+                      });
+        if (stays) add_node(member.node);
+      }
+    }
+    for (const Member& member : members) add_node(member.node);
+  };
+  record.next_members.empty() ? add_members(record.members) : add_members(record.next_members);
+  return placement;
+}
+
+void Planner::start_job() {
+  const ClusterMap& map = view_.get_map();
+  const MonitorSettings& settings = view_.get_settings();
+  size_t receiver_count = 0;
+  for (const NodeRecord& node : map.nodes) {
+    receiver_count += node.in && node.up && node.weight > 0 ? 1 : 0;
+  }
+  if (map.groups.empty() && receiver_count < std::max(settings.initial_node_count, kReplicaCount)) {
+    return;
+  }
+
+  auto job = job_ = std::make_shared<Job>();
+  job->changes_capacity = view_.get_placement_request().changes_capacity;
+  view_.get_placement_request() = {false, false};
+  job->nodes = list_placement_nodes(view_);
+  excluded_nodes_.clear();
+  for (const NodeId id : view_.get_node_ids()) {
+    if (!job->nodes[to_number(id)].can_receive) excluded_nodes_.push_back(id);
+  }
+  for (uint32_t group = 0; group < map.groups.size(); ++group) {
+    job->groups.push_back(get_expected_placement(GroupId{group}));
+  }
+  if (map.groups.empty()) {
+    for (const NodeId id : excluded_nodes_) job->nodes[to_number(id)].weight = 0;
+    const size_t default_count = receiver_count * kDefaultReplicasPerNode / kReplicaCount;
+    job->groups.resize(settings.group_count > 0 ? settings.group_count
+                                                : std::min(default_count, kMaxGroupCount));
+  }
+  view_.get_runtime().run_in_background(
+      Runtime::kUnorderedQueue,
+      [job] {
+        place_replicas(job->nodes, job->groups);
+        place_primaries(job->nodes, job->groups);
+      },
+      [job] { job->is_done = true; });
+}
+
+void Planner::adopt_job(Job& job) {
+  Draft& draft = view_.get_draft();
+  if (view_.get_map().groups.empty()) {
+    const bool has_lost_node = std::ranges::any_of(job.groups, [this](const GroupPlacement& group) {
+      return std::ranges::any_of(group.nodes,
+                                 [this](NodeId node) { return !view_.has_node(to_number(node)); });
+    });
+    if (has_lost_node) return;
+    view_.create_groups(job.groups);
+    draft.add_event(fmt::format("created {} groups", job.groups.size()));
+  }
+  const std::vector<GroupPlacement> old_targets = std::exchange(targets_, std::move(job.groups));
+  misplaced_groups_.clear();
+  for (uint32_t index = 0; index < targets_.size(); ++index) {
+    const GroupId group{index};
+    avoid_kept_copies(group);
+    draft.set_preferred_primary(group, targets_[index].primary);
+    if (!has_target_members(group) || !view_.get_map().get_group(group).learners.empty() ||
+        !view_.get_map().get_group(group).next_members.empty()) {
+      misplaced_groups_.push_back(group);
+    }
+    if (old_targets.empty() || old_targets[index] != targets_[index]) view_.mark_group_dirty(group);
+  }
+}
+
+}  // namespace picket

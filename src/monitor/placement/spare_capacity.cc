@@ -1,0 +1,117 @@
+#include "monitor/placement/spare_capacity.h"
+
+#include <fmt/format.h>
+
+#include "monitor/placement/planner.h"
+
+namespace picket {
+namespace {
+
+constexpr double kMaxFillAfterMarkOut = 0.85;
+
+// Returns the bytes that grow with the node's replicas.
+double get_data_bytes(const proto::DiskReport& disk) {
+  return static_cast<double>(disk.live_bytes() + disk.index_bytes());
+}
+
+// Nodes that are being filled have less than their groups' bytes, so they count only if all are.
+double estimate_replica_bytes(const ClusterView& view) {
+  for (const bool omits_incomplete_nodes : {true, false}) {
+    double data_bytes = 0;
+    size_t replica_count = 0;
+    for (const NodeId id : view.get_node_ids()) {
+      const NodeObservation& node = view.get_node(id);
+      const bool is_incomplete = node.incoming_move_count != 0 || node.missing_body_count != 0;
+      if (!view.get_map().get_node(id).up || !node.has_reported || node.groups.empty() ||
+          (omits_incomplete_nodes && is_incomplete)) {
+        continue;
+      }
+      const Member member{id, view.get_map().get_node(id).incarnation};
+      data_bytes += get_data_bytes(node.disk);
+      replica_count += std::ranges::count_if(node.groups, [&](GroupId group) {
+        const GroupRecord& record = view.get_map().get_group(group);
+        return contains_member(record.members, member) ||
+               contains_member(record.next_members, member) ||
+               contains_member(record.former_members, member);
+      });
+    }
+    if (replica_count != 0) return data_bytes / static_cast<double>(replica_count);
+  }
+  return 0;
+}
+
+double get_non_live_bytes(const proto::DiskReport& disk) {
+  return std::max(static_cast<double>(disk.capacity_bytes()) -
+                      static_cast<double>(disk.free_bytes()) - get_data_bytes(disk),
+                  0.0);
+}
+
+}  // namespace
+
+bool has_space_for_share(const ClusterView& view, NodeId node) {
+  std::vector<PlacementNode> nodes = list_placement_nodes(view);
+  nodes[to_number(node)].weight = view.get_map().get_node(node).weight;
+  const double share = compute_replica_shares(nodes, view.get_map().groups.size())[to_number(node)];
+  const proto::DiskReport& disk = view.get_node(node).disk;
+  const double data_bytes = std::max(get_data_bytes(disk), share * estimate_replica_bytes(view));
+  return get_non_live_bytes(disk) + data_bytes <
+         kMaxFillAfterMarkOut * static_cast<double>(disk.capacity_bytes());
+}
+
+Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving,
+                            SpaceUsage usage) {
+  const ClusterMap& map = view.get_map();
+  std::vector<PlacementNode> nodes = list_placement_nodes(view);
+  // These shares include the moves of earlier mark-outs that have not finished.
+  const std::vector<double> old_shares = compute_replica_shares(nodes, map.groups.size());
+  for (const NodeId id : leaving) nodes[to_number(id)].weight = 0;
+  const std::vector<double> new_shares = compute_replica_shares(nodes, map.groups.size());
+  const auto get_gain = [&](size_t node) {
+    constexpr double kRoundingError = 1e-6;
+    const double gain = new_shares[node] - old_shares[node];
+    return gain > kRoundingError ? gain : 0;
+  };
+  size_t remaining_count = 0;
+  double total_gain = 0;
+  double up_gain = 0;
+  for (size_t node = 0; node < nodes.size(); ++node) {
+    total_gain += get_gain(node);
+    if (!map.nodes[node].up || nodes[node].weight == 0) continue;
+    up_gain += get_gain(node);
+    ++remaining_count;
+  }
+  if (remaining_count < kReplicaCount) {
+    return {StatusCode::kConditionFailed,
+            fmt::format("{} other nodes are up and in, and {} are needed", remaining_count,
+                        kReplicaCount)};
+  }
+  const double replica_bytes = estimate_replica_bytes(view);
+  // The receivers that are up also get the gain of those that are down. If all are down, each gets
+  // its own when it returns.
+  const double gain_factor = up_gain > 0 ? total_gain / up_gain : 1;
+  for (uint32_t node = 0; node < nodes.size(); ++node) {
+    if (get_gain(node) == 0 || (!map.nodes[node].up && up_gain > 0)) continue;
+    if (!view.get_node(NodeId{node}).has_reported) {
+      return {
+          StatusCode::kConditionFailed,
+          fmt::format("node {} would receive replicas, and has not reported its free space", node)};
+    }
+    const proto::DiskReport& disk = view.get_node(NodeId{node}).disk;
+    if (disk.capacity_bytes() == 0) continue;
+    const double expected_bytes = std::max(get_data_bytes(disk), old_shares[node] * replica_bytes) +
+                                  get_gain(node) * gain_factor * replica_bytes +
+                                  (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
+    const double usable_bytes =
+        usage == SpaceUsage::kAllBytes
+            ? static_cast<double>(disk.capacity_bytes())
+            : get_data_bytes(disk) + static_cast<double>(disk.free_bytes() + disk.garbage_bytes());
+    const double fill = expected_bytes / std::max(usable_bytes, 1.0);
+    if (fill <= kMaxFillAfterMarkOut) continue;
+    return {StatusCode::kNoSpace,
+            fmt::format("node {} would be {:.0f}% full, and the limit is {:.0f}%", node, 100 * fill,
+                        100 * kMaxFillAfterMarkOut)};
+  }
+  return {};
+}
+
+}  // namespace picket

@@ -1,0 +1,55 @@
+#include "monitor/placement/stray_replicas.h"
+
+#include "base/test_hooks.h"
+#include "monitor/placement/membership_change.h"
+
+namespace picket {
+namespace {
+
+bool has_missing_bodies(const ClusterView& view, GroupId group) {
+  return std::ranges::any_of(view.get_map().get_group(group).members, [&](Member member) {
+    const ReplicaObservation* replica = view.find_replica(group, member);
+    return replica != nullptr && replica->missing_body_count != 0;
+  });
+}
+
+// Two strays that are up must not keep replacing each other in a full list.
+bool can_add_former_member(const ClusterView& view, const GroupRecord& record) {
+  return record.former_members.size() < kMaxFormerMemberCount ||
+         !std::ranges::all_of(
+             record.former_members, [&](Member member) { return view.is_available(member); });
+}
+
+}  // namespace
+
+bool has_three_complete_members(const ClusterView& view, GroupId group) {
+  const auto& members = view.get_map().get_group(group).members;
+  return members.size() == kReplicaCount && view.is_active(group) &&
+         std::ranges::all_of(members,
+                             [&](Member member) { return view.is_complete(group, member); });
+}
+
+proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, NodeId node) {
+  const ClusterMap& map = view.get_map();
+  const Member member{node, map.get_node(node).incarnation};
+  proto::ReplicaRelease release;
+  release.set_boot_id(to_number(map.get_node(node).boot_id));
+  for (const auto& [group, replica] : view.get_node(node).idle_replicas) {
+    const GroupRecord& record = map.get_group(group);
+    if (contains_node(list_holders(record), node)) continue;
+    if (has_three_complete_members(view, group) || PICKET_WEAKENED("erase_needed_stray")) {
+      proto::ReplicaRelease::Group& released = *release.add_groups();
+      released.set_group(to_number(group));
+      released.set_interval_epoch(to_number(record.interval_epoch));
+    } else if (get_version(replica) != Version{} && view.is_available(member) &&
+               has_missing_bodies(view, group) && can_add_former_member(view, record)) {
+      PICKET_COVER("stray_became_former_member");
+      GroupRecord next = record;
+      add_former_member(map, member, next);
+      view.update_group(group, std::move(next));
+    }
+  }
+  return release;
+}
+
+}  // namespace picket

@@ -1,0 +1,388 @@
+#include "monitor/recovery/loss_commands.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <tuple>
+
+#include "base/test_hooks.h"
+#include "map/losses.h"
+#include "monitor/placement/membership_change.h"
+#include "monitor/placement/node_lifecycle.h"
+#include "monitor/placement/spare_capacity.h"
+
+namespace picket {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Peering that lacks replies for this long waits for more than a lost message.
+constexpr Duration kAdviceDelay = 2s;
+constexpr Duration kLossDelay = 10s;
+constexpr size_t kMaxDescribedGroupCount = 100;
+
+// The copy that a group would continue from.
+struct Choice {
+  GroupId group{};
+  NodeId node{};
+  proto::ReplicaPosition replica;
+};
+
+// Narrower than a blocked group of the status, which may also be copying its log or activating.
+bool lacks_peering_quorum(const ClusterView& view, GroupId group, Duration delay) {
+  const GroupRecord& record = view.get_map().get_group(group);
+  const GroupObservation& observation = view.get_group(group);
+  return !view.has_available_majority(record.members) ||
+         (observation.interval_epoch == record.interval_epoch &&
+          observation.phase == proto::GROUP_QUERYING &&
+          view.get_time() - observation.interval_start_time >= delay);
+}
+
+// Returns the member without which `group` can still continue with every acknowledged write.
+std::optional<NodeId> find_awaited_node(const ClusterView& view, GroupId group) {
+  const auto& members = view.get_map().get_group(group).members;
+  if (!view.has_available_majority(members) || count_damaged_members(view, group) != 0) return {};
+  const auto absent =
+      std::ranges::find_if(members, [&](Member member) { return !view.is_available(member); });
+  return absent == members.end() ? std::nullopt : std::optional(absent->node);
+}
+
+bool is_lost(const ClusterView& view, GroupId group, Duration delay) {
+  const auto is_available = [&](Member member) { return view.is_available(member); };
+  return lacks_peering_quorum(view, group, delay) &&
+         (!std::ranges::all_of(view.get_map().get_group(group).members, is_available) ||
+          count_damaged_members(view, group) >= 2);
+}
+
+// A log grows only in an interval that has a quorum, so a report made under a map that shows the
+// group as it is now has the replica's final position.
+Status check_answers(const ClusterView& view, GroupId group) {
+  const ClusterMap& map = view.get_map();
+  const GroupRecord& record = map.get_group(group);
+  Epoch epoch = record.interval_epoch;
+  for (const Member& member : record.members) {
+    const NodeRecord& node = map.get_node(member.node);
+    epoch = std::max({epoch, node.down_since_epoch, Epoch{to_number(node.boot_id)}});
+  }
+  const auto holders = list_holders(record);
+  for (const NodeId id : view.get_node_ids()) {
+    // Any other node may have a copy that the map does not name, as after a forced rebuild.
+    const Epoch listing_epoch = view.get_node(id).idle_replicas_epoch;
+    const bool has_answered =
+        contains_node(holders, id)
+            ? view.find_idle_replica(group, id) != nullptr && listing_epoch >= epoch
+            : to_number(listing_epoch) >= to_number(map.get_node(id).boot_id);
+    if (map.get_node(id).up && !has_answered) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} may hold the newest copy of group {} and has not reported it: "
+                          "try again, upgrade or stop that node, or declare it lost",
+                          to_number(id), to_number(group))};
+    }
+  }
+  return {};
+}
+
+Result<Choice> choose_copy(const ClusterView& view, GroupId group) {
+  if (Status status = check_answers(view, group); !status.ok()) return status;
+  const auto get_rank = [&](const Choice& choice) {
+    const proto::ReplicaPosition& replica = choice.replica;
+    const Version version = get_version(replica);
+    return std::tuple(version != Version{} && !replica.needs_snapshot(),
+                      PICKET_WEAKENED("choose_copy_without_log") ? Version{} : version,
+                      -static_cast<int64_t>(replica.missing_body_count()), !replica.rolled_back(),
+                      view.get_map().get_node(choice.node).in,
+                      -static_cast<int64_t>(view.get_node(choice.node).groups.size()));
+  };
+  std::optional<Choice> best;
+  for (const NodeId id : view.get_node_ids()) {
+    if (!view.get_map().get_node(id).up) continue;
+    Choice choice{group, id};
+    if (const auto* replica = view.find_idle_replica(group, id)) choice.replica = *replica;
+    if (!best || get_rank(choice) > get_rank(*best)) best = std::move(choice);
+  }
+  if (!best) return Status(StatusCode::kUnavailable, "no node is up");
+  return *std::move(best);
+}
+
+Result<std::vector<Choice>> choose_copies(const ClusterView& view,
+                                          const proto::GroupSelector& selector) {
+  std::vector<GroupId> groups;
+  if (selector.all()) {
+    for (uint32_t index = 0; index < view.get_map().groups.size(); ++index) {
+      if (is_lost(view, GroupId{index}, kLossDelay)) groups.push_back(GroupId{index});
+    }
+    if (groups.empty()) return Status(StatusCode::kConditionFailed, "no group is lost");
+  } else {
+    if (Status status = validate_group(view, selector.group()); !status.ok()) return status;
+    groups.push_back(GroupId{selector.group()});
+    if (!is_lost(view, groups.front(), kLossDelay)) {
+      return Status(StatusCode::kConditionFailed,
+                    fmt::format("group {} is not lost: a majority of its members is up, and has "
+                                "not been blocked for {} s",
+                                selector.group(), kLossDelay / 1s));
+    }
+  }
+  std::vector<Choice> choices;
+  for (const GroupId group : groups) {
+    Result<Choice> choice = choose_copy(view, group);
+    if (!choice.ok()) return choice.status();
+    choices.push_back(*std::move(choice));
+  }
+  return choices;
+}
+
+// A failed check does not lower a copy's rank, because only its checksum may be wrong.
+bool has_wrong_index(const proto::ReplicaPosition& replica) {
+  return replica.needs_snapshot() || replica.has_failed_check();
+}
+
+std::string describe_choice(const ClusterView& view, const Choice& choice) {
+  const Version version = get_version(choice.replica);
+  std::string text =
+      version == Version{}
+          ? fmt::format("group {} continues empty, on node {}", to_number(choice.group),
+                        to_number(choice.node))
+          : fmt::format("group {} continues from the copy on node {}, which ends at version {}-{}",
+                        to_number(choice.group), to_number(choice.node), to_number(version.epoch),
+                        version.sequence);
+  if (has_wrong_index(choice.replica)) text += " and has a wrong index";
+  for (const Member& member : view.get_map().get_group(choice.group).members) {
+    if (view.is_available(member)) continue;
+    text +=
+        fmt::format("; the {} disk of node {} may hold later writes",
+                    view.get_map().is_retired(member) ? "lost" : "absent", to_number(member.node));
+  }
+  return text;
+}
+
+std::string describe_choices(const ClusterView& view, std::span<const Choice> choices) {
+  std::vector<std::string> lines;
+  for (const Choice& choice : choices.first(std::min(choices.size(), kMaxDescribedGroupCount))) {
+    lines.push_back(describe_choice(view, choice));
+  }
+  if (choices.size() > lines.size()) {
+    lines.push_back(fmt::format("and {} more groups", choices.size() - lines.size()));
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+void continue_from_copy(ClusterView& view, const Choice& choice) {
+  PICKET_COVER("loss_accepted");
+  const ClusterMap& map = view.get_map();
+  const GroupRecord old = map.get_group(choice.group);
+  const Member member{choice.node, map.get_node(choice.node).incarnation};
+  const Epoch epoch = view.get_draft().get_next_epoch();
+  GroupRecord record{
+      .primary = member.node, .loss_epoch = epoch, .members = {member}, .losses = old.losses};
+  // A wrong index may lack any object, so every other copy is worth keeping, however old its log.
+  if (has_wrong_index(choice.replica) && !PICKET_WEAKENED("trust_log_of_wrong_index")) {
+    record_loss(record, epoch, {});
+  }
+  record_loss(record, epoch, get_version(choice.replica));
+  // In any incarnation, a node may hold bodies that the chosen copy lacks.
+  for (const Member& holder : list_holders(old) | std::views::reverse) {
+    if (holder.node == member.node) continue;
+    add_former_member(map, {holder.node, map.get_node(holder.node).incarnation}, record);
+  }
+  view.get_draft().add_event("accepted a loss: " + describe_choice(view, choice));
+  view.update_group(choice.group, std::move(record), /*restarts_interval=*/true);
+}
+
+// Calls visit(node, group, replica) for each kept copy.
+template <class Visitor>
+void visit_kept_copies(const ClusterView& view, const Visitor& visit) {
+  for (const NodeId id : view.get_node_ids()) {
+    for (const proto::ReplicaPosition& replica : view.get_draft().get_details(id).kept_copies()) {
+      const GroupId group{replica.group()};
+      if (replica.group() < view.get_map().groups.size() &&
+          exceeds_loss(view.get_map().get_group(group), get_version(replica))) {
+        visit(id, group, replica);
+      }
+    }
+  }
+}
+
+// No group waits for a disk that is retired already.
+bool is_waiting_for(const ClusterView& view, GroupId group, NodeId node) {
+  const Member member{node, view.get_map().get_node(node).incarnation};
+  return !view.is_active(group) &&
+         contains_member(list_voters(view.get_map().get_group(group)), member);
+}
+
+// False if the members other than `lost_nodes` could continue `group`, but none has reported its
+// position. The loss would then be recorded below their logs, and a lagging one would be kept.
+bool has_survivor_position(const ClusterView& view, GroupId group,
+                           std::span<const NodeId> lost_nodes) {
+  size_t survivor_count = 0;
+  for (const Member& member : view.get_map().get_group(group).members) {
+    if (view.get_map().is_retired(member) || std::ranges::count(lost_nodes, member.node) != 0)
+      continue;
+    if (view.is_available(member) && view.find_idle_replica(group, member.node) != nullptr)
+      return true;
+    ++survivor_count;
+  }
+  return survivor_count < 2;
+}
+
+std::string format_targets(const std::set<NodeId>& nodes) {
+  std::string text;
+  for (const NodeId node : nodes) text += fmt::format(" node:{}", to_number(node));
+  return text;
+}
+
+}  // namespace
+
+size_t count_damaged_members(const ClusterView& view, GroupId group) {
+  const auto& members = view.get_map().get_group(group).members;
+  return kReplicaCount - members.size() + std::ranges::count_if(members, [&](Member member) {
+           const proto::ReplicaPosition* replica = view.find_idle_replica(group, member.node);
+           return view.get_map().is_retired(member) ||
+                  (replica != nullptr && replica->rolled_back());
+         });
+}
+
+Status validate_lost_nodes(const ClusterView& view, std::span<const NodeId> nodes) {
+  for (const NodeId id : nodes) {
+    // A dead node stays up if no peer is left to accuse it.
+    if (view.get_map().get_node(id).up && view.get_silence(id) < kLossDelay) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} is up, so it is not lost", to_number(id))};
+    }
+    for (const GroupId group : view.get_node(id).groups) {
+      if (!is_waiting_for(view, group, id) || has_survivor_position(view, group, nodes)) continue;
+      return {StatusCode::kConditionFailed,
+              fmt::format("no other member of group {} has reported its copy: start one and try "
+                          "again, or declare them lost in the same command",
+                          to_number(group))};
+    }
+  }
+  return {};
+}
+
+CommandResult declare_nodes_lost(ClusterView& view, std::span<const NodeId> nodes) {
+  std::set<GroupId> waiting_groups;
+  for (const NodeId id : nodes) {
+    for (const GroupId group : view.get_node(id).groups) {
+      if (is_waiting_for(view, group, id)) waiting_groups.insert(group);
+    }
+  }
+  const bool has_spare_capacity = check_spare_capacity(view, nodes).ok();
+  for (const NodeId id : nodes) {
+    if (is_declared_lost(view, id)) continue;
+    if (view.get_map().get_node(id).up) mark_node_down(view, id, "it is lost");
+    retire_disk(view, id);
+    view.get_draft().add_event(fmt::format("an operator declared node {} lost", to_number(id)));
+    if (has_spare_capacity && view.get_map().get_node(id).in) {
+      mark_node_out(view, id, proto::OUT_DOWN, "it is lost");
+    }
+    // Otherwise it is marked out as soon as the other nodes can take its replicas.
+    view.get_node(id).transition_time -= 2 * view.get_settings().mark_out_delay;
+  }
+  for (const GroupId group : waiting_groups) {
+    GroupRecord record = view.get_map().get_group(group);
+    Version newest;
+    size_t reported_count = 0;
+    bool has_unreported_voter = false;
+    for (const Member& member : list_voters(record)) {
+      const proto::ReplicaPosition* replica = view.find_idle_replica(group, member.node);
+      if (replica != nullptr && view.is_available(member) && !replica->needs_snapshot()) {
+        newest = std::max(newest, get_version(*replica));
+        ++reported_count;
+      } else if (!view.get_map().is_retired(member)) {
+        has_unreported_voter = true;
+      }
+    }
+    record_loss(record, view.get_draft().get_next_epoch(), newest);
+    record.losses.back().is_lower_bound =
+        has_unreported_voter || 2 * reported_count <= kReplicaCount;
+    view.update_group(group, std::move(record), /*restarts_interval=*/true);
+  }
+  return make_message_result(fmt::format("declared {} nodes lost; {} groups were waiting for them",
+                                         nodes.size(), waiting_groups.size()));
+}
+
+CommandResult preview_loss(const ClusterView& view, const proto::GroupSelector& selector) {
+  const Result<std::vector<Choice>> choices = choose_copies(view, selector);
+  if (!choices.ok()) return choices.status();
+  return make_message_result(describe_choices(view, *choices));
+}
+
+CommandResult accept_loss(ClusterView& view, const proto::GroupSelector& selector) {
+  const Result<std::vector<Choice>> choices = choose_copies(view, selector);
+  if (!choices.ok()) return choices.status();
+  const std::string text = describe_choices(view, *choices);
+  for (const Choice& choice : *choices) continue_from_copy(view, choice);
+  view.request_placement(true);
+  return make_message_result(text);
+}
+
+size_t count_kept_copies(const ClusterView& view, NodeId node) {
+  size_t count = 0;
+  visit_kept_copies(view, [&](NodeId holder, GroupId, const proto::ReplicaPosition&) {
+    count += holder == node ? 1 : 0;
+  });
+  return count;
+}
+
+// Raising a loss's version releases this copy, and still protects a newer one on an absent disk.
+CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector& selector) {
+  std::vector<std::pair<GroupId, Version>> copies;
+  visit_kept_copies(view, [&](NodeId, GroupId group, const proto::ReplicaPosition& replica) {
+    if (selector.all() || to_number(group) == selector.group()) {
+      copies.emplace_back(group, get_version(replica));
+    }
+  });
+  if (copies.empty()) return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
+  for (const auto& [group, version] : copies) {
+    GroupRecord record = view.get_map().get_group(group);
+    for (GroupLoss& loss : record.losses) {
+      if (version.epoch >= loss.epoch || version <= loss.version) continue;
+      loss.version = version;
+    }
+    view.update_group(group, std::move(record));
+  }
+  const std::string text = fmt::format("discarded {} kept copies", copies.size());
+  view.get_draft().add_event(text);
+  return make_message_result(text);
+}
+
+void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
+  std::set<NodeId> awaited_nodes;
+  size_t waiting_count = 0;
+  size_t lost_count = 0;
+  for (uint32_t index = 0; index < view.get_map().groups.size(); ++index) {
+    const GroupId group{index};
+    if (!is_lost(view, group, kAdviceDelay)) continue;
+    const std::optional<NodeId> node = find_awaited_node(view, group);
+    if (node) awaited_nodes.insert(*node);
+    ++(node ? waiting_count : lost_count);
+  }
+  if (waiting_count != 0) {
+    status.add_problems(fmt::format(
+        "{} groups wait for a member that is down, because the others have rebooted: start it, or "
+        "if its disk is gone for good, run `picket node lost{}`",
+        waiting_count, format_targets(awaited_nodes)));
+  }
+  if (lost_count != 0) {
+    status.add_problems(fmt::format(
+        "{} groups have two members that are down or damaged: bring a disk back, or if they are "
+        "gone for good, start with `picket accept-loss --all --dry-run`",
+        lost_count));
+  }
+  size_t kept_count = 0;
+  std::string example;
+  visit_kept_copies(view, [&](NodeId node, GroupId group, const proto::ReplicaPosition& replica) {
+    if (kept_count++ != 0) return;
+    example = fmt::format("group {} on node {}, up to version {}-{}", to_number(group),
+                          to_number(node), replica.epoch(), replica.sequence());
+  });
+  if (kept_count != 0) {
+    status.add_problems(fmt::format(
+        "{} kept copies hold writes that their groups went on without (such as {}), and their "
+        "nodes hold no current replica of those groups: save the writes with `picket read-copy`, "
+        "then run `picket discard-copies --all`",
+        kept_count, example));
+  }
+}
+
+}  // namespace picket

@@ -1,0 +1,22 @@
+// S17: the buckets that a rebuild finds on the nodes, but not in its map. A node stores only a
+// bucket's id, which holds a hash of the name. Such a bucket has a name made of its id until an
+// operator supplies the original.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "monitor/commands/admin_commands.h"
+
+namespace picket {
+
+// Adds those of `stored_buckets` that were created after `map`. Returns the text to append to
+// the rebuild's message, which is empty if there is no such bucket.
+std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
+                                  std::chrono::system_clock::time_point time, ClusterMap& map);
+
+CommandResult restore_bucket_name(ClusterView& view, const std::string& name);
+
+void add_recovered_bucket_problem(const ClusterMap& map, proto::ClusterStatus& status);
+
+}  // namespace picket

@@ -1,0 +1,129 @@
+#include "monitor/status/health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace picket {
+namespace {
+
+void add_space(proto::ClusterStatus& status) {
+  proto::SpaceStatus& space = *status.mutable_space();
+  for (const proto::NodeStatus& node : status.nodes()) {
+    if (!node.up() || !node.in()) continue;
+    space.set_capacity_bytes(space.capacity_bytes() + node.disk().capacity_bytes());
+    space.set_free_bytes(space.free_bytes() + node.disk().free_bytes());
+  }
+}
+
+std::string_view judge_health(const proto::ClusterStatus& status) {
+  if (status.is_from_map()) return status.has_monitor_leader() ? "unknown" : "error";
+  if (status.groups().total() == 0 || status.groups().blocked() > 0) return "error";
+  return status.problems().empty() ? "ok" : "warning";
+}
+
+}  // namespace
+
+void HealthJudge::complete_status(uint32_t required_feature_version, proto::ClusterStatus& status) {
+  const std::optional<uint32_t> leader = log_.get_leader();
+  if (leader && log_.is_cluster_confirmed()) status.set_monitor_leader(*leader);
+  add_monitors(required_feature_version, status);
+  servers_.add_servers(status);
+  add_space(status);
+  if (!status.is_from_map()) add_recovery_progress(*status.mutable_recovery());
+  status.set_health(std::string(judge_health(status)));
+}
+
+void HealthJudge::add_monitors(uint32_t required_feature_version,
+                               proto::ClusterStatus& status) const {
+  for (const MonitorAddress& monitor : log_.get_monitors()) {
+    const MonitorCondition condition = log_.get_condition(monitor.id);
+    proto::MonitorStatus& entry = *status.add_monitors();
+    entry.set_id(monitor.id);
+    entry.set_address(monitor.address);
+    entry.set_is_voter(monitor.is_voter);
+    entry.set_is_reachable(condition.is_reachable && !condition.is_foreign);
+    if (status.is_from_map()) continue;
+    if (!condition.is_reachable) {
+      status.add_problems(fmt::format("monitor {} does not answer", monitor.id));
+    } else if (condition.is_foreign) {
+      status.add_problems(fmt::format(
+          "monitor {} runs on the data directory of another installation: stop it, empty that "
+          "directory and start it again",
+          monitor.id));
+    } else if (condition.feature_version < required_feature_version) {
+      status.add_problems(
+          fmt::format("monitor {} is too old for this cluster: upgrade it", monitor.id));
+    } else if (condition.is_disk_stalled) {
+      status.add_problems(
+          fmt::format("the disk of monitor {} hangs, so it counts towards no quorum", monitor.id));
+    } else if (condition.contradicts_address(monitor.address)) {
+      status.add_problems(
+          fmt::format("monitor {0} was added with the address {1:?}, which is not its own: run "
+                      "`picket monitor add {0} {2}`",
+                      monitor.id, monitor.address, condition.address));
+    } else if (!monitor.is_voter || !condition.is_verified) {
+      status.add_problems(fmt::format("monitor {} is still catching up", monitor.id));
+    } else if (condition.max_state_bytes) {
+      status.add_problems(fmt::format("the disk of monitor {} is full", monitor.id));
+    }
+  }
+}
+
+void HealthJudge::on_leader_status(const proto::ClusterStatus& status) {
+  total_body_count_ = status.recovery().total_body_count();
+  done_fraction_ = status.recovery().done_fraction();
+}
+
+void HealthJudge::add_recovery_progress(proto::RecoveryStatus& recovery) {
+  if (!recovery.is_partial()) {
+    const double remaining_count = recovery.remaining_body_count();
+    const bool is_idle = remaining_count == 0 && recovery.running_move_count() == 0;
+    total_body_count_ = is_idle ? 0 : std::max(total_body_count_, remaining_count);
+    done_fraction_ = total_body_count_ > 0 ? 1 - remaining_count / total_body_count_ : 0;
+  }
+  recovery.set_total_body_count(total_body_count_);
+  recovery.set_done_fraction(done_fraction_);
+}
+
+void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sink) {
+  const auto add_nodes = [&](std::string_view label, const auto& matches) {
+    sink.add_gauge("cluster_nodes", "Nodes in each state.",
+                   static_cast<double>(std::ranges::count_if(status.nodes(), matches)), label);
+  };
+  add_nodes(R"(state="up")", [](const auto& node) { return node.up(); });
+  add_nodes(R"(state="down")", [](const auto& node) { return !node.up(); });
+  add_nodes(R"(state="out")", [](const auto& node) { return !node.in(); });
+  add_nodes(R"(state="slow")", [](const auto& node) { return node.slow(); });
+  add_nodes(R"(state="failed")", [](const auto& node) { return node.has_failed_recently(); });
+  const proto::GroupCounts& groups = status.groups();
+  const auto add_groups = [&](std::string_view label, uint32_t count) {
+    sink.add_gauge("cluster_groups", "Groups in each state.", count, label);
+  };
+  add_groups(R"(state="total")", groups.total());
+  add_groups(R"(state="active")", groups.active());
+  add_groups(R"(state="inactive")", groups.total() - groups.active());
+  add_groups(R"(state="blocked")", groups.blocked());
+  add_groups(R"(state="unseparated")", groups.unseparated());
+  add_groups(R"(state="clean")", groups.clean());
+  add_groups(R"(state="degraded")", groups.degraded());
+  add_groups(R"(state="moving")", groups.moving());
+  sink.add_gauge("cluster_unreachable_monitors", "Monitors that the leader does not hear.",
+                 static_cast<double>(std::ranges::count(status.monitors(), false,
+                                                        &proto::MonitorStatus::is_reachable)),
+                 "");
+  sink.add_gauge("cluster_missing_bodies", "Bodies that replicas still have to copy.",
+                 static_cast<double>(status.recovery().missing_body_count()), "");
+  sink.add_gauge("cluster_recovery_bytes_per_second", "The rate of recovery.",
+                 status.recovery().bytes_per_s(), "");
+  sink.add_gauge(
+      "cluster_down_gateways", "Gateways that have stopped calling the monitors.",
+      static_cast<double>(std::ranges::count(status.gateways(), false, &proto::GatewayStatus::up)),
+      "");
+  sink.add_gauge("cluster_capacity_bytes", "The size of the disks of the nodes that are up and in.",
+                 static_cast<double>(status.space().capacity_bytes()), "");
+  sink.add_gauge("cluster_free_bytes", "The free part of cluster_capacity_bytes.",
+                 static_cast<double>(status.space().free_bytes()), "");
+}
+
+}  // namespace picket

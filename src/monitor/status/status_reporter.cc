@@ -1,0 +1,510 @@
+#include "monitor/status/status_reporter.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/median.h"
+#include "monitor/health/failure_detector.h"
+#include "monitor/placement/separation.h"
+#include "monitor/recovery/loss_commands.h"
+#include "monitor/recovery/recovered_buckets.h"
+#include "monitor/recovery/suspended_keys.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxExampleCount = 3;
+constexpr size_t kMaxListedNodeCount = 20;
+constexpr double kRateTimeConstantS = 5;
+constexpr double kNearlyFullFraction = 0.9;
+constexpr uint32_t kUncountedGroupsFeatureVersion = 4;
+
+// Adds "node 3 is <state>" or "nodes 3, 4 are <state>" for the nodes that match.
+template <class Predicate>
+void add_node_problem(const ClusterView& view, std::string_view state, const Predicate& matches,
+                      proto::ClusterStatus& status) {
+  std::vector<uint32_t> ids;
+  size_t count = 0;
+  for (const NodeId id : view.get_node_ids()) {
+    if (matches(id) && count++ < kMaxListedNodeCount) ids.push_back(to_number(id));
+  }
+  if (count == 1) status.add_problems(fmt::format("node {} is {}", ids.front(), state));
+  if (count > 1) {
+    status.add_problems(fmt::format("{} nodes are {}: {}{}", count, state, fmt::join(ids, ", "),
+                                    count > ids.size() ? " and more" : ""));
+  }
+}
+
+void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
+  const ClusterMap& map = view.get_map();
+  const auto add = [&](std::string_view state, const auto& matches) {
+    add_node_problem(view, state, matches, status);
+  };
+  add("down", [&](NodeId id) { return !map.get_node(id).up && map.get_node(id).in; });
+  add("down and out", [&](NodeId id) { return !map.get_node(id).up && !map.get_node(id).in; });
+  add("not reporting to the monitor leader", [&](NodeId id) {
+    return map.get_node(id).up && view.get_silence(id) >= 2 * view.get_settings().report_timeout;
+  });
+  add("slow, but not demoted, because too many nodes already are",
+      [&](NodeId id) { return map.get_node(id).up && view.get_node(id).is_demotion_withheld; });
+  add("demoted as slow", [&](NodeId id) { return map.get_node(id).slow && map.get_node(id).in; });
+  add("out because of a slow disk",
+      [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_SLOW; });
+  add("out because of a full disk",
+      [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_FULL; });
+  add("in maintenance", [&](NodeId id) { return view.is_in_maintenance(id); });
+  add(fmt::format("more than {:.0f}% full", 100 * kNearlyFullFraction), [&](NodeId id) {
+    const proto::DiskReport& disk = view.get_node(id).disk;
+    return map.get_node(id).up &&
+           static_cast<double>(disk.free_bytes()) <
+               (1 - kNearlyFullFraction) * static_cast<double>(disk.capacity_bytes());
+  });
+}
+
+std::string_view describe_phase(proto::GroupPhase phase) {
+  switch (phase) {
+    case proto::GROUP_COPYING_LOG:
+      return "its primary is copying the newest log";
+    case proto::GROUP_WAITING_FOR_LEASE:
+      return "its primary waits for the former primary's lease to end";
+    case proto::GROUP_ACTIVATING:
+      return "its activation entry has not committed";
+    default:
+      return "its primary waits for the members' replies";
+  }
+}
+
+// Whether the missing_body_count of the node of `member` omits its new replica of `group`. The same
+// report must decide this where it can: the primary's is earlier or later.
+bool is_uncounted(const ClusterView& view, GroupId group, Member member) {
+  const NodeObservation& node = view.get_node(member.node);
+  if (view.get_draft().get_details(member.node).feature_version() <
+      kUncountedGroupsFeatureVersion) {
+    return contains_member(view.get_map().get_group(group).learners, member) &&
+           !view.is_caught_up(group, member);
+  }
+  return std::ranges::binary_search(node.uncounted_groups, to_number(group)) ||
+         node.unreported_learner_epochs.contains(group);
+}
+
+bool holds_replica(const GroupRecord& record, Member member) {
+  return contains_member(record.members, member) || contains_member(list_holders(record), member);
+}
+
+// A node that is out stays a member until its moves end.
+bool is_group_member(const ClusterView& view, NodeId id) {
+  const Member member{id, view.get_map().get_node(id).incarnation};
+  return std::ranges::any_of(view.get_node(id).groups, [&](GroupId group) {
+    const GroupRecord& record = view.get_map().get_group(group);
+    return contains_member(record.members, member) || contains_member(record.next_members, member);
+  });
+}
+
+// Returns why no two of `nodes`, which are at least two, could commit a write. Empty if two could.
+// A member that `primary` does not reach still counts as complete just after it has missed a write.
+std::string explain_missing_quorum(const ClusterView& view, NodeId primary,
+                                   std::span<const NodeId> nodes) {
+  std::string cause;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const NodeId first = nodes[index];
+    for (const NodeId second : nodes.subspan(index + 1)) {
+      if (view.has_hung_disk(first) || view.has_hung_disk(second)) {
+        cause = fmt::format("the disk of node {} hangs",
+                            to_number(view.has_hung_disk(first) ? first : second));
+        continue;
+      }
+      const std::array links{std::pair(first, second), std::pair(primary, first),
+                             std::pair(primary, second)};
+      const auto* const cut_link = std::ranges::find_if(links, [&](const auto& link) {
+        return !has_working_link(view, link.first, link.second);
+      });
+      if (cut_link == links.end()) return {};
+      cause = fmt::format("nodes {} and {} do not reach each other", to_number(cut_link->first),
+                          to_number(cut_link->second));
+    }
+  }
+  return cause;
+}
+
+void encode_report(GroupId group, const GroupObservation& observation, proto::GroupReport& output) {
+  output.set_group(to_number(group));
+  output.set_interval_epoch(to_number(observation.interval_epoch));
+  output.set_phase(observation.phase);
+  output.set_last_sequence(observation.last_sequence);
+  output.set_commit_sequence(observation.commit_sequence);
+  output.set_blocked_reason(observation.blocked_reason);
+  for (const ReplicaObservation& replica : observation.replicas) {
+    proto::ReplicaReport& encoded = *output.add_replicas();
+    encoded.set_node(to_number(replica.member.node));
+    encoded.set_incarnation(replica.member.incarnation);
+    encoded.set_boot_id(to_number(replica.boot_id));
+    encoded.set_caught_up(replica.is_caught_up);
+    encoded.set_complete(replica.is_complete);
+    encoded.set_missing_body_count(replica.missing_body_count);
+    encoded.set_durable_sequence(replica.durable_sequence);
+  }
+}
+
+}  // namespace
+
+proto::ClusterStatus describe_map(const ClusterMap& map, const MonitorTables& tables) {
+  proto::ClusterStatus status;
+  status.set_cluster_id(map.cluster_id);
+  status.set_epoch(to_number(map.epoch));
+  status.set_bucket_count(map.buckets.size());
+  status.mutable_groups()->set_total(map.groups.size());
+  status.mutable_recovery()->set_paused(map.recovery_paused);
+  for (uint32_t id = 0; id < map.nodes.size(); ++id) {
+    const NodeRecord& record = map.nodes[id];
+    const proto::NodeDetails& details = tables.nodes[id];
+    if (record.incarnation == 0) continue;
+    proto::NodeStatus& node = *status.add_nodes();
+    node.set_id(id);
+    node.set_rack(record.rack);
+    node.set_address(record.address);
+    node.set_host(details.host());
+    node.set_up(record.up);
+    node.set_in(record.in);
+    node.set_slow(record.slow);
+    node.set_weight(record.weight);
+    node.set_primary_affinity(details.has_primary_affinity() ? details.primary_affinity() : 1);
+    node.set_incarnation(record.incarnation);
+    node.set_boot_id(to_number(record.boot_id));
+    node.set_has_failed_recently(details.flap_count() > 0);
+    if (!record.up) node.set_down_reason(details.down_reason());
+    if (record.slow) node.set_slow_reason(details.slow_reason());
+    node.set_in_maintenance(details.maintenance_remaining_ms() > 0);
+  }
+  return status;
+}
+
+StatusReporter::StatusReporter(const ClusterView& view, const Planner& planner)
+    : view_(view), planner_(planner), sample_time_(view.get_time()) {}
+
+void StatusReporter::sample_progress() {
+  const double elapsed_s = std::chrono::duration<double>(view_.get_time() - sample_time_).count();
+  if (elapsed_s <= 0) return;
+  sample_time_ = view_.get_time();
+  const auto update_rate = [&](double& rate, uint64_t& sampled, uint64_t total) {
+    const double current = static_cast<double>(total - std::exchange(sampled, total)) / elapsed_s;
+    const double weight = rate == 0 ? 1 : 1 - std::exp(-elapsed_s / kRateTimeConstantS);
+    rate += weight * (current - rate);
+    if (rate < 0.01) rate = 0;
+  };
+  update_rate(bodies_per_s_, sampled_body_count_, view_.get_recovered_body_count());
+  update_rate(bytes_per_s_, sampled_bytes_, view_.get_recovered_bytes());
+
+  active_times_.resize(view_.get_map().groups.size(), sample_time_);
+  for (uint32_t group = 0; group < active_times_.size(); ++group) {
+    // A group that moves can be between two intervals at several samples in a row.
+    active_times_[group] =
+        view_.is_active(GroupId{group})
+            ? sample_time_
+            : std::max(active_times_[group], view_.get_group(GroupId{group}).activation_time);
+  }
+}
+
+bool StatusReporter::is_blocked(GroupId group) const {
+  return !view_.has_available_majority(view_.get_map().get_group(group).members) ||
+         (to_number(group) < active_times_.size() &&
+          sample_time_ - active_times_[to_number(group)] >= kBlockedDelay);
+}
+
+bool StatusReporter::holds_copy(GroupId group, Member member) const {
+  return view_.is_complete(group, member) && view_.get_node(member.node).has_reported &&
+         view_.get_silence(member.node) < 2 * view_.get_settings().report_timeout;
+}
+
+size_t StatusReporter::count_copies(GroupId group) const {
+  return std::ranges::count_if(view_.get_map().get_group(group).members,
+                               [&](Member member) { return holds_copy(group, member); });
+}
+
+bool StatusReporter::is_clean(GroupId group) const {
+  return view_.is_active(group) && count_copies(group) == kReplicaCount &&
+         planner_.is_placed(group) && !is_commit_stalled(view_, group);
+}
+
+std::string StatusReporter::explain_member(GroupId group, Member member) const {
+  const uint32_t id = to_number(member.node);
+  if (view_.get_map().is_retired(member)) return fmt::format("node {} has lost its disk", id);
+  if (!view_.is_available(member)) return fmt::format("node {} is down", id);
+  if (view_.has_kept_copy(group, member.node)) return fmt::format("node {} has a kept copy", id);
+  if (!view_.is_active(group) || holds_copy(group, member)) return {};
+  const ReplicaObservation* replica = view_.find_replica(group, member);
+  if (replica == nullptr) return fmt::format("node {} has not answered the primary", id);
+  if (!replica->is_caught_up) return fmt::format("node {} is catching up", id);
+  if (replica->is_complete) return fmt::format("node {} is not reporting", id);
+  return fmt::format("node {} lacks {} bodies", id, replica->missing_body_count);
+}
+
+std::string StatusReporter::explain_group(GroupId group) const {
+  const GroupRecord& record = view_.get_map().get_group(group);
+  const GroupObservation& observation = view_.get_group(group);
+  std::vector<std::string> causes;
+  for (const Member& member : record.members) {
+    if (std::string cause = explain_member(group, member); !cause.empty()) causes.push_back(cause);
+  }
+  if (!view_.has_available_majority(record.members)) {
+    causes.emplace_back("too few members are up: restart one, or accept the loss of the group");
+  } else if (is_commit_stalled(view_, group)) {
+    causes.emplace_back("its writes do not commit, because fewer than two members store them");
+  } else if (!view_.is_active(group)) {
+    if (observation.interval_epoch != record.interval_epoch ||
+        observation.phase == proto::GROUP_ACTIVE) {
+      causes.push_back(
+          fmt::format("its primary, node {}, has not reported on it", to_number(record.primary)));
+    } else if (observation.blocked_reason.empty()) {
+      causes.emplace_back(describe_phase(observation.phase));
+    } else {
+      causes.push_back(observation.blocked_reason);
+    }
+  }
+  if (record.members.size() < kReplicaCount) {
+    causes.push_back(fmt::format("it has {} of {} members", record.members.size(), kReplicaCount));
+  }
+  for (const Member& learner : record.learners) {
+    causes.push_back(fmt::format("it is being copied to node {}", to_number(learner.node)));
+  }
+  if (!record.next_members.empty()) {
+    causes.emplace_back("its members are changing");
+  } else if (record.learners.empty() && planner_.has_targets() && !planner_.is_placed(group)) {
+    causes.emplace_back(view_.get_map().recovery_paused ? "it must move, but recovery is paused"
+                                                        : "it waits for its turn to move");
+  }
+  return fmt::to_string(fmt::join(causes, "; "));
+}
+
+void StatusReporter::add_nodes(proto::ClusterStatus& status) const {
+  for (proto::NodeStatus& node : *status.mutable_nodes()) {
+    const NodeObservation& observation = view_.get_node(NodeId{node.id()});
+    node.set_primary_count(observation.primary_count);
+    node.set_replica_count(observation.groups.size());
+    *node.mutable_disk() = observation.disk;
+    node.set_missing_body_count(observation.missing_body_count);
+  }
+  add_node_problems(view_, status);
+}
+
+void StatusReporter::add_groups(proto::ClusterStatus& status) const {
+  proto::GroupCounts& counts = *status.mutable_groups();
+  proto::RecoveryStatus& recovery = *status.mutable_recovery();
+  std::vector<GroupId> blocked_examples;
+  std::vector<GroupId> degraded_examples;
+  uint32_t stranded_count = 0;
+  for (uint32_t index = 0; index < counts.total(); ++index) {
+    const GroupId group{index};
+    const GroupRecord& record = view_.get_map().get_group(group);
+    const bool is_placed = planner_.is_placed(group);
+    if (!record.learners.empty() || !record.next_members.empty()) {
+      recovery.set_running_move_count(recovery.running_move_count() + 1);
+    } else if (!is_placed) {
+      recovery.set_waiting_move_count(recovery.waiting_move_count() + 1);
+    }
+    const auto is_out = [&](Member member) { return !view_.get_map().get_node(member.node).in; };
+    stranded_count += is_placed && std::ranges::any_of(record.members, is_out) ? 1 : 0;
+    if (const bool is_stalled = is_commit_stalled(view_, group);
+        is_stalled || !view_.is_active(group)) {
+      if (!is_stalled && !is_blocked(group)) continue;
+      counts.set_blocked(counts.blocked() + 1);
+      if (blocked_examples.size() < kMaxExampleCount) blocked_examples.push_back(group);
+      continue;
+    }
+    counts.set_active(counts.active() + 1);
+    if (count_copies(group) < kReplicaCount) {
+      counts.set_degraded(counts.degraded() + 1);
+      if (degraded_examples.size() < kMaxExampleCount) degraded_examples.push_back(group);
+    } else if (is_placed) {
+      counts.set_clean(counts.clean() + 1);
+    }
+  }
+  counts.set_moving(recovery.running_move_count() + recovery.waiting_move_count());
+  const auto add_problems = [&](uint32_t count, std::string_view state, const auto& examples) {
+    if (count == 0) return;
+    status.add_problems(fmt::format("{} of {} groups {}", count, counts.total(), state));
+    for (const GroupId group : examples) {
+      status.add_problems(fmt::format("group {}: {}", to_number(group), explain_group(group)));
+    }
+  };
+  add_problems(counts.blocked(), "are not known to serve requests", blocked_examples);
+  add_problems(counts.total() - counts.active() - counts.blocked(),
+               "are changing their primary or members", std::vector<GroupId>());
+  add_problems(counts.degraded(), "have fewer than three complete copies", degraded_examples);
+  add_problems(counts.moving(), "are moving to other nodes", std::vector<GroupId>());
+  add_problems(stranded_count, "have a member that is out, and no node can replace it",
+               std::vector<GroupId>());
+}
+
+void StatusReporter::add_separation(proto::ClusterStatus& status) const {
+  const FailureDomains domains(view_);
+  std::vector<std::string> examples;
+  uint32_t count = 0;
+  for (size_t group = 0; group < view_.get_map().groups.size(); ++group) {
+    const std::string domain = domains.find_shared_domain(view_.get_map().groups[group]);
+    if (!domain.empty() && count++ < kMaxExampleCount) {
+      examples.push_back(fmt::format("group {} in {}", group, domain));
+    }
+  }
+  status.mutable_groups()->set_unseparated(count);
+  if (count == 0) return;
+  status.add_problems(fmt::format(
+      "{0} of {1} groups have two copies in one {2}, such as {3}: they need nodes in three {2}s",
+      count, status.groups().total(), domains.get_kind(), fmt::join(examples, ", ")));
+}
+
+void StatusReporter::add_recovery(proto::ClusterStatus& status) const {
+  proto::RecoveryStatus& recovery = *status.mutable_recovery();
+  uint32_t uncounted_group_count = recovery.waiting_move_count();
+  std::vector<double> objects_per_replica;
+  recovery.set_is_partial(!planner_.has_targets());
+  for (const proto::NodeStatus& node : status.nodes()) {
+    if (!node.up()) continue;
+    if (!view_.get_node(NodeId{node.id()}).has_reported) recovery.set_is_partial(true);
+    recovery.set_missing_body_count(recovery.missing_body_count() + node.missing_body_count());
+    const Member member{NodeId{node.id()}, node.incarnation()};
+    uint32_t replica_count = 0;
+    for (const GroupId group : view_.get_node(member.node).groups) {
+      if (is_uncounted(view_, group, member)) {
+        ++uncounted_group_count;
+      } else if (holds_replica(view_.get_map().get_group(group), member)) {
+        ++replica_count;
+      }
+    }
+    if (replica_count == 0 || node.disk().object_count() == 0) continue;
+    objects_per_replica.push_back(static_cast<double>(node.disk().object_count()) / replica_count);
+  }
+  recovery.set_bodies_per_s(bodies_per_s_);
+  recovery.set_bytes_per_s(bytes_per_s_);
+  const double remaining_body_count =
+      static_cast<double>(recovery.missing_body_count()) +
+      uncounted_group_count * compute_median(std::move(objects_per_replica));
+  recovery.set_remaining_body_count(remaining_body_count);
+  if (remaining_body_count > 0 && bodies_per_s_ > 0 && !recovery.paused()) {
+    recovery.set_remaining_s(remaining_body_count / bodies_per_s_);
+  }
+  if (recovery.paused()) status.add_problems("recovery is paused");
+}
+
+proto::ClusterStatus StatusReporter::make_status() const {
+  proto::ClusterStatus status = describe_map(view_.get_map(), view_.get_draft().get_tables());
+  status.set_epoch(to_number(view_.get_draft().get_latest_epoch()));
+  if (view_.get_map().groups.empty()) {
+    status.add_problems(fmt::format(
+        "there are no groups yet: {} nodes are up and {} are needed (initial_node_count)",
+        std::ranges::count_if(status.nodes(), &proto::NodeStatus::up),
+        view_.get_settings().initial_node_count));
+  }
+  add_nodes(status);
+  add_groups(status);
+  add_separation(status);
+  add_loss_problems(view_, status);
+  add_recovered_bucket_problem(view_.get_map(), status);
+  add_suspended_key_problem(view_.get_draft().get_tables(), status);
+  add_recovery(status);
+  return status;
+}
+
+CommandResult StatusReporter::describe_group(uint32_t group_number) const {
+  if (Status status = validate_group(view_, group_number); !status.ok()) return status;
+  const GroupId group{group_number};
+  const GroupRecord& record = view_.get_map().get_group(group);
+  proto::AdminResult result;
+  proto::GroupDetails& details = *result.mutable_group();
+  encode_group_record(group, record, *details.mutable_record());
+  if (view_.get_group(group).interval_epoch == record.interval_epoch) {
+    encode_report(group, view_.get_group(group), *details.mutable_report());
+  }
+  details.set_active(view_.is_active(group) && !is_commit_stalled(view_, group));
+  details.set_clean(is_clean(group));
+  details.set_explanation(explain_group(group));
+  details.set_shared_domain(FailureDomains(view_).find_shared_domain(record));
+  if (planner_.has_targets()) {
+    for (const NodeId node : planner_.get_target(group).nodes) {
+      if (node != kNoNode) details.add_target_nodes(to_number(node));
+    }
+  }
+  return result;
+}
+
+CommandResult StatusReporter::describe_scrub() const {
+  proto::AdminResult result;
+  proto::ScrubStatus& scrub = *result.mutable_scrub();
+  scrub.set_scrub_id(view_.get_map().scrub_id);
+  size_t skipped_group_count = view_.get_map().groups.size();
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeRecord& record = view_.get_map().get_node(id);
+    const proto::ScrubReport& report = view_.get_node(id).scrub;
+    const bool is_finished =
+        view_.get_node(id).has_reported && report.scrub_id() >= scrub.scrub_id();
+    if (!is_finished && (!record.up || to_number(record.boot_id) >= scrub.scrub_id())) {
+      if (record.in || is_group_member(view_, id)) {
+        scrub.set_skipped_node_count(scrub.skipped_node_count() + 1);
+      }
+      continue;
+    }
+    scrub.set_node_count(scrub.node_count() + 1);
+    if (!is_finished) continue;
+    scrub.set_finished_node_count(scrub.finished_node_count() + 1);
+    skipped_group_count -= std::min<size_t>(skipped_group_count, report.compared_group_count());
+    scrub.set_object_count(scrub.object_count() + report.object_count());
+    scrub.set_mismatch_count(scrub.mismatch_count() + report.mismatch_count());
+    scrub.set_repaired_count(scrub.repaired_count() + report.repaired_count());
+  }
+  scrub.set_finished(scrub.finished_node_count() == scrub.node_count());
+  if (scrub.finished()) scrub.set_skipped_group_count(skipped_group_count);
+  return result;
+}
+
+CommandResult StatusReporter::list_events(uint32_t limit) const {
+  const std::deque<proto::Event>& events = view_.get_draft().get_tables().events;
+  const size_t count = limit == 0 ? events.size() : std::min<size_t>(limit, events.size());
+  proto::AdminResult result;
+  result.mutable_events()->Add(events.end() - static_cast<std::ptrdiff_t>(count), events.end());
+  return result;
+}
+
+CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) const {
+  const Result<std::vector<NodeId>> nodes = select_nodes(view_, selector);
+  if (!nodes.ok()) return nodes.status();
+  const auto is_selected = [&](Member member) {
+    return std::ranges::binary_search(*nodes, member.node);
+  };
+  proto::AdminResult result;
+  proto::StopCheck& check = *result.mutable_stop_check();
+  for (uint32_t index = 0; index < view_.get_map().groups.size(); ++index) {
+    const GroupId group{index};
+    // Returns an empty string if the stop leaves `members` a quorum.
+    const auto explain_refusal = [&](const auto& members) -> std::string {
+      const auto is_stopped = [&](Member member) {
+        return is_selected(member) && view_.is_available(member);
+      };
+      if (std::ranges::none_of(members, is_stopped)) return {};
+      std::vector<NodeId> remaining_nodes;
+      for (const Member& member : members) {
+        if (!is_selected(member) && view_.is_active(group) && holds_copy(group, member)) {
+          remaining_nodes.push_back(member.node);
+        }
+      }
+      if (remaining_nodes.size() < 2) {
+        const std::string cause = explain_group(group);
+        return "would keep fewer than two complete replicas: " +
+               (cause.empty() ? "several of its members would stop" : cause);
+      }
+      const std::string cause =
+          explain_missing_quorum(view_, view_.get_map().get_group(group).primary, remaining_nodes);
+      return cause.empty() ? "" : "could not commit writes: " + cause;
+    };
+    const GroupRecord& record = view_.get_map().get_group(group);
+    std::string reason = explain_refusal(record.members);
+    if (reason.empty()) reason = explain_refusal(record.next_members);
+    if (reason.empty()) continue;
+    check.set_blocked_group_count(check.blocked_group_count() + 1);
+    if (check.blocked_group_count() > kMaxExampleCount) continue;
+    check.add_reasons(fmt::format("group {} {}", index, reason));
+  }
+  check.set_ok(check.blocked_group_count() == 0);
+  return result;
+}
+
+}  // namespace picket

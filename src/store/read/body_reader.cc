@@ -1,0 +1,105 @@
+#include "store/read/body_reader.h"
+
+#include "base/test_hooks.h"
+#include "store/segments/extent_format.h"
+
+namespace picket {
+namespace {
+
+struct BodyRead {
+  std::string file_name;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+  std::function<void(Result<Buffer>)> done;
+
+  [[nodiscard]] bool has_succeeded(const Result<Buffer>& bytes) const {
+    return bytes.ok() && is_body_intact(bytes->view(), size, checksum);
+  }
+};
+
+// The header and the blocks are read in parallel.
+struct RangeRead {
+  SegmentName segment;
+  uint64_t header_offset = 0;
+  uint64_t body_checksum = 0;
+  uint64_t first_block = 0;
+  uint64_t block_bytes = 0;
+  Buffer header;  // These stay empty if their read fails.
+  Buffer blocks;
+  int running_count = 2;
+
+  [[nodiscard]] bool has_succeeded() const {
+    return blocks.size() == block_bytes &&
+           are_blocks_intact(header.view(), segment, header_offset, body_checksum, first_block,
+                             blocks.view());
+  }
+};
+
+Status make_damage_status() { return {StatusCode::kCorruption, "the body is damaged or gone"}; }
+
+void repeat_read(Disk& disk, const BodyRead& read) {
+  PICKET_COVER("store_repeated_body_read");
+  disk.read_once(read.file_name, read.offset, read.size, [read](Result<Buffer> bytes) {
+    if (!bytes.ok() || read.has_succeeded(bytes)) return read.done(std::move(bytes));
+    read.done(make_damage_status());
+  });
+}
+
+}  // namespace
+
+void read_stored_body(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
+                      Caching caching, std::function<void(Result<Buffer>)> done) {
+  const uint64_t offset = body.location.offset;
+  const uint32_t size = body.object.size();
+  const Segment* segment = pool.find_readable(body.location, size);
+  if (segment == nullptr || segment->file_name.empty()) return done(make_damage_status());
+  const auto operation = context.read_latency.begin_operation(context.runtime.get_time());
+  const bool is_cached =
+      caching == Caching::kOn && !body.is_unreadable && !context.settings.is_large_body(size);
+  const auto read = std::make_shared<BodyRead>(
+      BodyRead{segment->file_name, offset, size, body.object.checksum(), std::move(done)});
+  auto on_read = [&context, operation, read](const Result<Buffer>& bytes) {
+    context.read_latency.end_operation(operation, context.runtime.get_time());
+    context.process_body(
+        read->size, [read, bytes] { return read->has_succeeded(bytes); },
+        [&context, read, bytes](bool is_intact) {
+          is_intact ? read->done(bytes) : repeat_read(context.disk, *read);
+        });
+  };
+  (context.disk.*(is_cached ? &Disk::read : &Disk::read_once))(segment->file_name, offset, size,
+                                                               std::move(on_read));
+}
+
+void read_extent_range(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
+                       uint64_t offset, uint64_t length,
+                       std::function<void(std::optional<Buffer>)> done) {
+  const Segment* segment = pool.find_readable(body.location, body.object.size());
+  if (segment == nullptr || body.location.offset < kExtentHeaderBytes) return done(std::nullopt);
+  const uint64_t first_block = offset / kChecksumBlockBytes;
+  const uint64_t start_offset = first_block * kChecksumBlockBytes;
+  const uint64_t end_offset = std::min<uint64_t>(
+      count_checksum_blocks(offset + length) * kChecksumBlockBytes, body.object.size());
+  const auto read = std::make_shared<RangeRead>(
+      RangeRead{segment->name, body.location.offset - kExtentHeaderBytes, body.object.checksum(),
+                first_block, end_offset - start_offset});
+  const auto operation = context.read_latency.begin_operation(context.runtime.get_time());
+  const auto on_read = [=, &context](Buffer RangeRead::* part, const Result<Buffer>& bytes) {
+    if (bytes.ok()) (*read).*part = *bytes;
+    if (--read->running_count != 0) return;
+    context.read_latency.end_operation(operation, context.runtime.get_time());
+    context.process_body(
+        read->block_bytes, [read] { return read->has_succeeded(); },
+        [=](bool is_intact) {
+          if (!is_intact) return done(std::nullopt);
+          done(read->blocks.slice(offset - start_offset, length));
+        });
+  };
+  // A viewer reads one range after the other, so the header is worth caching.
+  context.disk.read(segment->file_name, read->header_offset, kExtentHeaderBytes,
+                    std::bind_front(on_read, &RangeRead::header));
+  context.disk.read_once(segment->file_name, body.location.offset + start_offset, read->block_bytes,
+                         std::bind_front(on_read, &RangeRead::blocks));
+}
+
+}  // namespace picket

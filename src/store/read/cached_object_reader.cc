@@ -1,0 +1,175 @@
+#include "store/read/cached_object_reader.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "store/read/body_reader.h"
+
+namespace picket {
+namespace {
+
+// A job reads uncached index blocks one after the other, so a longer one would delay its keys.
+constexpr size_t kMaxKeysPerJob = 16;
+constexpr size_t kMaxRunningJobs = 8;
+constexpr uint64_t kRangeReadFactor = 3;
+
+bool may_read_body(const disk_format::ObjectRow& row, const ReadRequest& request) {
+  return row.size() == 0 || (row.segment() != 0 && get_location(row) != request.failed_location);
+}
+
+}  // namespace
+
+void CachedObjectReader::read_object(std::string_view key, ReadRequest request) {
+  const TableId table = groups_.find_table(request.group);
+  if (table == 0) return request.done(ReadResult{});
+  assign_row_key(row_key_, RowKind::kObject, table, key);
+  CacheEntry* entry = cache_.find_entry(row_key_);
+  if (entry == nullptr) {
+    entry = &cache_.pin_entry(row_key_);
+    queued_entries_.push_back(entry);
+    schedule_lookups();
+  }
+  if (entry->state == CacheEntry::State::kLoading) {
+    return entry->waiting_reads.push_back(std::move(request));
+  }
+  if (request.caching == Caching::kOn) entry->was_used = true;
+  answer_read(*entry, std::move(request));
+}
+
+void CachedObjectReader::schedule_lookups() {
+  if (queued_entries_.empty() || std::exchange(is_scheduled_, true)) return;
+  context_.runtime.defer([this] {
+    is_scheduled_ = false;
+    while (!queued_entries_.empty() && running_job_count_ < kMaxRunningJobs) start_lookups();
+  });
+}
+
+void CachedObjectReader::start_lookups() {
+  const auto end = queued_entries_.begin() +
+                   static_cast<ptrdiff_t>(std::min(queued_entries_.size(), kMaxKeysPerJob));
+  std::vector<CacheEntry*> entries(queued_entries_.begin(), end);
+  queued_entries_.erase(queued_entries_.begin(), end);
+  std::vector<std::string_view> keys;
+  keys.reserve(entries.size());
+  for (CacheEntry* entry : entries) {
+    entry->needs_reload = false;
+    keys.emplace_back(entry->row_key);
+  }
+  ++running_job_count_;
+  lookup_count_ += keys.size();
+  context_.run_index_job(
+      Runtime::kUnorderedQueue,
+      [this, keys = std::move(keys)] { return context_.index->get_values(keys); },
+      [this, entries = std::move(entries)](Result<IndexReader::Values> values) {
+        --running_job_count_;
+        const Status status = values.status();
+        const IndexReader::Values found =
+            status.ok() ? std::move(*values) : IndexReader::Values(entries.size());
+        for (size_t index = 0; index < entries.size(); ++index) {
+          finish_lookup(*entries[index], status, found[index]);
+        }
+        schedule_lookups();
+      });
+}
+
+void CachedObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
+                                       const std::optional<std::string>& value) {
+  Status failure;
+  // An entry that is no longer loading was applied meanwhile, and is newer than `value`.
+  if (entry.state == CacheEntry::State::kLoading) {
+    if (entry.needs_reload) {
+      PICKET_COVER("store_repeated_lookup");
+      return queued_entries_.push_back(&entry);
+    }
+    disk_format::ObjectRow row;
+    failure = value ? parse_row(*value, row) : status;
+    if (failure.ok()) cache_.set_row(entry, value ? &row : nullptr);
+    if (failure.code() == StatusCode::kCorruption) context_.on_index_corruption(failure);
+  }
+  std::vector<ReadRequest> requests = std::exchange(entry.waiting_reads, {});
+  if (!failure.ok()) {
+    cache_.unpin_entry(entry);
+    for (const ReadRequest& request : requests) request.done(failure);
+    return;
+  }
+  for (ReadRequest& request : requests) {
+    // The rows of a table that was replaced are being removed, so `value` means nothing.
+    if (groups_.find_table(request.group) != get_row_owner(entry.row_key)) {
+      PICKET_COVER("store_read_raced_with_install");
+      read_object(get_row_suffix(entry.row_key), std::move(request));
+    } else {
+      answer_read(entry, std::move(request));
+    }
+  }
+  cache_.unpin_entry(entry);
+}
+
+void CachedObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
+  ReadResult result;
+  if (entry.state == CacheEntry::State::kPresent) {
+    result.record = make_object_record(entry.row_key, entry.row);
+    if (request.include_body && get_version(entry.row) != request.known_version &&
+        may_read_body(entry.row, request) &&
+        request.range.get_length_within(entry.row.size()) <= request.range.max_bytes) {
+      if (entry.body.size() != entry.row.size()) {
+        return read_body(entry, std::move(*result.record), std::move(request));
+      }
+      if (request.caching == Caching::kOn) cache_.mark_body_used(entry);
+      result.body = entry.body.slice(request.range.offset, request.range.length);
+    } else if (entry.row.is_unreadable()) {
+      result.unreadable_segment = entry.row.segment();
+    }
+  }
+  request.done(std::move(result));
+}
+
+void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record,
+                                   ReadRequest request) {
+  const uint64_t size = record.size();
+  const uint64_t length = request.range.get_length_within(size);
+  if (length == 0) return request.done(ReadResult{std::move(record), Buffer()});
+  const auto read = std::make_shared<BodyRead>(BodyRead{
+      {request.group, std::move(record), get_location(entry.row), entry.row.is_unreadable()},
+      get_row_owner(entry.row_key),
+      std::move(request)});
+  // A body whose ranges are read again and again is loaded whole, and so is cached.
+  entry.range_read_bytes += length;
+  if (length == size || !is_extent_segment(entry.row.segment()) ||
+      entry.range_read_bytes > kRangeReadFactor * size) {
+    entry.range_read_bytes = 0;
+    return read_whole_body(read);
+  }
+  read_extent_range(
+      context_, pool_, read->reference, read->request.range.offset, length,
+      [this, read](std::optional<Buffer> bytes) {
+        if (!bytes) return read_whole_body(read);
+        read->request.done(ReadResult{std::move(read->reference.object), std::move(bytes)});
+      });
+}
+
+void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) {
+  auto on_read = [this, read](Result<Buffer> body) {
+    proto::ObjectRecord& object = read->reference.object;
+    if (!body.ok()) {
+      // The body is unreadable, or has moved and its segment was recycled. The index knows which.
+      read->request.failed_location = read->reference.location;
+      return groups_.drop_body(read->reference, [this, read](bool) {
+        read_object(read->reference.object.key(), std::move(read->request));
+      });
+    }
+    groups_.mark_body_readable(read->reference);
+    assign_row_key(row_key_, RowKind::kObject, read->table, object.key());
+    const CacheEntry* found = cache_.find_entry(row_key_);
+    if (read->request.caching == Caching::kOn && found != nullptr && found->row.segment() != 0 &&
+        is_same_body(found->row, object)) {
+      CacheEntry& cached = cache_.pin_entry(row_key_);
+      cache_.set_body(cached, *body);
+      cache_.unpin_entry(cached);
+    }
+    const BodyRange range = read->request.range;
+    read->request.done(ReadResult{std::move(object), body->slice(range.offset, range.length)});
+  };
+  read_stored_body(context_, pool_, read->reference, read->request.caching, std::move(on_read));
+}
+
+}  // namespace picket

@@ -1,0 +1,539 @@
+#include "store/segments/segment_pool.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/numbers.h"
+#include "base/test_hooks.h"
+#include "store/index/index_rows.h"
+
+namespace picket {
+namespace {
+
+// Extent segments grow until a store has about this many, or they have the largest size.
+constexpr uint64_t kTargetExtentSegmentCount = 2048;
+constexpr uint64_t kMaxExtentSizeFactor = 16;
+// The reserve file is this many times the longest queue so far, so it grows ahead of a burst.
+constexpr uint64_t kReserveFileFactor = 4;
+
+}  // namespace
+
+void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
+                       const disk_format::Checkpoint& checkpoint,
+                       const std::map<uint64_t, disk_format::FileRow>& file_rows) {
+  files_.load(segments, checkpoint);
+  segments_ = std::move(segments.log);
+  extents_ = std::move(segments.extents);
+  head_id_ = tail.segment();
+  head_offset_ = tail.offset();
+  next_id_ = std::max(head_id_, segments_.empty() ? 1 : segments_.rbegin()->first + 1);
+  next_extent_id_ = std::max({next_extent_id_, checkpoint.first_extent_segment(),
+                              extents_.empty() ? 0 : extents_.rbegin()->first + 1});
+  segment_bytes_ = files_.get_file_bytes();
+  for (SegmentMap* map : {&segments_, &extents_}) {
+    for (auto& [id, segment] : *map) {
+      segments_by_id_[id] = &segment;
+      const auto row = file_rows.find(id);
+      if (row == file_rows.end() || row->second.salt() != segment.name.salt) {
+        changed_ids_.insert(changed_ids_.end(), id);
+        continue;
+      }
+      segment.creation_time_ms = row->second.creation_time_ms();
+      if (row->second.written_bytes() != 0) segment.written_bytes = row->second.written_bytes();
+    }
+  }
+  for (const auto& [id, row] : file_rows) {
+    if (find_segment(id) == nullptr) changed_ids_.insert(id);
+  }
+}
+
+void SegmentPool::finish_recovery(uint64_t head_id) {
+  first_open_id_ = head_id;
+  for (const SegmentMap* map : {&segments_, &extents_}) {
+    for (const auto& [id, segment] : *map) {
+      if (segment.size < segment.name.size) lost_ids_.insert(id);
+      update_liveness(segment);
+    }
+  }
+}
+
+void SegmentPool::on_tick() {
+  previous_tick_write_bytes_ = std::exchange(tick_write_bytes_, 0);
+  recent_write_bytes_ = recent_write_bytes_ * 19 / 20;
+  may_remove_spares_ = true;
+  files_.query_space([this] {
+    maintain_files();
+    listener_.on_space_change();
+  });
+  maintain_files();
+}
+
+void SegmentPool::collect_changes(std::vector<IndexChange>& changes) {
+  for (const uint64_t id : std::exchange(changed_ids_, {})) {
+    const Segment* segment = find_segment(id);
+    if (segment == nullptr) {
+      changes.push_back(make_removal(make_row_key(RowKind::kFile, id)));
+      continue;
+    }
+    disk_format::FileRow row;
+    row.set_salt(segment->name.salt);
+    row.set_creation_time_ms(segment->creation_time_ms);
+    if (is_closed(id)) row.set_written_bytes(segment->written_bytes.value_or(0));
+    changes.push_back(make_put(make_row_key(RowKind::kFile, id), row));
+  }
+}
+
+const Segment* SegmentPool::find_segment(uint64_t id) const {
+  const auto* found = segments_by_id_.find_value(id);
+  return found == nullptr ? nullptr : *found;
+}
+
+void SegmentPool::visit_segments(uint64_t id,
+                                 const std::function<bool(const Segment&)>& visit) const {
+  const auto visit_item = [&](const auto& item) { return visit(item.second); };
+  for (const SegmentMap* map : {&segments_, &extents_}) {
+    if (!std::all_of(map->upper_bound(id), map->end(), visit_item)) return;
+  }
+  for (const SegmentMap* map : {&segments_, &extents_}) {
+    if (!std::all_of(map->begin(), map->upper_bound(id), visit_item)) return;
+  }
+}
+
+const Segment* SegmentPool::find_readable(BodyLocation location, uint64_t size) const {
+  const Segment* segment = find_segment(location.segment);
+  return segment == nullptr || location.offset + size > segment->size ? nullptr : segment;
+}
+
+uint64_t SegmentPool::get_age(uint64_t id) const {
+  return (is_extent_segment(id) ? next_extent_id_ : first_open_id_) - id;
+}
+
+bool SegmentPool::is_closed(uint64_t id) const {
+  if (is_extent_segment(id)) return first_open_id_ != 0 && !open_extent_space_.contains(id);
+  return id < first_open_id_ && id != copy_id_;
+}
+
+uint64_t SegmentPool::get_head_space() const {
+  const Segment* head = find_segment(head_id_);
+  return head == nullptr ? 0 : subtract_saturating(round_down_to_block(head->size), head_offset_);
+}
+
+SegmentMap::const_iterator SegmentPool::find_spare(uint64_t previous_id, uint64_t bytes) const {
+  return std::find_if(segments_.upper_bound(previous_id), segments_.end(),
+                      [bytes](const auto& item) { return item.second.size >= bytes; });
+}
+
+bool SegmentPool::ensure_head_space(uint64_t bytes) {
+  if (get_head_space() >= bytes) return true;
+  auto spare = find_spare(head_id_, bytes);
+  if (spare == segments_.end()) {
+    PICKET_COVER("store_waited_for_segment");
+    required_bytes_ = std::max(required_bytes_, bytes);
+    maintain_files();
+    return false;
+  }
+  if (is_copy_segment_needed_ && copy_id_ == 0 && !is_space_short()) {
+    if (const auto next = find_spare(spare->first, bytes); next != segments_.end()) {
+      copy_id_ = std::exchange(spare, next)->first;
+      copy_offset_ = 0;
+    }
+  }
+  if (segments_.contains(head_id_)) segments_[head_id_].unused_bytes = get_head_space();
+  head_id_ = spare->first;
+  head_offset_ = 0;
+  return true;
+}
+
+bool SegmentPool::is_preparing_spare() const {
+  return is_busy_ || !files_.has_queried_space() || files_.is_changing_reserve_file();
+}
+
+// The spares take a queue of a fraction of a segment.
+void SegmentPool::reserve_space(uint64_t queued_bytes) {
+  max_queued_bytes_ = std::max(max_queued_bytes_, queued_bytes);
+  if (files_.is_changing_reserve_file() || !files_.has_queried_space()) return;
+  const uint64_t needed_bytes = kReserveFileFactor * std::exchange(max_queued_bytes_, 0);
+  if (needed_bytes <= std::max(files_.get_reserve_file_bytes(), get_segment_size()) ||
+      PICKET_WEAKENED("store_no_reserve_file")) {
+    return;
+  }
+  const uint64_t size =
+      round_down_to_block(std::min({std::bit_ceil(needed_bytes), context_.settings.reserve_bytes,
+                                    files_.get_capacity_bytes() / 4, kLargestSegmentBytes / 2}));
+  // The factor keeps a capacity that changes slightly from replacing the file again and again.
+  if (size <= std::max(files_.get_reserve_file_bytes() * 9 / 8, get_segment_size()) ||
+      files_.get_unallocated_bytes(0) < size + (4 * get_segment_size())) {
+    return;
+  }
+  files_.grow_reserve_file(size, [this] {
+    reserve_space(0);
+    maintain_files();
+    listener_.on_space_change();
+  });
+}
+
+void SegmentPool::advance_head(uint64_t bytes) {
+  head_offset_ += bytes;
+  count_write(bytes);
+}
+
+bool SegmentPool::retire_expired_head() {
+  const Segment* head = find_segment(head_id_);
+  if (head == nullptr || !files_.needs_erasure(*head) ||
+      get_writable_bytes() < get_head_space() + (2 * get_compaction_reserve())) {
+    return false;
+  }
+  head_offset_ += get_head_space();
+  return true;
+}
+
+std::optional<uint64_t> SegmentPool::close_dead_head(uint64_t reserved_bytes) {
+  const Segment* head = find_segment(head_id_);
+  if (head == nullptr || head->get_live_bytes() != 0 ||
+      get_writable_bytes() > get_head_space() + reserved_bytes || head_offset_ == 0 ||
+      is_preparing_spare()) {
+    return std::nullopt;
+  }
+  head_id_ = next_id_;
+  head_offset_ = 0;
+  close_segments_before(head_id_);
+  return head_id_;
+}
+
+const Segment* SegmentPool::find_copy_segment() const {
+  return copy_id_ != 0 && copy_id_ < first_open_id_ ? &segments_.at(copy_id_) : nullptr;
+}
+
+uint64_t SegmentPool::get_copy_space() const {
+  return copy_id_ == 0 ? 0 : round_down_to_block(segments_.at(copy_id_).size) - copy_offset_;
+}
+
+void SegmentPool::advance_copy_offset(uint64_t bytes) {
+  copy_offset_ += bytes;
+  count_write(bytes);
+}
+
+void SegmentPool::close_copy_segment(bool is_full) {
+  if (copy_id_ == 0) return;
+  Segment& segment = segments_.at(copy_id_);
+  if (is_full) segment.unused_bytes = get_copy_space();
+  copy_id_ = 0;
+  on_closed(segment);
+}
+
+void SegmentPool::count_write(uint64_t bytes) {
+  tick_write_bytes_ += bytes;
+  recent_write_bytes_ += bytes;
+  maintain_files();
+}
+
+void SegmentPool::close_segments_before(uint64_t id) {
+  const uint64_t first_id = std::exchange(first_open_id_, id);
+  for (auto item = segments_.lower_bound(first_id); item != segments_.end() && item->first < id;
+       ++item) {
+    on_closed(item->second);
+  }
+}
+
+void SegmentPool::open_extent_segment(Segment segment) {
+  open_extent_space_[segment.name.id] = segment.size;
+  add_segment(std::move(segment));
+}
+
+void SegmentPool::count_extent(uint64_t id, uint64_t bytes) {
+  open_extent_space_.at(id) -= bytes;
+  recent_write_bytes_ += bytes;
+}
+
+void SegmentPool::close_extent_segment(uint64_t id, bool is_full) {
+  Segment& segment = extents_.at(id);
+  if (is_full) segment.unused_bytes = open_extent_space_.at(id);
+  open_extent_space_.erase(id);
+  on_closed(segment);
+}
+
+void SegmentPool::on_closed(const Segment& segment) {
+  changed_ids_.insert(segment.name.id);
+  update_liveness(segment);
+}
+
+void SegmentPool::add_segment(Segment segment) {
+  const uint64_t id = segment.name.id;
+  segment_bytes_ += segment.size;
+  changed_ids_.insert(id);
+  segments_by_id_[id] = &(get_map(id)[id] = std::move(segment));
+}
+
+Segment SegmentPool::take_segment(uint64_t id) {
+  Segment segment = std::move(get_map(id).extract(id).mapped());
+  segments_by_id_.erase(id);
+  segment_bytes_ -= segment.size;
+  changed_ids_.insert(id);
+  return segment;
+}
+
+Segment& SegmentPool::get_segment(uint64_t id) {
+  Segment*& segment = segments_by_id_[id];
+  if (segment == nullptr) {
+    PICKET_COVER("store_lost_segment");
+    log(LogLevel::kError, "segment {} holds live bodies, but its file is gone", id);
+    segment = &get_map(id)[id];
+    segment->name.id = id;
+    lost_ids_.insert(id);
+    uint64_t& next_id = is_extent_segment(id) ? next_extent_id_ : next_id_;
+    next_id = std::max(next_id, id + 1);
+  }
+  return *segment;
+}
+
+void SegmentPool::update_liveness(const Segment& segment) {
+  const uint64_t id = segment.name.id;
+  if (segment.get_live_bytes() != 0) return;
+  lost_ids_.erase(id);
+  if (is_closed(id) && dead_ids_.insert(id).second) dead_bytes_ += segment.size;
+}
+
+void SegmentPool::count_written_body(BodyLocation location, uint64_t live_bytes) {
+  if (location.segment == 0) return;
+  std::optional<uint64_t>& written_bytes = get_segment(location.segment).written_bytes;
+  if (written_bytes) *written_bytes += live_bytes;
+}
+
+void SegmentPool::pin_body(BodyLocation location, uint64_t live_bytes) {
+  if (location.segment == 0) return;
+  get_segment(location.segment).pinned_bytes += live_bytes;
+  live_bytes_ += live_bytes;
+}
+
+void SegmentPool::unpin_body(BodyLocation location, uint64_t live_bytes) {
+  if (location.segment == 0) return;
+  Segment& segment = get_segment(location.segment);
+  segment.pinned_bytes -= live_bytes;
+  live_bytes_ -= live_bytes;
+  update_liveness(segment);
+}
+
+void SegmentPool::set_indexed_bytes(uint64_t id, uint64_t bytes) {
+  Segment& segment = get_segment(id);
+  live_bytes_ += bytes - std::exchange(segment.indexed_bytes, bytes);
+  update_liveness(segment);
+}
+
+std::vector<Segment> SegmentPool::take_dead_files() {
+  std::vector<Segment> files;
+  for (const uint64_t id : std::exchange(dead_ids_, {})) {
+    if (get_segment(id).get_live_bytes() != 0) continue;
+    Segment segment = take_segment(id);
+    if (!segment.file_name.empty()) files.push_back(std::move(segment));
+  }
+  dead_bytes_ = 0;
+  return files;
+}
+
+void SegmentPool::release_files(std::vector<Segment> files) {
+  for (Segment& file : files) {
+    if (is_extent_segment(file.name.id)) {
+      listener_.on_extent_segment_released(std::move(file));
+    } else {
+      released_files_.push_back(std::move(file));
+    }
+  }
+  maintain_files();
+}
+
+uint64_t SegmentPool::get_segment_size() const {
+  const StoreSettings& settings = context_.settings;
+  uint64_t size = settings.min_segment_bytes;
+  while (size < settings.max_segment_bytes &&
+         size * 32 <= std::max(live_bytes_, recent_write_bytes_)) {
+    size *= 2;
+  }
+  size = std::min({size, settings.max_segment_bytes, files_.get_capacity_bytes() / 32});
+  return std::max(round_up_to_block(size), kSmallestSegmentBytes);
+}
+
+uint64_t SegmentPool::get_smallest_writable_size() const {
+  uint64_t size = get_segment_size();
+  for (auto item = segments_.lower_bound(head_id_); item != segments_.end(); ++item) {
+    size = std::min(size, item->second.size);
+  }
+  return size;
+}
+
+uint64_t SegmentPool::get_extent_segment_size() const {
+  const uint64_t size = get_segment_size();
+  const uint64_t factor = std::min({live_bytes_ / kTargetExtentSegmentCount / size,
+                                    kMaxExtentSizeFactor, (kLargestSegmentBytes - 1) / size});
+  return size * std::max<uint64_t>(std::bit_floor(factor), 1);
+}
+
+uint64_t SegmentPool::get_spare_bytes() const {
+  uint64_t bytes = 0;
+  for (auto item = segments_.rbegin(); item != segments_.rend() && item->first > head_id_; ++item) {
+    bytes += item->second.size;
+  }
+  return bytes;
+}
+
+// Two spares let deletes and compaction go on when another program fills the file system. An
+// almost empty store has one, and a busy one has enough for about a second of writes.
+uint64_t SegmentPool::get_spare_target() const {
+  const uint64_t size = get_segment_size();
+  const bool is_almost_empty = head_id_ == 1 && head_offset_ + live_bytes_ < size / 2;
+  const uint64_t count = is_almost_empty ? 1 : 2;
+  if (files_.get_free_bytes() < files_.get_index_reserve()) return count * size;
+  return std::clamp(tick_write_bytes_ + previous_tick_write_bytes_, count * size, 4 * size);
+}
+
+// A checkpoint releases many files at once. Keeping them saves the creation of as many.
+uint64_t SegmentPool::get_spare_limit() const {
+  if (files_.get_free_bytes() < files_.get_index_reserve()) return get_spare_target();
+  return std::max({get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()),
+                   std::min(recent_write_bytes_ / 2, 3 * context_.settings.checkpoint_bytes)});
+}
+
+uint64_t SegmentPool::get_writable_bytes() const {
+  return get_head_space() + get_spare_bytes() + files_.get_reserve_file_bytes() +
+         files_.get_unallocated_bytes(files_.get_reclaimable_bytes());
+}
+
+bool SegmentPool::is_file_system_full() const {
+  return files_.get_free_bytes() < get_segment_size();
+}
+
+// That is the last file that the log can move to, or else the rest of the head.
+uint64_t SegmentPool::get_delete_reserve(uint64_t id) const {
+  // Another program may take the space of a removed file before the next query.
+  const bool may_be_full =
+      is_file_system_full() || files_.get_queried_free_bytes() < get_segment_size();
+  if (!is_extent_segment(id) || lost_ids_.contains(id) || !may_be_full) return 0;
+  const uint64_t unconfirmed_bytes = is_file_system_full() ? 0 : files_.get_unallocated_bytes(0);
+  const uint64_t reserve_file_bytes = files_.get_reserve_file_bytes();
+  if (reserve_file_bytes != 0)
+    return unconfirmed_bytes + std::min(reserve_file_bytes, get_segment_size());
+  return unconfirmed_bytes +
+         (get_spare_bytes() == 0 ? get_head_space() : segments_.rbegin()->second.size);
+}
+
+uint64_t SegmentPool::get_available_bytes() const {
+  // The allocated files are then all needed, for the bodies in flight and for deletes.
+  if (is_file_system_full() && files_.get_reclaimable_bytes() == 0) return 0;
+  const uint64_t reserve =
+      std::min(context_.settings.reserve_bytes, files_.get_capacity_bytes() / 8);
+  return subtract_saturating(get_writable_bytes(), reserve + (2 * get_compaction_reserve()));
+}
+
+bool SegmentPool::is_space_short() const {
+  return get_available_bytes() < std::max(2 * get_segment_size(), live_bytes_ / 16);
+}
+
+uint64_t SegmentPool::get_garbage_bytes() const {
+  uint64_t unwritten_bytes = get_spare_bytes() + get_head_space() + get_copy_space();
+  for (const auto& [id, bytes] : open_extent_space_) unwritten_bytes += bytes;
+  return subtract_saturating(segment_bytes_, unwritten_bytes + dead_bytes_ + live_bytes_);
+}
+
+// Spares are removed from the last one on, so an expired one takes those after it along.
+bool SegmentPool::has_surplus_spare() const {
+  if (get_spare_bytes() == 0) return false;
+  if (get_spare_bytes() - segments_.rbegin()->second.size >= get_spare_limit()) return true;
+  return files_.get_unallocated_bytes(0) >= get_segment_size() &&
+         std::any_of(segments_.upper_bound(head_id_), segments_.end(),
+                     [this](const auto& item) { return files_.needs_erasure(item.second); });
+}
+
+void SegmentPool::maintain_files() {
+  if (is_busy_ || !files_.has_queried_space() || context_.has_failed) return;
+  if (!released_files_.empty()) {
+    const Segment file = std::move(released_files_.front());
+    released_files_.pop_front();
+    dispose_of_file(file);
+  } else if (files_.has_orphans() && files_.get_free_bytes() < files_.get_index_reserve()) {
+    is_busy_ = files_.remove_orphan([this] { finish_operation({}); });
+  } else if (required_bytes_ == 0 && may_remove_spares_ && has_surplus_spare()) {
+    remove_file(take_segment(segments_.rbegin()->first));
+  } else {
+    may_remove_spares_ = false;
+    if (required_bytes_ != 0 || get_spare_bytes() < get_spare_target()) create_spare();
+  }
+}
+
+void SegmentPool::dispose_of_file(const Segment& file) {
+  const uint64_t size = get_segment_size();
+  // Another program could take the space of a file that is removed from a full file system.
+  const bool is_disk_full = is_file_system_full();
+  const bool has_useful_size =
+      (file.size >= size / 2 && file.size <= size * 2) ||
+      (is_disk_full && get_spare_bytes() == 0) ||
+      (file.size >= size / 8 && (is_disk_full || recent_write_bytes_ > 4 * size));
+  if (!has_useful_size || file.size < required_bytes_ || get_spare_bytes() >= get_spare_limit() ||
+      (!files_.is_recyclable(file) && !is_disk_full)) {
+    return remove_file(file);
+  }
+  is_busy_ = true;
+  files_.recycle_file(file, next_id_, std::bind_front(&SegmentPool::finish_operation, this));
+}
+
+void SegmentPool::create_spare() {
+  uint64_t size = std::max(get_segment_size(), required_bytes_);
+  const uint64_t unallocated_bytes = files_.get_unallocated_bytes(0);
+  // No group can be repaired without a log.
+  const bool may_remove_orphan =
+      files_.get_reclaimable_bytes() != 0 || files_.get_file_bytes() < 2 * get_segment_size();
+  is_busy_ = unallocated_bytes < size && may_remove_orphan &&
+             files_.remove_orphan([this] { finish_operation({}); });
+  if (is_busy_ || (unallocated_bytes < size && use_reserve_file())) return;
+  // Without a spare nothing could be deleted or compacted, so a store that is over its limits has
+  // one.
+  const uint64_t free_bytes = round_down_to_block(files_.get_free_bytes());
+  const bool ignores_limits =
+      get_spare_bytes() == 0 && files_.exceeds_limits() && free_bytes >= kSmallestSegmentBytes;
+  size = std::min(size, std::max(unallocated_bytes,
+                                 ignores_limits ? std::min(free_bytes, get_segment_size()) : 0));
+  if (size == 0 || size < required_bytes_) {
+    // The spares are all too small for the waiting frame, but their space may add up to enough.
+    if (required_bytes_ != 0 && get_spare_bytes() != 0 &&
+        files_.get_unallocated_bytes(get_spare_bytes()) >= required_bytes_) {
+      remove_file(take_segment(segments_.rbegin()->first));
+    }
+    return;
+  }
+  is_busy_ = true;
+  const bool is_urgent = required_bytes_ != 0 || get_spare_bytes() == 0;
+  files_.create_file(is_urgent ? &Disk::create_file : &Disk::create_spare_file, next_id_, size,
+                     std::bind_front(&SegmentPool::finish_operation, this));
+}
+
+// Returns whether a file operation is running. The file is removed if this store is what fills the
+// disk, because segments of the usual size are easier to compact.
+bool SegmentPool::use_reserve_file() {
+  if (files_.is_changing_reserve_file()) return true;
+  if (files_.get_reserve_file_bytes() == 0) return false;
+  if (!is_file_system_full()) {
+    is_busy_ = true;
+    files_.remove_reserve_file([this] { finish_operation({}); });
+  } else if (required_bytes_ != 0) {
+    is_busy_ = true;
+    files_.convert_reserve_file(next_id_, std::bind_front(&SegmentPool::finish_operation, this));
+  }
+  return is_busy_;
+}
+
+void SegmentPool::remove_file(const Segment& file) {
+  is_busy_ = true;
+  files_.remove_file(file, [this] { finish_operation({}); });
+}
+
+void SegmentPool::finish_operation(std::optional<Segment> spare) {
+  is_busy_ = false;
+  if (spare) {
+    next_id_ = spare->name.id + 1;
+    required_bytes_ = 0;
+    may_remove_spares_ = false;  // A frame may be waiting for this one.
+    add_segment(*std::move(spare));
+  }
+  maintain_files();
+  listener_.on_space_change();
+}
+
+}  // namespace picket

@@ -1,0 +1,330 @@
+// Implements Store by passing each call to the part that does the job.
+#include "store/startup/open_store.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "store/startup/recovery.h"
+#include "store/store_parts.h"
+
+namespace picket {
+namespace {
+
+disk_format::Record make_record(disk_format::RecordType type, GroupId group) {
+  disk_format::Record record;
+  record.set_type(type);
+  record.set_group(to_number(group));
+  return record;
+}
+
+class SegmentStore final : public Store {
+ public:
+  SegmentStore(std::unique_ptr<StoreParts> parts, RecoveredState recovered)
+      : parts_(std::move(parts)), recovered_(std::move(recovered)) {}
+
+  RecoveredState start(Listener listener) override {
+    parts_->start(std::move(listener));
+    return std::move(recovered_);
+  }
+
+  [[nodiscard]] StorePosition get_durable_position() const override {
+    return parts_->log.get_tail().position();
+  }
+
+  [[nodiscard]] StorePosition get_durable_position(GroupId group) const override {
+    return parts_->sequencer.get_durable_position(to_number(group));
+  }
+
+  [[nodiscard]] StorePosition get_highest_durable_position() const override {
+    return parts_->sequencer.get_highest_durable_position();
+  }
+
+  StorePosition write_boot_record(const BootRecord& boot,
+                                  const std::vector<NodeId>& peers) override {
+    disk_format::Record record = make_record(disk_format::RECORD_BOOT, {});
+    record.mutable_boot()->set_cluster_id(boot.cluster_id);
+    record.mutable_boot()->set_node(to_number(boot.node));
+    record.mutable_boot()->set_incarnation(boot.incarnation);
+    record.mutable_boot()->set_boot_id(to_number(boot.boot_id));
+    for (const NodeId peer : peers) record.mutable_boot()->add_peers(to_number(peer));
+    return parts_->sequencer.append_record(std::move(record), {});
+  }
+
+  StorePosition append(GroupId group, const proto::LogEntry& entry, std::optional<Buffer> body,
+                       uint64_t commit_sequence) override {
+    const bool has_bytes = entry.type() == proto::ENTRY_PUT && entry.object().size() != 0;
+    disk_format::Record record = make_record(disk_format::RECORD_ENTRY, group);
+    *record.mutable_entry() = entry;
+    record.set_commit_sequence(has_bytes && !body ? entry.object().sequence() : commit_sequence);
+    const StorePosition position = parts_->sequencer.append_record(
+        std::move(record), has_bytes && body ? std::move(*body) : Buffer());
+    parts_->pool.reserve_space(parts_->sequencer.get_queued_bytes());
+    return position;
+  }
+
+  void apply(GroupId group, const proto::LogEntry& entry, const Buffer& body) override {
+    if (parts_->groups.apply_entry(group, entry, body)) return;
+    parts_->context.stop_on_failure(
+        fmt::format("apply entry {} of group {}", entry.object().sequence(), to_number(group)),
+        {StatusCode::kInvalidArgument, "it is not the next durable entry"});
+  }
+
+  void trim_requests(GroupId group, uint64_t sequence) override {
+    parts_->groups.trim_requests(group, sequence);
+  }
+
+  StorePosition set_rolled_back(GroupId group, bool rolled_back) override {
+    return parts_->sequencer.append_record(
+        make_record(rolled_back ? disk_format::RECORD_SET_ROLLED_BACK
+                                : disk_format::RECORD_CLEAR_ROLLED_BACK,
+                    group),
+        {});
+  }
+
+  StorePosition set_needs_snapshot(GroupId group) override {
+    return parts_->sequencer.append_record(
+        make_record(disk_format::RECORD_SET_NEEDS_SNAPSHOT, group), {});
+  }
+
+  void remove_group(GroupId group) override {
+    parts_->snapshots.reset_staging(group);
+    parts_->groups.hide_group(group);
+    parts_->sequencer.append_record(make_record(disk_format::RECORD_REMOVE_GROUP, group), {});
+  }
+
+  void read(GroupId group, std::string_view key, bool include_body, Version known_version,
+            Done<ReadResult> done) override {
+    parts_->reader.read_object(key, {group, include_body, known_version, std::move(done)});
+  }
+
+  void read_range(GroupId group, std::string_view key, BodyRange range, Version known_version,
+                  Done<ReadResult> done) override {
+    parts_->reader.read_object(key,
+                               {group, true, known_version, std::move(done), Caching::kOn, range});
+  }
+
+  void read_once(GroupId group, std::string_view key, Done<ReadResult> done) override {
+    parts_->reader.read_object(key, {group, true, {}, std::move(done), Caching::kOff});
+  }
+
+  void scan(ScanRequest request, Done<RecordPage> done) override {
+    parts_->scanner.scan_groups(RowKind::kObject, std::move(request), std::move(done));
+  }
+
+  void read_bucket_totals(std::vector<GroupId> groups, BucketId bucket,
+                          Done<BucketTotals> done) override {
+    parts_->scanner.sum_bucket_totals(std::move(groups), bucket, std::move(done));
+  }
+
+  SnapshotId open_snapshot(GroupId group) override {
+    return parts_->snapshots.open_snapshot(group);
+  }
+
+  void read_snapshot(SnapshotId snapshot, std::string start_after, Done<RecordPage> done) override {
+    parts_->snapshots.read_snapshot(snapshot, start_after, std::move(done));
+  }
+
+  void compute_digest(SnapshotId snapshot, Done<GroupDigest> done) override {
+    parts_->snapshots.compute_digest(snapshot, std::move(done));
+  }
+
+  void accept_scan(GroupId group) override { parts_->snapshots.accept_scan(group); }
+
+  void close_snapshot(SnapshotId snapshot) override { parts_->snapshots.close_snapshot(snapshot); }
+
+  void reset_staging(GroupId group) override { parts_->snapshots.reset_staging(group); }
+
+  void stage_records(GroupId group, std::vector<proto::ObjectRecord> records,
+                     std::function<void()> done) override {
+    parts_->snapshots.stage_records(group, records, std::move(done));
+  }
+
+  void install_snapshot(GroupId group, const proto::LogBase& base,
+                        std::vector<proto::RequestRecord> requests,
+                        std::function<void()> done) override {
+    parts_->snapshots.install_snapshot(group, base, std::move(requests), std::move(done));
+  }
+
+  [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override {
+    return parts_->writer.get_totals(parts_->groups.find_table(group)).missing_count;
+  }
+
+  [[nodiscard]] bool is_missing_body_count_exact(GroupId group) const override {
+    return parts_->writer.is_missing_count_exact(parts_->groups.find_table(group)) &&
+           parts_->pool.get_lost_ids().empty();
+  }
+
+  void list_missing_bodies(GroupId group, std::string start_after, uint32_t limit,
+                           Done<RecordPage> done) override {
+    parts_->scanner.scan_groups(
+        RowKind::kMissing,
+        {.groups = {group}, .start_after = std::move(start_after), .limit = limit},
+        std::move(done));
+  }
+
+  void restore_body(GroupId group, const proto::ObjectRecord& record, Buffer body,
+                    std::function<void()> done) override {
+    if (body.empty() || body.size() != record.size()) {
+      return parts_->context.runtime.defer(std::move(done));
+    }
+    parts_->sequencer.append_body(
+        SegmentLog::kRestore, to_number(group), record, std::move(body),
+        [this, done = std::move(done)] { parts_->writer.wait_until_written(done); });
+  }
+
+  [[nodiscard]] bool can_release_segment(uint64_t segment) const override {
+    return parts_->compactor.can_release_segment(segment);
+  }
+
+  void replace_unreadable_body(uint64_t segment, GroupId group, const proto::ObjectRecord& record,
+                               Buffer body, std::function<void()> done) override {
+    parts_->compactor.replace_unreadable_body(segment, group, record, std::move(body),
+                                              std::move(done));
+  }
+
+  void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
+                     Done<VerifyProgress> done) override {
+    parts_->scanner.verify_bodies(group, std::move(start_after), byte_limit, std::move(done));
+  }
+
+  void verify_index_file(std::string start_after, Done<VerifyProgress> done) override {
+    parts_->context.run_index_job(
+        kMaintenanceQueue,
+        [this, start_after = std::move(start_after)]() -> Result<VerifyProgress> {
+          const Result<VerifiedIndexFile> file =
+              parts_->context.index->verify_next_file(start_after);
+          if (!file.ok()) return file.status();
+          if (file->name.empty()) return VerifyProgress{};
+          return VerifyProgress{.verified_bytes = file->size_bytes, .next_start_after = file->name};
+        },
+        [this, done = std::move(done)](Result<VerifyProgress> progress) {
+          // A scrub verifies no frames. After a checkpoint, no start needs them.
+          if (progress.ok() && !progress->next_start_after) parts_->writer.request_checkpoint({});
+          done(std::move(progress));
+        });
+  }
+
+  [[nodiscard]] ScrubSchedule get_scrub_schedule() const override {
+    const disk_format::State& state = parts_->state_file.get_state();
+    return {state.scrub_end_time_ms(), GroupId{state.scrub_next_group()}};
+  }
+
+  void set_scrub_schedule(ScrubSchedule schedule) override {
+    disk_format::State& state = parts_->state_file.get_state();
+    state.set_scrub_end_time_ms(schedule.end_time_ms);
+    state.set_scrub_next_group(to_number(schedule.next_group));
+  }
+
+  void set_map_epoch(Epoch epoch, bool may_have_kept_copy) override {
+    disk_format::State& state = parts_->state_file.get_state();
+    state.set_map_epoch(to_number(epoch));
+    if (!may_have_kept_copy) state.set_checked_loss_epoch(to_number(epoch));
+  }
+
+  [[nodiscard]] uint64_t get_available_bytes() const override {
+    const uint64_t bytes = parts_->pool.get_available_bytes();
+    return bytes - std::min(bytes, parts_->sequencer.get_queued_bytes());
+  }
+
+  void set_compaction_rate(uint64_t bytes_per_s) override {
+    parts_->compactor.set_rate(bytes_per_s);
+  }
+
+  proto::DiskReport get_disk_report() override {
+    const TimePoint now = parts_->context.runtime.get_time();
+    const LatencyWindow::Summary syncs = parts_->context.sync_latency.summarize(now);
+    const LatencyWindow::Summary reads = parts_->context.read_latency.summarize(now);
+    proto::DiskReport report;
+    report.set_sync_count(syncs.count);
+    report.set_sync_median_us(syncs.median_us);
+    report.set_sync_max_us(syncs.max_us);
+    report.set_read_count(reads.count);
+    report.set_read_median_us(reads.median_us);
+    report.set_read_max_us(reads.max_us);
+    report.set_capacity_bytes(parts_->files.get_capacity_bytes());
+    report.set_free_bytes(get_available_bytes());
+    report.set_live_bytes(parts_->pool.get_live_bytes());
+    report.set_object_count(count_objects());
+    report.set_index_bytes(parts_->context.index->get_disk_bytes() +
+                           parts_->files.get_index_reserve());
+    report.set_garbage_bytes(parts_->pool.get_garbage_bytes());
+    return report;
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    const StoreParts& parts = *parts_;
+    const auto add_gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
+      sink.add_gauge(name, help, static_cast<double>(value), {});
+    };
+    const auto add_counter = [&](std::string_view name, std::string_view help, uint64_t value) {
+      sink.add_counter(name, help, static_cast<double>(value), {});
+    };
+    add_gauge("store_objects", "Object replicas in the index", count_objects());
+    add_gauge("store_retained_objects", "Objects of wrong indexes that their rebuilds removed",
+              parts.groups.count_retained_objects());
+    add_gauge("store_live_bytes", "Bytes of live bodies", parts.pool.get_live_bytes());
+    add_gauge("store_segment_bytes", "Bytes of segment files", parts.files.get_file_bytes());
+    add_gauge("store_index_bytes", "Bytes of index files", parts.context.index->get_disk_bytes());
+    add_gauge("store_available_bytes", "Bytes that new bodies may take", get_available_bytes());
+    add_gauge("store_cache_bytes", "Memory of the object cache", parts.cache.get_bytes());
+    add_counter("store_written_bytes_total", "Bytes written to segments",
+                parts.log.get_written_bytes() + parts.extents.get_written_bytes() +
+                    parts.copies.get_written_bytes());
+    add_counter("store_compacted_bytes_total", "Bytes of bodies that compaction moved",
+                parts.copies.get_moved_bytes());
+    add_counter("store_syncs_total", "Synced writes, probes included",
+                parts.context.sync_latency.get_total_count());
+    add_counter("store_disk_reads_total", "Reads of bodies from the disk, probes included",
+                parts.context.read_latency.get_total_count());
+    add_counter("store_index_lookups_total", "Reads that missed the object cache",
+                parts.reader.get_lookup_count());
+    add_counter("store_checkpoints_total", "Flushes of the index",
+                parts.writer.get_checkpoint_count());
+    sink.add_histogram("store_sync_seconds", "Synced writes of the log", parts.log.get_sync_times(),
+                       {});
+    sink.add_histogram("store_extent_write_seconds", "Synced writes of large bodies",
+                       parts.extents.get_write_times(), {});
+  }
+
+  void write_checkpoint(std::function<void()> done) override {
+    parts_->sequencer.wait_until_durable([this, done = std::move(done)] {
+      parts_->writer.request_checkpoint(
+          [this, done] { parts_->update_state_file().write_state(done); });
+    });
+  }
+
+ private:
+  [[nodiscard]] uint64_t count_objects() const {
+    uint64_t count = 0;
+    for (const auto& [table, group] : parts_->groups.get_table_groups()) {
+      count += parts_->writer.get_totals(table).object_count;
+    }
+    return count - parts_->groups.count_retained_objects();
+  }
+
+  std::unique_ptr<StoreParts> parts_;
+  RecoveredState recovered_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_store(Runtime& runtime, Disk& disk,
+                                          std::unique_ptr<KeyValueIndex> index,
+                                          const StoreSettings& settings) {
+  const std::shared_ptr<KeyValueIndex> shared_index = std::move(index);
+  auto parts = std::make_unique<StoreParts>(runtime, disk, shared_index, settings);
+  Result<RecoveredState> recovered = recover_store(*parts, false);
+  if (recovered.status().code() == StatusCode::kCorruption) {
+    log(LogLevel::kError, "the index cannot be used: {}", recovered.status().message());
+    parts = std::make_unique<StoreParts>(runtime, disk, shared_index, settings);
+    recovered = recover_store(*parts, true);
+  }
+  if (!recovered.ok()) {
+    return Status(recovered.status().code(),
+                  "cannot open the store: " + recovered.status().message());
+  }
+  return std::unique_ptr<Store>(
+      std::make_unique<SegmentStore>(std::move(parts), std::move(*recovered)));
+}
+
+}  // namespace picket

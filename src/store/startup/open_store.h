@@ -1,0 +1,25 @@
+// Opens the store of one data directory.
+#pragma once
+
+#include <memory>
+
+#include "base/disk.h"
+#include "base/runtime.h"
+#include "picket/result.h"
+#include "store/index/key_value_index.h"
+#include "store/store.h"
+#include "store/store_settings.h"
+
+namespace picket {
+
+// Recovers the store, and blocks while it does. `index` is not yet open. It fails only for an I/O
+// error or an unknown format version: damage is reported by Store::start(). After kUnavailable
+// (see StoreSettings::skips_unreadable_blocks), the call may be repeated.
+//
+// `runtime`, `disk` and `settings` must outlive the store. Destroy the store only once the runtime
+// runs no more callbacks and no more background work.
+Result<std::unique_ptr<Store>> open_store(Runtime& runtime, Disk& disk,
+                                          std::unique_ptr<KeyValueIndex> index,
+                                          const StoreSettings& settings);
+
+}  // namespace picket
