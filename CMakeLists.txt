@@ -14,6 +14,7 @@ set(PICKET_SANITIZERS "" CACHE STRING "Value for -fsanitize=, such as address,un
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+include(cmake/precompiled_headers.cmake)
 
 add_subdirectory(proto)
 picket_add_subdirectories(src)

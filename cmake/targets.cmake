@@ -2,7 +2,10 @@
 
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+  # ccache needs these two to cache files that use a precompiled header.
+  set(CMAKE_CXX_COMPILER_LAUNCHER
+      env CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE_PROGRAM})
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fpch-preprocess>)
 endif()
 find_program(MOLD_PROGRAM mold)
 if(MOLD_PROGRAM)
@@ -23,6 +26,8 @@ endif()
 set(PICKET_WARNINGS -Wall -Wextra -Werror -Wno-missing-field-initializers
     # g++ 12 reports these inside libstdc++ for correct code (GCC bugs 105329 and 80635).
     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict -Wno-maybe-uninitialized>
+    # With a precompiled header, it also reports these for a move of a long std::string.
+    $<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds -Wno-stringop-overflow -Wno-stringop-overread>
     # Clang 19 reports this inside std::stable_sort of libstdc++ 12.
     $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 
@@ -47,7 +52,7 @@ function(picket_add_library name)
   add_library(picket_${name} STATIC ${sources})
   target_include_directories(picket_${name} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-  target_compile_options(picket_${name} PRIVATE ${PICKET_WARNINGS})
+  picket_set_compile_options(picket_${name} picket_headers)
   target_link_libraries(picket_${name} PUBLIC ${ARGN})
 endfunction()
 
@@ -56,7 +61,7 @@ function(picket_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_options(${name}_test PRIVATE ${PICKET_WARNINGS})
+  picket_set_compile_options(${name}_test picket_test_headers)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name}_test)
   # A test that cannot run counts as failed.

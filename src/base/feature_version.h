@@ -9,8 +9,8 @@ namespace picket {
 // Of release 0.1.0. Only stored maps and monitor logs have it: a leader's first change raises it.
 inline constexpr uint32_t kFirstFeatureVersion = 1;
 // The oldest and the newest feature version at which this build serves.
-inline constexpr uint32_t kMinFeatureVersion = 2;
-inline constexpr uint32_t kFeatureVersion = 4;
+inline constexpr uint32_t kMinFeatureVersion = 4;
+inline constexpr uint32_t kFeatureVersion = 5;
 // From here on the monitors know BootRequest.start_token and MonitorMessage.stop_notice.
 inline constexpr uint32_t kStartTokenFeatureVersion = 4;
 inline constexpr uint32_t kStopNoticeFeatureVersion = 4;

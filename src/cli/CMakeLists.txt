@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(picket ${sources})
-target_compile_options(picket PRIVATE ${PICKET_WARNINGS})
+picket_set_compile_options(picket picket_headers)
 
 # journal/program-linking.md has the measurements for both of these.
 if(NOT PICKET_SANITIZERS)
