@@ -12,5 +12,6 @@
 - **Upgrade.** A start copies the marker of the old name and removes it, so an upgrade is no power loss. If
   that marker was shared, this one start can still misjudge its disk, as 0.3.0 would. Nothing in the file
   shows that, so the upgrade steps say to remove such markers first.
+  That import was removed after b3d1e3b (0.4.0). A server of 0.3.0 that skips 0.4.0 starts without a marker, as after a power loss.
 - **Tests.** `tests/cluster/test_markers.py`.
 - **Cost.** A server that returns to 0.3.0 finds no marker, which is safe.

@@ -58,7 +58,7 @@ Writes are marked `IOSQE_ASYNC`, which costs one more handoff:
 | Kernel worker (default) | 97, 113, 94 | 302, 334, 283 |
 | From the loop (`disk_inline_writes`) | 52, 57, 56 | 218, 229, 230 |
 
-The faster one is off. A write updates the file's modification time, and on ext4 that can wait for
+The faster one was a switch up to b3d1e3b (0.4.0), and is removed. A write updates the file's modification time, and on ext4 that can wait for
 the journal, so a hung disk could stop the loop and its heartbeats. This is reasoning about the
 kernel; the stall was not reproduced.
 

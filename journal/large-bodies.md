@@ -76,7 +76,7 @@ and 0.9 ms for GET.
 **Steps.** In `fio`, beside 800 MiB/s of 4 MiB transfers, small synced writes had a p99.9 of 2.7 ms (writes)
 and 5.5 ms (reads); with 256 KiB and 128 KiB requests, 1.6 and 1.3 ms. That did not carry over to the
 cluster's p99.9, and on a machine with no idle core each step's wake-ups cut the rate of 1 MiB puts to a third. So
-`disk_bulk_step_bytes` is off.
+`disk_bulk_step_bytes` was off, and is removed. b3d1e3b (0.4.0) has it.
 
 **The cost.** A large put has two syncs in a row. With two in flight, on a machine with no idle core, one store
 took 420 to 660 puts of 1 MiB a second, against 830 to 1,140 through the log.

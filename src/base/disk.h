@@ -61,7 +61,7 @@ class Disk {
   // Writes the concatenation of `parts` within the file. Success means that it is durable.
   virtual void write_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
                               Done done) = 0;
-  // The same, for a large write that should delay the others as little as possible.
+  // The same, for a large body in a file from create_extent_file().
   virtual void write_extent(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
                             Done done) {
     write_and_sync(name, offset, std::move(parts), std::move(done));

@@ -27,8 +27,10 @@ constexpr size_t kBlockingReadStepBytes = size_t{128} << 10;
 constexpr size_t kMaxTransferBytes = size_t{1} << 30;
 constexpr size_t kNamespaceThreadCount = 4;
 constexpr uint64_t kMeanWriteWindow = 16;
-// From this many large transfers in flight on, they are not divided into steps.
-constexpr size_t kSaturatingBulkCount = 4;
+// While writes average at least this size, a new file is only allocated, not filled with zeros.
+constexpr uint64_t kLargeWriteBytes = uint64_t{64} << 10;
+// Of the thread that opens the disk, and so of the I/O threads that it starts.
+constexpr Duration kTimeSlice = std::chrono::microseconds(100);
 constexpr uint64_t kFillLeadFactor = 4;
 constexpr Duration kFillPause = std::chrono::milliseconds(8);
 constexpr Duration kNoSpaceRetryDelay = std::chrono::milliseconds(200);
@@ -74,7 +76,7 @@ class DirectFileDisk final : public FileDisk {
                       Done done) override;
   void write_extent(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
                     Done done) override {
-    start_write(name, offset, std::move(parts), true, std::move(done));
+    start_write(name, offset, std::move(parts), std::move(done));
   }
   void read(const std::string& name, uint64_t offset, size_t length, ReadDone done) override {
     start_read(name, offset, length, read_access_, std::move(done));
@@ -97,7 +99,7 @@ class DirectFileDisk final : public FileDisk {
     Duration total_time{};
   };
 
-  // One read or write. It is submitted again until `remaining_ranges` are transferred.
+  // One read or write. It is submitted again until `ranges` are transferred.
   struct Transfer final : IoRequest {
     void on_complete(std::unique_ptr<IoRequest> self, int64_t result) override;
 
@@ -109,8 +111,6 @@ class DirectFileDisk final : public FileDisk {
     // A direct read is padded to whole blocks: the caller's bytes are at `padding_bytes`.
     std::shared_ptr<char> memory;
     std::optional<WriteBuffer> write_buffer;
-    IoRanges remaining_ranges;
-    bool is_bulk = false;
     size_t padding_bytes = 0;
     size_t length = 0;
     size_t transferred_bytes = 0;
@@ -122,14 +122,11 @@ class DirectFileDisk final : public FileDisk {
   void start_creation(const std::string& name, uint64_t size, const Directory::Pacer& pace_fill,
                       Done done);
   TransferPointer create_transfer(const std::string& name, uint64_t offset, size_t length);
-  void start_write(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
-                   bool is_bulk, Done done);
+  void start_write(const std::string& name, uint64_t offset, std::vector<Buffer> parts, Done done);
   void start_read(const std::string& name, uint64_t offset, size_t length, FileAccess access,
                   ReadDone done);
   void open_and_start(TransferPointer transfer);
   void start_transfer(TransferPointer transfer);
-  void mark_bulk(Transfer& transfer);
-  void select_ranges(Transfer& transfer) const;
   static void allocate_read_memory(Transfer& transfer);
   void wait_for_space(std::unique_ptr<IoRequest> write, const std::string& name, size_t length);
   void fail_later(TransferPointer transfer, Status status);
@@ -139,9 +136,6 @@ class DirectFileDisk final : public FileDisk {
 
   Reactor& reactor_;
   FileAccess read_access_;
-  uint64_t large_write_bytes_;
-  uint64_t bulk_step_bytes_;
-  size_t bulk_count_ = 0;
   uint64_t mean_write_bytes_ = 0;              // A moving average.
   std::atomic<uint64_t> submitted_bytes_ = 0;  // Without extents. Namespace workers read it.
   std::unique_ptr<Directory> directory_;
@@ -166,18 +160,15 @@ DirectFileDisk::DirectFileDisk(IoLoop& loop, const DiskSettings& settings,
                                std::unique_ptr<Directory> directory, MarkerFile marker)
     : reactor_(loop.get_reactor()),
       read_access_(settings.direct_reads ? FileAccess::kDirectRead : FileAccess::kBufferedRead),
-      large_write_bytes_(settings.large_write_bytes),
-      bulk_step_bytes_(round_up_to_block(settings.bulk_step_bytes)),
       directory_(std::move(directory)),
       marker_(std::move(marker)),
       files_(reactor_, *directory_, settings.max_open_files),
       identity_(loop, *directory_),
       namespace_workers_(reactor_, "picket-files", kNamespaceThreadCount) {
-  request_time_slice(std::chrono::microseconds(settings.time_slice_us));
+  request_time_slice(kTimeSlice);
   if (loop.get_faults() != nullptr) faults_.emplace(loop);
   if (settings.use_io_uring) {
-    auto engine =
-        create_uring_engine(reactor_, directory_->get_write_lock(), settings.inline_writes);
+    auto engine = create_uring_engine(reactor_, directory_->get_write_lock());
     if (engine.ok()) {
       engine_ = *std::move(engine);
     } else {
@@ -201,7 +192,7 @@ void DirectFileDisk::create_spare_file(const std::string& name, uint64_t size, D
 void DirectFileDisk::start_creation(const std::string& name, uint64_t size,
                                     const Directory::Pacer& pace_fill, Done done) {
   // Writing zeros halves the latency of later small writes, and also the bandwidth of large ones.
-  const bool fill_with_zeros = mean_write_bytes_ < large_write_bytes_;
+  const bool fill_with_zeros = mean_write_bytes_ < kLargeWriteBytes;
   change_namespace(
       {name}, [=, this] { return directory_->create_file(name, size, fill_with_zeros, pace_fill); },
       std::move(done));
@@ -236,15 +227,14 @@ void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
   const size_t length = sum_sizes(parts);
   mean_write_bytes_ = ((kMeanWriteWindow - 1) * mean_write_bytes_ + length) / kMeanWriteWindow;
   submitted_bytes_ += length;
-  start_write(name, offset, std::move(parts), false, std::move(done));
+  start_write(name, offset, std::move(parts), std::move(done));
 }
 
 void DirectFileDisk::start_write(const std::string& name, uint64_t offset,
-                                 std::vector<Buffer> parts, bool is_bulk, Done done) {
+                                 std::vector<Buffer> parts, Done done) {
   const size_t length = sum_sizes(parts);
   TransferPointer transfer = create_transfer(name, offset, length);
   transfer->is_write = true;
-  if (is_bulk) mark_bulk(*transfer);
   transfer->write_done = std::move(done);
   if (offset % kDiskBlockBytes != 0 || length % kDiskBlockBytes != 0 || length == 0 ||
       length > kMaxTransferBytes) {
@@ -255,7 +245,7 @@ void DirectFileDisk::start_write(const std::string& name, uint64_t offset,
                             length, offset, name, kDiskBlockBytes, kMaxTransferBytes)});
     return;
   }
-  transfer->remaining_ranges = transfer->write_buffer.emplace(write_buffers_, parts).get_ranges();
+  transfer->ranges = transfer->write_buffer.emplace(write_buffers_, parts).get_ranges();
   if (!faults_) {
     open_and_start(std::move(transfer));
     return;
@@ -274,7 +264,6 @@ void DirectFileDisk::start_read(const std::string& name, uint64_t offset, size_t
                                 FileAccess access, ReadDone done) {
   TransferPointer transfer = create_transfer(name, offset, length);
   transfer->access = access;
-  if (access == FileAccess::kDirectRead) mark_bulk(*transfer);
   transfer->read_done = std::move(done);
   if (!faults_) {
     open_and_start(std::move(transfer));
@@ -330,36 +319,21 @@ void DirectFileDisk::start_transfer(TransferPointer transfer) {
     allocate_read_memory(*transfer);
   }
   transfer->descriptor = transfer->file->descriptor.get();
-  select_ranges(*transfer);
   engine_->submit_request(std::move(transfer));
-}
-
-void DirectFileDisk::mark_bulk(Transfer& transfer) {
-  transfer.is_bulk = bulk_step_bytes_ != 0 && transfer.length > bulk_step_bytes_;
-  bulk_count_ += transfer.is_bulk ? 1 : 0;
-}
-
-void DirectFileDisk::select_ranges(Transfer& transfer) const {
-  transfer.ranges = transfer.remaining_ranges;
-  // A short remainder is not worth a request of its own.
-  if (transfer.is_bulk && bulk_count_ < kSaturatingBulkCount &&
-      transfer.length > transfer.transferred_bytes + (bulk_step_bytes_ * 3 / 2)) {
-    keep_prefix(transfer.ranges, bulk_step_bytes_);
-  }
 }
 
 void DirectFileDisk::allocate_read_memory(Transfer& transfer) {
   if (transfer.access == FileAccess::kBufferedRead) {
     const auto memory = std::make_shared_for_overwrite<char[]>(transfer.length);
     transfer.memory = {memory, memory.get()};
-    transfer.remaining_ranges = {{memory.get(), transfer.length}};
+    transfer.ranges = {{memory.get(), transfer.length}};
     return;
   }
   transfer.padding_bytes = transfer.offset % kDiskBlockBytes;
   transfer.offset -= transfer.padding_bytes;
   const size_t size = round_up_to_block(transfer.padding_bytes + transfer.length);
   transfer.memory = allocate_aligned(size);
-  transfer.remaining_ranges = {{transfer.memory.get(), size}};
+  transfer.ranges = {{transfer.memory.get(), size}};
 }
 
 void DirectFileDisk::Transfer::on_complete(std::unique_ptr<IoRequest> self, int64_t result) {
@@ -379,8 +353,7 @@ void DirectFileDisk::Transfer::on_complete(std::unique_ptr<IoRequest> self, int6
     return;
   }
   offset += count;
-  remove_prefix(remaining_ranges, count);
-  disk->select_ranges(*this);
+  remove_prefix(ranges, count);
   disk->engine_->submit_request(std::move(self));
 }
 
@@ -427,7 +400,6 @@ void DirectFileDisk::finish_transfer(Transfer& transfer, Status status) {
   }
   if (transfer.is_write && writes_without_space_.empty()) has_logged_no_space_ = false;
   transfer.file = nullptr;
-  bulk_count_ -= transfer.is_bulk ? 1 : 0;
   Counters& counters = transfer.is_write ? writes_ : reads_;
   ++counters.operation_count;
   counters.byte_count += transfer.transferred_bytes;
@@ -505,22 +477,6 @@ void DiskSettings::register_settings(SettingRegistry& registry) {
   registry.add("disk_direct_reads", direct_reads, "Whether reads bypass the page cache.")
       .is_tunable = false;
   registry.add("disk_use_io_uring", use_io_uring, "Whether to use io_uring instead of threads.")
-      .is_tunable = false;
-  registry
-      .add("disk_inline_writes", inline_writes,
-           "Whether the event loop submits writes itself: less CPU, but a hung disk can stall it.")
-      .is_tunable = false;
-  registry
-      .add("disk_large_write_bytes", large_write_bytes, 0, kMaxTransferBytes,
-           "Mean write size from which new files are allocated without writing zeros.")
-      .is_tunable = false;
-  registry
-      .add("disk_bulk_step_bytes", bulk_step_bytes, 0, kMaxTransferBytes,
-           "Size of the requests in which a large body is read or written; 0 is its whole size.")
-      .is_tunable = false;
-  registry
-      .add("disk_time_slice_us", time_slice_us, 0, 100'000,
-           "Scheduler slice of the event loop and its I/O threads; 0 is the kernel's default.")
       .is_tunable = false;
   registry.add("disk_max_open_files", max_open_files, 1, 1'000'000, "Descriptors to keep open.")
       .is_tunable = false;

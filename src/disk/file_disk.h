@@ -26,19 +26,6 @@ struct DiskSettings {
   // keep a node's memory use fixed, or to measure cold reads (journal/disk-io.md).
   bool direct_reads = false;
   bool use_io_uring = true;  // A thread pool serves if this is off, or if the kernel refuses.
-  // Submitting writes from the loop saves about 45 us of CPU and 70 us of latency for each. It is
-  // off because a stalled file system journal can then block the loop, and so delay heartbeats.
-  // Turn it on for a file system mounted with lazytime (journal/disk-io.md).
-  bool inline_writes = false;
-  // While writes average at least this size, a new file is only allocated, not filled with zeros.
-  uint64_t large_write_bytes = uint64_t{64} << 10;
-  // Large bodies are read and written in steps of this size while few are in flight; 0 is at once.
-  // Steps of 256 KiB cut the p99 of small puts beside them by 8 to 43%. They are off because they
-  // cost 7% more CPU and did not improve the p99.9. Turn them on for a device that serves one
-  // request at a time (journal/large-bodies.md).
-  uint64_t bulk_step_bytes = 0;
-  // Of the thread that opens the disk, and so of the I/O threads that it starts. 0: the kernel's.
-  uint64_t time_slice_us = 100;
   uint64_t max_open_files = 4096;
 
   void register_settings(SettingRegistry& registry);

@@ -31,8 +31,7 @@ class IoEngine {
 };
 
 // The ring keeps `held_descriptor` open until the kernel has finished its last request.
-Result<std::unique_ptr<IoEngine>> create_uring_engine(Reactor& reactor, int held_descriptor,
-                                                      bool inline_writes);
+Result<std::unique_ptr<IoEngine>> create_uring_engine(Reactor& reactor, int held_descriptor);
 std::unique_ptr<IoEngine> create_thread_engine(Reactor& reactor);
 
 }  // namespace picket

@@ -18,13 +18,4 @@ inline void remove_prefix(IoRanges& ranges, size_t byte_count) {
   ranges.front().iov_len -= byte_count;
 }
 
-inline void keep_prefix(IoRanges& ranges, size_t byte_count) {
-  auto range = ranges.begin();
-  for (; range != ranges.end() && byte_count > range->iov_len; ++range)
-    byte_count -= range->iov_len;
-  if (range == ranges.end()) return;
-  range->iov_len = byte_count;
-  ranges.erase(range + 1, ranges.end());
-}
-
 }  // namespace picket

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <filesystem>
 
 #include "base/checksum.h"
@@ -23,24 +22,9 @@ std::string get_marker_prefix(const std::string& directory) {
                      compute_checksum(path.native()));
 }
 
-// The default path up to release 0.3.0.
-std::string get_legacy_marker_path(const std::string& directory) {
-  return get_marker_prefix(directory) + ".marker";
-}
-
 Status remove_if_present(const std::string& path) {
   return unlink(path.c_str()) == 0 || errno == ENOENT ? Status()
                                                       : make_system_error("remove " + path);
-}
-
-// A rename would let a server of an earlier release, which has the file mapped, write `marker`.
-Status import_legacy_marker(const std::string& legacy_path, const MarkerFile& marker) {
-  if (marker.mapping) {
-    const auto legacy = MappedFile::open(legacy_path, Disk::kMarkerBytes);
-    if (!legacy.ok()) return legacy.status();
-    std::ranges::copy((*legacy)->get_bytes(), marker.mapping->get_bytes().begin());
-  }
-  return remove_if_present(legacy_path);
 }
 
 Result<MarkerFile> map_and_lock_marker(const std::string& path) {
@@ -69,14 +53,7 @@ std::string get_default_marker_path(const std::string& directory, const std::str
 Result<MarkerFile> open_marker_file(const std::string& directory, const DiskSettings& settings) {
   if (!settings.marker_file.empty()) return map_and_lock_marker(settings.marker_file);
   if (settings.marker_owner.empty()) return MarkerFile();
-  auto marker = map_and_lock_marker(get_default_marker_path(directory, settings.marker_owner));
-  // Each start removes the legacy marker, so one that exists is the newer of the two.
-  const std::string legacy_path = get_legacy_marker_path(directory);
-  if (marker.ok() && access(legacy_path.c_str(), F_OK) == 0) {
-    if (const Status status = import_legacy_marker(legacy_path, *marker); !status.ok())
-      return status;
-  }
-  return marker;
+  return map_and_lock_marker(get_default_marker_path(directory, settings.marker_owner));
 }
 
 Status remove_marker_files(const std::string& directory, const DiskSettings& settings) {

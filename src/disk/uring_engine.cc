@@ -24,8 +24,7 @@ constexpr Duration kSubmitRetryDelay = std::chrono::milliseconds(1);
 
 class UringEngine final : public IoEngine {
  public:
-  UringEngine(Reactor& reactor, bool inline_writes)
-      : reactor_(reactor), inline_writes_(inline_writes), retry_timer_(reactor) {}
+  explicit UringEngine(Reactor& reactor) : reactor_(reactor), retry_timer_(reactor) {}
   UringEngine(const UringEngine&) = delete;
   UringEngine& operator=(const UringEngine&) = delete;
   ~UringEngine() override;
@@ -43,7 +42,6 @@ class UringEngine final : public IoEngine {
   std::unique_ptr<IoRequest> take_request(io_uring_cqe* completion);
 
   Reactor& reactor_;
-  bool inline_writes_;
   io_uring ring_{};
   std::optional<Watch> watch_;
   ScopedTimer retry_timer_;
@@ -124,7 +122,7 @@ void UringEngine::prepare_request(RequestQueue& requests) {
     entry->rw_flags = RWF_DSYNC;
     // A write updates the file's modification time, which can wait for the file system's journal.
     // That must happen on a kernel worker, and not on the loop.
-    if (!inline_writes_) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
+    io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
   } else {
     io_uring_prep_read(entry, request->descriptor, ranges[0].iov_base, ranges[0].iov_len,
                        request->offset);
@@ -163,9 +161,8 @@ std::unique_ptr<IoRequest> UringEngine::take_request(io_uring_cqe* completion) {
 
 }  // namespace
 
-Result<std::unique_ptr<IoEngine>> create_uring_engine(Reactor& reactor, int held_descriptor,
-                                                      bool inline_writes) {
-  auto engine = std::make_unique<UringEngine>(reactor, inline_writes);
+Result<std::unique_ptr<IoEngine>> create_uring_engine(Reactor& reactor, int held_descriptor) {
+  auto engine = std::make_unique<UringEngine>(reactor);
   if (Status status = engine->open_ring(held_descriptor); !status.ok()) return status;
   return std::unique_ptr<IoEngine>(std::move(engine));
 }

@@ -45,10 +45,6 @@ def check_restart_is_trusted(cluster, role):
     assert re.search(TRUSTED_PATTERN, match[0])
 
 
-def get_marker_path(pid):
-    return Path(re.search(r"/\S+\.marker", Path(f"/proc/{pid}/maps").read_text())[0])
-
-
 @pytest.mark.root
 @pytest.mark.parametrize("role", START_PATTERNS)
 def test_container_with_the_same_data_dir_has_its_own_marker(cluster, role):
@@ -60,15 +56,6 @@ def test_container_with_the_same_data_dir_has_its_own_marker(cluster, role):
     with run_server(cluster, role, 1, f"data_dir={shared_path}", container_command):
         cluster.wait_until_healthy()
         check_restart_is_trusted(cluster, role)
-
-
-@pytest.mark.parametrize("role", START_PATTERNS)
-def test_marker_of_an_earlier_release_is_imported(cluster, role):
-    path = get_marker_path(cluster.get_process(role, 0)["pid"])
-    cluster.inject_fault("kill", f"{role}:0")
-    legacy_path = path.rename(str(path).replace(f"-{role}-0", ""))
-    check_restart_is_trusted(cluster, role)
-    assert not legacy_path.exists()
 
 
 def test_second_server_with_the_same_marker_file_is_refused(cluster, tmp_path):

@@ -24,6 +24,9 @@ SECTIONS = [
      "Change one only for a reason that you have measured. `picket settings describe` lists every "
      "key.", None),
 ]
+# Only tests and measurements change these, so the manual omits them.
+EXPERIMENT_KEYS = {"client_hedged_reads", "client_share_validations", "demote_slow_disks",
+                   "disk_direct_reads", "recovery_snapshot_cost_bytes"}
 
 
 def format_row(setting):
@@ -38,7 +41,8 @@ def format_row(setting):
 def render_manual():
     text = MANUAL_PATH.read_text().partition(f"\n## {SECTIONS[0][0]}\n")[0]
     settings = json.loads(run_picket("settings", "describe", "--json").stdout)["settings"]
-    rows = {setting["key"]: format_row(setting) for setting in settings}
+    rows = {setting["key"]: format_row(setting) for setting in settings
+            if setting["key"] not in EXPERIMENT_KEYS}
     for heading, introduction, keys in SECTIONS:
         text += f"\n## {heading}\n\n{introduction}\n\n{TABLE_HEADER}"
         text += "".join(rows.pop(key) for key in keys or list(rows))

@@ -19,8 +19,8 @@ class HedgeDelay {
     size_t node_count = 0;
   };
 
-  explicit HedgeDelay(uint64_t early_percentile)
-      : early_{static_cast<int>(early_percentile)}, late_{kLatePercentile} {}
+  explicit HedgeDelay(int early_percentile = kEarlyPercentile)
+      : early_{early_percentile}, late_{kLatePercentile} {}
 
   // `announced_bytes` is the size of an object whose large body follows the reply.
   void add_sample(Duration latency, size_t body_bytes, size_t announced_bytes = 0);
@@ -31,6 +31,7 @@ class HedgeDelay {
   }
 
  private:
+  static constexpr int kEarlyPercentile = 95;
   static constexpr int kLatePercentile = 98;
 
   // Tracked in constant space: for the 98th, the estimate rests where 1 step up balances 49 steps

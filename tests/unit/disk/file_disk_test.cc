@@ -27,7 +27,6 @@ class FileDiskTest : public testing::TestWithParam<std::tuple<bool, bool>> {
     std::tie(settings_.use_io_uring, settings_.direct_reads) = GetParam();
     settings_.marker_file = directory_.get_path("marker");
     settings_.max_open_files = 4;
-    settings_.bulk_step_bytes = settings_.direct_reads ? 64 * kBlock : 0;
     EventLoopOptions options;
     faults_ = *FaultControl::open(directory_.get_path("faults"));
     options.faults = faults_;
@@ -159,8 +158,7 @@ TEST_P(FileDiskTest, ABurstOfLargeCachedReadsIsSpreadOverLoopIterations) {
   }
   ASSERT_TRUE(loop_->run().ok());
   // The thread pool copies nothing on the loop.
-  if (settings_.use_io_uring &&
-      create_uring_engine(loop_->get_reactor(), STDIN_FILENO, false).ok()) {
+  if (settings_.use_io_uring && create_uring_engine(loop_->get_reactor(), STDIN_FILENO).ok()) {
     EXPECT_GE(loop_->get_reactor().get_iteration_count() - first_iteration, kReadCount / 2);
   }
 }

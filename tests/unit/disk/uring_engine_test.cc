@@ -38,7 +38,7 @@ void cancel_requests() {
 TEST(UringEngineTest, CanceledRequestIsRepeated) {
   const std::unique_ptr<Reactor> reactor = std::move(*Reactor::create());
   const Descriptor counter(eventfd(0, EFD_CLOEXEC));
-  const auto engine = create_uring_engine(*reactor, counter.get(), false);
+  const auto engine = create_uring_engine(*reactor, counter.get());
   if (!engine.ok()) GTEST_SKIP() << engine.status().message();
   std::optional<int64_t> result;
   (*engine)->submit_request(std::make_unique<CounterRead>(counter.get(), [&](int64_t value) {
