@@ -10,6 +10,12 @@
 namespace picket {
 namespace {
 
+// The thread starts all queued calls before it reads further replies. With a longer queue, an
+// overload would leave it too little time for those.
+constexpr size_t kMaxQueuedCount = 1024;
+// A callback may wait for a lock that the caller holds, so an unlimited wait could deadlock.
+constexpr Duration kQueueTimeout = std::chrono::milliseconds(250);
+
 // Is greater in a child than in its parent. Unlike getpid(), it costs no system call.
 uint32_t get_fork_depth() {
   static uint32_t depth = 0;
@@ -57,6 +63,22 @@ void ClientThread::stop_when_idle(TimePoint background_deadline) {
   if (call_count_ == 0 && !has_background_work) return loop_.stop({});
   loop_.start_timer(std::chrono::milliseconds(1),
                     [this, background_deadline] { stop_when_idle(background_deadline); });
+}
+
+void ClientThread::acquire_queue_slot() {
+  if (queued_count_ >= kMaxQueuedCount && std::this_thread::get_id() != thread_.get_id()) {
+    std::unique_lock lock(queue_mutex_);
+    const auto can_continue = [this] { return queued_count_ < kMaxQueuedCount || is_stalled_; };
+    if (!queue_condition_.wait_for(lock, kQueueTimeout, can_continue)) is_stalled_ = true;
+  }
+  ++queued_count_;
+}
+
+void ClientThread::release_queue_slot() {
+  if (--queued_count_ != kMaxQueuedCount / 2) return;
+  const std::lock_guard lock(queue_mutex_);
+  is_stalled_ = false;
+  queue_condition_.notify_all();
 }
 
 void ClientThread::post(std::function<void(ClientCore&)> work) {

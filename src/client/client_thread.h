@@ -1,12 +1,16 @@
 // The thread of a ThreadedClient. It runs a ClientLoop, and takes calls from any thread.
 //
+// Even a refusal runs on this thread, so only the callers' own waiting can bound its queue.
+//
 // The child of a fork() lacks the thread, and shares the loop's epoll instance and sockets with its
 // parent. It must therefore neither use nor destroy the loop, or anything that refers to it.
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -24,11 +28,14 @@ class ClientThread {
 
   // Runs `start(core, callback)` on the thread once the map is known, and passes the callback's
   // outcome to `done`. In a forked child, `done` receives an error before this returns.
+  // Another thread first waits while the queue of calls that have not started is full.
   template <class Outcome, class Start>
   void call(std::function<void(Outcome)> done, Start start) {
     if (is_inherited()) return done(make_fork_error());
     ++call_count_;
+    acquire_queue_slot();
     loop_.post([this, done = std::move(done), start = std::move(start)]() mutable {
+      release_queue_slot();
       auto callback = [this, done = std::move(done)](Outcome outcome) {
         if (outcome.ok()) {
           done(std::move(outcome));
@@ -61,6 +68,8 @@ class ClientThread {
   [[nodiscard]] bool is_inherited() const;
   [[nodiscard]] bool has_map() const { return core_.get_map().epoch != Epoch{}; }
   [[nodiscard]] Status add_connect_error(const Status& failure) const;
+  void acquire_queue_slot();
+  void release_queue_slot();
   void wait_for_map(StatusCallback done);
   // Fails `*pending` and clears it if, before the first map, a monitor refuses the credential.
   template <class Outcome>
@@ -72,6 +81,10 @@ class ClientThread {
   EventLoop& loop_;
   ClientCore& core_;
   std::atomic<size_t> call_count_ = 0;
+  std::atomic<size_t> queued_count_ = 0;  // Of the calls that have not started.
+  std::mutex queue_mutex_;
+  std::condition_variable queue_condition_;
+  bool is_stalled_ = false;  // A caller's wait has timed out. Guarded by `queue_mutex_`.
   std::vector<StatusCallback> map_waiters_;
   std::thread thread_;
 };
