@@ -154,8 +154,7 @@ s3-clients:
 	@tests/s3/install-clients .cache/s3-clients
 
 previous-release: test-packages
-	@nice tests/build-previous-release 0.2.0 $(JOBS)
-	@nice tests/build-previous-release 0.3.0 $(JOBS)
+	@nice tests/build-previous-release $(JOBS)
 
 clean:
 	@if [ -f $(DEMO_DIR)/cluster.json ]; then $(MAKE) stop; fi

@@ -10,7 +10,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from file_systems import MEBIBYTE  # noqa: E402
-from harness import PICKET, Cluster  # noqa: E402
+from harness import PICKET, REPOSITORY, Cluster  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 ROOT_FIXTURES = {"mount_file_system", "network_namespace"}
@@ -66,6 +66,15 @@ def mount_file_system(tmp_path_factory):
     yield mount
     for directory in directories:
         subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture(scope="session")
+def previous_binary():
+    """The program of the release that upgrades to this build while it runs."""
+    result = subprocess.run([REPOSITORY / "tests/build-previous-release"], capture_output=True,
+                            text=True)
+    assert result.returncode == 0, result.stderr[-5000:]
+    return result.stdout.strip()
 
 
 @pytest.fixture

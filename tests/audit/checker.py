@@ -70,9 +70,8 @@ def describe_step(kind, name, impossible_step, steps):
 
 
 class Checker:
-    def __init__(self, operations, upgrade_end_ns):
+    def __init__(self, operations):
         self.operations = operations
-        self.upgrade_end_ns = upgrade_end_ns
         self.violations = []
         self.late_effects = []
         self.puts = defaultdict(dict)  # By (bucket, key), then by value.
@@ -130,7 +129,7 @@ class Checker:
             return []
         if "version" in info:
             self.versions[operation["bucket"], key].append((operation, values[0], info["version"]))
-        if "modified_time_us" in info and operation["start_ns"] >= self.upgrade_end_ns:
+        if "modified_time_us" in info:
             self.dated_reads[operation["bucket"], key].append((operation, info))
         self.seen_values.update(values)
         self.add_read(operation, key, Condition(frozenset(values)))
@@ -225,7 +224,7 @@ class Checker:
         elif code == "invalid_range":
             offset = operation.get("range", [0])[0]
             self.add_read(operation, operation["key"], EndsBeforeOffset(offset))
-        elif code == "not_modified" and operation["cache_time_ns"] >= self.upgrade_end_ns:
+        elif code == "not_modified":
             self.add_read(operation, operation["key"], require_value(operation["expected_value"]))
 
     def check_register(self, name, steps):
@@ -279,13 +278,12 @@ class Checker:
                 self.report("write_without_quorum", f"acknowledged during {outage}", operation)
 
 
-def check_history(operations, outages=(), upgrade_end_ns=0):
+def check_history(operations, outages=()):
     """Returns a Checker with its `violations` and `late_effects`.
 
-    `outages` are the periods in which two replicas of every group were stopped. Modification times
-    are checked from `upgrade_end_ns` on, because the previous release does not order them.
+    `outages` are the periods in which two replicas of every group were stopped.
     """
-    checker = Checker(operations, upgrade_end_ns)
+    checker = Checker(operations)
     for operation in operations:
         checker.add_operation(operation)
     for name, steps in checker.steps.items():

@@ -34,7 +34,7 @@ def isolate_primary_with_own_client(injector):
 
 @register_scenario
 def pause_primary_with_own_client(injector):
-    """The primary resumes before or after the end of its lease, with reads in its sockets."""
+    """The primary resumes before or after its failover, with reads in its sockets."""
     primary = injector.locate_hot_key()[0]
     with probe_only_primary(injector, primary):
         with injector.apply("pause", primary):
@@ -57,7 +57,6 @@ def stall_primaries_briefly(injector):
 
 @register_scenario
 def hand_over_with_own_client(injector):
-    """A planned handover does not wait for the lease."""
     primary = injector.locate_hot_key()[0]
     with probe_only_primary(injector, primary):
         injector.run_command("maintenance", "start", primary)

@@ -1,7 +1,6 @@
 """Runs one audit: the workload, the scenarios, a final read of every key, and the checks."""
 
 import json
-import math
 import random
 import time
 from collections import Counter
@@ -22,14 +21,13 @@ from .workload import ABANDONED_WRITE_LIMIT_MS, BUCKET, Session, Workload
 SETTINGS = {"client_reclaim_interval_ms": 1000,
             "client_request_timeout_ms": ABANDONED_WRITE_LIMIT_MS, "gateway_threads": 2,
             "client_stream_expiry_ms": 15000, "client_upload_expiry_ms": 15000,
-            "recovery_floor_bytes": 32 << 20, "relay_reads_per_write": 0}
-# Each is drawn from the seed. The small values cause snapshots, checkpoints, compaction and relays.
+            "recovery_floor_bytes": 32 << 20}
+# Each is drawn from the seed. The small values cause snapshots, checkpoints and compaction.
 SETTING_CHOICES = {
     "log_retention_entries": (32, 4096), "flap_backoff_ms": (0, 0, 10000),
-    "read_mode": ("lease", "quorum", "quorum", "quorum"),
     "store_checkpoint_entries": (2000, 200000), "store_burst_garbage_bytes": (0, 536870912),
     "store_cache_bytes": (1 << 20, 64 << 20), "raft_log_file_bytes": (65536, 8388608),
-    "relay_reads_per_s": (250, 1, 4), "client_chunk_bytes": (CHUNK_BYTES, 4 << 20),
+    "client_chunk_bytes": (CHUNK_BYTES, 4 << 20),
 }
 
 
@@ -41,12 +39,6 @@ def read_history(output_directory):
 def read_events(output_directory):
     return [json.loads(line) for path in output_directory.glob("faults.jsonl")
             for line in path.read_text().splitlines()]
-
-
-def find_upgrade_end_ns(events):
-    """The first scenario starts after the upgrade, if there is one."""
-    return min((event["time_ns"] for event in events if event.get("scenario") in SCENARIOS),
-               default=math.inf)
 
 
 def perform_until_answered(session, request):
@@ -108,12 +100,10 @@ def run_scenarios(injector, scenario_names):
         print(f"{name}: converged after {time.monotonic() - start_s:.1f} s", flush=True)
 
 
-def record_history(cluster, driver, output_directory, seed, scenario_names, outages, read_mode):
+def record_history(cluster, driver, output_directory, seed, scenario_names, outages):
     """Raises AssertionError if the cluster does not converge."""
     generator = random.Random(seed)
     settings = {name: generator.choice(values) for name, values in SETTING_CHOICES.items()}
-    if read_mode:
-        settings["read_mode"] = read_mode
     print(f"seed {seed}, settings {settings}", flush=True)
     cluster.start({**SETTINGS, **settings}, gateways=2)
     setup = Session(S3Api(cluster.read_record()["s3"], 0), "setup", output_directory)
@@ -134,17 +124,14 @@ def record_history(cluster, driver, output_directory, seed, scenario_names, outa
 
 
 def run_audit(output_directory, seed, scenario_names, check_reclamation=False,
-              initial_binary=PICKET, read_mode=None):
-    """Returns the Checker with the findings. The history and logs stay in `output_directory`.
-
-    `read_mode` overrides the one that `seed` draws.
-    """
+              initial_binary=PICKET):
+    """Returns the Checker with the findings. The history and logs stay in `output_directory`."""
     driver = build_driver(output_directory)
     cluster = Cluster(output_directory / "cluster", initial_binary)
     outages = []
     failures = []
     try:
-        record_history(cluster, driver, output_directory, seed, scenario_names, outages, read_mode)
+        record_history(cluster, driver, output_directory, seed, scenario_names, outages)
         inspect_final_state(cluster, driver, output_directory, check_reclamation)
         cluster.check_logs()
     except AssertionError as error:
@@ -155,7 +142,7 @@ def run_audit(output_directory, seed, scenario_names, check_reclamation=False,
     print("checking the history", flush=True)
     operations = read_history(output_directory)
     events = read_events(output_directory)
-    checker = check_history(operations, outages, find_upgrade_end_ns(events))
+    checker = check_history(operations, outages)
     checker.violations += failures
     for api in sorted({operation["api"] for operation in operations}):
         counts = Counter(operation["code"] for operation in operations if operation["api"] == api)

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from .runner import run_audit
 
 SCENARIO_NAMES = ("isolate_primary_from_servers", "kill_leader_and_primary", "stop_two_racks",
@@ -12,8 +10,17 @@ SCENARIO_NAMES = ("isolate_primary_from_servers", "kill_leader_and_primary", "st
                   "abandon_s3_writes")
 
 
-@pytest.mark.parametrize("read_mode", ["quorum", "lease"])
-def test_promises_hold_under_faults(tmp_path, read_mode):
-    checker = run_audit(tmp_path, seed=1, scenario_names=SCENARIO_NAMES, read_mode=read_mode)
+def check_audit(output_directory, **options):
+    checker = run_audit(output_directory, **options)
     assert not checker.violations, "\n".join(map(str, checker.violations[:10]))
-    shutil.rmtree(tmp_path)
+    shutil.rmtree(output_directory)
+
+
+def test_promises_hold_under_faults(tmp_path):
+    check_audit(tmp_path, seed=1, scenario_names=SCENARIO_NAMES)
+
+
+def test_promises_hold_under_faults_during_an_upgrade(tmp_path, previous_binary):
+    # This seed draws the other sizes of checkpoints, garbage bursts and monitor logs.
+    check_audit(tmp_path, seed=6, scenario_names=["kill_leader_and_primary"],
+                initial_binary=previous_binary)

@@ -51,8 +51,7 @@ def make_dated_get(value, start_ns, time_us, is_second_shared=False):
 
 
 def make_revalidation(value, start_ns, end_ns):
-    return make_operation("get", start_ns, end_ns, "not_modified", key="key", expected_value=value,
-                          cache_time_ns=4)
+    return make_operation("get", start_ns, end_ns, "not_modified", key="key", expected_value=value)
 
 
 def check_after_first_put(operations, outages=()):

@@ -176,8 +176,7 @@ class Worker(Session):
         target = self.choose_target()
         if cached := self.cached_replies.get(target["key"]):
             target.update(if_modified_since=cached["object"]["last_modified"],
-                          expected_value=cached["object"]["metadata"].get("value"),
-                          cache_time_ns=cached["start_ns"])
+                          expected_value=cached["object"]["metadata"].get("value"))
         operation = self.perform({"op": "get", **target})
         if operation["code"] == "ok":
             self.cached_replies[target["key"]] = operation

@@ -48,8 +48,8 @@ def test_manual_lists_every_setting_as_the_program_describes_it():
     (("local", "up"), "--dir"),
     (("local", "up", "--dir", "cluster", "--nodes", 2), "--nodes must be from 3"),
     (("local", "up", "--dir", "cluster", "--nodes", -1), "--nodes"),
-    (("local", "up", "--dir", "cluster", "--set", "read_mod=quorum"), "did you mean read_mode?"),
-    (("local", "up", "--dir", "cluster", "--set", "read_mode=x"), "one of lease, quorum"),
+    (("local", "up", "--dir", "cluster", "--set", "log_leve=info"), "did you mean log_level?"),
+    (("local", "up", "--dir", "cluster", "--set", "log_level=x"), "one of debug, info, warning"),
     (("local", "up", "--dir", "cluster", "--set", "data_dir=x"), "generated for each server"),
 ])
 def test_usage_errors(tmp_path, arguments, cause):
@@ -97,9 +97,10 @@ def test_no_file_takes_the_number_of_a_closed_standard_descriptor(tmp_path):
 
 
 def test_settings_are_described():
-    [setting] = json.loads(run_picket("settings", "describe", "read_mode", "--json").stdout)[
+    [setting] = json.loads(run_picket("settings", "describe", "log_level", "--json").stdout)[
         "settings"]
-    assert (setting["default"], setting["allowed_values"]) == ("quorum", "one of lease, quorum")
+    assert setting["default"] == "info"
+    assert setting["allowed_values"] == "one of debug, info, warning, error"
 
 
 def test_check_history_rejects_an_empty_history():

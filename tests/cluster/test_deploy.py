@@ -237,7 +237,7 @@ def test_lost_secrets_are_not_replaced_silently(tmp_path):
     ("[[hosts]]\nnames = ['a{1..999}{1..999}']\nrack = 0", "must expand to 1 to 10000"),
     ("[[hosts]]\nname = 'a'", 'inventory.toml:2: unknown key "name"; did you mean names?'),
     ("[[hosts]]\nnames = 'a'\nroles = 'osd'", "monitor, node and gateway"),
-    ("[settings]\nread_mode = 1\n" + MONITORS, "inventory.toml:2: read_mode must be one of"),
+    ("[settings]\nlog_level = 1\n" + MONITORS, "inventory.toml:2: log_level must be one of"),
     (MONITORS + format_rack("'a b'"), "rack must be a number up to 65535, or a name"),
     (MONITORS + "[[hosts]]\nnames = 'a'\nrack = 'north '", "rack must be a number up to 65535, or"),
     ("[[hosts]]\nnames = 'a'\nrack = 'north'\n[[hosts]]\nnames = 'b'\nrack = 'North'",

@@ -70,11 +70,12 @@ def test_two_clusters_share_a_port_but_no_data_or_credential(start_cluster):
 
 
 def test_settings_reach_servers_and_clients(start_cluster):
-    cluster = start_cluster(nodes=3, settings={"read_mode": "quorum", "client_cache_bytes": 0,
+    cluster = start_cluster(nodes=3, settings={"log_retention_entries": 64, "client_cache_bytes": 0,
                                                "tls": "on"})
-    assert 'read_mode = "quorum"' in Path(cluster.get_process("node", 0)["config"]).read_text()
+    node_config = Path(cluster.get_process("node", 0)["config"])
+    assert "log_retention_entries = 64" in node_config.read_text()
     assert "client_cache_bytes = 0" in cluster.config.read_text()
-    assert "read_mode" not in cluster.config.read_text()
+    assert "log_retention_entries" not in cluster.config.read_text()
     cluster.run("bucket", "create", "photos")
     cluster.put("photos/key", b"over TLS")
     assert cluster.get("photos/key") == b"over TLS"

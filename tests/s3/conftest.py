@@ -11,7 +11,7 @@ import pytest
 
 pytest.register_assert_rewrite("backup_harness", "s3_harness", "stored_data")
 
-from harness import REPOSITORY, Cluster  # noqa: E402
+from harness import Cluster  # noqa: E402
 from s3_harness import CLIENT_DIRECTORY, Gateway  # noqa: E402
 
 BUCKET_NUMBERS = itertools.count()
@@ -33,24 +33,6 @@ def clients():
         modules = CLIENT_DIRECTORY / "modules/lib/python3.11/site-packages"
         patch.setattr(sys, "path", [str(modules), *sys.path])
         yield
-
-
-def build_release(version):
-    result = subprocess.run([REPOSITORY / "tests/build-previous-release", version],
-                            capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr[-5000:]
-    return result.stdout.strip()
-
-
-@pytest.fixture(scope="session")
-def previous_binary():
-    return build_release("0.2.0")
-
-
-@pytest.fixture(scope="session", params=["0.2.0", "0.3.0"])
-def released_binary(request):
-    """The program of each release that upgrades to this build while it runs."""
-    return build_release(request.param)
 
 
 @pytest.fixture(scope="session")

@@ -1,17 +1,20 @@
-"""Objects and uploads that one release stores and another must serve unchanged."""
+"""Objects, uploads, keys and rules that one release stores and another must serve unchanged."""
 
 import hashlib
 import re
 from dataclasses import dataclass, field
 
 from harness import PICKET
-from s3_harness import MIB, Gateway, make_bytes
+from s3_harness import MIB, Gateway, make_bytes, make_public_policy, send_unsigned_request
 
 PART_SIZE = 5 * MIB
 # One object is empty, one takes a single large body, and one has several chunks.
 OBJECT_SIZES = (0, 100, 4096, 300_000, 9 * MIB)
 # Repeating bodies keep an archive small. With a prime period, every chunk still differs.
 BODY_PERIOD = 251
+NEW_FEATURE_VERSION = 5
+CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
+              b"<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
 
 
 def make_body(size, seed):
@@ -125,3 +128,27 @@ def check_access_keys(keys, data, endpoint):
     data.check_objects(PICKET, reader)
     send_request(reader, "PUT", "/stored/denied", expected_status=403)
     send_request(revoked, "GET", "/stored?list-type=2", expected_status=403)
+
+
+def configure_bucket(gateway, expiry_prefix):
+    policy = make_public_policy("stored/before/s3-*").encode()
+    lifecycle = ("<LifecycleConfiguration><Rule><ID>daily</ID><Status>Enabled</Status>"
+                 f"<Filter><Prefix>{expiry_prefix}</Prefix></Filter>"
+                 "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>").encode()
+    for name, document in (("policy", policy), ("lifecycle", lifecycle), ("cors", CORS_RULES)):
+        response = gateway.send_request("PUT", f"/stored?{name}", document)
+        assert response.status in (200, 204), response.body
+
+
+def check_bucket_configuration(gateway):
+    public, private = (send_unsigned_request("GET", f"{gateway.endpoint}/stored/before/{api}-100",
+                                             headers={"origin": "https://photos.example"})
+                       for api in ("s3", "native"))
+    assert (public.status, private.status) == (200, 403)
+    assert public.headers["access-control-allow-origin"] == "*"
+    assert b"<ID>daily</ID>" in send_request(gateway, "GET", "/stored?lifecycle").body
+
+
+def has_new_feature_version(cluster):
+    events = cluster.run("events", "--limit", 0).stdout.decode()
+    return f"the feature version is {NEW_FEATURE_VERSION}" in events

@@ -1,59 +1,50 @@
 """Starts a whole cluster on the data directories that an earlier release wrote.
 
-`PYTHONPATH=tests /usr/bin/python3 tests/s3/test_released_directories.py PROGRAM ARCHIVE` writes
-an archive of such directories, which spares the tests a build of that release.
+write_archives.py describes what the archives contain.
 """
 
-import dataclasses
 import json
 import shutil
 import subprocess
-import sys
-import tempfile
-from pathlib import Path
 
 import pytest
 
-from harness import PICKET, Cluster, wait_until
+from harness import PICKET, run_picket, wait_until
 from s3_harness import Gateway
-from stored_data import PART_SIZE, StoredData, Upload, check_access_keys, create_access_keys
-from test_upgrade import has_new_feature_version
+from stored_data import (StoredData, Upload, check_access_keys, check_bucket_configuration,
+                         has_new_feature_version, send_request)
+from write_archives import (ARCHIVE_DIRECTORY, CLUSTER_OPTIONS, LOSS_CLUSTER_OPTIONS,
+                            RELEASES_WITH_INCOMPLETE_LOSSES)
 
-# A single monitor, because monitors store each other's addresses.
-CLUSTER_OPTIONS = {"nodes": 4, "monitors": 1, "groups": 8}
-
-
-def write_directories(binary, directory):
-    """Leaves the cluster's `data` and `expected.json` in `directory`."""
-    cluster = Cluster(directory, binary)
-    try:
-        cluster.start({"store_checkpoint_entries": 16}, **CLUSTER_OPTIONS)
-        gateway = Gateway.from_cluster(cluster)
-        cluster.run("bucket", "create", "stored")
-        access_keys = create_access_keys(cluster)
-        data = StoredData(cluster)
-        data.store_objects("checkpointed", binary, gateway)
-        cluster.stop()
-        cluster.start()
-        data.store_objects("logged", binary, gateway)
-        upload = Upload.create(gateway, "open-multipart")
-        upload.add_part(gateway, PART_SIZE)
-        cluster.wait_until_clean()
-        # These nodes must replay their logs, and the others stop in order.
-        cluster.inject_fault("kill", "rack:0")
-    finally:
-        cluster.close()
-    (directory / "expected.json").write_text(json.dumps(
-        {"objects": data.objects, "upload": dataclasses.asdict(upload), "keys": access_keys}))
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
 
 
-def check_directories(start_cluster, directory):
-    expected = json.loads((directory / "expected.json").read_text())
-    cluster = start_cluster(**CLUSTER_OPTIONS)
+def restore_archive(start_cluster, name, options):
+    """Returns a stopped cluster whose directory has the files of the archive `name`."""
+    cluster = start_cluster(**options)
     cluster.stop()
     shutil.rmtree(cluster.directory / "data")
-    (directory / "data").rename(cluster.directory / "data")
+    subprocess.run(["tar", "-xf", ARCHIVE_DIRECTORY / f"{name}.tar.xz", "--no-same-owner",
+                    "-C", cluster.directory], check=True)
+    return cluster
+
+
+def start_on_directories(start_cluster, release):
+    """Returns the cluster, and what the release has stored in it."""
+    cluster = restore_archive(start_cluster, f"directories-{release}", CLUSTER_OPTIONS)
     cluster.start()
+    return cluster, json.loads((cluster.directory / "expected.json").read_text())
+
+
+def wait_for_document_import(cluster):
+    wait_until(lambda: "upgrade" not in cluster.run("bucket", "list").stderr,
+               "the documents are imported")
+
+
+@pytest.mark.fault
+@pytest.mark.parametrize("release", RELEASES)
+def test_directories_open_whole(start_cluster, release):
+    cluster, expected = start_on_directories(start_cluster, release)
     gateway = Gateway.from_cluster(cluster)
     data = StoredData(cluster, expected["objects"])
     data.check_objects(PICKET, gateway)
@@ -61,6 +52,9 @@ def check_directories(start_cluster, directory):
     status = cluster.wait_until_clean()
     assert [node["incarnation"] for node in status["nodes"]] == [1] * CLUSTER_OPTIONS["nodes"]
     assert cluster.scrub()["mismatch_count"] == 0
+    has_configuration = release != "0.1.0"
+    if has_configuration:
+        check_bucket_configuration(gateway)
 
     upload = Upload(**expected["upload"])
     upload.add_part(gateway, 1000)
@@ -71,24 +65,55 @@ def check_directories(start_cluster, directory):
     cluster.stop()
     cluster.start()
     check_access_keys(expected["keys"], data, gateway.endpoint)
+    if has_configuration:
+        check_bucket_configuration(gateway)
     assert cluster.scrub()["mismatch_count"] == 0
 
 
-@pytest.mark.fault
-def test_directories_of_the_first_release_open_whole(start_cluster, tmp_path):
-    archive = Path(__file__).with_name("directories-0.1.0.tar.xz")
-    subprocess.run(["tar", "-xf", archive, "--no-same-owner", "-C", tmp_path], check=True)
-    check_directories(start_cluster, tmp_path)
+def import_documents(start_cluster):
+    """Returns a cluster that has moved the documents of 0.2.0 from objects to the monitors."""
+    cluster, _ = start_on_directories(start_cluster, "0.2.0")
+    wait_for_document_import(cluster)
+    wait_until(lambda: b"policy" not in cluster.run("list", "picket.gateway").stdout,
+               "the policy's object is deleted")
+    return cluster
 
 
 @pytest.mark.fault
-def test_directories_of_the_previous_release_open_whole(start_cluster, released_binary, tmp_path):
-    write_directories(released_binary, tmp_path / "previous")
-    check_directories(start_cluster, tmp_path / "previous")
+def test_import_of_documents_disables_a_misread_rule(start_cluster):
+    cluster = import_documents(start_cluster)
+    gateway = Gateway.from_cluster(cluster)
+    assert cluster.run_json("bucket", "list", "stored")["buckets"][0]["public"] == ["before/s3-*"]
+    check_bucket_configuration(gateway)
+    wait_until(lambda: all(key.startswith(b"expiry/") for key in
+                           cluster.run("list", "picket.gateway").stdout.splitlines()),
+               "every document's object is deleted")
+    assert b"Enabled" in send_request(gateway, "GET", "/stored?lifecycle").body
+    assert b"Disabled" in send_request(gateway, "GET", "/misread?lifecycle").body
+    events = cluster.run("events", "--limit", 0).stdout
+    assert b"disabled those that expire the whole bucket" in events
+    rule = (b"<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>"
+            b"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+    send_request(gateway, "PUT", "/misread?lifecycle", rule)
+    assert b"Enabled" in send_request(gateway, "GET", "/misread?lifecycle").body
 
 
-if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        write_directories(Path(sys.argv[1]).resolve(), Path(temporary_directory))
-        subprocess.run(["tar", "-cf", sys.argv[2], "-I", "xz -9", "-C", temporary_directory,
-                        "data", "expected.json"], check=True)
+def test_rebuild_from_a_backup_before_the_import_finishes_the_upgrade_again(start_cluster):
+    cluster = import_documents(start_cluster)
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    result = cluster.run("monitor", "rebuild", "--backup", cluster.directory / "monitor-backup")
+    wait_for_document_import(cluster)
+    assert b"put the missing ones again" in result.stdout
+
+
+@pytest.mark.parametrize("release", RELEASES_WITH_INCOMPLETE_LOSSES)
+@pytest.mark.parametrize("state", ["accepted-loss", "discarded-copy"])
+def test_read_copy_denies_no_loss_that_an_earlier_release_recorded(start_cluster, state, release):
+    cluster = restore_archive(start_cluster, f"{state}-{release}", LOSS_CLUSTER_OPTIONS)
+    for target in ("monitor:0", "node:1", "node:2"):
+        cluster.inject_fault("restart", target)
+    cluster.wait_until_active()
+    listing = cluster.run_json("read-copy", cluster.get_process("node", 0)["data_dir"], 0)
+    assert {item["key"]: item["lost"] for item in listing["objects"]}["second"] is None

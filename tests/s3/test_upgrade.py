@@ -1,39 +1,16 @@
 """Upgrades a running cluster of the previous release, under load from old and new clients."""
 
-import os
 from pathlib import Path
 
 import pytest
 
 from harness import EXIT_FAILED, PICKET, TIMEOUT_S, run_picket, wait_until
-from s3_harness import Gateway, make_public_policy, send_unsigned_request
-from stored_data import (PART_SIZE, StoredData, Upload, check_access_keys, create_access_keys,
-                         send_request)
+from s3_harness import Gateway
+from stored_data import (NEW_FEATURE_VERSION, PART_SIZE, StoredData, Upload, check_access_keys,
+                         check_bucket_configuration, configure_bucket, create_access_keys,
+                         has_new_feature_version)
 
 RACK_COUNT = 3
-NEW_FEATURE_VERSION = 4
-LIFECYCLE_RULES = (b"<LifecycleConfiguration><Rule><ID>daily</ID><Status>Enabled</Status>"
-                   b"<Filter><Prefix>before/</Prefix></Filter>"
-                   b"<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
-CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
-              b"<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
-
-
-def configure_bucket(gateway):
-    policy = make_public_policy("stored/before/s3-*").encode()
-    for name, document in (("policy", policy), ("lifecycle", LIFECYCLE_RULES),
-                           ("cors", CORS_RULES)):
-        response = gateway.send_request("PUT", f"/stored?{name}", document)
-        assert response.status in (200, 204), response.body
-
-
-def check_bucket_configuration(gateway):
-    public, private = (send_unsigned_request("GET", f"{gateway.endpoint}/stored/before/{api}-100",
-                                             headers={"origin": "https://photos.example"})
-                       for api in ("s3", "native"))
-    assert (public.status, private.status) == (200, 403)
-    assert public.headers["access-control-allow-origin"] == "*"
-    assert b"<ID>daily</ID>" in send_request(gateway, "GET", "/stored?lifecycle").body
 
 
 def restart_rack(cluster, rack):
@@ -45,11 +22,6 @@ def restart_rack(cluster, rack):
         lambda status: all(status["nodes"][node]["boot_id"] > boot_id
                            for node, boot_id in boot_ids.items()), f"rack {rack} has booted")
     cluster.wait_until_clean()
-
-
-def has_new_feature_version(cluster):
-    events = cluster.run("events", "--limit", 0).stdout.decode()
-    return f"the feature version is {NEW_FEATURE_VERSION}" in events
 
 
 def check_old_node_is_refused(cluster, previous_binary):
@@ -72,10 +44,6 @@ def start_loads(cluster, binary, gateway):
     """
     options = {"binary": binary, "initial_write_count": 0, "clients": 1, "read_fraction": 0.6,
                "seed": len(cluster.loads) + 1}
-    # The client of 0.3.0 takes the delay of nodes under TSan for an overload.
-    if (os.environ.get("PICKET_IS_SANITIZED") == "tsan"
-            and b"0.3.0" in run_picket("--version", binary=binary).stdout):
-        options["set"] = "client_shed_load=false"
     return [cluster.start_load(rate=500, objects=100, key_prefix="shared/", delete_fraction=0,
                                **options),
             cluster.start_load(rate=20, objects=10, size=200_000, **options),
@@ -86,18 +54,18 @@ def start_loads(cluster, binary, gateway):
 
 @pytest.mark.fault
 @pytest.mark.heavy_load
-def test_rolling_upgrade_fails_no_request(start_cluster, released_binary):
-    cluster = start_cluster(binary=released_binary, gateways=2, racks=RACK_COUNT,
+def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
+    cluster = start_cluster(binary=previous_binary, gateways=2, racks=RACK_COUNT,
                             settings={"gateway_threads": 2})
     old_gateway, new_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
-    clients = [(released_binary, old_gateway), (PICKET, new_gateway)]
+    clients = [(previous_binary, old_gateway), (PICKET, new_gateway)]
     cluster.run("bucket", "create", "stored")
     access_keys = create_access_keys(cluster)
     data = StoredData(cluster)
     data.store_objects("before", *clients[0])
     open_upload = Upload.create(old_gateway, "open-multipart")
     open_upload.add_part(old_gateway, PART_SIZE)
-    configure_bucket(old_gateway)
+    configure_bucket(old_gateway, expiry_prefix="before/")
 
     # One gateway goes first and the other last, so that each release's meets the other's servers.
     cluster.inject_fault("restart", "gateway:1", binary=PICKET, graceful=True)
@@ -123,7 +91,7 @@ def test_rolling_upgrade_fails_no_request(start_cluster, released_binary):
 
     cluster.binary = PICKET
     wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
-    check_old_node_is_refused(cluster, released_binary)
+    check_old_node_is_refused(cluster, previous_binary)
     wait_for_writes()
     data.store_objects("after", *clients[1])
     data.store_objects("after-by-old-client", *clients[0])
@@ -149,36 +117,12 @@ def test_rolling_upgrade_fails_no_request(start_cluster, released_binary):
     check_bucket_configuration(new_gateway)
 
 
-def test_node_refuses_a_cluster_that_the_first_release_can_still_join(start_cluster,
-                                                                      previous_binary):
+def test_node_refuses_a_cluster_that_an_older_release_can_still_join(start_cluster,
+                                                                     previous_binary):
     cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1,
-                            settings={"max_feature_version": 1})
+                            settings={"max_feature_version": 3})
     cluster.inject_fault("kill", "node:0", graceful=True)
     config = Path(cluster.get_process("node", 0)["config"])
-    config.write_text(config.read_text().replace("max_feature_version = 1", ""))
+    config.write_text(config.read_text().replace("max_feature_version = 3", ""))
     result = run_picket("node", "--config", config, expected_code=EXIT_FAILED)
-    assert "finish the upgrade to release 0.2.0 first" in result.stderr
-
-
-def test_rebuild_from_a_backup_before_the_import_finishes_the_upgrade_again(
-        start_cluster, previous_binary, tmp_path):
-    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=1, groups=4)
-    cluster.run("bucket", "create", "stored")
-    configure_bucket(Gateway.from_cluster(cluster, 0))
-    cluster.run("monitor", "backup", tmp_path / "backup")
-    cluster.inject_fault("restart", "all", binary=PICKET, graceful=True)
-    cluster.binary = PICKET
-    cluster.wait_until_clean()
-
-    def is_upgrade_finished():
-        return "upgrade" not in cluster.run("bucket", "list").stderr
-
-    wait_until(is_upgrade_finished, "the documents are imported")
-    wait_until(lambda: b"policy" not in cluster.run("list", "picket.gateway").stdout,
-               "the policy's object is deleted")
-    cluster.inject_fault("wipe_disk", "monitor:0")
-    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
-    cluster.inject_fault("restart", "monitor:0")
-    output = cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup").stdout
-    wait_until(is_upgrade_finished, "the import is repeated")
-    assert b"put the missing ones again" in output
+    assert "the cluster has feature version 3, and this build needs 4" in result.stderr

@@ -10,15 +10,10 @@ from pathlib import Path
 import pytest
 
 from harness import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, PICKET, wait_until
-from s3_harness import (Gateway, create_key, make_public_policy, read_response,
-                        send_unsigned_request, start_small_cluster)
+from s3_harness import start_small_cluster
 
 REVOCATION_BOUND_S = 3
 CLONE_ADDRESS = "127.0.0.1:0"
-
-
-def has_event(cluster, text):
-    return text in cluster.run("events", "--limit", 0).stdout.decode()
 
 
 def get_clone_field(cluster, name):
@@ -140,41 +135,3 @@ def test_gateways_with_equal_names_are_known_after_a_restart(start_cluster):
             clone.kill()
     cluster.inject_fault("restart", "monitor:0", graceful=True)
     assert len(cluster.wait_until_active()["gateways"]) == 2
-
-
-def upgrade_without_gateway(start_cluster, previous_binary, credential_role):
-    """Returns the cluster with a public bucket, and a paused gateway of 0.2.0 that it overlooks."""
-    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
-                            settings={"gateway_threads": 1})
-    old_gateway, new_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
-    for path in ("/bucket", "/bucket/a"):
-        assert old_gateway.send_request("PUT", path).status == 200
-    if credential_role != "gateway":
-        config_path = Path(cluster.get_process("gateway", 0)["config"])
-        config_text = config_path.read_text()
-        assert "gateway.credential" in config_text
-        config_path.write_text(
-            config_text.replace("gateway.credential", f"{credential_role}.credential"))
-        cluster.inject_fault("restart", "gateway:0")
-        wait_until(lambda: old_gateway.send_request("GET", "/bucket/a").status == 200, "it serves")
-    cluster.binary = PICKET
-    cluster.inject_fault("pause", "gateway:0")
-    for target in ("monitor:0", "node:0", "node:1", "node:2", "gateway:1"):
-        cluster.inject_fault("restart", target, binary=PICKET, graceful=True)
-    wait_until(lambda: has_event(cluster, "the feature version is"), "the version rises")
-    cluster.wait_until_clean()
-    publisher = create_key(cluster, "--read=bucket", "--write=bucket", "--publish=bucket")
-    publisher.endpoint = new_gateway.endpoint
-    policy = make_public_policy("bucket/*").encode()
-    assert publisher.send_request("PUT", "/bucket?policy", policy).status == 204
-    return cluster, old_gateway
-
-
-@pytest.mark.parametrize("role", ["gateway", "admin"])
-def test_overlooked_old_gateway_confirms_and_denies_nothing(start_cluster, previous_binary, role):
-    cluster, old_gateway = upgrade_without_gateway(start_cluster, previous_binary, role)
-    with old_gateway.connect() as connection:
-        connection.sendall(old_gateway.sign_header("DELETE", "/bucket?policy"))
-        cluster.inject_fault("resume", "gateway:0")
-        assert read_response(connection).status in (500, 503)
-    assert send_unsigned_request("GET", f"{old_gateway.endpoint}/bucket/a").status == 503
