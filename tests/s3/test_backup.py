@@ -2,14 +2,18 @@
 
 import base64
 import datetime
+import http.client
 import re
 import shutil
+import socket
+import threading
+import time
 from dataclasses import replace
 
 import pytest
 
 from backup_harness import BackupPair
-from harness import Cluster
+from harness import PICKET, Cluster
 from s3_harness import (AWKWARD_KEYS, MIB, Gateway, make_bytes, make_public_policy,
                         send_unsigned_request)
 
@@ -21,6 +25,14 @@ BACKUP_COMMAND = "picket-backup backup picket:photos backup:photos"
 CHECK_COMMAND = "picket-backup check picket:photos backup:photos"
 # picket-backup uploads an object of this size in parts.
 MULTIPART_BYTES = 65 * MIB
+# Its upload takes at least 9 s.
+SLOW_UPLOAD_PROGRAM = """
+from pathlib import Path
+from picket_backup import config, remote
+remote.INACTIVITY_TIMEOUT_S = 6
+store = remote.Remote(config.load_remote_config(Path(".config/picket/backup.conf"), "backup"))
+store.send_request("PUT", b"/bucket/key", body=bytes(64 << 20)).close()
+"""
 FIXED_TIME = {b"Last-Modified": b"Wed, 01 Jan 2020 00:00:00 GMT"}
 FIXED_ETAG = {b"ETag": b'"fixed"'}
 
@@ -241,12 +253,12 @@ def test_undoing_a_delete_keeps_newer_uploads(pair):
     pair.run_section("Back up")
     pair.delete_object("deleted-later.jpg")
     pair.put_object("avatar.jpg", b"version 3")
-    time = pair.list_keys(pair.remote)[0].split("/")[1]
-    pair.run_section("Undo a delete", time=time)
+    timestamp = pair.list_keys(pair.remote)[0].split("/")[1]
+    pair.run_section("Undo a delete", time=timestamp)
     assert pair.read_bodies() == {"deleted.jpg": b"version 1", "deleted-later.jpg": b"version 1",
                                   "avatar.jpg": b"version 3"}
 
-    pair.run_script(f"picket-backup restore backup:photos/replaced/{time} picket:photos")
+    pair.run_script(f"picket-backup restore backup:photos/replaced/{timestamp} picket:photos")
     assert pair.read_bodies()["avatar.jpg"] == b"version 1"
     pair.delete_objects()
     pair.run_script("picket-backup undo --prefix av backup:photos/latest picket:photos")
@@ -259,8 +271,8 @@ def test_restoring_an_earlier_version_changes_no_other_key(pair):
             pair.put_object(key, body)
         pair.run_script(BACKUP_COMMAND)
     pair.put_object("avatars/123", b"version 3")
-    time = pair.list_keys(pair.remote)[-1].split("/")[1]
-    pair.run_section("Restore an earlier version", time=time)
+    timestamp = pair.list_keys(pair.remote)[-1].split("/")[1]
+    pair.run_section("Restore an earlier version", time=timestamp)
     expected = {"avatars/12": b"version 1", "avatars/123": b"version 3"}
     assert pair.read_bodies() == expected
 
@@ -383,6 +395,77 @@ def test_refused_read_is_not_taken_for_a_delete(pair):
     with pair.intercept_requests("picket", refuse_reads):
         assert "AccessDenied" in pair.run_script(BACKUP_COMMAND, expected_code=1)
     assert pair.list_keys(pair.remote) == ["latest/a"]
+
+
+def hide_objects(methods, *suffixes):
+    """Returns a request handler that answers NoSuchKey for paths that end in one of `suffixes`."""
+    def handle_request(request, forward):
+        is_hidden = request.command in methods and request.path.endswith(suffixes)
+        return format_error_response(404, "NoSuchKey") if is_hidden else forward()
+    return handle_request
+
+
+@pytest.mark.parametrize("option", ["", "--mirror"])
+@pytest.mark.parametrize("methods", [("GET",), ("GET", "HEAD")])
+def test_listed_keys_that_get_no_such_key_are_named_and_keep_their_copy(pair, option, methods):
+    pair.put_object("copied")
+    pair.run_script(f"{BACKUP_COMMAND} {option}")
+    for key in ("copied", "new", "readable"):
+        pair.put_object(key, b"version 2")
+    with pair.intercept_requests("picket", hide_objects(methods, "/copied", "/new")):
+        for command in (BACKUP_COMMAND, CHECK_COMMAND):
+            output = pair.run_script(f"{command} {option}", expected_code=1)
+            assert sorted(re.findall(r"(?m)^error: '(\w+)'", output)) == ["copied", "new"]
+    assert [key.removeprefix("latest/") for key in pair.list_keys(pair.remote)
+            if not key.startswith("replaced/")] == ["copied", "readable"]
+
+
+@pytest.mark.parametrize("option", ["", "--mirror"])
+def test_key_that_is_deleted_after_its_listing_is_no_error(pair, option):
+    def delete_before_read(request, forward):
+        if request.path.endswith("/a"):
+            pair.delete_object("a")
+        return forward()
+
+    pair.put_object("a")
+    with pair.intercept_requests("picket", delete_before_read):
+        assert pair.run_script(f"{BACKUP_COMMAND} {option}") == "0 failed\n"
+
+
+def test_listed_record_that_gets_no_such_key_is_named_and_kept(pair):
+    for key in ("deleted", "replaced", "unchanged"):
+        pair.put_object(key)
+    pair.run_script(BACKUP_COMMAND)
+    records = read_objects(pair.remote, pair.bucket)
+    pair.delete_object("deleted")
+    pair.put_object("replaced", b"version 2")
+    with pair.intercept_requests("backup", hide_objects(("GET",), *records)):
+        for command in (BACKUP_COMMAND, CHECK_COMMAND):
+            assert pair.run_script(command, expected_code=1).endswith("3 failed\n")
+    assert read_objects(pair.remote, pair.bucket) == records
+
+
+def test_copy_that_the_destination_does_not_find_is_named(pair):
+    pair.put_object("a")
+    with pair.intercept_requests("backup", hide_objects(("GET", "HEAD"), "/a")):
+        assert "error: 'a'" in pair.run_script(f"{BACKUP_COMMAND} --mirror", expected_code=1)
+
+
+def test_upload_may_take_longer_than_the_inactivity_timeout(pair):
+    def receive_slowly(listener):
+        with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+            stream.readline()
+            for _ in range(int(http.client.parse_headers(stream)["content-length"]) // MIB):
+                time.sleep(0.15)
+                stream.read(MIB)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        threading.Thread(target=receive_slowly, args=(listener,), daemon=True).start()
+        pair.remotes["backup"] = replace(pair.gateway,
+                                         endpoint=f"http://127.0.0.1:{listener.getsockname()[1]}")
+        pair.run_script(f"PYTHONPATH={PICKET}-backup python3 -c '{SLOW_UPLOAD_PROGRAM}'")
 
 
 @pytest.mark.parametrize("request_count", [1, 2])

@@ -3,6 +3,7 @@
 import datetime
 import urllib.parse
 
+from .absence import AbsenceChecker, AbsentKeyError
 from .errors import CopyError, FormatError, format_key
 from .location import Location
 from .object_copy import check_omissions, find_difference
@@ -17,6 +18,7 @@ class Backup:
     def __init__(self, source: Location, destination: Location) -> None:
         timestamp = datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
         self._source = source
+        self._source_checker = AbsenceChecker(source)
         self._latest = destination.append_prefix(LATEST_PREFIX)
         self._replaced = destination.append_prefix(f"replaced/{timestamp}")
         self._deleted = destination.append_prefix(f"deleted/{timestamp}")
@@ -24,11 +26,13 @@ class Backup:
         self._unfinished_names: set[bytes] = set()
 
     def update_objects(self, runner: Runner) -> None:
-        runner.process_keys(self._latest.list_keys(), self._update_record)
-        runner.process_keys(self._source.list_keys(), self._add_record)
+        self._source_checker.process_keys(runner, self._latest.list_keys(), self._update_record,
+                                          self._delete_record)
+        self._source_checker.process_keys(runner, self._source.list_keys(), self._add_record)
 
     def check_objects(self, runner: Runner) -> None:
-        runner.process_keys(self._latest.list_keys(), self._check_record)
+        AbsenceChecker(self._latest).process_keys(runner, self._latest.list_keys(),
+                                                  self._check_record)
         runner.process_keys(self._source.list_keys(), self._check_record_exists)
 
     def _add_record(self, key: bytes) -> str | None:
@@ -40,15 +44,14 @@ class Backup:
         self._unfinished_names.discard(name)
         return outcome
 
-    def _update_object(self, key: bytes) -> str | None:
-        """Returns None if the source lacks `key`."""
+    def _update_object(self, key: bytes, is_record_listed: bool = False) -> str:
         name = get_record_name(key)
         info = self._source.find_object(key)
         if info is None:
-            return None
+            raise AbsentKeyError(key)
         try:
             with open_record(self._latest, name) as record:
-                has_record = record is not None
+                has_record = record is not None or is_record_listed
                 if record and record.info == info and record.info.omissions == info.omissions:
                     check_omissions(record.info)
                     return "unchanged"
@@ -58,23 +61,24 @@ class Backup:
             self._archive_record(name, self._replaced)
         with open_download(self._source, key) as download:
             if download is None:
-                return None
+                raise AbsentKeyError(key)
             encoder = RecordEncoder(key, download)
             upload_object(self._latest, name, encoder, encoder.size)
             check_omissions(download.info)
         return "replaced" if has_record else "copied"
 
-    def _update_record(self, name: bytes) -> str | None:
+    def _update_record(self, name: bytes) -> str:
         key = urllib.parse.unquote_to_bytes(name)
         if not key or get_record_name(key) != name:
             self._unfinished_names.add(name)
             with open_record(self._latest, name) as record:
                 if record is None:
-                    return None
+                    raise self._make_unreadable_error()
                 key = record.key
             self._unfinished_names.discard(name)
-        if outcome := self._update_object(key):
-            return outcome
+        return self._update_object(key, is_record_listed=True)
+
+    def _delete_record(self, name: bytes) -> str:
         self._archive_record(name, self._deleted)
         self._latest.delete_object(name)
         return "deleted"
@@ -84,13 +88,18 @@ class Backup:
         if archive.find_object(name):
             return
         with open_download(self._latest, name) as download:
-            if download:
-                upload_object(archive, name, download, download.info.size)
+            if download is None:
+                raise self._make_unreadable_error()
+            upload_object(archive, name, download, download.info.size)
+
+    def _make_unreadable_error(self) -> CopyError:
+        # Only this command deletes records.
+        return CopyError(f"{self._latest} lists the record, but answers its read with NoSuchKey")
 
     def _check_record(self, name: bytes) -> str | None:
         with open_record(self._latest, name) as record:
             if record is None:
-                return None
+                raise AbsentKeyError(name)
             difference = find_difference(record, self._source, record.key)
             compute_digest(record)  # Verifies the bytes that the comparison did not read.
             if difference:

@@ -3,6 +3,7 @@
 import contextlib
 from email.utils import parsedate_to_datetime
 
+from .absence import AbsenceChecker, AbsentKeyError
 from .errors import CopyError, RequestError
 from .location import Location, ObjectInfo
 from .object_copy import check_omissions, find_difference, list_metadata_differences, write_copy
@@ -15,25 +16,28 @@ MIN_PART_BYTES = 5 << 20
 class Mirror:
     def __init__(self, source: Location, destination: Location) -> None:
         self._source, self._destination = source, destination
+        self._source_checker = AbsenceChecker(source)
 
     def update_objects(self, runner: Runner) -> None:
         if not self._source.has_objects() and self._destination.has_objects():
             raise CopyError(f"the source {self._source} is empty, so --mirror would delete every "
                             f"object in {self._destination}")
         # A store that maps keys to files needs the delete of a/b before the write of a.
-        runner.process_keys(self._destination.list_keys(), self._propagate_delete)
-        runner.process_keys(self._source.list_keys(), self._update_object)
+        self._source_checker.process_keys(runner, self._destination.list_keys(),
+                                          self._require_original, self._delete_copy)
+        self._source_checker.process_keys(runner, self._source.list_keys(), self._update_object)
 
     def check_objects(self, runner: Runner) -> None:
-        runner.process_keys(self._source.list_keys(), self._check_object)
-        runner.process_keys(self._destination.list_keys(), self._check_original_exists)
+        self._source_checker.process_keys(runner, self._source.list_keys(), self._check_object)
+        self._source_checker.process_keys(runner, self._destination.list_keys(),
+                                          self._require_original, self._report_extra_copy)
 
     def _update_object(self, key: bytes) -> str | None:
         if self._is_copy_current(key):
             return "unchanged"
         with open_download(self._source, key) as download:
             if download is None:
-                return None
+                raise AbsentKeyError(key)
             write_copy(download, self._destination, key,
                        part_bytes=self._find_part_bytes(key, download.info))
         return "copied"
@@ -64,21 +68,22 @@ class Mirror:
                     return part_bytes
         return None
 
-    def _propagate_delete(self, key: bytes) -> str | None:
-        if self._source.find_object(key):
-            return None
+    def _require_original(self, key: bytes) -> None:
+        if self._source.find_object(key) is None:
+            raise AbsentKeyError(key)
+
+    def _delete_copy(self, key: bytes) -> str:
         self._destination.delete_object(key)
         return "deleted"
 
     def _check_object(self, key: bytes) -> str | None:
         with open_download(self._source, key) as download:
             if download is None:
-                return None
+                raise AbsentKeyError(key)
             if difference := find_difference(download, self._destination, key):
                 raise CopyError(difference)
             check_omissions(download.info)
         return "equal"
 
-    def _check_original_exists(self, key: bytes) -> None:
-        if self._source.find_object(key) is None:
-            raise CopyError(f"it is missing from {self._source}")
+    def _report_extra_copy(self, key: bytes) -> None:
+        raise CopyError(f"it is missing from {self._source}")

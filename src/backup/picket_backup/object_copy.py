@@ -43,8 +43,10 @@ def write_copy(reader: ObjectReader, location: Location, key: bytes, if_absent: 
     etag = upload_object(location, key, reader, reader.info.size, format_metadata(metadata),
                          if_absent, part_bytes)
     copy = location.find_object(key)
+    if copy is None:
+        raise CopyError(f"{location} accepted the copy, but answers its read with NoSuchKey")
     # With another ETag, an application has already replaced the copy.
-    if copy and copy.etag == etag and (names := list_metadata_differences(reader.info, copy)):
+    if copy.etag == etag and (names := list_metadata_differences(reader.info, copy)):
         if ":content-type" in names and ":content-type" not in metadata:
             location.remote.infers_content_type = True
             raise TransientError(f"{location} gave the copy a Content-Type that the original lacks")

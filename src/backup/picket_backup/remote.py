@@ -8,6 +8,7 @@ import contextlib
 import hashlib
 import hmac
 import http.client
+import io
 import queue
 import re
 import select
@@ -19,7 +20,9 @@ from xml.etree import ElementTree
 from .config import RemoteConfig
 from .errors import NETWORK_ERRORS, CopyError, RequestError, TransientError
 
-TIMEOUT_S = 120
+INACTIVITY_TIMEOUT_S = 120
+# A socket's timeout bounds a whole sendall(), so a body is sent in blocks.
+SEND_BLOCK_BYTES = 64 << 10
 # Closing a connection for each small object would exhaust the local ports.
 MAX_DRAIN_BYTES = 64 << 10
 TRANSIENT_CODES = ("RequestTimeout", "ConditionalRequestConflict", "OperationAborted",
@@ -109,16 +112,20 @@ class Remote:
                 connection.close()
         except queue.Empty:
             connection = (
-                http.client.HTTPSConnection(self._url.netloc, timeout=TIMEOUT_S,
+                http.client.HTTPSConnection(self._url.netloc, timeout=INACTIVITY_TIMEOUT_S,
+                                            blocksize=SEND_BLOCK_BYTES,
                                             context=self._config.tls_context)
                 if self._url.scheme == "https"
-                else http.client.HTTPConnection(self._url.netloc, timeout=TIMEOUT_S))
+                else http.client.HTTPConnection(self._url.netloc, timeout=INACTIVITY_TIMEOUT_S,
+                                                blocksize=SEND_BLOCK_BYTES))
+        if body:
+            headers = {**headers, "content-length": str(len(body))}
         try:
             if connection.sock is None:
                 connection.connect()
             # A server that refuses an upload may close the connection after its error response.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
-                connection.request(method, target, body or None, headers)
+                connection.request(method, target, io.BytesIO(body) if body else None, headers)
             return Response(connection, self._pool)
         except NETWORK_ERRORS:
             connection.close()
