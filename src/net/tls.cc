@@ -18,8 +18,7 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kChannelBindingBytes = 32;
 
 Status make_load_error(std::string_view setting, const std::string& path) {
-  return {StatusCode::kInvalidArgument,
-          fmt::format("cannot load {} {:?}: {}", setting, path, take_openssl_error())};
+  return take_load_error(fmt::format("{} {:?}", setting, path));
 }
 
 // Returns X509_V_OK or the error. `chain` has the intermediate certificates.

@@ -288,6 +288,31 @@ def test_units_retry_for_ever_while_a_disk_or_port_is_unavailable(tmp_path, role
     assert settings["Unit"].getint("StartLimitIntervalSec") == 0
 
 
+@pytest.mark.parametrize("role, name", [
+    ("monitor", "tls_ca_file"), ("node", "tls_certificate_file"), ("node", "tls_key_file"),
+    ("node", "credential_file"), ("gateway", "gateway_tls_certificate_file"),
+    ("gateway", "gateway_tls_key_file")])
+def test_absent_file_allows_a_restart_and_an_invalid_file_does_not(tmp_path, role, name):
+    deploy(tmp_path, "roles = ['monitor', 'node', 'gateway']\n"
+           + "".join(format_rack(rack, 1) for rack in range(3)))
+    config = next(tmp_path.glob(f"output/hosts/*/{role}*.toml"))
+    values = tomllib.loads(config.read_text())
+    settings = {"listen_address": f"127.0.0.1:{find_free_ports(1)}",
+                "monitors": ",".join([f"127.0.0.1:{find_free_ports(1)}"] * 3)}
+    if role == "gateway":
+        settings |= {f"gateway_{key}": str(config.parent / values[key])
+                     for key in ("tls_certificate_file", "tls_key_file")}
+    else:
+        settings["data_dir"] = str(tmp_path / "data")
+    path = tmp_path / "late.pem"
+    arguments = (role, "--config", config,
+                 *format_assignments("--set", settings | {name: str(path)}))
+    assert "No such file" in run_picket(*arguments, expected_code=EXIT_FAILED).stderr
+    path.write_text("invalid")
+    path.chmod(0o600)
+    assert str(path) in run_picket(*arguments, expected_code=EXIT_USAGE).stderr
+
+
 def test_deployed_hosts_form_a_cluster_over_tls(tmp_path):
     inventory = (f"base_port = {find_free_ports(102)}\nroles = ['monitor', 'node']\n"
                  "data_dirs = ['node']\nmonitor_data_dir = 'monitor'\n"

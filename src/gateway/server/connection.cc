@@ -49,9 +49,8 @@ Result<HttpsContext> load_https_context(const std::string& certificate_file,
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
-    return Status(StatusCode::kInvalidArgument,
-                  fmt::format("cannot load the HTTPS certificate {:?} with the key {:?}: {}",
-                              certificate_file, key_file, take_openssl_error()));
+    return take_load_error(
+        fmt::format("the HTTPS certificate {:?} with the key {:?}", certificate_file, key_file));
   }
   return context;
 }
