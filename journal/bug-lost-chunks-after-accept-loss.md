@@ -1,9 +1,30 @@
-# Nothing reports an object whose chunk was lost with `accept-loss` (open)
+# Nothing reported an object whose chunk was lost with `accept-loss`
 
 - **Found by:** A model, from a tester's lead, on real processes.
 - **How it showed:** One of two groups continued empty. Three of eight chunked objects were still listed, and each get failed
   with exit code 5, while `scrub --wait` exited with 0 and the health was `ok`. Deleting them worked.
 - **Cause:** The manifest and its chunks are in different groups. A scrub compares the replicas of one group, and follows no manifest.
-- **Fix:** None. No read returns wrong bytes, and the operator has accepted the loss. A check across groups would be a new
-  feature. docs/operations.md says how to find such objects, and the read's error names this cause too.
-- **Test:** `tests/cluster/test_losses.py::test_scrub_reports_an_object_whose_chunks_were_lost` is the expected failure.
+- **Test:** `test_scrub_reports_an_object_whose_chunks_were_lost` in tests/cluster/test_losses.py.
+
+## Options
+
+The costs are estimates for 2.5 billion objects in 65,536 groups, with one lost group.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Read every chunked object, as the manual said | Every byte of every large object | Weeks. |
+| A pointer from each chunk to its manifest | A format change | The pointers are lost with the chunks. |
+| Each primary follows its manifests in every scrub | A request for each chunk, every week, in clusters that never had a loss | It also needs a place to store and page the names. |
+| A job in the reclaimers, and a warning of the monitors until it ends | A state for each group and loss, in reports, the monitors' log and rebuilds | The fastest, because every node scans. It is a new protocol for an event that an operator starts by hand. |
+| **The command scans the index, and asks only for chunks that a loss can affect** | One row for each object, and a request for one chunk in 32,768 | Chosen. No server changes, and no state. |
+
+## Design
+
+A chunk's key, and so its group, follows from its manifest. `picket check-chunks` scans the object rows of 32 groups at a time. It
+asks for a chunk only if the chunk's group or the manifest's group has a loss in the map. The second case was not in the bug report: a
+group that continues from an old copy brings back a manifest whose chunks were reclaimed in other groups. A missing chunk counts only
+if the manifest has the same version afterwards.
+
+`scrub --wait` runs the same check whenever the map records a loss, which also covers `node lost` and rebuilds of the monitors. The map
+never forgets a loss, so no flag can be cleared too early. The price is that every later `scrub --wait` of that cluster scans the index
+once more. The health stays `ok`, because the monitors know nothing about objects; `accept-loss` names the command instead.

@@ -22,8 +22,9 @@ Result<Value> call_dispatcher(ThreadedClient& client,
 
 }  // namespace
 
-Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key) {
-  const ReadSpec spec{.key = std::move(storage_key), .include_body = true};
+Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key,
+                                   bool include_body) {
+  const ReadSpec spec{.key = std::move(storage_key), .include_body = include_body};
   return call_dispatcher<Record>(client, [&](Dispatcher& dispatcher, Callback<Record> done) {
     read_record(dispatcher, spec, dispatcher.make_deadline(), std::move(done));
   });

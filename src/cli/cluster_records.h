@@ -11,7 +11,8 @@
 namespace picket {
 
 // Both block. Fails with kNotFound if the key has no record.
-Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key);
+Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key,
+                                   bool include_body = true);
 // Visits the records whose keys start with `prefix`, in `groups` or else in all, until `visit`
 // returns false.
 Status scan_cluster_records(ThreadedClient& client, const std::string& prefix,

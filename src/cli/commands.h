@@ -13,7 +13,7 @@ inline constexpr const char* kTimeoutHelp = "Seconds that --wait may take (defau
 void add_object_commands(Command& program, Session& session);
 // status, group, events, scrub, ok-to-stop
 void add_status_commands(Command& program, Session& session);
-// accept-loss, read-copy, discard-copies
+// accept-loss, check-chunks, read-copy, discard-copies
 void add_loss_commands(Command& program, Session& session);
 void add_copy_command(Command& program, Session& session);
 // maintenance, recovery, primary-affinity, and the commands about losses

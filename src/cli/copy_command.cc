@@ -28,10 +28,7 @@ struct CopyArguments {
 };
 
 ClusterMap fetch_map(Session& session) {
-  proto::AdminRequest request;
-  request.mutable_sync_map();
-  session.run_command(request);
-  ClusterMap map = session.get_threaded_client().copy_map();
+  ClusterMap map = session.fetch_map();
   // The writes of a discarded copy remain lost, and another copy may have them too.
   for (GroupRecord& group : map.groups) {
     for (GroupLoss& loss : group.losses)

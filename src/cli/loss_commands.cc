@@ -1,6 +1,7 @@
 // The commands that give up writes.
 #include <fmt/format.h>
 
+#include "cli/chunk_check.h"
 #include "cli/commands.h"
 
 namespace picket {
@@ -35,6 +36,22 @@ void accept_loss(Session& session, const LossArguments& arguments) {
                 arguments.group ? fmt::format("group {}", *arguments.group) : "every lost group");
   }
   session.run_and_report(request);
+  if (arguments.is_dry_run) return;
+  fmt::print(stderr,
+             "Objects of any group may have lost a chunk: run `picket check-chunks` once every "
+             "group is active.\n");
+}
+
+void run_chunk_check(Session& session) {
+  const std::optional<ChunkCheckResult> result = check_chunks(session);
+  if (session.is_json()) {
+    print_json({{"unreadable_objects", convert_unreadable_objects(result)}});
+  } else if (result) {
+    print_chunk_check(*result);
+  } else {
+    fmt::print("No group has had a loss.\n");
+  }
+  require_readable_objects(result);
 }
 
 void discard_copies(Session& session, const LossArguments& arguments) {
@@ -60,6 +77,8 @@ void add_loss_commands(Command& program, Session& session) {
       .add("--confirm-data-loss", arguments->is_confirmed,
            "Accept that acknowledged writes may be lost and deleted objects may reappear")
       .set_action(session.bind_action(accept_loss, arguments));
+  session.add_command(program, "check-chunks", "List the objects that a loss left without a chunk")
+      .set_action([&session] { run_chunk_check(session); });
   add_copy_command(program, session);
   session.add_command(program, "discard-copies", "Erase the copies that were kept after a loss")
       .add("GROUP", arguments->group, "The group's id")

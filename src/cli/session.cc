@@ -48,6 +48,13 @@ proto::AdminResult Session::run_command(const proto::AdminRequest& request) {
   return get_or_throw(get_threaded_client().run_command(request));
 }
 
+ClusterMap Session::fetch_map() {
+  proto::AdminRequest request;
+  request.mutable_sync_map();
+  run_command(request);
+  return get_threaded_client().copy_map();
+}
+
 void Session::run_and_report(const proto::AdminRequest& request) {
   print_result(run_command(request));
 }

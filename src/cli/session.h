@@ -36,6 +36,8 @@ class Session {
   BlockingClient get_client();
   ThreadedClient& get_threaded_client();
   proto::AdminResult run_command(const proto::AdminRequest& request);
+  // Returns a map that is at least as new as the monitors' was at the call.
+  ClusterMap fetch_map();
   // Runs a command whose only result is a message, and prints that.
   void run_and_report(const proto::AdminRequest& request);
   void print_result(const proto::AdminResult& result) const;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/arguments.h"
+#include "cli/chunk_check.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 
@@ -256,11 +257,19 @@ void run_scrub(Session& session, const StatusArguments& arguments) {
     const proto::ScrubStatus previous = std::exchange(scrub, request_scrub(session, arguments));
     add_previous_attempt(scrub, previous);
   }
+  if (!session.is_json()) print_scrub(scrub);
+  // A body that is still missing would end the check with a timeout.
+  const bool is_intact =
+      scrub.finished() && !is_scrub_partial(scrub) && count_unrepaired(scrub) == 0;
+  const std::optional<ChunkCheckResult> chunks = is_intact ? check_chunks(session) : std::nullopt;
   if (session.is_json()) {
-    print_json(convert_to_json(scrub));
-  } else {
-    print_scrub(scrub);
+    Json output = convert_to_json(scrub);
+    if (is_intact) output["unreadable_objects"] = convert_unreadable_objects(chunks);
+    print_json(output);
+  } else if (chunks) {
+    print_chunk_check(*chunks);
   }
+  require_readable_objects(chunks);
   if (is_scrub_partial(scrub)) {
     throw_error(StatusCode::kUnavailable,
                 "the scrub skipped {} groups and {} nodes: repeat it when `picket status` shows "

@@ -1,5 +1,6 @@
 """Accidents with disks and identities, and the commands that end a group's wait."""
 
+import itertools
 import json
 import random
 import re
@@ -9,9 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SHORT_TIMEOUT,
-                     TIMEOUT_S, find_free_ports, wait_until)
-from known_issues import check_promise, mark_known_issue
+from harness import (EXIT_CONDITION_FAILED, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE,
+                     SHORT_TIMEOUT, TIMEOUT_S, find_free_ports, wait_until)
 
 pytestmark = pytest.mark.fault
 
@@ -133,13 +133,25 @@ def repeat_until_accepted(cluster, *arguments):
                f"{arguments} is accepted")
 
 
-@mark_known_issue("a scrub follows no manifest")
+def find_paths_in_group(cluster, group, path_count):
+    paths = (f"videos/{index}" for index in range(100))
+    return list(itertools.islice(
+        (path for path in paths if cluster.run_json("locate", path)["group"] == group), path_count))
+
+
+def list_unreadable_paths(cluster, *command):
+    result = cluster.run(*command, "--json", expected_code=EXIT_FAILED)
+    return [item["path"] for item in json.loads(result.stdout)["unreadable_objects"]]
+
+
 def test_scrub_reports_an_object_whose_chunks_were_lost(start_cluster):
     cluster = start_cluster(nodes=6, racks=6, groups=2, gateways=0)
     cluster.run("bucket", "create", "videos")
-    path = next(path for path in (f"videos/{index}" for index in range(100))
-                if cluster.run_json("locate", path)["group"] == 1)
-    cluster.put(path, bytes(VIDEO_BYTES), *CHUNK_OPTIONS)
+    deleted_path, replaced_path, small_path = find_paths_in_group(cluster, 1, 3)
+    for path in (deleted_path, replaced_path):
+        cluster.put(path, bytes(VIDEO_BYTES), *CHUNK_OPTIONS)
+    cluster.put(small_path, b"photo")
+    assert cluster.run_json("check-chunks") == {"unreadable_objects": []}
     lost_nodes = get_member_nodes(cluster)
     assert not set(lost_nodes) & set(cluster.run_json("locate", path)["members"])
     for action in ("wipe_disk", "restart"):
@@ -148,9 +160,13 @@ def test_scrub_reports_an_object_whose_chunks_were_lost(start_cluster):
     repeat_until_accepted(cluster, "accept-loss", 0, "--confirm-data-loss")
     cluster.wait_until_clean()
     assert "accept-loss" in cluster.run("get", path, "-", expected_code=EXIT_UNAVAILABLE).stderr
-    result = cluster.run("scrub", "--wait", "--timeout", TIMEOUT_S, expected_code=None)
-    check_promise(result.returncode != 0 or cluster.get_status()["health"] != "ok",
-                  "nothing reports the unreadable object")
+    scrub_command = ("scrub", "--wait", "--timeout", TIMEOUT_S)
+    for command in (scrub_command, ("check-chunks",)):
+        assert list_unreadable_paths(cluster, *command) == sorted([deleted_path, replaced_path])
+    cluster.put(replaced_path, bytes(VIDEO_BYTES), *CHUNK_OPTIONS)
+    assert list_unreadable_paths(cluster, *scrub_command) == [deleted_path]
+    cluster.run("delete", deleted_path)
+    cluster.run(*scrub_command)
 
 
 def test_lost_node_returns_with_the_last_bodies(start_cluster):

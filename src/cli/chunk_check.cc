@@ -1,0 +1,151 @@
+#include "cli/chunk_check.h"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "base/storage_key.h"
+#include "cli/arguments.h"
+#include "cli/cluster_records.h"
+#include "client/objects/upload.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kParallelGroupCount = 32;
+
+// Checks the manifests of one group after another, on one thread.
+class ManifestChecker {
+ public:
+  ManifestChecker(ThreadedClient& client, const ClusterMap& map) : client_(client), map_(map) {}
+
+  void check_group(GroupId group) {
+    const std::string prefix(1, static_cast<char>(KeySpace::kObject));
+    throw_if_failed(
+        scan_cluster_records(client_, prefix, {{group}}, [&](const proto::ObjectRecord& record) {
+          throw_if_failed(decode_attributes(record.attributes(), attributes_));
+          if (attributes_.has_upload()) check_object(group, record);
+          return true;
+        }));
+  }
+
+  ChunkCheckResult take_result() { return std::move(result_); }
+
+ private:
+  [[nodiscard]] bool has_loss(GroupId group) const { return !map_.get_group(group).losses.empty(); }
+
+  std::optional<Record> find_record(std::string key, bool include_body) {
+    Result<Record> record = read_cluster_record(client_, std::move(key), include_body);
+    const StatusCode code = record.status().code();
+    if (code == StatusCode::kNotFound || code == StatusCode::kNoBucket) return std::nullopt;
+    return get_or_throw(std::move(record));
+  }
+
+  // After a loss in its own group, a manifest may be an old one, whose chunks were all reclaimed.
+  uint64_t count_missing_chunks(GroupId manifest_group, const Buffer& manifest_body) {
+    const proto::UploadLink& link = attributes_.upload();
+    const std::string prefix = make_upload_prefix(BucketId{link.bucket_id()}, link.upload_id());
+    uint64_t missing_count = 0;
+    for (const proto::Extent& extent : get_or_throw(decode_extents(attributes_, manifest_body))) {
+      for (uint64_t index = 0; index < get_chunk_count(extent); ++index) {
+        std::string key = make_chunk_key(prefix, extent.writer_id(), index);
+        const bool may_be_lost =
+            has_loss(manifest_group) || has_loss(map_.find_group(get_placement_hash(key)));
+        if (may_be_lost && !find_record(std::move(key), false)) ++missing_count;
+      }
+    }
+    return missing_count;
+  }
+
+  // An object that has changed since the scan was written after the loss, and the chunks of its
+  // former version are expected to disappear.
+  void check_object(GroupId group, const proto::ObjectRecord& record) {
+    const auto bucket = map_.buckets.find(get_bucket_id(record.key()));
+    if (bucket == map_.buckets.end()) return;
+    ++result_.chunked_object_count;
+    const Version version{Epoch{record.epoch()}, record.sequence()};
+    const auto read_unchanged_manifest = [&](bool include_body) {
+      std::optional<Record> manifest = find_record(record.key(), include_body);
+      return manifest && manifest->version == version ? manifest : std::nullopt;
+    };
+    const std::optional<Record> manifest =
+        attributes_.has_extent() ? Record() : read_unchanged_manifest(true);
+    if (!manifest) return;
+    const uint64_t missing_count = count_missing_chunks(group, manifest->body);
+    if (missing_count == 0 || !read_unchanged_manifest(false)) return;
+    result_.unreadable_objects.push_back(
+        {bucket->second.name + '/' + record.key().substr(kStorageKeyPrefixBytes), version,
+         missing_count});
+  }
+
+  ThreadedClient& client_;
+  const ClusterMap& map_;
+  proto::Attributes attributes_;  // Of the record that is being checked.
+  ChunkCheckResult result_;
+};
+
+}  // namespace
+
+std::optional<ChunkCheckResult> check_chunks(Session& session) {
+  const ClusterMap map = session.fetch_map();
+  if (std::ranges::all_of(map.groups, [](const auto& group) { return group.losses.empty(); })) {
+    return std::nullopt;
+  }
+  ThreadedClient& client = session.get_threaded_client();
+  std::atomic<uint32_t> next_group = 0;
+  const auto check_groups = [&] {
+    ManifestChecker checker(client, map);
+    for (uint32_t group = next_group++; group < map.groups.size(); group = next_group++) {
+      try {
+        checker.check_group(GroupId{group});
+      } catch (const StatusError& error) {
+        next_group = map.groups.size();
+        throw_error(error.get_code(), "cannot check the chunked objects of group {}: {}", group,
+                    error.what());
+      }
+    }
+    return checker.take_result();
+  };
+  std::vector<std::future<ChunkCheckResult>> futures(
+      std::min(kParallelGroupCount, map.groups.size()));
+  for (auto& future : futures) future = std::async(std::launch::async, check_groups);
+  ChunkCheckResult total;
+  for (auto& future : futures) {
+    ChunkCheckResult result = future.get();
+    total.chunked_object_count += result.chunked_object_count;
+    std::ranges::move(result.unreadable_objects, std::back_inserter(total.unreadable_objects));
+  }
+  std::ranges::sort(total.unreadable_objects, {}, &UnreadableObject::path);
+  return total;
+}
+
+Json convert_unreadable_objects(const std::optional<ChunkCheckResult>& result) {
+  Json objects = Json::array();
+  if (!result) return objects;
+  for (const UnreadableObject& object : result->unreadable_objects) {
+    objects.push_back({{"path", object.path},
+                       {"version", format_version(object.version)},
+                       {"missing_chunk_count", object.missing_chunk_count}});
+  }
+  return objects;
+}
+
+void print_chunk_check(const ChunkCheckResult& result) {
+  fmt::print("Checked {} chunked objects after a loss: {} are unreadable.\n",
+             result.chunked_object_count, result.unreadable_objects.size());
+  if (result.unreadable_objects.empty()) return;
+  std::vector<TableRow> rows{{"VERSION", "MISSING CHUNKS", "PATH"}};
+  for (const UnreadableObject& object : result.unreadable_objects) {
+    rows.push_back({format_version(object.version), fmt::to_string(object.missing_chunk_count),
+                    escape_text(object.path)});
+  }
+  print_table(rows);
+}
+
+void require_readable_objects(const std::optional<ChunkCheckResult>& result) {
+  if (!result || result->unreadable_objects.empty()) return;
+  throw_error(StatusCode::kCorruption, "{} objects lack a chunk: put each again, or delete it",
+              result->unreadable_objects.size());
+}
+
+}  // namespace picket

@@ -1,0 +1,34 @@
+// Finds the chunked objects that a loss has left without a chunk. A manifest and its chunks are in
+// different groups, so no comparison of one group's replicas shows that.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/output.h"
+#include "cli/session.h"
+
+namespace picket {
+
+struct UnreadableObject {
+  std::string path;
+  Version version;
+  uint64_t missing_chunk_count = 0;
+};
+
+struct ChunkCheckResult {
+  uint64_t chunked_object_count = 0;
+  std::vector<UnreadableObject> unreadable_objects;  // Sorted by path.
+};
+
+// Returns nothing unless the map records a loss. Throws StatusError if a group does not answer.
+std::optional<ChunkCheckResult> check_chunks(Session& session);
+
+Json convert_unreadable_objects(const std::optional<ChunkCheckResult>& result);
+void print_chunk_check(const ChunkCheckResult& result);
+// Throws StatusError if `result` has an unreadable object.
+void require_readable_objects(const std::optional<ChunkCheckResult>& result);
+
+}  // namespace picket
