@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace picket {
 namespace {
 
@@ -17,8 +19,12 @@ constexpr off_t kMinReleasedBytes = off_t{128} << 10;
 void Ballast::refill(uint64_t free_bytes) {
   const std::scoped_lock lock(mutex_);
   if (is_complete_ || free_bytes < kMinFreeFactor * kSizeBytes) return;
+  // Unlike fallocate(), this also works on a file system that lacks that call.
+  const int error = posix_fallocate(file_.get(), 0, kSizeBytes);
+  const Status status = error == 0 ? Status() : make_system_error("allocate .ballast", error);
   // Any other failure would only repeat.
-  is_complete_ = fallocate(file_.get(), 0, 0, kSizeBytes) == 0 || errno != ENOSPC;
+  is_complete_ = status.code() != StatusCode::kNoSpace;
+  if (is_complete_ && !status.ok()) log(LogLevel::kWarning, "{}", status.message());
 }
 
 bool Ballast::release_space(uint64_t write_bytes) {

@@ -17,7 +17,7 @@ class Ballast {
  public:
   static constexpr uint64_t kSizeBytes = uint64_t{2} << 20;
 
-  // If `file` is not open, there is no ballast.
+  // `file` is open for reading and writing. If it is not open, there is no ballast.
   explicit Ballast(Descriptor file) : file_(std::move(file)) {}
 
   // Restores the full size, if the file system's `free_bytes` are several times that.

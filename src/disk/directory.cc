@@ -156,7 +156,7 @@ Directory::Directory(std::string path, OpenFile directory, OpenFile lock)
     : path_(std::move(path)),
       directory_(std::move(directory)),
       lock_(std::move(lock)),
-      ballast_(open_descriptor(".ballast", O_WRONLY | O_CREAT)) {}
+      ballast_(open_descriptor(".ballast", O_RDWR | O_CREAT)) {}
 
 Result<std::vector<FileInfo>> Directory::list_files() const {
   std::vector<FileInfo> files;

@@ -186,6 +186,18 @@ def test_full_learner_applies_deletes(mount_file_system, start_cluster):
     delete_all_objects(cluster, ["photos"])
 
 
+def test_reserves_are_allocated_without_fallocate(mount_file_system, start_cluster):
+    """ext4 without extents refuses fallocate(), as NFS before 4.2 does."""
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=8)
+    root = mount_file_system("ext4", 250, ["-O", "^extent,^64bit"])
+    (cluster.directory / "data/node-3").symlink_to(root)
+    cluster.start(nodes=4, gateways=0)
+    cluster.wait_until_clean()
+    for name in (".ballast", "index/journal-0", "index/journal-1"):
+        wait_until(lambda: (root / name).stat().st_blocks * 512 >= 2 * MEBIBYTE,
+                   f"{name} has 2 MiB of blocks")
+
+
 def test_node_restarts_on_a_full_xfs_after_a_reflink_copy(mount_file_system, start_cluster):
     cluster = start_cluster(nodes=3, gateways=0, groups=8)
     directory = move_node(cluster, 0, mount_file_system("xfs", 400))

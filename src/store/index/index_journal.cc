@@ -56,14 +56,15 @@ Result<disk_format::IndexJournal> read_message(const std::filesystem::path& path
   return message;
 }
 
+// Where the file system lacks fallocate(), posix_fallocate() reads and writes each block.
 Descriptor open_for_writing(const std::filesystem::path& path) {
-  return Descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  return Descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
 }
 
 // Returns whether the kStepBytes at `offset` are allocated. A full XFS refuses fallocate() even for
 // a range that is.
 bool allocate_step(int descriptor, off_t offset) {
-  if (::fallocate(descriptor, 0, offset, kStepBytes) == 0) return true;
+  if (::posix_fallocate(descriptor, offset, kStepBytes) == 0) return true;
   struct stat info{};
   return ::fstat(descriptor, &info) == 0 &&
          std::min<off_t>(info.st_size, info.st_blocks * S_BLKSIZE) >= offset + off_t{kStepBytes};
