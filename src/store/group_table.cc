@@ -270,15 +270,8 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
       stored.row.entry().object().key() != object.key()) {
     return false;
   }
-  const TableId table = group.row.table();
-  if (entry.type() == proto::ENTRY_PUT) {
-    const disk_format::ObjectRow row = make_object_row(object, get_location(stored.row));
-    update_object(table, object.key(), &row, body, true);
-    if (!entry.consumed_key().empty() && entry.consumed_key() != object.key()) {
-      update_object(table, entry.consumed_key(), nullptr, {}, false);
-    }
-  } else if (entry.type() == proto::ENTRY_DELETE) {
-    update_object(table, object.key(), nullptr, {}, true);
+  for (const RowWrite& write : list_row_writes(entry)) {
+    write_row(group.row.table(), write, get_location(stored.row), body);
   }
   if (entry.client_id() != 0) {
     add_request(group.new_requests, entry, get_version(object),
@@ -294,23 +287,23 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
   return true;
 }
 
-void GroupTable::update_object(TableId table, std::string_view key,
-                               const disk_format::ObjectRow* row, const Buffer& body,
-                               bool may_create_reclaim_record) {
+void GroupTable::write_row(TableId table, const RowWrite& write, BodyLocation location,
+                           const Buffer& body) {
+  const bool is_put = write.record != nullptr;
   ObjectOperation operation{
-      .type = row == nullptr ? ObjectOperation::Type::kRemove : ObjectOperation::Type::kPut,
-      .row_key = make_row_key(RowKind::kObject, table, key),
-      .may_create_reclaim_record = may_create_reclaim_record};
+      .type = is_put ? ObjectOperation::Type::kPut : ObjectOperation::Type::kRemove,
+      .row_key = make_row_key(RowKind::kObject, table, write.storage_key),
+      .row = is_put ? make_object_row(*write.record, location) : disk_format::ObjectRow(),
+      .derivation = write.derivation};
   CacheEntry& cached = cache_.pin_entry(operation.row_key);
   operation.pinned_entry = &cached;
   operation.is_previous_row_known = cached.state != CacheEntry::State::kLoading &&
-                                    !is_reclaim_row(operation.row_key) &&
+                                    !is_derived_key(write.storage_key) &&
                                     !writer_.is_body_changing(operation.row_key);
   if (cached.state == CacheEntry::State::kPresent) operation.previous_row = std::move(cached.row);
-  cache_.set_row(cached, row);
-  if (row != nullptr) {
-    operation.row = *row;
-    if (row->segment() != 0 && body.size() == row->size()) cache_.set_body(cached, body);
+  cache_.set_row(cached, is_put ? &operation.row : nullptr);
+  if (operation.row.segment() != 0 && body.size() == operation.row.size()) {
+    cache_.set_body(cached, body);
   }
   writer_.add_operation(std::move(operation));
 }

@@ -126,8 +126,7 @@ class GroupTable {
   void clear_group(Group& group, TableId successor = 0);
   void update_body(GroupId id, ObjectOperation::Type type, const proto::ObjectRecord& object,
                    BodyLocation location, std::function<void(bool)> done);
-  void update_object(TableId table, std::string_view key, const disk_format::ObjectRow* row,
-                     const Buffer& body, bool may_create_reclaim_record);
+  void write_row(TableId table, const RowWrite& write, BodyLocation location, const Buffer& body);
   void write_requests(Group& group);
 
   SegmentPool& pool_;

@@ -192,10 +192,10 @@ class Store {
   virtual StorePosition append(GroupId group, const proto::LogEntry& entry,
                                std::optional<Buffer> body, uint64_t commit_sequence) = 0;
   // Applies the group's next entry, which is committed and durable, to the index, and adds its
-  // request id to the persistent table. Every later read, scan and snapshot reflects it (a reclaim
-  // record that it creates may appear later in reads and scans, but not in snapshots). `body` is
-  // the appended body, or empty if the caller no longer has it; it only feeds the cache, which
-  // shares its memory, so it should not be a slice of a much larger buffer.
+  // request id to the persistent table. Every later read, scan and snapshot reflects it, but its
+  // derived rows (entry_effects.h) may appear later in reads and scans. `body` is the appended
+  // body, or empty if the caller no longer has it; it only feeds the cache, which shares its
+  // memory, so it should not be a slice of a much larger buffer.
   virtual void apply(GroupId group, const proto::LogEntry& entry, const Buffer& body) = 0;
   // The request records up to `sequence` need not be recovered any more.
   virtual void trim_requests(GroupId group, uint64_t sequence) = 0;

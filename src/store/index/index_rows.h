@@ -44,10 +44,6 @@ uint64_t get_row_owner(std::string_view row_key);
 inline std::string_view get_row_suffix(std::string_view row_key) {
   return row_key.substr(kRowPrefixBytes);
 }
-// Reclaim records are created in the index, without passing through the cache.
-inline bool is_reclaim_row(std::string_view row_key) {
-  return get_row_suffix(row_key).starts_with(to_number(KeySpace::kReclaim));
-}
 // Returns 0 unless the suffix is a number.
 uint64_t get_row_number(std::string_view row_key);
 

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-#include "base/storage_key.h"
-
 namespace picket {
 namespace {
 
@@ -65,10 +62,8 @@ Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& ch
   using Type = ObjectOperation::Type;
   Row& row = change.after;
   if (operation.type == Type::kPut || operation.type == Type::kRemove) {
-    if (row && row->needs_reclaim() && operation.may_create_reclaim_record) {
-      Status status = create_reclaim_record(operation.row_key, *row, rows);
-      if (!status.ok()) return status;
-    }
+    Status status = write_derived_rows(operation, row, rows);
+    if (!status.ok()) return status;
     row = operation.type == Type::kPut ? Row(operation.row) : std::nullopt;
     change.is_changed = true;
   } else if (row && is_same_body(*row, operation.row)) {
@@ -87,25 +82,23 @@ Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& ch
   return {};
 }
 
-Status IndexUpdater::create_reclaim_record(std::string_view row_key,
-                                           const disk_format::ObjectRow& removed,
-                                           RowChanges& rows) {
-  if (!is_valid_storage_key(get_row_suffix(row_key))) return {};
-  const std::string reclaim_key =
-      make_row_key(RowKind::kObject, get_row_owner(row_key),
-                   make_reclaim_key(get_row_suffix(row_key), get_version(removed)));
-  if (!rows.contains(reclaim_key)) {
-    RowChanges fetched{{reclaim_key, {}}};
-    Status status = fetch_rows(fetched);
-    if (!status.ok()) return status;
-    rows.merge(fetched);
+Status IndexUpdater::write_derived_rows(const ObjectOperation& operation, const Row& replaced,
+                                        RowChanges& rows) {
+  const std::string_view source_key = operation.row_key;
+  for (DerivedRow& derived :
+       derive_rows(operation.derivation, get_row_suffix(source_key), replaced)) {
+    const std::string row_key =
+        make_row_key(RowKind::kObject, get_row_owner(source_key), derived.storage_key);
+    if (!rows.contains(row_key)) {
+      RowChanges fetched{{row_key, {}}};
+      Status status = fetch_rows(fetched);
+      if (!status.ok()) return status;
+      rows.merge(fetched);
+    }
+    RowChange& change = rows[row_key];
+    change.after = std::move(derived.row);
+    change.is_changed = true;
   }
-  RowChange& change = rows[reclaim_key];
-  disk_format::ObjectRow& row = change.after.emplace();
-  set_version(row, get_version(removed));
-  row.set_checksum(compute_checksum({}));
-  row.set_attributes(removed.attributes());
-  change.is_changed = true;
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "store/entry_effects.h"
 #include "store/index/bucket_counter.h"
 #include "store/index/image_checksum.h"
 #include "store/index/index_rows.h"
@@ -34,7 +35,7 @@ struct ObjectOperation {
   Type type = Type::kPut;
   std::string row_key;
   disk_format::ObjectRow row;
-  bool may_create_reclaim_record = false;
+  Derivation derivation;  // Of kPut and kRemove.
   // The row that the operation replaces, if the cache had it. That saves a lookup.
   bool is_previous_row_known = false;
   std::optional<disk_format::ObjectRow> previous_row;
@@ -121,8 +122,8 @@ class IndexUpdater {
 
   Status fetch_rows(RowChanges& rows);
   Status execute_operation(ObjectOperation& operation, RowChange& change, RowChanges& rows);
-  Status create_reclaim_record(std::string_view row_key, const disk_format::ObjectRow& removed,
-                               RowChanges& rows);
+  Status write_derived_rows(const ObjectOperation& operation, const Row& replaced,
+                            RowChanges& rows);
   Result<IndexUpdate> read_rows(const TableStep& step, RowChanges& rows);
   void count_row(std::string_view row_key, const Row& row, bool is_added, IndexTotals& changed);
   Result<IndexUpdate> write_rows(const RowChanges& rows, std::vector<IndexChange> changes,

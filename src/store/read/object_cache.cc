@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "store/entry_effects.h"
+
 namespace picket {
 namespace {
 
@@ -50,7 +52,7 @@ CacheEntry& ObjectCache::pin_entry(std::string_view row_key) {
 
 void ObjectCache::unpin_entry(CacheEntry& entry) {
   if (--entry.pin_count != 0) return;
-  if (entry.state == CacheEntry::State::kLoading || is_reclaim_row(entry.row_key)) {
+  if (entry.state == CacheEntry::State::kLoading || is_derived_key(get_row_suffix(entry.row_key))) {
     return erase_entry(entry);
   }
   eviction_queue_.push_back(entry);
