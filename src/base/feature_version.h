@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace picket {
 
@@ -11,8 +12,9 @@ inline constexpr uint32_t kFirstFeatureVersion = 1;
 // The oldest and the newest feature version at which this build serves.
 inline constexpr uint32_t kMinFeatureVersion = 4;
 inline constexpr uint32_t kFeatureVersion = 5;
-// From here on the monitors know BootRequest.start_token and MonitorMessage.stop_notice.
-inline constexpr uint32_t kStartTokenFeatureVersion = 4;
 inline constexpr uint32_t kStopNoticeFeatureVersion = 4;
+// For the error message about a running server whose build is below kMinFeatureVersion.
+inline constexpr std::string_view kUpgradeInstructions =
+    "upgrade the cluster to release 0.4.0 first, or stop every server before the upgrade";
 
 }  // namespace picket

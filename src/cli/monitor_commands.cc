@@ -12,7 +12,7 @@
 namespace picket {
 namespace {
 
-// Such a backup fits in the frame of the rebuild command, as monitors before 0.4.0 require.
+// Such a backup fits in the frame of the rebuild command.
 constexpr size_t kMaxInlineBackupBytes = size_t{15} << 20;
 constexpr int kMaxTransferAttempts = 5;
 constexpr std::chrono::milliseconds kRetryInterval{500};

@@ -204,9 +204,6 @@ using PublicKeys = std::map<std::string, std::vector<std::string>>;
 
 // Returns what each bucket's policy makes public, or nothing while the monitors do not know that.
 std::optional<PublicKeys> fetch_public_keys(Session& session) {
-  if (session.get_threaded_client().copy_map().feature_version < kDocumentFeatureVersion) {
-    return std::nullopt;
-  }
   proto::AdminRequest request;
   request.mutable_list_public_keys();
   const proto::AdminResult result = session.run_command(request);
@@ -227,7 +224,7 @@ void list_buckets(Session& session, const ObjectArguments& arguments) {
   const std::vector<BucketInfo> infos = get_or_throw(session.get_client().list_buckets());
   std::optional<PublicKeys> public_keys = fetch_public_keys(session);
   if (!public_keys) {
-    fmt::print(stderr, "what is public is not shown until the upgrade from 0.2.0 has finished\n");
+    fmt::print(stderr, "what is public is not shown until a gateway has imported the policies\n");
   }
   Json buckets = Json::array();
   for (const BucketInfo& bucket : infos) {

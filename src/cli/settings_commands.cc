@@ -48,15 +48,10 @@ void set_overrides(Session& session, const SettingsArguments& arguments) {
     throw_if_failed(ServerConfig::validate_override(name, value));
   }
   proto::AdminRequest request;
-  if (values.size() == 1) {  // Monitors before release 0.4.0 know only this form.
-    request.mutable_change_setting()->set_name(values.begin()->first);
-    request.mutable_change_setting()->set_value(values.begin()->second);
-  } else {
-    for (const auto& [name, value] : values) {
-      proto::SettingChange& change = *request.mutable_set_settings()->add_values();
-      change.set_name(name);
-      change.set_value(value);
-    }
+  for (const auto& [name, value] : values) {
+    proto::SettingChange& change = *request.mutable_set_settings()->add_values();
+    change.set_name(name);
+    change.set_value(value);
   }
   session.run_command(request);
   list_overrides(session);

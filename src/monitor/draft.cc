@@ -125,9 +125,6 @@ void Draft::add_reply(const proto::CommandReply& reply) {
 }
 
 proto::StateChange Draft::take_change() {
-  // No server of an older feature version can connect to this one.
-  if (map_.feature_version < kMinFeatureVersion)
-    edit_globals().feature_version = kMinFeatureVersion;
   proto::StateChange change = std::exchange(change_, {});
   change.set_format_version(map_.feature_version);
   change.set_sequence(++tables_.sequence);

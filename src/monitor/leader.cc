@@ -16,6 +16,8 @@ constexpr int kBusyStepDivisor = 5;
 // A status takes milliseconds at this many groups, so clients that poll it share one.
 constexpr size_t kMinCachedStatusGroupCount = 4096;
 constexpr Duration kStatusLifetime = 100ms;
+// A node pings a monitor that has stopped answering every second.
+constexpr Duration kFullStopCheckDuration = 2s;
 
 Status validate_boot_request(const Endpoint& sender, const proto::BootRequest& request) {
   const auto make_error = [](std::string message) {
@@ -48,7 +50,9 @@ Leader::Leader(Context context)
       runtime_(context_.runtime),
       term_(context_.log.get_term()),
       proposer_id_(runtime_.get_random()),
-      view_(runtime_, context_.settings, context_.state) {
+      view_(runtime_, context_.settings, context_.state),
+      start_time_(runtime_.get_time()) {
+  record_document_trust(view_.get_draft());
   add_periodic_tasks();
   schedule_step(0s);
 }
@@ -70,8 +74,6 @@ void Leader::add_periodic_tasks() {
   add_task(250ms, [this] { raise_feature_version(view_, context_.log.get_min_feature_version()); });
   add_task(1s, [this] { buckets_.expire_marks(); });
   add_task(1s, [this] { backup_transfers_.expire_transfers(); });
-  add_task(250ms, [this] { update_document_trust(view_.get_draft()); });
-  add_task(1s, [this] { lock_out_old_gateways(view_.get_draft()); });
   add_task(1s, [this] { status_reporter_.sample_progress(); });
   periodic_tasks_.push_back({[this] { return context_.settings.store_position_interval; },
                              [this] { persist_observations(view_); }, view_.get_time()});
@@ -131,6 +133,11 @@ Duration Leader::get_epoch_interval() const {
 
 void Leader::propose_change() {
   Draft& draft = view_.get_draft();
+  if (draft.get_map().feature_version < kMinFeatureVersion) {
+    // The first change cannot be undone, so a node that has not been stopped gets time to report.
+    if (runtime_.get_time() - start_time_ < kFullStopCheckDuration) return;
+    draft.edit_globals().feature_version = kMinFeatureVersion;
+  }
   if (has_change_in_flight_ || !draft.has_changes() || !context_.log.is_leader()) return;
   if (draft.has_map_changes()) {
     const TimePoint now = runtime_.get_time();
@@ -222,7 +229,11 @@ void Leader::on_connection_lost(const Endpoint& peer, bool refused) {
 }
 
 void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& report) {
-  if (view_.get_draft().get_latest_epoch() != Epoch{}) {
+  if (std::max(report.feature_version(), view_.get_map().feature_version) < kMinFeatureVersion) {
+    runtime_.stop(fmt::format("node {} runs with feature version {}, and this build needs {}: {}",
+                              report.node(), report.feature_version(), kMinFeatureVersion,
+                              kUpgradeInstructions));
+  } else if (view_.get_draft().get_latest_epoch() != Epoch{}) {
     withdrawals_.on_node_report(report);
     if (view_.accept_report(report)) schedule_step(kBatchDelay);
     if (!report.has_groups() || !view_.has_node(report.node())) return;
@@ -311,7 +322,7 @@ const proto::ClusterStatus& Leader::get_status() {
           "the monitors are empty, but nodes of an existing cluster are calling: rebuild the "
           "monitors, or erase those nodes' disks");
     }
-    buckets_.add_problems(status_);
+    add_suspension_problem(view_, status_);
     context_.complete_status(status_);
     status_time_ = view_.get_time();
   }

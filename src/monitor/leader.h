@@ -106,13 +106,14 @@ class Leader {
   uint64_t term_;
   uint64_t proposer_id_;
   ClusterView view_;
+  TimePoint start_time_;
   FailureDetector failure_detector_{view_};
   StallDetector stall_detector_{view_};
   HealthEvaluator health_evaluator_{view_};
   Planner planner_{view_};
   PrimaryPolicy primary_policy_{view_};
   MembershipPolicy membership_policy_{view_, planner_, primary_policy_};
-  CommandFence command_fence_{proposer_id_, view_.get_map()};
+  CommandFence command_fence_{proposer_id_};
   BucketCommands buckets_{view_};
   Withdrawals withdrawals_{view_};
   StatusReporter status_reporter_{view_, planner_};

@@ -159,18 +159,17 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     leader_change_time_ = runtime_.get_time();
     if (leader_ && (!log_->is_leader() || leader_->get_term() != log_->get_term())) leader_.reset();
     if (!leader_ && log_->is_leader()) {
-      // A leader of an earlier release may have known gateways that it did not store.
-      constexpr uint32_t kGatewayListFeatureVersion = 4;
-      if (get_map().feature_version >= kGatewayListFeatureVersion) {
+      // A map below kMinFeatureVersion is opened after a full stop, so its gateways are gone.
+      if (get_map().feature_version >= kMinFeatureVersion) {
         servers_.forget_unlisted_gateways(state_.get_tables().gateways);
+        servers_.adopt_gateway_list(state_.get_tables().gateways);
       }
-      servers_.adopt_gateway_list(state_.get_tables().gateways);
       leader_ = std::make_unique<Leader>(Leader::Context{
           runtime_, settings_, state_, *log_, *publisher_, servers_, options_.validate_setting,
           options_.find_base_value, [this](proto::ClusterStatus& status) {
             health_judge_->complete_status(get_map().feature_version, status);
           }});
-      leader_->store_gateways();  // Before it can raise the feature version.
+      leader_->store_gateways();
     }
     publisher_->announce_leader();
   }

@@ -92,9 +92,8 @@ size_t Handshake::get_expected_size() const {
 }
 
 void Handshake::append_greeting(std::string& output) {
-  // An acceptor of release 0.1.0 reveals its version only if the initiator's range includes 1.
   Greeting greeting{.magic = kMagic,
-                    .min_version = expected_peer_ ? uint8_t{1} : kWireVersion,
+                    .min_version = kWireVersion,
                     .max_version = kWireVersion,
                     .role = to_number(credential_.get_role()),
                     .lane = to_number(lane_),
@@ -122,11 +121,8 @@ Status Handshake::on_greeting(std::string& output) {
   if (greeting.min_version > kWireVersion || greeting.max_version < kWireVersion) {
     if (!expected_peer_) append_greeting(output);
     return {StatusCode::kInvalidArgument,
-            fmt::format("the peer supports wire versions {} to {}, and this process only {}{}",
-                        greeting.min_version, greeting.max_version, kWireVersion,
-                        greeting.max_version == 1
-                            ? ": it runs release 0.1.0, and must be upgraded to 0.2.0 first"
-                            : "")};
+            fmt::format("the peer supports wire versions {} to {}, and this process only {}",
+                        greeting.min_version, greeting.max_version, kWireVersion)};
   }
   if (greeting.role >= kCredentialRoleCount || greeting.lane > to_number(Lane::kBulk)) {
     return {StatusCode::kInvalidArgument,

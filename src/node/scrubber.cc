@@ -12,7 +12,6 @@ constexpr uint64_t kVerifyBatchBytes = uint64_t{512} << 10;
 constexpr size_t kParallelComparisonCount = 8;
 constexpr Duration kGroupTimeout = 3 * kComparisonTimeout;
 constexpr Duration kRepairTimeout = std::chrono::seconds(30);
-constexpr uint32_t kRemoteComparisonFeatureVersion = 4;
 
 int64_t get_wall_time_ms(Runtime& runtime) {
   return runtime.get_wall_time().time_since_epoch() / std::chrono::milliseconds(1);
@@ -170,9 +169,7 @@ bool Scrubber::poll_comparison(GroupId id, Comparison& comparison) {
     return !is_member_up(context_.map, member) && !context_.map.is_retired(member);
   };
   const bool is_answered = comparison.interval_epoch != Epoch{} && comparison.request_id == 0;
-  if (now >= comparison.deadline || (is_answered && std::ranges::any_of(record.members, is_down)) ||
-      (record.primary != context_.self.node &&
-       context_.map.feature_version < kRemoteComparisonFeatureVersion)) {
+  if (now >= comparison.deadline || (is_answered && std::ranges::any_of(record.members, is_down))) {
     return true;
   }
   if (comparison.interval_epoch != record.interval_epoch || now >= comparison.retry_time) {

@@ -262,7 +262,7 @@ void RaftCore::on_progress(uint32_t sender, const proto::RaftMessage& message) {
     follower.is_verified = true;
   } else if (follower.verification_index == 0) {
     follower.verification_index = is_elector(sender) ? leading_.first_index : append_entry({});
-    record_verification(sender, term_, follower.verification_index);
+    verifications_.raise_position(sender, term_, follower.verification_index);
   }
   follower.heard_time = now_;
   follower.durable_index = std::max(follower.durable_index, progress.durable_index());

@@ -49,8 +49,9 @@ bool RaftCore::admit_message(uint32_t sender, const proto::RaftMessage& message)
   } else if (is_outdated && !was_ignored) {
     log(LogLevel::kError,
         "monitor {} ignores monitor {}, whose build has feature version {} while the cluster "
-        "requires {}: upgrade that monitor",
-        identity_.id, sender, peer.feature_version, required_feature_version_);
+        "requires {}: {}",
+        identity_.id, sender, peer.feature_version, required_feature_version_,
+        peer.feature_version < kMinFeatureVersion ? kUpgradeInstructions : "upgrade that monitor");
   }
   if (is_foreign(peer) && message.has_presence()) {
     add_message(sender);  // It may not be in this log's configuration, and should know the reason.
@@ -89,7 +90,6 @@ bool RaftCore::merge_verifications(uint32_t sender, const proto::RaftMessage& me
     }
   }
   if (message.trust() != proto::RAFT_TRUST_VERIFIED ||
-      message.feature_version() < kVerificationTableFeatureVersion ||
       !verifications_.is_ahead_of(message.verifications(), sender)) {
     return true;
   }
@@ -102,16 +102,10 @@ bool RaftCore::merge_verifications(uint32_t sender, const proto::RaftMessage& me
   return false;
 }
 
-void RaftCore::record_verification(uint32_t id, uint64_t term, uint64_t index) {
-  if (get_condition(id).feature_version >= kVerificationTableFeatureVersion) {
-    verifications_.raise_position(id, term, index);
-  }
-}
-
 void RaftCore::record_unverified_votes(uint64_t term, uint64_t index) {
   for (const auto& [id, vote] : votes_) {
     if (vote.trust != proto::RAFT_TRUST_VERIFIED) {
-      record_verification(id, term, index);
+      verifications_.raise_position(id, term, index);
     }
   }
 }

@@ -63,7 +63,9 @@ class RaftCore {
   void on_timer();
   void on_message(uint32_t sender, const proto::RaftMessage& message);
   void on_connection_lost(uint32_t peer, bool refused);
-  void require_feature_version(uint32_t version) { required_feature_version_ = version; }
+  void require_feature_version(uint32_t version) {
+    required_feature_version_ = std::max(version, kMinFeatureVersion);
+  }
   void set_max_state_bytes(std::optional<uint64_t> bytes) { max_state_bytes_ = bytes; }
   Status declare_lost(const MonitorIds& ids);
   void set_sole_wait_reason(std::string reason) { sole_wait_reason_ = std::move(reason); }
@@ -183,7 +185,6 @@ class RaftCore {
   // peers.cc
   [[nodiscard]] bool admit_message(uint32_t sender, const proto::RaftMessage& message);
   [[nodiscard]] bool merge_verifications(uint32_t sender, const proto::RaftMessage& message);
-  void record_verification(uint32_t id, uint64_t term, uint64_t index);
   void record_unverified_votes(uint64_t term, uint64_t index);
   [[nodiscard]] bool is_foreign(const Peer& peer) const;
   [[nodiscard]] bool is_present(uint32_t id) const;

@@ -61,7 +61,7 @@ struct MonitorCondition {
   bool is_foreign = false;  // Its log belongs to another installation.
   uint32_t feature_version = kMinFeatureVersion;
   bool is_disk_stalled = false;  // A write has exceeded `disk_timeout`.
-  std::string address;           // Its own in its configuration file. Empty before release 0.4.0.
+  std::string address;           // Its own in its configuration file.
   // Only if its disk is full: the largest state for whose checkpoints it has space.
   std::optional<uint64_t> max_state_bytes;
 

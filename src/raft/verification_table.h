@@ -14,9 +14,6 @@
 
 namespace picket::raft {
 
-// Monitors of earlier builds keep no table.
-inline constexpr uint32_t kVerificationTableFeatureVersion = 4;
-
 class VerificationTable {
  public:
   using Encoded = google::protobuf::RepeatedPtrField<proto::RaftVerification>;

@@ -149,9 +149,7 @@ std::string GuardedStart::get_refusal_reason() const {
   const size_t copy_count = runtime_.get_time() < options_.deadline ? 2 : 1;
   for (const GroupId group : list_own_groups()) {
     if (!has_other_copies(map, group, copy_count, previous_replies_, replies_)) {
-      return fmt::format(
-          "a member of group {} is down, damaged, incomplete or older than release 0.4.0",
-          to_number(group));
+      return fmt::format("a member of group {} is down, damaged or incomplete", to_number(group));
     }
   }
   return "";

@@ -37,19 +37,12 @@ class BucketCommands {
   // Abandons the deletions whose client has gone.
   void expire_marks();
 
-  // Once the import of documents has started, refuses every command of a gateway that would go on
-  // using their objects. Its query for the access keys identifies it.
-  Status check_gateway(const Endpoint& sender, const proto::AdminRequest& request);
-  // Reports such gateways, and suspended documents.
-  void add_problems(proto::ClusterStatus& status);
-
  private:
   [[nodiscard]] bool is_in_force(const proto::BucketMark& mark) const;
   void clear_mark(BucketId id);
 
   ClusterView& view_;
   std::map<BucketId, TimePoint> mark_times_;
-  std::map<Endpoint, TimePoint> outdated_gateway_times_;  // Of the latest command.
 };
 
 // Returns the selected nodes in increasing order, or an error that names an unknown one.

@@ -4,7 +4,6 @@
 #include "base/test_hooks.h"
 #include "map/recovered_names.h"
 #include "monitor/commands/admin_commands.h"
-#include "monitor/commands/document_commands.h"
 
 namespace picket {
 namespace {
@@ -120,30 +119,6 @@ void BucketCommands::clear_mark(BucketId id) {
   bucket.deleting = false;
   bucket.mark_epoch = {};
   mark_times_.erase(id);
-}
-
-Status BucketCommands::check_gateway(const Endpoint& sender, const proto::AdminRequest& request) {
-  const bool is_outdated_query =
-      request.has_list_access_keys() && !request.list_access_keys().includes_documents() &&
-      !request.list_access_keys().has_start_after_key_id() &&
-      view_.get_draft().get_tables().document_import != proto::IMPORT_NOT_STARTED;
-  if (!sender.is_gateway || (!is_outdated_query && !outdated_gateway_times_.contains(sender))) {
-    return {};
-  }
-  outdated_gateway_times_[sender] = view_.get_time();
-  return {StatusCode::kPermissionDenied, "the cluster refuses gateways of release 0.2.0"};
-}
-
-void BucketCommands::add_problems(proto::ClusterStatus& status) {
-  static constexpr Duration kGatewayMemoryTime = std::chrono::seconds(10);
-  std::erase_if(outdated_gateway_times_, [this](const auto& entry) {
-    return view_.get_time() - entry.second > kGatewayMemoryTime;
-  });
-  if (!outdated_gateway_times_.empty()) {
-    status.add_problems(
-        "a gateway of release 0.2.0 is running, and misses revoked keys: upgrade or stop it");
-  }
-  add_suspension_problem(view_, status);
 }
 
 void BucketCommands::expire_marks() {

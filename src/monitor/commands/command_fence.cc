@@ -41,24 +41,16 @@ std::optional<std::string_view> find_subject(const ClusterMap& map,
 
 }  // namespace
 
-CommandFence::CommandFence(uint64_t first_token, const ClusterMap& map)
-    : slots_(kSlotCount, {.token = first_token, .epoch = map.epoch, .previous_epoch = map.epoch}) {}
-
-std::optional<CommandFence::Refusal> CommandFence::admit_command(
-    const ClusterMap& map, const proto::CommandRequest& command) {
+std::optional<uint64_t> CommandFence::admit_command(const ClusterMap& map,
+                                                    const proto::CommandRequest& command) {
   const std::optional<std::string_view> subject = find_subject(map, command.request());
   if (!subject) return std::nullopt;
   Slot& slot = slots_[compute_checksum(*subject) % kSlotCount];
   const uint64_t checksum = compute_checksum(command.request().SerializeAsString());
   // Equal commands do not fence each other, so that many clients can create one bucket at once.
   const uint64_t equal_count = checksum == slot.request_checksum ? slot.repetition_count : 0;
-  const Epoch stale_epoch = equal_count > 0 ? slot.previous_epoch : slot.epoch;
-  // Without a map, every fenced command fails.
-  const bool is_stale = command.has_fencing_token()
-                            ? slot.token - command.fencing_token() > equal_count
-                            : Epoch{command.known_epoch()} <= stale_epoch && map.epoch != Epoch{};
-  if (is_stale) return Refusal{slot.token, Epoch{to_number(stale_epoch) + 1}};
-  slot = {slot.token + 1, checksum, equal_count + 1, map.epoch, stale_epoch};
+  if (slot.token - command.fencing_token() > equal_count) return slot.token;
+  slot = {slot.token + 1, checksum, equal_count + 1};
   return std::nullopt;
 }
 

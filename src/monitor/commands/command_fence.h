@@ -4,9 +4,6 @@
 // that has a valid one. Executing a different command about the same subject invalidates the token,
 // and so does a new term. Only a client that still waits can get a new one. A subject is a bucket's
 // name, an access key's id, or the rest of the cluster.
-//
-// A client before release 0.4.0 sends no token, but each of its attempts has the epoch of its map.
-// That must be an epoch that was issued after the last different command, and in this term.
 #pragma once
 
 #include <cstdint>
@@ -21,16 +18,13 @@ namespace picket {
 // For one term of one leader.
 class CommandFence {
  public:
-  struct Refusal {
-    uint64_t token = 0;  // With which the client must repeat the command.
-    Epoch min_epoch{};   // That a client without tokens must know. It may not be issued yet.
-  };
+  // `first_token` must be random.
+  explicit CommandFence(uint64_t first_token) : slots_(kSlotCount, {.token = first_token}) {}
 
-  // `first_token` must be random. `map` is the latest of the earlier terms.
-  CommandFence(uint64_t first_token, const ClusterMap& map);
-
-  // Returns nothing if the caller must execute `command` now. `map` is the draft's.
-  std::optional<Refusal> admit_command(const ClusterMap& map, const proto::CommandRequest& command);
+  // Returns the token with which the client must repeat `command`, or nothing if the caller must
+  // execute it now. `map` is the draft's.
+  std::optional<uint64_t> admit_command(const ClusterMap& map,
+                                        const proto::CommandRequest& command);
 
  private:
   // Subjects that share a slot only cause further attempts.
@@ -40,8 +34,6 @@ class CommandFence {
     uint64_t token = 0;             // Increases with each command that is executed.
     uint64_t request_checksum = 0;  // Of the last one.
     uint64_t repetition_count = 0;  // The number of consecutive commands with that checksum.
-    Epoch epoch{};                  // The latest that had been issued before the last command.
-    Epoch previous_epoch{};         // The same for the last command with another checksum.
   };
 
   std::vector<Slot> slots_;

@@ -54,22 +54,6 @@ std::string describe_change(const proto::DocumentChange& change, const std::stri
   return text;
 }
 
-bool is_outdated(const proto::GatewayStatus& gateway) {
-  return gateway.feature_version() < kDocumentFeatureVersion;
-}
-
-bool trusts_document_objects(const Draft& draft) {
-  const MonitorTables& tables = draft.get_tables();
-  // Release 0.3.0 logged this at the end of an upgrade, and not in a cluster that it created.
-  const auto is_upgrade = [](const proto::Event& event) {
-    return event.text().starts_with("the feature version is 3:");
-  };
-  return tables.trusts_document_objects ||
-         draft.get_map().feature_version < kDocumentFeatureVersion ||
-         std::ranges::any_of(tables.gateways.gateways(), is_outdated) ||
-         std::ranges::any_of(tables.events, is_upgrade);
-}
-
 }  // namespace
 
 CommandResult change_document(ClusterView& view, const proto::DocumentChange& change) {
@@ -96,7 +80,7 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
   if (change.is_import()) {
     if (is_stored && stored->second.text() == document.text()) return proto::AdminResult();
     document.set_is_suspended(key.second != proto::DOCUMENT_CORS &&
-                              !trusts_document_objects(view.get_draft()));
+                              !tables.trusts_document_objects);
   } else if (is_stored && stored->second.epoch() > change.known_epoch()) {
     return Status(StatusCode::kConditionFailed, "another change of the document came first");
   } else if (document.text().size() > (is_stored ? stored->second.text().size() : 0) &&
@@ -114,51 +98,38 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
   return proto::AdminResult();
 }
 
-CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state,
-                                      const proto::ClusterStatus& status) {
+CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state) {
   const proto::DocumentImport current_state = view.get_draft().get_tables().document_import;
   if (state <= current_state) return proto::AdminResult();
   if (!proto::DocumentImport_IsValid(state) || state != current_state + 1) {
     return Status(StatusCode::kInvalidArgument, "the import of documents has not started");
   }
-  // One that is down may only be paused, and would acknowledge changes that have no effect.
-  if (state == proto::IMPORT_STARTED && (view.get_map().feature_version < kDocumentFeatureVersion ||
-                                         std::ranges::any_of(status.gateways(), is_outdated))) {
-    return Status(StatusCode::kConditionFailed, "a server of release 0.2.0 may still be running");
-  }
   view.get_draft().set_document_import(state);
   view.get_draft().edit_globals().access_key_version = to_number(view.get_draft().get_next_epoch());
-  lock_out_old_gateways(view.get_draft());
   return proto::AdminResult();
 }
 
 void skip_document_import(Draft& draft) {
-  if (draft.get_map().feature_version < kDocumentFeatureVersion ||
-      PICKET_WEAKENED("import_in_new_cluster"))
-    return;
-  draft.set_document_import(proto::IMPORT_FINISHED);
-  lock_out_old_gateways(draft);
+  if (!PICKET_WEAKENED("import_in_new_cluster")) draft.set_document_import(proto::IMPORT_FINISHED);
 }
 
-void update_document_trust(Draft& draft, bool is_version_rising) {
+void record_document_trust(Draft& draft) {
   const MonitorTables& tables = draft.get_tables();
-  // Monitors of an earlier release drop the record. None is left when the version rises.
-  const bool is_due =
-      is_version_rising || (!tables.trusts_document_objects &&
-                            draft.get_map().feature_version >= kDocumentFeatureVersion);
-  if (tables.document_import != proto::IMPORT_FINISHED && is_due &&
-      trusts_document_objects(draft)) {
+  if (tables.document_import == proto::IMPORT_FINISHED || tables.trusts_document_objects) return;
+  // Releases with an earlier feature version kept the documents as objects.
+  constexpr uint32_t kDocumentTableVersion = 3;
+  const auto uses_objects = [](const proto::GatewayStatus& gateway) {
+    return gateway.feature_version() < kDocumentTableVersion;
+  };
+  // Release 0.3.0 logged this at the end of an upgrade, and not in a cluster that it created.
+  const auto is_upgrade = [](const proto::Event& event) {
+    return event.text().starts_with("the feature version is 3:");
+  };
+  if (draft.get_map().feature_version < kDocumentTableVersion ||
+      std::ranges::any_of(tables.gateways.gateways(), uses_objects) ||
+      std::ranges::any_of(tables.events, is_upgrade)) {
     draft.trust_document_objects();
-    // Makes the gateways ask again. A rise of the version does not change the answer.
-    if (!is_version_rising)
-      draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
-  }
-}
-
-void lock_out_old_gateways(Draft& draft) {
-  if (draft.get_tables().document_import != proto::IMPORT_NOT_STARTED &&
-      !draft.get_map().refuses_old_gateways) {
-    draft.edit_globals().refuses_old_gateways = true;
+    draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
   }
 }
 
@@ -196,7 +167,7 @@ void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
   if (!query.includes_documents()) return;
   const MonitorTables& tables = draft.get_tables();
   if (tables.document_import != proto::IMPORT_FINISHED)
-    return result.set_suspends_document_objects(!trusts_document_objects(draft));
+    return result.set_suspends_document_objects(!tables.trusts_document_objects);
   proto::DocumentList& list = *result.mutable_documents();
   const proto::BucketDocument& last = query.start_after_document();
   const auto first = query.has_start_after_document()

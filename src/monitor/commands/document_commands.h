@@ -9,9 +9,7 @@ namespace picket {
 inline constexpr size_t kConfigurationPageBytes = size_t{128} << 10;
 
 CommandResult change_document(ClusterView& view, const proto::DocumentChange& change);
-// The import starts only while `status` shows no running gateway that still uses the objects.
-CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state,
-                                      const proto::ClusterStatus& status);
+CommandResult advance_document_import(ClusterView& view, proto::DocumentImport state);
 
 // For tables from a backup that may be outdated: a policy may have been revoked since, and a
 // lifecycle rule removed. Returns a clause for the operator, or nothing.
@@ -23,15 +21,12 @@ void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
                    proto::AdminResult& result);
 void add_public_keys(const MonitorTables& tables, proto::AdminResult& result);
 
-// For monitors that start without tables. Unless release 0.2.0 can join them, they import nothing:
-// any client can write the objects that the import reads.
+// For monitors that start without tables. They import nothing, because any client can write the
+// objects that the import reads.
 void skip_document_import(Draft& draft);
 // Release 0.3.0 created its clusters with the import pending. So the objects' policies and
 // lifecycle rules are suspended, unless the cluster has run release 0.2.0. This records the
-// evidence for that, which does not last. Call it periodically, and before the feature version
-// rises.
-void update_document_trust(Draft& draft, bool is_version_rising = false);
-// Sets ClusterMap::refuses_old_gateways if it is due. Release 0.3.0 does not keep that flag.
-void lock_out_old_gateways(Draft& draft);
+// evidence for that, which does not last. Call it before the first change of a stored state.
+void record_document_trust(Draft& draft);
 
 }  // namespace picket

@@ -46,7 +46,11 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
   const proto::AdminRequest& request = command.request();
   const uint64_t id = command.command_id();
   Status status = check_permission(sender, request);
-  if (status.ok()) status = buckets_.check_gateway(sender, request);
+  if (!command.has_fencing_token()) {
+    status = {StatusCode::kInvalidArgument,
+              "the command has no fencing token, because its sender is older than release 0.4.0: "
+              "upgrade that program's library"};
+  }
   if (!status.ok()) {
     send_reply(runtime_, sender, encode_reply(id, status));
     return;
@@ -86,18 +90,10 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
                           MonitorTables::kMaxReplyCount)};
     send_reply(runtime_, sender, encode_reply(id, status));
     return;
-  } else if (const auto refusal = command_fence_.admit_command(draft.get_map(), command)) {
-    if (!command.has_fencing_token()) {
-      // Such a client would take a reply for success. It repeats the command every 500 ms.
-      if (draft.get_latest_epoch() < refusal->min_epoch) draft.edit_globals();
-      wait_for_commit([this, sender, known_epoch = Epoch{command.known_epoch()}] {
-        context_.publisher.send_update(sender, known_epoch);
-      });
-      return;
-    }
+  } else if (const auto token = command_fence_.admit_command(draft.get_map(), command)) {
     proto::CommandReply reply;
     reply.set_command_id(id);
-    reply.set_fencing_token(refusal->token);
+    reply.set_fencing_token(*token);
     const std::deque<uint64_t>& committed_ids = context_.state.get_tables().reply_order;
     if (!committed_ids.empty()) reply.set_earlier_command_id(committed_ids.back());
     send_reply(runtime_, sender, reply);
@@ -194,8 +190,7 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
     case Command::kChangeDocument:
       return change_document(view_, request.change_document());
     case Command::kAdvanceDocumentImport:
-      status_time_.reset();
-      return advance_document_import(view_, request.advance_document_import(), get_status());
+      return advance_document_import(view_, request.advance_document_import());
     case Command::kForgetGateways: {
       const size_t gateway_count = context_.servers.forget_gateways();
       store_gateways();

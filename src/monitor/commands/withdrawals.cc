@@ -11,8 +11,6 @@ namespace picket {
 namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(5);
-// Earlier gateways neither probe a quorum nor report their epoch.
-constexpr uint32_t kProbeFeatureVersion = 4;
 
 TimePoint get_lease_end(Runtime& runtime) {
   return runtime.get_time() + kConfigurationLeaseDuration +
@@ -131,10 +129,10 @@ bool Withdrawals::can_minority_quorum_lack(Epoch epoch, Epoch gateway_epoch) con
 }
 
 bool Withdrawals::is_confirmed(Epoch epoch, const ServerRegistry& servers) const {
-  const Epoch gateway_epoch = servers.find_gateway_epoch(kProbeFeatureVersion).value_or(epoch);
-  if (gateway_epoch < epoch && can_minority_quorum_lack(epoch, gateway_epoch)) return false;
-  return !can_majority_lack(epoch) ||
-         (epoch <= servers.find_gateway_epoch(0).value_or(Epoch{}) && !can_rebuild_miss(epoch));
+  const std::optional<Epoch> gateway_epoch = servers.find_gateway_epoch();
+  if (!gateway_epoch) return !can_majority_lack(epoch);
+  if (epoch <= *gateway_epoch) return !can_majority_lack(epoch) || !can_rebuild_miss(epoch);
+  return !can_majority_lack(epoch) && !can_minority_quorum_lack(epoch, *gateway_epoch);
 }
 
 void Withdrawals::send_due_replies(const ServerRegistry& servers) {

@@ -5,14 +5,11 @@
 #include <utility>
 
 #include "base/test_hooks.h"
-#include "monitor/commands/document_commands.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
 
 namespace picket {
 namespace {
-
-constexpr uint32_t kRackEpochFeatureVersion = 4;
 
 using namespace std::chrono_literals;
 
@@ -21,8 +18,6 @@ constexpr int kFlapMemoryFactor = 60;
 // A disk that returns after this many others were used in its place is not reinstated, unless a
 // group still names it.
 constexpr int kMaxRememberedDiskCount = 8;
-// Outlasts the 700 ms leases of release 0.1.0. They also covered absent keys, which S8 does not.
-constexpr Duration kFirstVersionBootDelay = 2s;
 
 void set_up(ClusterView& view, NodeId id) {
   NodeRecord& record = view.get_draft().edit_node(id);
@@ -123,9 +118,8 @@ void mark_out_failed_nodes(ClusterView& view) {
 // A full node still holds its older bodies, so its replicas move only if no group loses a failure
 // domain by that, and their receivers have the space whatever else fills their disks.
 void mark_out_full_nodes(ClusterView& view) {
-  constexpr uint32_t kOutFullFeatureVersion = 4;
   const Duration delay = view.get_settings().mark_out_delay;
-  if (delay == 0s || view.get_map().feature_version < kOutFullFeatureVersion) return;
+  if (delay == 0s) return;
   std::vector<NodeId> full_nodes;
   for (const NodeId id : view.get_node_ids()) {
     const std::optional<TimePoint>& full_time = view.get_node(id).full_time;
@@ -196,9 +190,7 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
   if (old.incarnation == 0 && !view.get_map().buckets.empty()) {
     details.set_join_epoch(to_number(record.boot_id));
   }
-  // A leader of an earlier release would keep `rack_epoch` when the rack changes.
-  if (old.incarnation == 0 || record.rack != old.rack ||
-      view.get_map().feature_version < kRackEpochFeatureVersion) {
+  if (old.incarnation == 0 || record.rack != old.rack) {
     details.clear_rack_epoch();
   } else if (details.rack_epoch() == 0) {
     details.set_rack_epoch(to_number(old.boot_id));
@@ -207,10 +199,8 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
   details.set_configured_weight(request.weight());
   details.set_last_incarnation(std::max(last_incarnation, record.incarnation));
   details.set_feature_version(request.feature_version());
-  const bool has_start_token =
-      has_same_disk && view.get_map().feature_version >= kStartTokenFeatureVersion;
   update_previous_boot(details, old.boot_id, record.boot_id,
-                       has_start_token ? request.start_token() : 0);
+                       has_same_disk ? request.start_token() : 0);
   details.set_boot_nonce(request.nonce());
   details.set_store_position(0);
 
@@ -249,30 +239,26 @@ proto::BootReply make_boot_reply(const ClusterView& view, NodeId node) {
 }
 
 Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
-  const uint32_t feature_version = request.feature_version();
-  if (feature_version < view.get_map().feature_version) {
+  const uint32_t required_version = std::max(view.get_map().feature_version, kMinFeatureVersion);
+  if (request.feature_version() < required_version) {
     return Status(StatusCode::kInvalidArgument,
                   fmt::format("the cluster requires feature version {}, and this build implements "
                               "{}: upgrade it",
-                              view.get_map().feature_version, feature_version));
+                              required_version, request.feature_version()));
   }
   if (!view.has_node(request.node())) return true;
   const NodeId id{request.node()};
   const NodeRecord& record = view.get_map().get_node(id);
-  const proto::NodeDetails& details = view.get_draft().get_details(id);
-  const std::string& host = details.host();
+  const std::string& host = view.get_draft().get_details(id).host();
   const Duration timeout = 2 * view.get_settings().report_timeout;
   // Only one process at a time can listen at an address.
   const bool has_exited = (request.address() == record.address && request.host() == host) ||
                           view.get_silence(id) >= timeout;
-  const bool follows_first_version =
-      details.boot_nonce() != 0 && details.feature_version() < kMinFeatureVersion;
-  if (has_exited && !follows_first_version) return true;
+  if (has_exited) return true;
   NodeObservation& node = view.get_node(id);
   if (!node.contest || node.contest->second != request.nonce()) {
     node.contest = {view.get_time(), request.nonce()};
   }
-  if (has_exited) return view.get_time() - node.contest->first >= kFirstVersionBootDelay;
   if (!node.has_reported || node.heard_time - node.contest->first < timeout) return false;
   return Status(StatusCode::kInvalidArgument,
                 fmt::format("node {} is already running on host {:?} at {:?}: stop it first, or "
@@ -324,7 +310,6 @@ void raise_feature_version(ClusterView& view, uint32_t monitor_version) {
     }
   }
   if (version <= current_version) return;
-  update_document_trust(view.get_draft(), true);
   view.get_draft().edit_globals().feature_version = version;
   view.get_draft().add_event(
       fmt::format("the feature version is {}: older servers can no longer join", version));

@@ -217,7 +217,7 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   const std::string key_text = is_backup_current ? "" : suspend_access_keys(tables);
   std::string document_text = is_backup_current ? "" : suspend_documents(tables, next_epoch);
   // The gateways delete the objects of release 0.2.0 after their import.
-  if (!is_backup_current && !backup_map.groups.empty() && map.refuses_old_gateways &&
+  if (!is_backup_current && !backup_map.groups.empty() &&
       tables.document_import != proto::IMPORT_FINISHED) {
     document_text +=
         "; the backup predates the import of the bucket policies and rules: put the missing ones "
@@ -226,6 +226,7 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   view_.get_draft().restore(std::move(map), std::move(tables), next_epoch);
   view_.rebuild_indexes();
   if (backup_map.groups.empty()) skip_document_import(view_.get_draft());
+  record_document_trust(view_.get_draft());
   const std::string text = fmt::format(
       "rebuilt the monitors from the map of epoch {}{}{}{}{}", to_number(source_epoch),
       backup_map.groups.empty() ? ", without access keys, bucket policies and rules" : "",

@@ -90,8 +90,7 @@ void ServerRegistry::on_report(const Endpoint& sender, const proto::ServerReport
       // Another monitor may know this process by another source address.
       previous = std::ranges::find_if(gateways_, [&](const auto& other) {
         return other.second.is_adopted && other.first.name == key.name &&
-               (other.first.source_address.empty() ||
-                other.second.report.process_token() == report.process_token());
+               other.second.report.process_token() == report.process_token();
       });
     }
     const bool is_other_process = previous != gateways_.end() &&
@@ -119,15 +118,13 @@ void ServerRegistry::on_report(const Endpoint& sender, const proto::ServerReport
 void ServerRegistry::add_unlisted_process(uint64_t token, const UnlistedProcess& process) {
   token = unlisted_processes_.size() < kMaxGatewayCount ? get_listener_token(token) : 0;
   UnlistedProcess& known = unlisted_processes_.try_emplace(token, process).first->second;
-  known = {std::max(known.feature_version, process.feature_version),
-           std::min(known.epoch, process.epoch), std::max(known.report_time, process.report_time)};
+  known = {std::min(known.epoch, process.epoch), std::max(known.report_time, process.report_time)};
 }
 
 void ServerRegistry::add_unlisted_process(const Entry& gateway) {
   const proto::ServerReport& report = gateway.report;
   if (report.has_stopped()) return;
-  add_unlisted_process(report.process_token(),
-                       {report.feature_version(), Epoch{report.min_map_epoch()}, gateway.time});
+  add_unlisted_process(report.process_token(), {Epoch{report.min_map_epoch()}, gateway.time});
 }
 
 void ServerRegistry::on_foreign_node(uint64_t id) {
@@ -151,9 +148,8 @@ void ServerRegistry::adopt_gateway_list(const proto::GatewayList& list) {
     listed_tokens.insert(get_listener_token(entry.report.process_token()));
   }
   const auto add_process = [this](const proto::GatewayStatus& process) {
-    add_unlisted_process(
-        process.process_token(),
-        {process.feature_version(), Epoch{process.min_map_epoch()}, runtime_.get_time()});
+    add_unlisted_process(process.process_token(),
+                         {Epoch{process.min_map_epoch()}, runtime_.get_time()});
   };
   for (const proto::GatewayStatus& gateway : list.gateways()) {
     const uint64_t token = gateway.process_token();
@@ -169,7 +165,7 @@ void ServerRegistry::adopt_gateway_list(const proto::GatewayList& list) {
 
 void ServerRegistry::adopt_gateways(
     const google::protobuf::RepeatedPtrField<proto::GatewayStatus>& gateways) {
-  // By name and process token, which is 0 for every gateway before release 0.4.0.
+  // By name and process token.
   std::map<std::pair<decltype(GatewayKey::name), uint64_t>, int> missing_counts;
   for (const proto::GatewayStatus& gateway : gateways)
     ++missing_counts[{{gateway.host(), gateway.address()}, gateway.process_token()}];
@@ -188,15 +184,6 @@ void ServerRegistry::adopt_gateways(
       continue;
     }
     if (missing_counts[{key.name, gateway.process_token()}]-- <= 0) continue;
-    // A leader before release 0.4.0 lists no source address. Such an entry stands for any gateway
-    // with its name.
-    const auto namesake = gateways_.lower_bound({key.name, ""});
-    if (namesake != gateways_.end() && namesake->first.name == key.name) {
-      if (key.source_address.empty()) continue;
-      if (namesake->second.is_adopted && namesake->first.source_address.empty()) {
-        gateways_.erase(namesake);
-      }
-    }
     const std::chrono::seconds silence(std::min<uint64_t>(gateway.silence_s(), INT32_MAX));
     Entry entry{.time = runtime_.get_time() - silence, .is_adopted = true};
     entry.report.set_version(gateway.version());
@@ -241,21 +228,19 @@ proto::GatewayList ServerRegistry::list_gateways(Epoch max_epoch) const {
   for (const auto& [token, process] : unlisted_processes_) {
     proto::GatewayStatus& stored_process = *list.add_unlisted_processes();
     stored_process.set_process_token(token);
-    stored_process.set_feature_version(process.feature_version);
+    stored_process.set_feature_version(kMinFeatureVersion);  // A leader of 0.4.0 needs it.
     stored_process.set_min_map_epoch(to_number(std::min(process.epoch, max_epoch)));
   }
   return list;
 }
 
-std::optional<Epoch> ServerRegistry::find_gateway_epoch(uint32_t min_feature_version) const {
+std::optional<Epoch> ServerRegistry::find_gateway_epoch() const {
   std::optional<Epoch> min_epoch;
   for (const auto& [key, entry] : gateways_) {
-    if (entry.report.feature_version() < min_feature_version) continue;
     const Epoch epoch{entry.report.min_map_epoch()};
     min_epoch = std::min(min_epoch.value_or(epoch), epoch);
   }
   for (const auto& [token, process] : unlisted_processes_) {
-    if (process.feature_version < min_feature_version) continue;
     min_epoch = std::min(min_epoch.value_or(process.epoch), process.epoch);
   }
   return min_epoch;
@@ -335,6 +320,9 @@ std::string ServerRegistry::describe_problem(const Entry& gateway) const {
   if (!is_recent(gateway.time)) {
     return fmt::format("has not called for {} s; if it was removed, run `picket gateway forget`",
                        (runtime_.get_time() - gateway.time) / 1s);
+  }
+  if (gateway.report.feature_version() < kMinFeatureVersion) {
+    return "is older than release 0.4.0, and gets no access keys: upgrade it";
   }
   if (gateway.outdated_epoch && gateway.time - gateway.outdated_time >= kReportLifetime) {
     return fmt::format("applies no map after epoch {}: see its log, and restart it",

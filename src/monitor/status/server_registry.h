@@ -38,9 +38,8 @@ class ServerRegistry {
   // to `max_epoch`, so that the list does not change with every map.
   [[nodiscard]] proto::GatewayList list_gateways(Epoch max_epoch) const;
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
-  // Returns the newest epoch that every gateway process with at least `min_feature_version` has
-  // reported, or nothing if there is no such process.
-  [[nodiscard]] std::optional<Epoch> find_gateway_epoch(uint32_t min_feature_version) const;
+  // Returns the newest epoch that every gateway process has reported, or nothing if there is none.
+  [[nodiscard]] std::optional<Epoch> find_gateway_epoch() const;
   // Sums the load of the nodes that are up in `map`. Call every kSampleInterval.
   void sample_load(const ClusterMap& map);
 
@@ -68,7 +67,6 @@ class ServerRegistry {
   };
 
   struct UnlistedProcess {
-    uint32_t feature_version = 0;
     Epoch epoch{};
     TimePoint report_time;
   };

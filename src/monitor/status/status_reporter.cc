@@ -18,7 +18,6 @@ constexpr size_t kMaxExampleCount = 3;
 constexpr size_t kMaxListedNodeCount = 20;
 constexpr double kRateTimeConstantS = 5;
 constexpr double kNearlyFullFraction = 0.9;
-constexpr uint32_t kUncountedGroupsFeatureVersion = 4;
 
 // Adds "node 3 is <state>" or "nodes 3, 4 are <state>" for the nodes that match.
 template <class Predicate>
@@ -79,11 +78,6 @@ std::string_view describe_phase(proto::GroupPhase phase) {
 // report must decide this where it can: the primary's is earlier or later.
 bool is_uncounted(const ClusterView& view, GroupId group, Member member) {
   const NodeObservation& node = view.get_node(member.node);
-  if (view.get_draft().get_details(member.node).feature_version() <
-      kUncountedGroupsFeatureVersion) {
-    return contains_member(view.get_map().get_group(group).learners, member) &&
-           !view.is_caught_up(group, member);
-  }
   return std::ranges::binary_search(node.uncounted_groups, to_number(group)) ||
          node.unreported_learner_epochs.contains(group);
 }

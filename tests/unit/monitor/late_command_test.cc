@@ -1,6 +1,4 @@
 // Attempts of a command that reach the leader after the command has timed out.
-#include <gtest/gtest-spi.h>
-
 #include "command_fixture.h"
 #include "monitor/monitor_state.h"
 
@@ -21,19 +19,6 @@ class LateCommandTest : public CommandTest {
     });
     EXPECT_EQ(call().code(), StatusCode::kOutcomeUnknown);
     world.get_network().set_filter({});
-  }
-
-  // Makes the kept attempts those of a client before release 0.4.0.
-  void clear_fencing_tokens() {
-    for (auto& [sender, envelope] : attempts_) {
-      envelope.mutable_monitor()->mutable_command_request()->clear_fencing_token();
-    }
-  }
-
-  void set_command_id(uint64_t id) {
-    for (auto& [sender, envelope] : attempts_) {
-      envelope.mutable_monitor()->mutable_command_request()->set_command_id(id);
-    }
   }
 
   void deliver_attempts() {
@@ -120,65 +105,24 @@ TEST_F(LateCommandTest, DoesNotRestoreARevokedKey) {
   }
 }
 
-TEST_F(LateCommandTest, DoesNotRestoreARevokedKeyWithoutAFencingToken) {
-  delay_attempts([&] { return put_access_key("KEY"); }, 0);
-  clear_fencing_tokens();
-  ASSERT_TRUE(put_access_key("KEY").ok());
-  ASSERT_TRUE(revoke_access_key("KEY").ok());
-  deliver_attempts();
-  EXPECT_EQ(list_access_keys()->access_keys_size(), 0);
-}
-
-TEST_F(LateCommandTest, DoesNotFollowAFailedCommandWithoutAFencingToken) {
-  for (const bool changes_leader : {false, true}) {
-    delay_attempts([&] { return put_access_key("KEY"); }, 0);
-    clear_fencing_tokens();
-    ASSERT_EQ(revoke_access_key("KEY").code(), StatusCode::kNotFound);
-    if (changes_leader) monitor_hosts[*find_leader()]->cut_power();
-    ASSERT_TRUE(list_access_keys().ok());
-    deliver_attempts();
-    ASSERT_EQ(list_access_keys()->access_keys_size(), 0);
-  }
-}
-
-TEST_F(LateCommandTest, WaitingClientWithoutAFencingTokenSucceedsWithItsNextMap) {
-  delay_attempts([&] { return put_access_key("KEY"); }, 0);
-  clear_fencing_tokens();
-  ASSERT_EQ(revoke_access_key("KEY").code(), StatusCode::kNotFound);
-  deliver_attempts();
-  delay_attempts([&] { return put_access_key("KEY"); }, 0);
-  clear_fencing_tokens();
-  deliver_attempts();
-  EXPECT_EQ(list_access_keys()->access_keys_size(), 1);
-}
-
-// Each refused attempt costs such a client 500 ms, so dozens of concurrent commands time out.
-TEST_F(LateCommandTest, KnownIssueExecutesOneCommandWithoutAFencingTokenPerEpoch) {
-  ASSERT_TRUE(create_bucket("photos").ok());
-  for (const uint32_t node : {0, 1}) {
-    delay_attempts([&] { return change_node(node, proto::NODE_MARK_OUT); }, 0);
-  }
-  clear_fencing_tokens();
-  deliver_attempts();
-  ASSERT_FALSE(get_status().nodes(0).in());
-  const bool is_second_node_in = get_status().nodes(1).in();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_second_node_in), "is_second_node_in");
-  EXPECT_TRUE(change_node(1, proto::NODE_MARK_OUT).ok());
-}
-
-TEST_F(LateCommandTest, KnownIssueExecutesARetryWithoutAFencingTokenAfterItsReplyWasRemoved) {
-  const auto send_attempt = [&] {
-    delay_attempts([&] { return create_bucket("photos"); }, 0);
-    clear_fencing_tokens();
-    set_command_id(1);
-    deliver_attempts();
-  };
-  send_attempt();
-  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
-  replace_replies();
-  send_attempt();
-  const bool has_bucket = map.bucket_ids.contains("photos");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_bucket), "has_bucket");
+TEST_F(LateCommandTest, RefusesACommandWithoutAFencingToken) {
+  proto::Envelope envelope;
+  proto::CommandRequest& command = *envelope.mutable_monitor()->mutable_command_request();
+  command.mutable_request()->mutable_create_bucket()->set_name("photos");
+  proto::CommandReply reply;
+  world.get_network().set_filter([&](const sim::MessageView& message) {
+    if (message.envelope.monitor().has_command_reply())
+      reply = message.envelope.monitor().command_reply();
+    return sim::Verdict::kDeliver;
+  });
+  sim::Process& client = world.add_host("old").start_process({Role::kClient, 0, true});
+  const Endpoint leader = make_monitor_endpoint(*find_leader());
+  client.set_address(leader, monitor_addresses[leader.id]);
+  client.defer([&] { client.send(leader, Lane::kControl, envelope, {}); });
+  world.run_for(2s);
+  EXPECT_EQ(reply.status_code(), to_number(StatusCode::kInvalidArgument));
+  EXPECT_THAT(reply.result().message(), testing::HasSubstr("older than release 0.4.0"));
+  EXPECT_TRUE(map.buckets.empty());
 }
 
 TEST_F(LateCommandTest, DoesNotFollowAFailedCommandAtANewLeader) {

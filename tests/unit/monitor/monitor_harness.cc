@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "map/members.h"
+#include "monitor/draft.h"
 
 namespace picket::test {
 namespace {
@@ -13,6 +14,24 @@ namespace {
 constexpr Duration kTickInterval = 50ms;
 constexpr uint64_t kTicksPerReport = 8;
 constexpr Duration kPeerTimeout = 800ms;
+
+// Stands in for a monitor.
+struct PassiveStateMachine final : ReplicatedStateMachine {
+  void apply_command(std::string_view command) override {
+    proto::StateChange change;
+    ASSERT_TRUE(change.ParseFromString(std::string(command)));
+    std::ignore = state.apply_change(change);
+  }
+  std::string save_snapshot() override {
+    return encode_state(state.get_map(), state.get_tables()).SerializeAsString();
+  }
+  Status load_snapshot(std::string_view snapshot) override {
+    return state.load_snapshot(snapshot).status();
+  }
+  void on_leader_change() override {}
+
+  MonitorState state;
+};
 
 }  // namespace
 
@@ -205,6 +224,30 @@ void Harness::start_monitor(uint32_t id, bool bootstrap) {
       {id, monitor_addresses, bootstrap, [this](const ClusterMap& next) { check_map(next); }});
   ASSERT_TRUE(monitor.ok());
   monitors[id] = &process.adopt(std::move(*monitor));
+}
+
+void Harness::propose_stored_change(
+    const std::function<proto::StateChange(const MonitorState&, Runtime&)>& make_change) {
+  sim::Host& host = *monitor_hosts.at(0);
+  host.kill_process();
+  sim::Process& process = host.start_process({Role::kMonitor, 0});
+  PassiveStateMachine& machine = process.adopt(std::make_unique<PassiveStateMachine>());
+  auto opened =
+      ReplicatedLog::open(process, host.get_disk(), settings.raft, {0, monitor_addresses}, machine);
+  ASSERT_TRUE(opened.ok()) << opened.status().message();
+  ReplicatedLog& log = process.adopt(std::move(*opened));
+  ASSERT_TRUE(world.run_until([&] { return log.is_leader(); }, 10s));
+  log.propose(make_change(machine.state, process).SerializeAsString());
+  world.run_for(1s);
+  host.kill_process();
+}
+
+void Harness::store_state_of_feature_version(uint32_t feature_version) {
+  propose_stored_change([&](const MonitorState& state, Runtime& runtime) {
+    Draft draft(runtime, state.get_map(), state.get_tables());
+    draft.edit_globals().feature_version = feature_version;
+    return draft.take_change();
+  });
 }
 
 // Checks S1 and S13 on every step of the map.

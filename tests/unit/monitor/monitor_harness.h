@@ -10,6 +10,7 @@
 #include <set>
 
 #include "monitor/monitor.h"
+#include "monitor/monitor_state.h"
 #include "monitor_client/monitor_client.h"
 #include "proto/envelope.pb.h"
 #include "support/world.h"
@@ -75,6 +76,11 @@ class Harness : public testing::Test {
   void start_cluster(const std::vector<uint32_t>& racks, uint64_t group_count);
   void start_monitors();
   void start_monitor(uint32_t id, bool bootstrap = false);
+  // Stops the only monitor, and commits a change to its log that no leader would propose.
+  void propose_stored_change(
+      const std::function<proto::StateChange(const MonitorState&, Runtime&)>& make_change);
+  // Stops the only monitor, and lowers the feature version of its stored map.
+  void store_state_of_feature_version(uint32_t feature_version);
   ScriptedNode& add_node(uint32_t rack);
   ClientProcess& add_client(bool is_admin);
 

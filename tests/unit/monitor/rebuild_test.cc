@@ -1,5 +1,6 @@
 // S17 for `picket monitor rebuild`.
 #include "base/feature_version.h"
+#include "base/test_hooks.h"
 #include "command_fixture.h"
 #include "map/losses.h"
 #include "map/members.h"
@@ -573,9 +574,12 @@ TEST_F(SuspensionTest, ANodeThatTheOtherNodesMapsLackConfirmsNoRevocation) {
 class PendingImportTest : public RebuildTest {
  protected:
   void SetUp() override {
-    settings.max_feature_version = kMinFeatureVersion;
+    monitor_addresses.resize(1);
+    test_hooks.weakened_rule = "import_in_new_cluster";
     RebuildTest::SetUp();
-    settings.max_feature_version = kFeatureVersion;
+    test_hooks.weakened_rule.clear();
+    store_state_of_feature_version(2);
+    start_monitor(0);
     ASSERT_TRUE(wait_until([&] { return map.feature_version == kFeatureVersion; }, 60s));
     world.run_for(1s);
   }

@@ -27,6 +27,7 @@ proto::ServerReport make_gateway_report(const std::string& host) {
   proto::ServerReport report;
   report.set_kind(proto::ServerReport::KIND_GATEWAY);
   report.set_host(host);
+  report.set_feature_version(kFeatureVersion);
   return report;
 }
 
@@ -96,15 +97,15 @@ TEST_F(ServerRegistryTest, KnownIssueCountsGatewaysWithOneNameAndSourceAddressAs
 TEST_F(ServerRegistryTest, KeepsTheEpochOfAReplacedProcessUntilItReportsOrIsForgotten) {
   registry_.on_report(kGateway, make_process_report(1, 5));
   registry_.on_report(kGateway, make_process_report(2, 9));
-  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{5});
+  EXPECT_EQ(registry_.find_gateway_epoch(), Epoch{5});
   registry_.on_report(kGateway, make_process_report(1, 10));
   EXPECT_EQ(registry_.forget_gateways(), 0);
-  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{9});
+  EXPECT_EQ(registry_.find_gateway_epoch(), Epoch{9});
   world_.run_for(1min);
   registry_.on_report(kGateway, make_process_report(1, 11));
-  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{9});
+  EXPECT_EQ(registry_.find_gateway_epoch(), Epoch{9});
   EXPECT_EQ(registry_.forget_gateways(), 1);
-  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{11});
+  EXPECT_EQ(registry_.find_gateway_epoch(), Epoch{11});
 }
 
 TEST_F(ServerRegistryTest, ANewLeaderKeepsTheEpochOfAReplacedProcessUnlessItHasStopped) {
@@ -120,7 +121,7 @@ TEST_F(ServerRegistryTest, ANewLeaderKeepsTheEpochOfAReplacedProcessUnlessItHasS
         if (is_adopted_first) leader.adopt_gateway_list(list);
         leader.on_report(kGateway, make_process_report(2, 9));
         if (!is_adopted_first) leader.adopt_gateway_list(list);
-        EXPECT_EQ(leader.find_gateway_epoch(0), has_stopped ? Epoch{9} : Epoch{5});
+        EXPECT_EQ(leader.find_gateway_epoch(), has_stopped ? Epoch{9} : Epoch{5});
       }
     }
   }
@@ -144,10 +145,10 @@ TEST_F(ServerRegistryTest, ANewLeaderKeepsTheEpochOfTheSuccessorOfAStoppedProces
     EXPECT_THAT(leader.list_gateways(Epoch{9}).stopped_process_tokens(),
                 testing::Not(testing::Contains(successor_report.process_token())));
     leader.on_report(kGateway, make_process_report(2, 9));
-    EXPECT_EQ(leader.find_gateway_epoch(0), Epoch{5});
+    EXPECT_EQ(leader.find_gateway_epoch(), Epoch{5});
     successor_report.set_min_map_epoch(9);
     leader.on_report(kGateway, successor_report);
-    EXPECT_EQ(leader.find_gateway_epoch(0), Epoch{9});
+    EXPECT_EQ(leader.find_gateway_epoch(), Epoch{9});
   }
 }
 
@@ -156,7 +157,7 @@ TEST_F(ServerRegistryTest, BoundsTheProcessesOfACrashLoopAndKeepsTheirMinEpoch) 
     registry_.on_report(kGateway, make_process_report(token, token == 1500 ? 5 : 9));
   }
   EXPECT_EQ(registry_.list_gateways(Epoch{9}).unlisted_processes_size(), 1025);
-  EXPECT_EQ(registry_.find_gateway_epoch(0), Epoch{5});
+  EXPECT_EQ(registry_.find_gateway_epoch(), Epoch{5});
 }
 
 TEST_F(ServerRegistryTest, CountsARestartedGatewayOnceAfterALateReport) {
@@ -184,26 +185,15 @@ TEST_F(ServerRegistryTest, KeepsAnAdoptedGatewayBesideAnotherProcessWithItsName)
     registry.on_report(kGateway, report);
     if (!is_adopted_first) registry.adopt_gateways(list.gateways());
     EXPECT_EQ(registry.get_gateway_count(), 2);
-    EXPECT_EQ(registry.find_gateway_epoch(0), Epoch{});
+    EXPECT_EQ(registry.find_gateway_epoch(), Epoch{});
   }
 }
 
-TEST_F(ServerRegistryTest, CountsAGatewayOnceThatAnOlderLeaderListedByNameOnly) {
+TEST_F(ServerRegistryTest, ReportsAGatewayOfAnUnsupportedRelease) {
   proto::ServerReport report = make_gateway_report("edge");
-  report.set_process_token(2);
-  std::array<proto::GatewayList, 2> lists;
-  for (proto::GatewayList& list : lists) list.add_gateways()->set_host("edge");
-  lists[1].mutable_gateways(0)->set_source_address("10.0.0.1");
-  lists[1].mutable_gateways(0)->set_process_token(2);
-  std::array<size_t, 3> order{0, 1, 2};
-  do {
-    ServerRegistry registry(process_);
-    for (const size_t step : order) {
-      step < lists.size() ? registry.adopt_gateways(lists.at(step).gateways())
-                          : registry.on_report(kGateway, report);
-      EXPECT_EQ(registry.get_gateway_count(), 1);
-    }
-  } while (std::ranges::next_permutation(order).found);
+  report.set_feature_version(kMinFeatureVersion - 1);
+  registry_.on_report(kGateway, report);
+  EXPECT_THAT(get_status(registry_).problems(), ElementsAre(HasSubstr("older than release 0.4.0")));
 }
 
 TEST_F(ServerRegistryTest, IgnoresApplicationsAndBoundsWhatGatewaysSend) {

@@ -177,13 +177,6 @@ TEST(Handshake, APeerOfWireVersion1LearnsTheSupportedVersions) {
   old_peer.send_bytes(greeting);
   EXPECT_THAT(old_peer.receive_until_closed(),
               testing::AllOf(testing::StartsWith("PCKT\2\2"), testing::SizeIs(44)));
-
-  Handshake initiator(make_credential(kNode), 0, Identity{kNode, 1}, Lane::kData);
-  std::string output;
-  initiator.start_exchange("", output);
-  EXPECT_THAT(output, testing::StartsWith("PCKT\1\2"));
-  std::string_view input = greeting;
-  EXPECT_THAT(initiator.consume_input(input, output).message(), HasSubstr("runs release 0.1.0"));
 }
 
 TEST(Roles, NoKeyCanConnectAsAnotherRole) {
