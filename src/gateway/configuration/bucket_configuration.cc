@@ -1,6 +1,7 @@
 #include "gateway/configuration/bucket_configuration.h"
 
 #include "base/test_hooks.h"
+#include "gateway/configuration/configuration_bucket.h"
 #include "gateway/configuration/document_import.h"
 #include "gateway/protocol/s3_error.h"
 #include "map/recovered_names.h"
@@ -11,7 +12,23 @@ namespace {
 
 constexpr int kMaxChangeAttemptCount = 10;
 
+const ConfigurationCache::Documents& get_imported_documents(const ConfigurationCache& cache) {
+  const std::optional<ConfigurationCache::Documents>& documents = cache.get_documents();
+  if (documents) return *documents;
+  throw_s3_error(kServiceUnavailable,
+                 "the policies and rules that an earlier release stored are not imported yet");
+}
+
 }  // namespace
+
+Task<> BucketConfiguration::wait_for_import() {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+  const TimePoint deadline = runtime_.get_time() + 2 * ConfigurationCache::kLifetime;
+  co_await cache_.wait_for_refresh(false);
+  while (cache_.is_fresh() && !cache_.get_documents() && runtime_.get_time() < deadline) {
+    co_await sleep_for(runtime_, kPollInterval);
+  }
+}
 
 void BucketConfiguration::require_fresh_copy() const {
   if (cache_.is_fresh() || PICKET_WEAKENED("stale_documents")) return;
@@ -42,6 +59,7 @@ Task<DocumentPointer> BucketConfiguration::get_document(BucketId bucket, proto::
 Task<DocumentPointer> BucketConfiguration::get_stored_document(BucketId bucket,
                                                                proto::DocumentKind kind) {
   const bool is_lifecycle = kind == proto::DOCUMENT_LIFECYCLE;
+  if (!cache_.get_documents()) co_await wait_for_import();
   try {
     if (!is_lifecycle) co_await cache_.verify_copy();
   } catch (const S3Error&) {
@@ -55,33 +73,17 @@ Task<DocumentPointer> BucketConfiguration::get_stored_document(BucketId bucket,
   if (is_lifecycle && cache_.is_outdated() && !PICKET_WEAKENED("stale_documents")) {
     cache_.refuse_request();
   }
-  const DocumentKey key(bucket, kind);
-  DocumentPointer document;
-  if (const auto& documents = cache_.get_documents()) {
-    const auto found = documents->find(key);
-    document = found == documents->end() ? parse_document(kind, {}) : found->second.document;
-  } else {
-    // Only the monitors can tell that no first document has been stored.
-    if (kind != proto::DOCUMENT_CORS) co_await find_bucket(kConfigurationBucket);
-    document = co_await objects_.get_document(key);
-    if (kind != proto::DOCUMENT_CORS && cache_.are_objects_suspended())
-      document = parse_document(kind, document->text, true);
-  }
-  co_return document;
+  const ConfigurationCache::Documents& documents = get_imported_documents(cache_);
+  const auto found = documents.find({bucket, kind});
+  co_return found == documents.end() ? parse_document(kind, {}) : found->second.document;
 }
 
 Task<std::vector<BucketId>> BucketConfiguration::list_lifecycle_buckets() {
   co_await cache_.wait_for_refresh(true);
   require_fresh_copy();
-  std::vector<DocumentKey> keys;
-  if (const auto& documents = cache_.get_documents()) {
-    for (const auto& [key, document] : *documents) keys.push_back(key);
-  } else {
-    keys = co_await list_document_objects(client_);
-  }
   std::vector<BucketId> buckets;
-  for (const auto& [bucket, kind] : keys) {
-    if (kind == proto::DOCUMENT_LIFECYCLE) buckets.push_back(bucket);
+  for (const auto& [key, document] : get_imported_documents(cache_)) {
+    if (key.second == proto::DOCUMENT_LIFECYCLE) buckets.push_back(key.first);
   }
   co_return buckets;
 }
@@ -119,31 +121,9 @@ Task<> BucketConfiguration::write_document(const Write& write) {
   if (std::ranges::any_of(document->lifecycle_rules, &LifecycleRule::is_enabled)) {
     co_await create_configuration_bucket(client_);
   }
-  bool is_imported = cache_.get_documents().has_value();
-  if (!is_imported) is_imported = co_await import_documents(client_);
-  bool is_written = false;
-  if (!is_imported) is_written = co_await write_object(write, *document);
-  if (!is_written) co_await send_change(write, *document);
+  if (!cache_.get_documents()) co_await import_documents(client_);
+  co_await send_change(write, *document);
   if (write.key.second == proto::DOCUMENT_LIFECYCLE) co_await fence_expiry(write.key.first);
-  if (PICKET_WEAKENED("no_document_lifetime_wait")) co_return;
-  const Duration delay =
-      ConfigurationCache::kLifetime + get_drift_margin(ConfigurationCache::kLifetime);
-  co_await sleep_for(runtime_, delay);
-}
-
-Task<bool> BucketConfiguration::write_object(const Write& write, const Document& document) {
-  if (std::ranges::any_of(document.lifecycle_rules, expires_whole_bucket)) {
-    throw_s3_error(kInvalidRequest,
-                   "a rule can expire the whole bucket only once no server of release 0.2.0 runs");
-  }
-  co_await write_document_object(client_, write.key, write.text, write.options);
-  try {
-    // An import that starts after this check reads the new object.
-    const bool is_imported = co_await import_documents(client_);
-    co_return !is_imported;
-  } catch (const S3Error& error) {
-    throw S3Error(kInternalError, error.what());
-  }
 }
 
 // The epoch is taken before the check of the client's connection. So if the client disconnects and

@@ -1,19 +1,18 @@
 // One thread's access to the documents that configure buckets.
 //
-// The monitors store them, and ConfigurationCache has a copy. A write returns only when every fresh
-// copy includes it. What a gateway does not know, it answers with 503 and never with a denial,
-// which a CDN would cache. The tasks throw S3Error.
+// The monitors store them, and ConfigurationCache has a copy. A write returns only when no gateway
+// can verify a copy that lacks it. What a gateway does not know, it answers with 503 and never with
+// a denial, which a CDN would cache. The tasks throw S3Error.
 #pragma once
 
 #include "gateway/configuration/configuration_cache.h"
-#include "gateway/configuration/document_objects.h"
 
 namespace picket::gateway {
 
 class BucketConfiguration {
  public:
   BucketConfiguration(Runtime& runtime, ClientCore& client, ConfigurationCache& cache)
-      : runtime_(runtime), client_(client), cache_(cache), objects_(runtime, client) {}
+      : runtime_(runtime), client_(client), cache_(cache) {}
 
   // Empty only if a fresh map lacks the bucket. Throws ServiceUnavailable if a recovered bucket may
   // have had `name`, which must stay valid.
@@ -41,8 +40,8 @@ class BucketConfiguration {
   Task<> write_document(const Write& write);
 
  private:
-  // Returns false if the monitors have taken over meanwhile, perhaps without this write.
-  Task<bool> write_object(const Write& write, const Document& document);
+  // Waits a few seconds at most for the import of document_import.h.
+  Task<> wait_for_import();
   Task<> send_change(const Write& write, const Document& document);
   // Returns once no group accepts a delete under the bucket's former lifecycle rules.
   Task<> fence_expiry(BucketId bucket);
@@ -50,7 +49,6 @@ class BucketConfiguration {
   Runtime& runtime_;
   ClientCore& client_;
   ConfigurationCache& cache_;
-  DocumentObjects objects_;
 };
 
 }  // namespace picket::gateway

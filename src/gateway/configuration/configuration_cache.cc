@@ -163,7 +163,6 @@ void ConfigurationCache::load_page(const proto::ConfigurationQuery& query, uint6
     }
     if (!result->has_documents()) {
       documents_.reset();
-      are_objects_suspended_ = result->suspends_document_objects();
     } else if (!update_documents(result->documents())) {
       return load_configuration(0);
     } else if (result->documents().has_more_documents() && !next_documents_.empty()) {

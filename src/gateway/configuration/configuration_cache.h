@@ -39,8 +39,6 @@ class ConfigurationCache {
   ConfigurationLease& get_lease() { return lease_; }
   // Empty until the monitors have imported the documents of release 0.2.0.
   [[nodiscard]] const std::optional<Documents>& get_documents() const { return documents_; }
-  // Until then: whether the policies and lifecycle rules in their objects are suspended.
-  [[nodiscard]] bool are_objects_suspended() const { return are_objects_suspended_; }
 
   [[nodiscard]] bool is_loaded() const { return version_.has_value(); }
   [[nodiscard]] bool is_fresh() const { return is_loaded() && get_age() < kLifetime; }
@@ -79,7 +77,6 @@ class ConfigurationCache {
   ConfigurationLease::Confirmation confirmation_;                        // Of the latest attempt.
   std::map<std::string, std::shared_ptr<AccessKey>, std::less<>> keys_;  // Null if suspended.
   std::optional<Documents> documents_;
-  bool are_objects_suspended_ = true;
   Documents next_documents_;  // The pages that the current load has received.
   std::optional<uint64_t> version_;
   Status last_status_;

@@ -63,9 +63,7 @@ void ConfigurationLease::finish_confirmation(Confirmation confirmation) {
 }
 
 Task<bool> ConfigurationLease::verify_request() {
-  // The waits that the last two rules remove protect only gateways before release 0.4.0.
-  if (PICKET_WEAKENED("lease_on_gateway_clock") || PICKET_WEAKENED("key_reuse_without_wait") ||
-      PICKET_WEAKENED("no_document_lifetime_wait")) {
+  if (PICKET_WEAKENED("lease_on_gateway_clock") || PICKET_WEAKENED("key_reuse_without_wait")) {
     co_return true;
   }
   Completion<bool> completion;

@@ -1,3 +1,4 @@
+#include "gateway/configuration/configuration_bucket.h"
 #include "gateway/lifecycle/lifecycle_runner.h"
 
 #include "gateway/protocol/digest.h"

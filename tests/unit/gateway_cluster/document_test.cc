@@ -1,6 +1,7 @@
 // The distribution of buckets' documents, and their import from release 0.2.0's objects.
 #include <fmt/format.h>
 
+#include "gateway/configuration/configuration_bucket.h"
 #include "gateway/configuration/document_import.h"
 #include "gateway/protocol/s3_error.h"
 #include "gateway/server/node_probe.h"
@@ -34,8 +35,12 @@ class DocumentTest : public GatewayTest {
   }
 
   void write_object(proto::DocumentKind kind, const std::string& text) {
-    const WriteOptions options;
-    finish_task(write_document_object(calls->core, {bucket_id, kind}, text, options));
+    finish_task(create_configuration_bucket(calls->core));
+    Completion<Result<Version>> write;
+    calls->core.put(std::string(kConfigurationBucket), make_document_object_key({bucket_id, kind}),
+                    Buffer::copy_from(text), {}, write.get_callback());
+    ASSERT_TRUE(world.run_until([&] { return write.operator co_await().await_ready(); }, 1min));
+    ASSERT_TRUE(write.operator co_await().await_resume().ok());
   }
 
   Status send_change(const std::string& policy, bool is_import, Epoch known_epoch) {
@@ -75,17 +80,6 @@ class DocumentTest : public GatewayTest {
 
 TEST_F(DocumentTest, EveryCopyHasAWriteOnceItHasReturned) {
   EXPECT_EQ(count_stale_reads_after_writes(), 0);
-}
-
-// Such as a gateway of release 0.3.0.
-TEST_F(DocumentTest, WriteAlsoHoldsOnAGatewayWithoutProbes) {
-  test_hooks.weakened_rule = "lease_on_gateway_clock";
-  EXPECT_EQ(count_stale_reads_after_writes(), 0);
-}
-
-TEST_F(DocumentTest, DetectsAWriteThatReturnsBeforeTheCopiesExpire) {
-  test_hooks.weakened_rule = "no_document_lifetime_wait";
-  EXPECT_GT(count_stale_reads_after_writes(), 0);
 }
 
 TEST_F(DocumentTest, WithoutMonitorsThePolicyStaysAndNothingElseIsAssumed) {
@@ -161,7 +155,7 @@ TEST_F(DocumentTest, BucketThatIsBeingDeletedDoesNotSilenceTheNodeProbe) {
 
 TEST_F(DocumentTest, NewClusterImportsNoObject) {
   write_object(proto::DOCUMENT_POLICY, make_policy(""));
-  EXPECT_TRUE(finish_task(import_documents(writer->client.get_core())));
+  finish_task(import_documents(writer->client.get_core()));
   world.run_for(ConfigurationCache::kLifetime);
   EXPECT_EQ(read_document(), "");
 }
@@ -193,9 +187,7 @@ class UntrustedImportTest : public DocumentTest {
 
 TEST_F(UntrustedImportTest, PolicyThatAClientWroteIsSuspendedUntilItIsPutAgain) {
   write_object(proto::DOCUMENT_POLICY, make_policy(""));
-  world.run_for(ConfigurationCache::kLifetime);
-  EXPECT_TRUE(is_policy_suspended());
-  ASSERT_TRUE(finish_task(import_documents(writer->client.get_core())));
+  finish_task(import_documents(writer->client.get_core()));
   world.run_for(ConfigurationCache::kLifetime);
   EXPECT_TRUE(is_policy_suspended());
   write_document(proto::DOCUMENT_POLICY, make_policy(""));
@@ -207,46 +199,17 @@ TEST_F(DocumentImportTest, PolicyOfAnUpgradedClusterIsNeverSuspended) {
   for (sim::MonitorServer& monitor : cluster.get_monitors()) monitor.kill();
   for (sim::MonitorServer& monitor : cluster.get_monitors()) monitor.start();
   world.run_for(20s);
-  EXPECT_FALSE(is_policy_suspended());
-  ASSERT_TRUE(finish_task(import_documents(writer->client.get_core())));
+  finish_task(import_documents(writer->client.get_core()));
   world.run_for(ConfigurationCache::kLifetime);
   EXPECT_EQ(read_document(), make_policy(""));
   EXPECT_FALSE(is_policy_suspended());
-}
-
-TEST_F(DocumentImportTest, DeletedCorsRuleIsNotUsedAfterAnEarlierFailedRead) {
-  const std::string rules =
-      "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
-      "<AllowedMethod>PUT</AllowedMethod></CORSRule></CORSConfiguration>";
-  write_object(proto::DOCUMENT_CORS, rules);
-  world.run_for(ConfigurationCache::kLifetime);
-  ASSERT_EQ(read_document(proto::DOCUMENT_CORS), rules);
-  for (sim::NodeServer& node : cluster.get_nodes()) node.kill();
-  EXPECT_EQ(read_document(proto::DOCUMENT_CORS), rules);
-  world.run_for(60s);
-  for (sim::NodeServer& node : cluster.get_nodes()) node.start();
-  world.run_for(20s);
-  write_object(proto::DOCUMENT_CORS, "");
-  world.run_for(ConfigurationCache::kLifetime);
-  EXPECT_EQ(read_document(proto::DOCUMENT_CORS), "");
-}
-
-TEST_F(DocumentImportTest, FrozenGatewayUsesNoPolicyThatWasDeletedBeforeTheImport) {
-  write_object(proto::DOCUMENT_POLICY, make_policy(""));
-  world.run_for(ConfigurationCache::kLifetime);
-  ASSERT_EQ(read_document(), make_policy(""));
-  reader->client.get_process().freeze();
-  write_object(proto::DOCUMENT_POLICY, "");
-  world.run_for(ConfigurationCache::kLifetime);
-  reader->client.get_process().resume();
-  EXPECT_EQ(read_document(), "");
 }
 
 TEST_F(DocumentImportTest, PolicyThatOnlyTheEarlierReleaseAcceptsStaysInForce) {
   const std::string policy = R"({"Id": null, )" + make_policy("").substr(1) + '\0';
   EXPECT_THROW(parse_bucket_policy(policy), S3Error);
   write_object(proto::DOCUMENT_POLICY, policy);
-  EXPECT_TRUE(finish_task(import_documents(writer->client.get_core())));
+  finish_task(import_documents(writer->client.get_core()));
   world.run_for(ConfigurationCache::kLifetime);
   ASSERT_EQ(read_document(), policy);
   EXPECT_TRUE(finish_task(reader->configuration.get_document(bucket_id, proto::DOCUMENT_POLICY))
@@ -261,7 +224,7 @@ TEST_F(DocumentImportTest, RulesThatAreTooLargeWithTheirEscapesAreImported) {
   ASSERT_GT(text.size(), kMaxStoredDocumentBytes);
   calls.emplace(make_calls(cluster.add_client({{"client_chunk_bytes", "1048576"}})));
   write_object(proto::DOCUMENT_LIFECYCLE, text);
-  EXPECT_TRUE(finish_task(import_documents(writer->client.get_core())));
+  finish_task(import_documents(writer->client.get_core()));
   world.run_for(ConfigurationCache::kLifetime);
   const DocumentPointer document =
       finish_task(reader->configuration.get_document(bucket_id, proto::DOCUMENT_LIFECYCLE));
@@ -292,7 +255,7 @@ TEST_F(DocumentImportTest, DocumentsAboveTheirTotalLimitLoadInPagesAndCanShrink)
   cluster.on_message = nullptr;
 }
 
-TEST_F(DocumentImportTest, ObjectsApplyUntilTheyAreImportedAndARuleForTheWholeBucketNeverDoes) {
+TEST_F(DocumentImportTest, ReadWaitsForTheImportAndARuleForTheWholeBucketIsDisabled) {
   LifecycleRules rules{{.prefix = "a/", .is_enabled = true, .ages = {.object_days = 1}},
                        {.is_enabled = true, .ages = {.upload_days = 1}},
                        {.is_enabled = true, .ages = {.object_days = 1}}};
@@ -304,15 +267,16 @@ TEST_F(DocumentImportTest, ObjectsApplyUntilTheyAreImportedAndARuleForTheWholeBu
     EXPECT_EQ(read_document(), make_policy(""));
     EXPECT_EQ(read_document(proto::DOCUMENT_LIFECYCLE), format_lifecycle_rules(rules));
   };
-  world.run_for(ConfigurationCache::kLifetime);
-  check_documents();
+  for (const auto kind : {proto::DOCUMENT_POLICY, proto::DOCUMENT_CORS, proto::DOCUMENT_LIFECYCLE}) {
+    EXPECT_EQ(read_document(kind), "ServiceUnavailable");
+  }
   const Task<> migration =
       migrate_documents(writer->client.get_process(), writer->client.get_core(), writer->cache);
   while (!migration.await_ready()) {
     check_documents();
     world.run_for(100ms);
   }
-  EXPECT_THAT(finish_task(list_document_objects(calls->core)), testing::IsEmpty());
+  EXPECT_THAT(finish_task(list_configuration_keys(calls->core, "")), testing::IsEmpty());
   check_documents();
   write_document(proto::DOCUMENT_LIFECYCLE, stored_rules);
   EXPECT_EQ(read_document(proto::DOCUMENT_LIFECYCLE), stored_rules);

@@ -1,0 +1,32 @@
+#include "gateway/configuration/configuration_bucket.h"
+
+#include "gateway/configuration/bucket_document.h"
+#include "gateway/protocol/s3_error.h"
+
+namespace picket::gateway {
+
+Task<> create_configuration_bucket(ClientCore& client) {
+  if (find_bucket_id(client, kConfigurationBucket)) co_return;
+  Completion<Status> creation;
+  client.create_bucket(std::string(kConfigurationBucket), creation.get_callback());
+  const Status status = co_await creation;
+  if (status.code() != StatusCode::kAlreadyExists) check_status(status);
+}
+
+Task<std::vector<std::string>> list_configuration_keys(ClientCore& client,
+                                                       std::string_view prefix) {
+  std::vector<std::string> keys;
+  if (!find_bucket_id(client, kConfigurationBucket)) co_return keys;
+  ListOptions options{.prefix = std::string(prefix)};
+  do {
+    Completion<Result<ListPage>> listing;
+    client.list(std::string(kConfigurationBucket), options, listing.get_callback());
+    Result<ListPage> result = co_await listing;
+    const ListPage page = take_value(std::move(result));
+    for (const ObjectInfo& object : page.objects) keys.push_back(object.key);
+    options.start_after = page.next_start_after.value_or("");
+  } while (!options.start_after.empty());
+  co_return keys;
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,17 @@
+// The bucket kConfigurationBucket, which holds the gateways' own records. The tasks throw S3Error.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/client_core.h"
+#include "gateway/server/task.h"
+
+namespace picket::gateway {
+
+// Succeeds if the bucket exists.
+Task<> create_configuration_bucket(ClientCore& client);
+// Lists the keys with `prefix` in kConfigurationBucket, if the client's map has that.
+Task<std::vector<std::string>> list_configuration_keys(ClientCore& client, std::string_view prefix);
+
+}  // namespace picket::gateway
