@@ -22,7 +22,6 @@ void check_request(const std::string& header) {
   } catch (const S3Error& error) {
     PICKET_CHECK(error.get_kind().status / 100 == 4);
   }
-  copy_query_to_headers(request);
   for (const auto& [name, value] : request.headers) {
     PICKET_CHECK(is_header_name(name) && is_header_value(value));
   }
@@ -43,7 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const std::string& header :
        {bytes, fmt::format("PUT /{}{}\r\n\r\n", bytes, signed_lines),
         fmt::format("PUT /a/b{}{}\r\n\r\n", signed_lines, bytes),
-        "GET /a?Signature=0&Expires=9999999999&" + bytes + " HTTP/1.1\r\n\r\n"}) {
+        "GET /a?AWSAccessKeyId=id&Signature=0&Expires=9999999999&" + bytes + " HTTP/1.1\r\n\r\n"}) {
     try {
       picket::gateway::check_request(header);
     } catch (const picket::gateway::S3Error& error) {

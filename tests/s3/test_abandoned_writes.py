@@ -10,7 +10,6 @@ import time
 import pytest
 
 from harness import TIMEOUT_S, wait_until
-from known_issues import check_promise, mark_known_issue
 from s3_harness import (MIB, Gateway, expect_error, make_bytes, make_public_policy, read_metrics,
                         read_response, start_small_cluster)
 
@@ -151,13 +150,13 @@ def test_slow_copies_and_completions_keep_the_connection_alive(clients, cluster)
         s3.copy_object(**arguments, IfNoneMatch="*")
 
 
-@mark_known_issue("TCP delivers a close only after the pipelined requests before it")
-def test_no_put_commits_after_a_close_behind_pipelined_requests(start_cluster):
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_no_write_commits_after_a_close_behind_pipelined_requests(start_cluster, method):
     cluster, gateway = start_small_cluster(start_cluster)
     assert gateway.send_request("PUT", "/bucket/key", b"old").status == 200
     cluster.inject_fault("pause", "gateway:0")
     with gateway.connect() as connection:
-        connection.sendall(gateway.sign_header("PUT", "/bucket/key", {"content-length": 1}) + b"x")
+        connection.sendall(gateway.sign_header(method, "/bucket/key", {"content-length": 1}) + b"x")
         connection.sendall(gateway.sign_header("PUT", "/bucket/next", {"content-length": 1 << 30}))
         connection.setblocking(False)
         with contextlib.suppress(BlockingIOError):
@@ -167,5 +166,5 @@ def test_no_put_commits_after_a_close_behind_pipelined_requests(start_cluster):
         cluster.put("bucket/key", b"newer")
         cluster.inject_fault("resume", "gateway:0")
         connection.settimeout(TIMEOUT_S)
-        assert connection.recv(1)
-    check_promise(cluster.get("bucket/key") == b"newer", "the abandoned put replaced a later one")
+        assert read_response(connection).code == "InvalidRequest"
+    assert cluster.get("bucket/key") == b"newer"

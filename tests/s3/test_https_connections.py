@@ -59,8 +59,7 @@ def test_no_put_commits_after_close_notify_without_fin(https_setup, put_count):
 def test_pipelined_puts_are_all_stored(https_setup):
     _, gateway, connection = https_setup
     bodies = [make_bytes(size, size) for size in (1, 200_000, 30_000, 0, 5000, 2)]
-    for index, body in enumerate(bodies):
-        connection.sendall(format_put(gateway, index, body))
+    connection.sendall(b"".join(format_put(gateway, *entry) for entry in enumerate(bodies)))
     with connection.makefile("rb") as responses:
         for index, body in enumerate(bodies):
             assert responses.readline().startswith(b"HTTP/1.1 200 ")

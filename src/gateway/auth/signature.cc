@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 
 #include "config/config_file.h"
 #include "gateway/operations/feature_check.h"
@@ -15,13 +16,6 @@ using namespace std::string_view_literals;
 using std::chrono::seconds;
 
 constexpr uint64_t kMaxPresignedSeconds = 7 * 24 * 3600;
-constexpr std::string_view kAmazonPrefix = "x-amz-";
-constexpr std::array kV4Parameters{"X-Amz-Algorithm"sv, "X-Amz-Credential"sv,
-                                   "X-Amz-Date"sv,      "X-Amz-Expires"sv,
-                                   "X-Amz-Signature"sv, "X-Amz-SignedHeaders"sv};
-// botocore repeats the signed Content-Type and Content-MD5 in the query.
-constexpr std::array kV2Parameters{"AWSAccessKeyId"sv, "Expires"sv, "Signature"sv, "content-type"sv,
-                                   "content-md5"sv};
 // The parameters that version 2 leaves unsigned. All but x-id and attributes select what a listing
 // returns. GetObjectAttributes also needs a header, which is signed.
 constexpr std::array kV2UnsignedParameters{
@@ -35,11 +29,6 @@ constexpr std::array kMinioParameters{"metadata"sv, "withUpdatedAt"sv};
 
 bool contains(const auto& names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
-}
-
-bool stands_for_header(std::string_view parameter) {
-  return to_lower_case(parameter.substr(0, kAmazonPrefix.size())) == kAmazonPrefix &&
-         !contains(kV4Parameters, parameter);
 }
 
 std::string hash_to_hex(std::string_view text) {
@@ -122,18 +111,22 @@ SignatureClaim parse_v2_query(const FieldList& query, WallSeconds now) {
           .time = std::string(query.get_value("Expires"))};
 }
 
-void append_canonical_query(std::string& text, const FieldList& query) {
-  std::map<std::string, std::string> parameters;
-  for (const auto& [name, value] : query) {
-    if (name == "X-Amz-Signature") continue;
-    parameters[encode_uri(name, UriPart::kQuery)] = encode_uri(value, UriPart::kQuery);
-  }
+void append_canonical_query(std::string& text, const Request& request) {
+  std::multiset<std::pair<std::string, std::string>> parameters;
+  const auto add_parameter = [&](const Field& parameter) {
+    if (parameter.name == "X-Amz-Signature") return;
+    parameters.emplace(encode_uri(parameter.name, UriPart::kQuery),
+                       encode_uri(parameter.value, UriPart::kQuery));
+  };
+  std::ranges::for_each(request.query, add_parameter);
+  std::ranges::for_each(request.ignored_parameters, add_parameter);
   for (const auto& [name, value] : parameters) text.append(name).append("=").append(value) += '&';
   if (!parameters.empty()) text.pop_back();
 }
 
-void append_canonical_headers(std::string& text, const FieldList& headers,
+void append_canonical_headers(std::string& text, const Request& request,
                               std::string_view signed_headers) {
+  const FieldList& headers = request.headers;
   const std::vector<std::string_view> names = split_items(signed_headers, ';');
   // The order also excludes repeated names, which would multiply the size of `text`.
   if (!contains(names, "host") ||
@@ -142,7 +135,11 @@ void append_canonical_headers(std::string& text, const FieldList& headers,
   }
   for (const Field& header : headers) {
     if (header.name.starts_with(kAmazonPrefix) && header.name != "x-amz-content-sha256" &&
-        !is_cdn_header(header.name) && !contains(names, header.name)) {
+        !is_cdn_header(header.name) && !contains(names, header.name) &&
+        std::ranges::none_of(request.query, [&](const Field& parameter) {
+          return is_header_parameter(request, parameter.name) &&
+                 to_lower_case(parameter.name) == header.name;
+        })) {
       throw_s3_error(kAccessDenied, "the header {:?} is not signed", header.name);
     }
   }
@@ -161,11 +158,11 @@ std::string make_v4_message(const Request& request, const SignatureClaim& claim)
   std::string text;
   text.reserve(kTypicalBytes);
   text.append(request.method) += '\n';
-  text += encode_uri(decode_uri(request.encoded_path, UriPart::kPath), UriPart::kPath);
+  text += encode_uri(decode_uri(request.encoded_path), UriPart::kPath);
   text += '\n';
-  append_canonical_query(text, request.query);
+  append_canonical_query(text, request);
   text += '\n';
-  append_canonical_headers(text, request.headers, claim.signed_headers);
+  append_canonical_headers(text, request, claim.signed_headers);
   text.append("\n").append(claim.signed_headers) += '\n';
   text += claim.is_presigned
               ? request.query.find_value("X-Amz-Content-Sha256").value_or(kUnsignedPayload)
@@ -181,12 +178,9 @@ std::string make_v2_message(const Request& request, const SignatureClaim& claim,
   for (const auto& [name, value] : request.headers) {
     if (name.starts_with(kAmazonPrefix) && !is_cdn_header(name)) headers[name] = value;
   }
-  for (const Field& parameter : request.query) {
-    const auto& [name, value] = parameter;
-    if (stands_for_header(name)) {
-      headers[to_lower_case(name)] = value;
-    } else if (!contains(kV2Parameters, name) && !contains(kV2UnsignedParameters, name) &&
-               !contains(kMinioParameters, name) && !is_ignored_parameter(request, parameter)) {
+  for (const auto& [name, value] : request.query) {
+    if (!is_header_parameter(request, name) && !is_signature_parameter(request, name) &&
+        !contains(kV2UnsignedParameters, name) && !contains(kMinioParameters, name)) {
       subresources[name] = value;
     }
   }
@@ -315,22 +309,6 @@ void check_signature(std::string_view actual, std::string_view expected) {
   if (is_same_signature(actual, expected)) return;
   throw_s3_error(kSignatureMismatch,
                  "the signature does not match; check the secret key and the signed fields");
-}
-
-bool is_signature_parameter(std::string_view name) {
-  return contains(kV4Parameters, name) || contains(kV2Parameters, name) || stands_for_header(name);
-}
-
-void copy_query_to_headers(Request& request) {
-  for (const auto& [parameter, value] : request.query) {
-    if (!stands_for_header(parameter)) continue;
-    std::string name = to_lower_case(parameter);
-    if (!is_header_name(name) || !is_header_value(value)) {
-      throw_s3_error(kInvalidArgument, "the parameter {:?} is not valid as a header", parameter);
-    }
-    if (request.headers.find_value(name) != value)
-      request.headers.add_field(std::move(name), value);
-  }
 }
 
 }  // namespace picket::gateway

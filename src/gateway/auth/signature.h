@@ -1,10 +1,10 @@
 // Verifies AWS signatures, versions 4 and 2, in a header or in a presigned URL. Every function
 // throws S3Error for a request that must be refused.
 //
-// Every header and query parameter that selects an operation or adds to what it stores is signed:
-// version 4 covers the whole query and refuses an unsigned x-amz- header, and version 2 covers
-// every subresource and every x-amz- header and parameter. It does not cover the parameters of
-// listings, which therefore cannot be presigned with it.
+// Version 4 covers the whole query, and refuses an x-amz- header that is neither signed nor in the
+// query. Version 2 covers every subresource, Content-MD5, Content-Type and every x-amz- header,
+// also as parameters. It does not cover the parameters of listings, which therefore cannot be
+// presigned with it.
 #pragma once
 
 #include <memory>
@@ -59,10 +59,5 @@ void parse_credential(std::string_view credential, SignatureClaim& claim);
 void check_v2_url(const Request& request, std::string_view operation_parameters);
 void verify_signature(const Request& request, const SignatureClaim& claim, AccessKey& key);
 void check_signature(std::string_view actual, std::string_view expected);
-
-// True for the query parameters of a presigned URL, and for those that stand for a header.
-bool is_signature_parameter(std::string_view name);
-// Presigned URLs carry x-amz- headers in the query. This invalidates views into the headers.
-void copy_query_to_headers(Request& request);
 
 }  // namespace picket::gateway

@@ -1,6 +1,6 @@
-#include "gateway/configuration/configuration_bucket.h"
 #include "gateway/lifecycle/lifecycle_runner.h"
 
+#include "gateway/configuration/configuration_bucket.h"
 #include "gateway/protocol/digest.h"
 #include "gateway/protocol/s3_error.h"
 #include "gateway/protocol/text.h"

@@ -166,7 +166,7 @@ Task<> list_multipart_uploads(Exchange& exchange) {
   if (!options.start_after_key.empty()) {
     std::string_view marker = query.get_value("upload-id-marker");
     options.start_after_upload_id = take_until(marker, kExactKeySeparator);
-    if (!marker.empty()) options.start_after_key = decode_uri(marker, UriPart::kPath);
+    if (!marker.empty()) options.start_after_key = decode_uri(marker);
   }
   const uint32_t limit = get_page_limit(query, "max-uploads");
   options.limit = std::max(limit, 1U);

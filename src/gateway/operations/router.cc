@@ -75,7 +75,7 @@ constexpr auto kRoutes = std::to_array<Route>({
 
     {"ListBuckets", "GET", kService, "", list_buckets, kAnyRight,
      "prefix max-buckets continuation-token bucket-region"},
-    // A preflight carries the query of the request that it precedes, and has no signature.
+    // A preflight has no signature.
     {"Preflight", "OPTIONS", kObject, "", answer_preflight, 0},
 });
 
@@ -136,11 +136,12 @@ const Route& find_route(const Request& request) {
   if (route == nullptr) {
     throw_s3_error(kNotImplemented, "{:?} is not supported for this resource", request.method);
   }
-  for (const Field& parameter : request.query) {
-    const std::string& name = parameter.name;
+  // A form has fields in place of headers, and its policy does not cover the query.
+  for (const auto& [name, value] : request.query) {
     const bool is_supported = (!name.empty() && name == route->subresource) || name == "x-id" ||
-                              is_signature_parameter(name) || is_listed(route->parameters, name) ||
-                              is_ignored_parameter(request, parameter);
+                              is_signature_parameter(request, name) ||
+                              is_listed(route->parameters, name) ||
+                              (is_header_parameter(request, name) && route->handler != post_object);
     if (!is_supported) {
       throw_s3_error(kNotImplemented, "the subresource or parameter {:?} is not supported here",
                      name);
@@ -160,7 +161,6 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
   // A browser sees this error only with the CORS headers, and after a successful preflight.
   if (!is_preflight) check_key_length(request.key);
   if (is_signed && !is_form_upload(request)) co_await authenticate_request(exchange);
-  copy_query_to_headers(exchange.request);
   route = &find_route(request);
   if (exchange.access_key && route->target != kService) {
     if (const Status status = check_bucket_name(request.bucket); !status.ok()) {
@@ -171,6 +171,10 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
     co_await authorize_read(exchange);
   } else if (!is_preflight && route->handler != post_object) {
     check_route_rights(exchange, *route);
+  }
+  if (request.method == "DELETE" || (request.method != "GET" && request.method != "HEAD" &&
+                                     !is_preflight && !exchange.has_unread_body())) {
+    co_await exchange.wait_for_pipelined_requests();
   }
   co_await route->handler(exchange);
 }

@@ -7,7 +7,6 @@
 #include "base/types.h"
 #include "base/utf8.h"
 #include "config/config_file.h"
-#include "gateway/auth/signature.h"
 #include "gateway/operations/feature_check.h"
 #include "gateway/protocol/s3_error.h"
 #include "gateway/protocol/text.h"
@@ -19,6 +18,8 @@ namespace http = boost::beast::http;
 using Error = boost::beast::error_code;
 using Text = boost::beast::string_view;
 
+constexpr std::string_view kV2Parameters = "AWSAccessKeyId Expires Signature";
+
 class HeaderParser final : public http::basic_parser<true> {
  public:
   explicit HeaderParser(Request& request) : request_(request) {
@@ -26,18 +27,15 @@ class HeaderParser final : public http::basic_parser<true> {
     body_limit(UINT64_MAX);
   }
 
+  // Points into the parsed bytes.
+  [[nodiscard]] std::string_view get_query() const { return query_; }
+
  private:
   void on_request_impl(http::verb, Text method, Text target, int version, Error&) override {
     request_.method = method;
     request_.is_http_1_0 = version < 11;
-    std::string_view query = target;
-    request_.encoded_path = remove_authority(take_until(query, '?'));
-    while (!query.empty()) {
-      std::string_view value = take_until(query, '&');
-      if (value.empty()) continue;
-      std::string name = decode_uri(take_until(value, '='), UriPart::kQuery);
-      request_.query.add_field(std::move(name), decode_uri(value, UriPart::kQuery));
-    }
+    query_ = target;
+    request_.encoded_path = remove_authority(take_until(query_, '?'));
   }
   void on_field_impl(http::field, Text name, Text value, Error&) override {
     std::string lower_case_name = to_lower_case(name);
@@ -68,6 +66,7 @@ class HeaderParser final : public http::basic_parser<true> {
   }
 
   Request& request_;
+  std::string_view query_;
   bool has_authority_ = false;
 };
 
@@ -91,13 +90,75 @@ void resolve_resource(Request& request, std::span<const std::string> domains) {
   if (!is_valid_utf8(host)) throw_s3_error(kBadRequest, "Host {:?} is not valid UTF-8", host);
   request.bucket = find_host_bucket(host, domains);
   request.is_virtual_host = !request.bucket.empty();
-  if (!request.is_virtual_host) request.bucket = decode_uri(take_until(path, '/'), UriPart::kPath);
-  request.key = decode_uri(path, UriPart::kPath);
+  if (!request.is_virtual_host) request.bucket = decode_uri(take_until(path, '/'));
+  request.key = decode_uri(path);
   if (request.bucket.empty() && !request.key.empty()) {
     throw_s3_error(kInvalidUri, "the path has a key but no bucket");
   }
   if (request.bucket.find('/') != std::string::npos) {
     throw_s3_error(kInvalidBucketName, "the bucket name {:?} contains \"/\"", request.bucket);
+  }
+}
+
+bool is_object_read(const Request& request) {
+  return !request.key.empty() && (request.method == "GET" || request.method == "HEAD");
+}
+
+// In a signed request, a word without a value is always a subresource, so that an SDK never takes
+// an object's bytes for the result of a newer call.
+bool is_ignored_by_read(const Field& parameter, bool is_signed) {
+  constexpr std::string_view kS3Parameters =
+      "acl annotation* attributes legal-hold partnumber response-* retention tagging torrent "
+      "uploadid uploads versionid x-amz-*";
+  const std::string name = to_lower_case(parameter.name);
+  const bool is_word =
+      !name.empty() && name.find_first_not_of("abcdefghijklmnopqrstuvwxyz-") == std::string::npos;
+  return !is_listed(kS3Parameters, name) && (!is_word || !parameter.value.empty() || !is_signed);
+}
+
+void parse_query(Request& request, std::string_view query) {
+  std::vector<std::pair<std::string_view, std::string_view>> items;
+  while (!query.empty()) {
+    std::string_view value = take_until(query, '&');
+    if (value.empty()) continue;
+    const std::string_view name = take_until(value, '=');
+    items.emplace_back(name, value);
+  }
+  const auto has_item = [&](std::string_view name) {
+    return std::ranges::any_of(items, [&](const auto& item) { return item.first == name; });
+  };
+  // A CDN's own signed URLs have Signature and Expires too.
+  const bool is_v2_url = has_item("Signature") && has_item("AWSAccessKeyId");
+  const bool is_signed =
+      is_v2_url || has_item("X-Amz-Signature") || request.headers.contains("authorization");
+  for (const auto& [name, value] : items) {
+    Field parameter{decode_uri(name, /*is_strict=*/false), decode_uri(value, /*is_strict=*/false)};
+    // A preflight carries the query of the request that it precedes.
+    if (request.method == "OPTIONS" ||
+        (is_object_read(request) && is_ignored_by_read(parameter, is_signed) &&
+         !(is_v2_url && is_listed(kV2Parameters, name)))) {
+      request.ignored_parameters.push_back(std::move(parameter));
+    } else {
+      request.query.add_field(decode_uri(name), decode_uri(value));
+    }
+  }
+}
+
+void copy_query_to_headers(Request& request) {
+  for (const auto& [parameter, value] : request.query) {
+    if (!is_header_parameter(request, parameter)) continue;
+    std::string name = to_lower_case(parameter);
+    if (!is_header_name(name) || !is_header_value(value)) {
+      throw_s3_error(kInvalidArgument, "the parameter {:?} is not valid as a header", parameter);
+    }
+    // HTTP clients add a Content-Type of their own, which must not replace a presigned one.
+    if (name == "content-type") request.headers.remove_field(name);
+    const std::optional<std::string_view> header = request.headers.find_value(name);
+    if (!header) {
+      request.headers.add_field(std::move(name), value);
+    } else if (header != value) {
+      throw_s3_error(kInvalidArgument, "the parameter {:?} differs from its header", parameter);
+    }
   }
 }
 
@@ -127,6 +188,10 @@ void FieldList::merge_field(std::string name, std::string_view value) {
   const auto found = std::ranges::find(fields_, name, &Field::name);
   if (found == fields_.end()) return append_field(std::move(name), std::string(value));
   found->value.append(",").append(value);
+}
+
+void FieldList::remove_field(std::string_view name) {
+  std::erase_if(fields_, [&](const Field& field) { return field.name == name; });
 }
 
 void FieldList::append_field(std::string name, std::string value) {
@@ -159,18 +224,22 @@ Request parse_request(std::string_view header, std::span<const std::string> doma
     request.is_chunked = true;
   }
   resolve_resource(request, domains);
+  parse_query(request, parser.get_query());
+  copy_query_to_headers(request);
   return request;
 }
 
-bool is_ignored_parameter(const Request& request, const Field& parameter) {
-  constexpr std::string_view kS3Parameters =
-      "acl annotation* attributes legal-hold partnumber response-* retention tagging torrent "
-      "uploadid uploads versionid x-amz-*";
-  if (request.key.empty() || (request.method != "GET" && request.method != "HEAD")) return false;
-  const std::string name = to_lower_case(parameter.name);
-  const bool is_word = name.find_first_not_of("abcdefghijklmnopqrstuvwxyz-") == std::string::npos;
-  return !is_listed(kS3Parameters, name) &&
-         (!is_word || !parameter.value.empty() || !has_signature(request));
+bool is_header_parameter(const Request& request, std::string_view parameter) {
+  constexpr std::string_view kHeaders =
+      "x-amz-* cache-control content-disposition content-encoding content-language content-md5 "
+      "content-type expires if-*";
+  return !is_signature_parameter(request, parameter) &&
+         is_listed(kHeaders, to_lower_case(parameter));
+}
+
+bool is_signature_parameter(const Request& request, std::string_view parameter) {
+  return std::ranges::count(kV4Parameters, parameter) > 0 ||
+         (is_listed(kV2Parameters, parameter) && request.query.contains("Signature"));
 }
 
 void check_key_length(std::string_view key) {

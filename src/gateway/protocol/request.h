@@ -1,6 +1,7 @@
 // The header of an S3 request, and its parser. Every function throws S3Error for bad input.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -12,6 +13,11 @@ namespace picket::gateway {
 
 inline constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
 inline constexpr size_t kMaxFieldCount = 300;
+
+inline constexpr std::string_view kAmazonPrefix = "x-amz-";
+inline constexpr auto kV4Parameters =
+    std::to_array<std::string_view>({"X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date",
+                                     "X-Amz-Expires", "X-Amz-Signature", "X-Amz-SignedHeaders"});
 
 struct Field {
   std::string name;
@@ -34,6 +40,7 @@ class FieldList {
   void add_field(std::string name, std::string value);
   // Joins the values of a repeated name with commas, as HTTP and the signatures do.
   void merge_field(std::string name, std::string_view value);
+  void remove_field(std::string_view name);
 
   [[nodiscard]] auto begin() const { return fields_.begin(); }
   [[nodiscard]] auto end() const { return fields_.end(); }
@@ -47,8 +54,11 @@ class FieldList {
 struct Request {
   std::string method;
   std::string encoded_path;
-  FieldList query;    // Decoded.
-  FieldList headers;  // With lower-case names.
+  FieldList query;  // Decoded, and without `ignored_parameters`.
+  // Those that mean nothing to S3, like the `v=2` that bypasses a cache. They may repeat. Only a
+  // read of an object has any.
+  std::vector<Field> ignored_parameters;
+  FieldList headers;  // With lower-case names, and with the parameters that stand for a header.
   std::optional<uint64_t> content_length;
   bool is_chunked = false;
   bool is_http_1_0 = false;
@@ -62,10 +72,11 @@ struct Request {
 // `header` ends with the empty line. A host name below one of `domains` addresses a bucket.
 Request parse_request(std::string_view header, std::span<const std::string> domains);
 
-// Whether a query parameter means nothing to S3, like the `v=2` that bypasses a cache. Only a read
-// of an object has such parameters. In a signed request, a word without a value is always a
-// subresource, so that an SDK never takes an object's bytes for the result of a newer call.
-bool is_ignored_parameter(const Request& request, const Field& parameter);
+// Whether `parameter` stands for the header with its name, as in a presigned URL. Those of a read
+// of an object start with x-amz-.
+bool is_header_parameter(const Request& request, std::string_view parameter);
+// Whether `parameter` belongs to the signature of a presigned URL.
+bool is_signature_parameter(const Request& request, std::string_view parameter);
 // Whether a CDN adds the header after the request was signed.
 inline bool is_cdn_header(std::string_view name) { return name.starts_with("x-amz-cf-"); }
 

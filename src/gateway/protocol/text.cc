@@ -173,18 +173,20 @@ std::string encode_uri(std::string_view text, UriPart part) {
   return result;
 }
 
-std::string decode_uri(std::string_view text, UriPart part) {
+std::string decode_uri(std::string_view text, bool is_strict) {
   std::string result;
   result.reserve(text.size());
   for (size_t index = 0; index < text.size(); ++index) {
     if (text[index] != '%') {
-      result += text[index] == '+' && part == UriPart::kQuery ? ' ' : text[index];
+      result += text[index] == '+' ? ' ' : text[index];
       continue;
     }
     const std::optional<char> byte = decode_hex_byte(text.substr(index + 1, 2));
-    if (!byte) throw_s3_error(kInvalidUri, "{:?} is not a percent escape", text.substr(index, 3));
-    result += *byte;
-    index += 2;
+    if (!byte && is_strict) {
+      throw_s3_error(kInvalidUri, "{:?} is not a percent escape", text.substr(index, 3));
+    }
+    result += byte.value_or('%');
+    if (byte) index += 2;
   }
   return result;
 }

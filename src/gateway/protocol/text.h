@@ -33,8 +33,9 @@ std::optional<std::string> decode_base64(std::string_view text);
 enum class UriPart : uint8_t { kPath, kQuery };
 // Escapes all but RFC 3986's unreserved characters and, in a path, '/'.
 std::string encode_uri(std::string_view text, UriPart part);
-// In a query, '+' is a space. Throws S3Error.
-std::string decode_uri(std::string_view text, UriPart part);
+// As in S3, '+' is a space, also in a path. Throws S3Error for a malformed escape, unless
+// `is_strict` is false, which keeps its text.
+std::string decode_uri(std::string_view text, bool is_strict = true);
 
 std::string format_http_time(WallTime time);     // Sun, 06 Nov 1994 08:49:37 GMT
 std::string format_iso_time(WallTime time);      // 1994-11-06T08:49:37.000Z

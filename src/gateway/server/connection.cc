@@ -4,7 +4,6 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -21,7 +20,6 @@ constexpr size_t kSmallBufferBytes = kMaxHeaderBytes + 4096;
 constexpr size_t kLargeBufferBytes = size_t{256} << 10;
 constexpr size_t kProgressBytes = size_t{64} << 10;
 constexpr size_t kTlsReadBytes = size_t{66} << 10;
-constexpr size_t kMaxDecryptedInputBytes = size_t{64} << 10;
 // While a large body is sent, TLS records are collected, so that one system call sends eight.
 constexpr long kTlsBatchBytes = (128 << 10) + 1024;
 // OpenSSL does not resize its buffer to 4096 bytes or less.
@@ -78,18 +76,26 @@ Connection::~Connection() {
   SSL_free(tls_);
 }
 
-bool Connection::has_client_closed() {
-  // A client may delay its FIN until its close_notify is answered. Pipelined requests may precede
-  // that alert, so they are decrypted too.
-  while (tls_ != nullptr && decrypted_input_.size() <= kMaxDecryptedInputBytes) {
-    std::array<char, 4096> bytes{};
-    const Transfer transfer = read_tls_record(bytes.data(), bytes.size());
-    if (transfer.awaited_events != 0) break;
-    if (transfer.byte_count == 0) return true;
-    decrypted_input_.append(bytes.data(), transfer.byte_count);
+// A client may delay its FIN until its close_notify is answered, so TLS records are decrypted.
+Connection::InputState Connection::read_ahead() {
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> bytes;  // NOLINT(*-member-init)
+  while (read_ahead_input_.size() <= kMaxReadAheadBytes) {
+    const Transfer transfer = tls_ != nullptr ? read_tls_record(bytes.data(), bytes.size())
+                                              : read_tcp(bytes.data(), bytes.size());
+    if (transfer.awaited_events != 0) return InputState::kOpen;
+    if (transfer.byte_count == 0) return InputState::kClosed;
+    read_ahead_input_.append(bytes.data(), transfer.byte_count);
   }
-  pollfd query{.fd = socket_.get(), .events = POLLRDHUP};
-  return poll(&query, 1, 0) > 0;
+  return InputState::kOverflow;
+}
+
+size_t Connection::count_unconsumed_bytes() const {
+  const bool has_partial_record = tls_ != nullptr && SSL_has_pending(tls_) == 1;
+  return get_input().size() + read_ahead_input_.size() + (has_partial_record ? 1 : 0);
+}
+
+uint64_t Connection::count_received_bytes() const {
+  return tls_ != nullptr ? BIO_number_read(SSL_get_rbio(tls_)) : received_tcp_bytes_;
 }
 
 void Connection::set_timeout(Duration timeout) {
@@ -190,6 +196,13 @@ void Connection::close_tls() {
   if (result < 0) finish_tls_call(result, 0);
 }
 
+Connection::Transfer Connection::read_tcp(char* output, size_t size) {
+  const ssize_t count = recv(socket_.get(), output, size, 0);
+  if (count < 0) return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
+  received_tcp_bytes_ += count;
+  return {static_cast<size_t>(count)};
+}
+
 Connection::Transfer Connection::read_tls_record(char* output, size_t size) {
   if (has_tls_failed_) return {};
   size_t count = 0;
@@ -204,16 +217,12 @@ Connection::Transfer Connection::read_socket() {
   if (https_) return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
   char* space = input_.get() + input_end_;
   const size_t size = input_capacity_ - input_end_;
-  if (tls_ == nullptr) {
-    const ssize_t count = recv(socket_.get(), space, size, 0);
-    if (count >= 0) return {static_cast<size_t>(count)};
-    return {0, errno == EAGAIN ? uint32_t{EPOLLIN} : 0};
-  }
-  if (!decrypted_input_.empty()) {
-    const size_t count = decrypted_input_.copy(space, size);
-    decrypted_input_.erase(0, count).shrink_to_fit();
+  if (!read_ahead_input_.empty()) {
+    const size_t count = read_ahead_input_.copy(space, size);
+    read_ahead_input_.erase(0, count).shrink_to_fit();
     return {count};
   }
+  if (tls_ == nullptr) return read_tcp(space, size);
   // Only a full record suggests that another has arrived.
   size_t total_bytes = 0;
   while (true) {
@@ -245,9 +254,9 @@ Connection::Transfer Connection::write_socket(std::string_view first, std::strin
 Task<Connection::Reception> Connection::receive_bytes(uint64_t expected_bytes) {
   prepare_buffer(expected_bytes);
   const bool is_ready_now =
-      tls_ != nullptr &&
-      (has_tls_failed_ || !decrypted_input_.empty() || SSL_has_pending(tls_) == 1 ||
-       (SSL_get_shutdown(tls_) & SSL_RECEIVED_SHUTDOWN) != 0);
+      !read_ahead_input_.empty() ||
+      (tls_ != nullptr && (has_tls_failed_ || SSL_has_pending(tls_) == 1 ||
+                           (SSL_get_shutdown(tls_) & SSL_RECEIVED_SHUTDOWN) != 0));
   Transfer transfer{0, is_ready_now ? 0 : uint32_t{EPOLLIN}};
   do {
     if (transfer.awaited_events != 0) {

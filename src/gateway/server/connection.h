@@ -32,6 +32,8 @@ struct ConnectionLost : std::runtime_error {
 
 class Connection {
  public:
+  static constexpr size_t kMaxReadAheadBytes = size_t{256} << 10;
+
   // With an `https` context, the first byte decides between HTTP and HTTPS.
   Connection(Reactor& reactor, Descriptor socket, HttpsContext https);
   Connection(const Connection&) = delete;
@@ -66,10 +68,19 @@ class Connection {
   // unread input would reset the connection, and the client could lose the response.
   Task<> drain_input(Duration timeout);
 
-  // Whether the client's FIN or TLS close_notify has arrived, or the connection has failed. It
-  // keeps get_input() valid.
-  [[nodiscard]] bool has_client_closed();
+  enum class InputState : uint8_t { kOpen, kClosed, kOverflow };
+  // Reads what has arrived, up to kMaxReadAheadBytes, and keeps it for receive_bytes(). kClosed: it
+  // ends with the client's FIN or TLS close_notify, or the connection has failed. It keeps
+  // get_input() valid.
+  InputState read_ahead();
+  // Of get_input() and of what read_ahead() has kept. A partial TLS record counts as one byte.
+  [[nodiscard]] size_t count_unconsumed_bytes() const;
+  // Of all that was read from the socket.
+  [[nodiscard]] uint64_t count_received_bytes() const;
   [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
+
+  // count_received_bytes() when the client was last found to send nothing more.
+  uint64_t idle_input_offset = 0;
 
  private:
   // The result of one attempt at I/O: progress, events to wait for, or neither at the end.
@@ -85,6 +96,7 @@ class Connection {
   void prepare_buffer(uint64_t expected_bytes);
   void detect_tls();
   Transfer read_socket();
+  Transfer read_tcp(char* output, size_t size);
   Transfer read_tls_record(char* output, size_t size);
   Transfer write_socket(std::string_view first, std::string_view second);
   Transfer finish_tls_call(int result, size_t byte_count);
@@ -100,8 +112,9 @@ class Connection {
   Completion<bool>* waiter_ = nullptr;
   HttpsContext https_;  // Empty once the protocol is known.
   ssl_st* tls_ = nullptr;
-  bool has_tls_failed_ = false;  // OpenSSL then allows neither I/O nor SSL_shutdown().
-  std::string decrypted_input_;  // What has_client_closed() has read. It follows `input_`.
+  bool has_tls_failed_ = false;      // OpenSSL then allows neither I/O nor SSL_shutdown().
+  std::string read_ahead_input_;     // It follows `input_`.
+  uint64_t received_tcp_bytes_ = 0;  // Without TLS.
   uint64_t counted_tls_output_bytes_ = 0;
 
   std::unique_ptr<char[]> input_;

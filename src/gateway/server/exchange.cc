@@ -84,7 +84,8 @@ Task<std::string_view> Exchange::read_body_bytes() {
   }
   while (get_unread_bytes() > 0) {
     const std::string_view bytes = take_body_bytes();
-    if (!bytes.empty() || get_unread_bytes() == 0) co_return bytes;
+    if (!bytes.empty()) co_return bytes;
+    if (get_unread_bytes() == 0) break;
     const uint64_t expected_bytes = has_large_input_buffer_ ? get_unread_bytes() : 0;
     const Connection::Reception reception = co_await connection_.receive_bytes(expected_bytes);
     if (reception == Connection::Reception::kTimeout) {
@@ -95,15 +96,52 @@ Task<std::string_view> Exchange::read_body_bytes() {
       throw_s3_error(kIncompleteBody, "the body is cut off after {} bytes", received_body_bytes);
     }
   }
+  co_await wait_for_pipelined_requests();
   co_return std::string_view();
 }
 
+Task<> Exchange::wait_for_pipelined_requests() {
+  // It exceeds TCP's minimum retransmission timeout.
+  constexpr Duration kIdleTime = std::chrono::milliseconds(250);
+  if (std::exchange(has_read_pipelined_requests_, true)) co_return;
+  const TimePoint deadline =
+      services.runtime.get_time() + services.shared.settings.transfer_timeout;
+  Connection::InputState state = connection_.read_ahead();
+  if (connection_.count_unconsumed_bytes() == 0) {
+    connection_.idle_input_offset = connection_.count_received_bytes();
+  }
+  while (state == Connection::InputState::kOpen &&
+         connection_.idle_input_offset != connection_.count_received_bytes()) {
+    if (services.runtime.get_time() > deadline) {
+      throw_s3_error(kRequestTimeout, "requests kept arriving behind this write for {} ms",
+                     services.shared.settings.transfer_timeout / std::chrono::milliseconds(1));
+    }
+    const uint64_t offset = connection_.count_received_bytes();
+    co_await sleep_for(services.runtime, kIdleTime);
+    state = connection_.read_ahead();
+    if (connection_.count_received_bytes() == offset) connection_.idle_input_offset = offset;
+  }
+  if (state != Connection::InputState::kOverflow) co_return;
+  throw_s3_error(kInvalidRequest,
+                 "more than {} bytes are pipelined behind this write; wait for its response first",
+                 Connection::kMaxReadAheadBytes);
+}
+
+bool Exchange::may_client_have_closed() const {
+  // Less than this cannot have filled the receive window while the gateway was stalled.
+  constexpr uint64_t kMaxNewInputBytes = uint64_t{16} << 10;
+  const Connection::InputState state = connection_.read_ahead();
+  if (!has_read_pipelined_requests_) return state == Connection::InputState::kClosed;
+  return state != Connection::InputState::kOpen ||
+         connection_.count_received_bytes() - connection_.idle_input_offset > kMaxNewInputBytes;
+}
+
 WriteOptions Exchange::make_write_options() const {
-  return {.is_cancelled = [&connection = connection_] { return connection.has_client_closed(); }};
+  return {.is_cancelled = [this] { return may_client_have_closed(); }};
 }
 
 void Exchange::require_connected_client() const {
-  if (!connection_.has_client_closed()) return;
+  if (!may_client_have_closed()) return;
   throw_s3_error(kRequestTimeout, "the client closed its output before the write was committed");
 }
 

@@ -77,6 +77,12 @@ class Exchange {
   // end. Throws S3Error for a truncated body.
   Task<std::string_view> read_body_bytes();
 
+  [[nodiscard]] bool has_unread_body() const { return get_unread_bytes() > 0; }
+
+  // TCP delivers a close only after the bytes before it. So before a write commits, this reads the
+  // requests that the client has pipelined behind it, until no more arrive. Throws S3Error if they
+  // are too large. read_body_bytes() calls it at the end of the body.
+  Task<> wait_for_pipelined_requests();
   // Every write must use these options, which cancel its commit once the client has disconnected.
   [[nodiscard]] WriteOptions make_write_options() const;
   // For the calls that take no options. Throws S3Error if the client has disconnected.
@@ -133,6 +139,7 @@ class Exchange {
 
   [[nodiscard]] uint64_t get_unread_bytes() const;
   std::string_view take_body_bytes();
+  [[nodiscard]] bool may_client_have_closed() const;
   // Without a `content_length`, the body is sent through send_chunk().
   std::string format_header(std::optional<uint64_t> content_length);
   // Empty `bytes` end the body.
@@ -147,6 +154,7 @@ class Exchange {
   bool has_large_input_buffer_ = false;
   std::optional<ChunkDecoder> chunk_decoder_;
   bool has_started_body_ = false;
+  bool has_read_pipelined_requests_ = false;
   State state_ = State::kNotStarted;
   std::optional<Task<>> keep_alive_task_;
   Completion<bool>* keep_alive_wait_ = nullptr;

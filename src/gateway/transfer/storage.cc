@@ -124,7 +124,7 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
     throw_s3_error(kInvalidRequest, "a request with x-amz-copy-source has no body");
   std::string_view query = request.headers.get_value("x-amz-copy-source");
   // As in S3, "+" is a space here. s5cmd relies on that.
-  const std::string decoded_path = decode_uri(take_until(query, '?'), UriPart::kQuery);
+  const std::string decoded_path = decode_uri(take_until(query, '?'));
   if (!query.empty()) {
     if (take_until(query, '=') != "versionId") {
       throw_s3_error(kInvalidArgument, "in x-amz-copy-source, a key's \"?\" must be written %3F");

@@ -20,13 +20,13 @@ Request parse_line(const std::string& line, const std::string& headers = "") {
 
 TEST(RequestTest, FindsTheBucketInThePathOrTheHost) {
   const auto locate = [](const std::string& host) {
-    const Request request = parse_line("GET /a/../b+%20//c", "Host: " + host + "\r\n");
+    const Request request = parse_line("GET /a/../b+%20%2B//c", "Host: " + host + "\r\n");
     return request.bucket + "|" + request.key;
   };
   for (const char* host : {"10.0.0.1:9000", "[::1]:9000", "s3.example.com", "notexample.com", ""}) {
-    EXPECT_EQ(locate(host), "a|../b+ //c") << host;
+    EXPECT_EQ(locate(host), "a|../b  +//c") << host;
   }
-  EXPECT_EQ(locate("My.Photos.S3.example.com:443"), "my.photos|a/../b+ //c");
+  EXPECT_EQ(locate("My.Photos.S3.example.com:443"), "my.photos|a/../b  +//c");
 }
 
 TEST(RequestTest, RefusesAmbiguousRequests) {

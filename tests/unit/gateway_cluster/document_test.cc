@@ -267,7 +267,8 @@ TEST_F(DocumentImportTest, ReadWaitsForTheImportAndARuleForTheWholeBucketIsDisab
     EXPECT_EQ(read_document(), make_policy(""));
     EXPECT_EQ(read_document(proto::DOCUMENT_LIFECYCLE), format_lifecycle_rules(rules));
   };
-  for (const auto kind : {proto::DOCUMENT_POLICY, proto::DOCUMENT_CORS, proto::DOCUMENT_LIFECYCLE}) {
+  for (const auto kind :
+       {proto::DOCUMENT_POLICY, proto::DOCUMENT_CORS, proto::DOCUMENT_LIFECYCLE}) {
     EXPECT_EQ(read_document(kind), "ServiceUnavailable");
   }
   const Task<> migration =
