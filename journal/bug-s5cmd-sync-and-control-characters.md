@@ -12,11 +12,10 @@
     150 runs if the first page failed, and in 0 of 10 if the thirteenth did. In s5cmd's command/sync.go and
     command/run.go, an error at most cancels a context. The plan is still made, and a reader that already waits for its
     first line, the `rm`, runs it.
-- **Test:** `tests/s3/test_operator_tools.py::test_key_with_a_control_character_does_not_empty_a_mirror` is the expected
-  failure.
+- **Status:** The bug is the client's, so the manual's notes on clients name it, and no test expects it.
 
 ## The same in an outage
 
 s5cmd also deletes its destination if a listing gets 503 until its last retry, with `--exit-on-error` too. The gateway
 cannot prevent that: it must not answer a listing while a group is unreadable, and s5cmd goes on after a late error of
-any code. `test_s5cmd_sync_keeps_its_destination_during_an_outage` is the expected failure.
+any code.

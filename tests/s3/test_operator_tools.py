@@ -11,7 +11,6 @@ import threading
 
 import pytest
 
-from known_issues import check_promise, mark_known_issue
 from s3_harness import MIB, make_bytes, start_small_cluster
 
 pytestmark = pytest.mark.usefixtures("clients")
@@ -132,31 +131,6 @@ def test_mc_mirrors_keys_with_control_characters(mc, s3, bucket):
     mc("mirror", f"picket/{bucket}/old", f"picket/{bucket}/new")
     page = s3.list_objects_v2(Bucket=bucket, Prefix="new/")
     assert [entry["Key"] for entry in page["Contents"]] == [f"new/{name}" for name in names]
-
-
-@mark_known_issue("s5cmd takes a listing that it cannot parse for an empty source")
-def test_key_with_a_control_character_does_not_empty_a_mirror(gateway, s3, bucket, tmp_path):
-    for key in ("old/a", "old/b\x01"):
-        s3.put_object(Bucket=bucket, Key=key)
-    (tmp_path / "mirror").mkdir()
-    (tmp_path / "mirror/a").touch()
-    gateway.run_program("s5cmd", "--retry-count=0", "sync", "--delete", f"s3://{bucket}/old/*",
-                        "mirror/", home=tmp_path, expected_code=None)
-    check_promise((tmp_path / "mirror/a").exists(), "s5cmd deleted the copy of an existing object")
-
-
-@mark_known_issue("s5cmd takes a listing that fails after its last retry for an empty source")
-def test_s5cmd_sync_keeps_its_destination_during_an_outage(start_cluster, tmp_path):
-    cluster, gateway = start_small_cluster(start_cluster, client_request_timeout_ms=3000)
-    cluster.put("bucket/a", b"photo", "--set=client_request_timeout_ms=30000")
-    command = ["s5cmd", "--retry-count=0", "sync", "--delete", "s3://bucket/*", "mirror/"]
-    (tmp_path / "mirror").mkdir()
-    (tmp_path / "mirror/a").write_bytes(b"photo")
-    for node in range(2):
-        cluster.inject_fault("kill", f"node:{node}")
-    cluster.wait_until_down(0, 1)
-    gateway.run_program(*command, home=tmp_path, expected_code=None)
-    check_promise((tmp_path / "mirror/a").exists(), "s5cmd deleted the copy of an existing object")
 
 
 def test_python_clients_read_an_object_with_many_metadata_entries(gateway, s3, bucket, tmp_path):

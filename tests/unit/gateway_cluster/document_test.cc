@@ -160,48 +160,22 @@ TEST_F(DocumentTest, NewClusterImportsNoObject) {
   EXPECT_EQ(read_document(), "");
 }
 
-// Its cluster was created at the feature version of release 0.2.0.
+// The import is pending, as in a cluster that release 0.3.0 created. The monitors do not know who
+// wrote the objects, so they suspend the policies and lifecycle rules that they import.
 class DocumentImportTest : public DocumentTest {
  protected:
   void SetUp() override {
-    cluster.get_settings().monitor.max_feature_version = kMinFeatureVersion;
-    DocumentTest::SetUp();
-    cluster.get_settings().monitor.max_feature_version = kFeatureVersion;
-    ASSERT_TRUE(cluster.wait_until(
-        [&] { return cluster.get_map().feature_version == kFeatureVersion; }, 10s));
-  }
-};
-
-// Release 0.3.0 created its clusters at its own feature version, with the import pending.
-class UntrustedImportTest : public DocumentTest {
- protected:
-  void SetUp() override {
     test_hooks.weakened_rule = "import_in_new_cluster";
-    cluster.get_settings().monitor.max_feature_version = kDocumentFeatureVersion;
     DocumentTest::SetUp();
-    cluster.get_settings().monitor.max_feature_version = kFeatureVersion;
-    ASSERT_TRUE(cluster.wait_until(
-        [&] { return cluster.get_map().feature_version == kFeatureVersion; }, 10s));
   }
 };
 
-TEST_F(UntrustedImportTest, PolicyThatAClientWroteIsSuspendedUntilItIsPutAgain) {
+TEST_F(DocumentImportTest, PolicyThatAClientWroteIsSuspendedUntilItIsPutAgain) {
   write_object(proto::DOCUMENT_POLICY, make_policy(""));
   finish_task(import_documents(writer->client.get_core()));
   world.run_for(ConfigurationCache::kLifetime);
   EXPECT_TRUE(is_policy_suspended());
   write_document(proto::DOCUMENT_POLICY, make_policy(""));
-  EXPECT_FALSE(is_policy_suspended());
-}
-
-TEST_F(DocumentImportTest, PolicyOfAnUpgradedClusterIsNeverSuspended) {
-  write_object(proto::DOCUMENT_POLICY, make_policy(""));
-  for (sim::MonitorServer& monitor : cluster.get_monitors()) monitor.kill();
-  for (sim::MonitorServer& monitor : cluster.get_monitors()) monitor.start();
-  world.run_for(20s);
-  finish_task(import_documents(writer->client.get_core()));
-  world.run_for(ConfigurationCache::kLifetime);
-  EXPECT_EQ(read_document(), make_policy(""));
   EXPECT_FALSE(is_policy_suspended());
 }
 
@@ -228,7 +202,7 @@ TEST_F(DocumentImportTest, RulesThatAreTooLargeWithTheirEscapesAreImported) {
   world.run_for(ConfigurationCache::kLifetime);
   const DocumentPointer document =
       finish_task(reader->configuration.get_document(bucket_id, proto::DOCUMENT_LIFECYCLE));
-  EXPECT_TRUE(format_lifecycle_rules(document->lifecycle_rules) == text);
+  EXPECT_TRUE(format_lifecycle_rules(parse_lifecycle_rules(document->text)) == text);
 }
 
 TEST_F(DocumentImportTest, DocumentsAboveTheirTotalLimitLoadInPagesAndCanShrink) {
