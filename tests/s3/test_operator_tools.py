@@ -11,7 +11,7 @@ import threading
 
 import pytest
 
-from s3_harness import MIB, make_bytes, start_small_cluster
+from s3_harness import MIB, make_bytes
 
 pytestmark = pytest.mark.usefixtures("clients")
 
