@@ -12,7 +12,7 @@ The parser now copies every such parameter to the headers, before the signature 
 and the metadata therefore all see one value. Copying after the verification was rejected: a URL of version 4 lists
 `cache-control` as a signed header that the uploader never sends, and one of version 2 would have an unsigned `Content-Type`.
 
-A header that differs from its parameter is refused. `Content-Type` is the exception, because `fetch` and `curl` add
+A header that differs from its parameter is refused. An unsigned `Content-Type` is the exception, because `fetch` and `curl` add
 their own. URLs of both versions from `getSignedUrl()` of aws-sdk 2 were uploaded once with `fetch`, and
 stored their headers and refused another body. The tests make the same forms without that SDK.
 

@@ -52,7 +52,7 @@ def presign_put(request, gateway, bucket):
     return lambda parameters: request.param(gateway, f"/{bucket}/key", parameters)
 
 
-@pytest.mark.parametrize("headers", [{}, CONTENT_HEADERS, {"Content-Type": "text/html"}])
+@pytest.mark.parametrize("headers", [{}, CONTENT_HEADERS])
 def test_presigned_put_stores_the_headers_in_its_query(gateway, bucket, presign_put, headers):
     url = presign_put(CONTENT_HEADERS)
     assert send_unsigned_request("PUT", url, b"body", headers).status == 200
@@ -60,12 +60,18 @@ def test_presigned_put_stores_the_headers_in_its_query(gateway, bucket, presign_
     assert {name: response.headers[name] for name in CONTENT_HEADERS} == CONTENT_HEADERS
 
 
+def test_unsigned_content_type_does_not_replace_the_presigned_one(gateway, bucket):
+    url = presign_put_v4(gateway, f"/{bucket}/key", {"Content-Type": "image/jpeg"})
+    assert send_unsigned_request("PUT", url, b"body", {"content-type": "text/html"}).status == 200
+    assert gateway.send_request("GET", f"/{bucket}/key").headers["content-type"] == "image/jpeg"
+
+
 @pytest.mark.parametrize("name", ["content-md5", "Content-MD5"])
 def test_presigned_put_verifies_the_md5_in_its_query(gateway, bucket, presign_put, name):
     url = presign_put({name: BODY_MD5})
     other_md5 = base64.b64encode(hashlib.md5(b"other").digest()).decode()
     assert send_unsigned_request("PUT", url, b"other").code == "BadDigest"
-    assert send_unsigned_request("PUT", url, b"other", {name: other_md5}).code == "InvalidArgument"
+    assert send_unsigned_request("PUT", url, b"other", {name: other_md5}).status == 403
     assert gateway.send_request("GET", f"/{bucket}/key").status == 404
     assert send_unsigned_request("PUT", url, b"body").status == 200
 

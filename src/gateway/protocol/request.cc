@@ -131,12 +131,14 @@ void parse_query(Request& request, std::string_view query) {
   const bool is_v2_url = has_item("Signature") && has_item("AWSAccessKeyId");
   const bool is_signed =
       is_v2_url || has_item("X-Amz-Signature") || request.headers.contains("authorization");
+  const bool lists_parts = has_item("uploadId");
   for (const auto& [name, value] : items) {
     Field parameter{decode_uri(name, /*is_strict=*/false), decode_uri(value, /*is_strict=*/false)};
     // A preflight carries the query of the request that it precedes.
     if (request.method == "OPTIONS" ||
         (is_object_read(request) && is_ignored_by_read(parameter, is_signed) &&
-         !(is_v2_url && is_listed(kV2Parameters, name)))) {
+         !(is_v2_url && is_listed(kV2Parameters, name)) &&
+         !(lists_parts && is_listed("max-parts part-number-marker", name)))) {
       request.ignored_parameters.push_back(std::move(parameter));
     } else {
       request.query.add_field(decode_uri(name), decode_uri(value));
@@ -152,12 +154,16 @@ void copy_query_to_headers(Request& request) {
       throw_s3_error(kInvalidArgument, "the parameter {:?} is not valid as a header", parameter);
     }
     // HTTP clients add a Content-Type of their own, which must not replace a presigned one.
-    if (name == "content-type") request.headers.remove_field(name);
+    const auto signed_headers = request.query.find_value("X-Amz-SignedHeaders");
+    if (name == "content-type" && signed_headers &&
+        std::ranges::count(split_items(*signed_headers, ';'), name) == 0) {
+      request.headers.remove_field(name);
+    }
     const std::optional<std::string_view> header = request.headers.find_value(name);
     if (!header) {
       request.headers.add_field(std::move(name), value);
     } else if (header != value) {
-      throw_s3_error(kInvalidArgument, "the parameter {:?} differs from its header", parameter);
+      throw_s3_error(kSignatureMismatch, "the parameter {:?} differs from its header", parameter);
     }
   }
 }
