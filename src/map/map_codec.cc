@@ -39,6 +39,7 @@ void encode_node(NodeId node, const NodeRecord& record, proto::NodeRecord& outpu
   output.set_long_down(record.long_down);
   output.set_down_since_epoch(to_number(record.down_since_epoch));
   output.set_is_out_until_up(record.is_out_until_up);
+  if (record.zone) output.set_zone(*record.zone);
 }
 
 NodeRecord decode_node(const proto::NodeRecord& input) {
@@ -52,7 +53,8 @@ NodeRecord decode_node(const proto::NodeRecord& input) {
           .slow = input.slow(),
           .long_down = input.long_down(),
           .down_since_epoch = Epoch{input.down_since_epoch()},
-          .is_out_until_up = input.is_out_until_up()};
+          .is_out_until_up = input.is_out_until_up(),
+          .zone = input.has_zone() ? std::optional(input.zone()) : std::nullopt};
 }
 
 void pack_group(const GroupRecord& record, Epoch epoch, PackedWords& words) {
