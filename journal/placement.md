@@ -47,6 +47,39 @@ Less than the share moves because a node is filled only to the edge of its band.
 then 120,000 groups and checking both took about 1 s together on a busy machine, so placement runs on
 a background thread.
 
+## Sharing a re-copy
+
+A node serves half of the groups that it shares with a lost rack. With 32 peers drawn from 14 racks, some node has 8 in one
+rack, and that node sets the time of the re-copy. On the other side, a lost copyset of 13 groups went to one receiver.
+
+| Option | Verdict |
+| --- | --- |
+| A cost in the initial placement only | 1.4 times the mean for a new cluster, and nothing for one that exists or grows. |
+| Choosing sources by load, without moves | Receivers already prefer the source with fewer of their own requests. That cannot help where both members of a copyset are busy, and it was not measured further. |
+| A limit for each node and rack, as a cost in every step, and swaps for what remains | Chosen. A single move would take 13 replicas from a node whose band is 16 wide. A swap between two copysets keeps every load and every peer count. |
+
+The figures are the busiest node over the mean, for the worst of 4 racks, at 600 nodes in 15 racks with 40,000 groups. They
+come from the placement function, with each source serving half. No data was copied.
+
+| History | Sources, 0.4.0 | With the cost | With swaps too (replicas swapped) | Mean peers |
+| --- | --- | --- | --- | --- |
+| New | 3.61 | 1.37 | 1.37 (0) | 30.8 |
+| Placed by 0.4.0 | 3.61 | 3.61 | 1.37 (12,167, or 10%) | 30.7 |
+| Grown from 150 nodes in the same racks | 4.13 | 1.47 | 1.44 (26) | 28.9 |
+| Grown from 5 racks, one at a time | 4.83 | 1.78 | 1.44 (6,275) | 31.2 |
+| After 200 replaced disks | 4.19 | 1.44 | 1.44 (0) | 34.3 |
+
+Each receiver now has a budget: half a copyset, or 1.3 times the mean. For a lost disk, the busiest receiver went
+from 2.0 to 1.08 times the busiest source. For a rack it went from 1.83 times the mean to 1.27. A mean for each rack gave 1.81
+after growth, because a new rack sits at the low edge of its band.
+I expected the halved copysets to add peers without bound. They level off at 35, because a new disk takes both halves.
+
+Ten percent of a cluster's data must not move at an upgrade, so the leader swaps 0.2% of the replicas in a step, when nothing else moves.
+The worst case is a limit that falls just below three copysets: the 14th rack took 7,400 replicas, and 14,410 more were swapped.
+
+The limit is never below one copyset above the mean. So the ratio is 1.77 with 25 racks and 3.3 with 100 (0.4.0: 4.6 and 13.2).
+There the busiest source serves half of one or two copysets, which is no more than after the loss of one or two disks.
+
 ## Primaries
 
 Balancing primaries is a flow problem, solved by shortest chains of handovers. The preferred primary

@@ -1,86 +1,32 @@
 // Replica placement is a local search over copysets. Each step replaces one node in some groups of
-// one copyset, and weighs the gain in balance against the peers that the step adds.
+// one copyset, and weighs the gain in balance against the peers that the step adds, and
+// against their concentration in one rack.
 #include <algorithm>
 #include <cmath>
 #include <map>
 #include <optional>
 #include <random>
+#include <tuple>
 #include <utility>
 
-#include "map/copyset_graph.h"
 #include "map/placement.h"
-#include "map/quota.h"
+#include "map/placement_state.h"
 
 namespace picket {
 namespace {
 
-constexpr uint32_t kVacant = CopysetGraph::kVacant;
-using Nodes = CopysetGraph::Nodes;
-
-constexpr size_t kTypicalPeerCount = 32;
-// Balancing adds peers up to this count. The rest of kMaxPeerCount is left for the peers that a
-// node has only while its groups move.
-constexpr size_t kPeerLimit = 56;
 constexpr int kMaxRoundCount = 8;
+// The cost of a group above the limit of a rack, in the unit of get_peer_cost().
+constexpr double kSpreadWeight = 2;
 
-// Few peers concentrate a failed node's load; many cost heartbeats and add fatal triples.
-double get_peer_cost(size_t peer_count) {
-  const double excess = static_cast<double>(peer_count) - kTypicalPeerCount;
-  return excess * excess * (excess > 0 ? 0.06 : 0.03);
-}
-
-// Numbers the failure domains of the coarsest kind of which at least three can hold replicas.
-std::vector<uint32_t> assign_domains(std::span<const PlacementNode> nodes) {
-  std::vector<uint32_t> domains(nodes.size());
-  const auto assign_by = [&](const auto& get_key) {
-    std::map<decltype(get_key(0)), uint32_t> ids;
-    std::vector<bool> has_weight(nodes.size());
-    for (uint32_t node = 0; node < nodes.size(); ++node) {
-      domains[node] = ids.try_emplace(get_key(node), ids.size()).first->second;
-      if (nodes[node].weight > 0) has_weight[domains[node]] = true;
-    }
-    return std::cmp_greater_equal(std::ranges::count(has_weight, true), kReplicaCount);
-  };
-  if (!assign_by([&](uint32_t node) { return nodes[node].rack; }) &&
-      !assign_by([&](uint32_t node) { return nodes[node].host; })) {
-    assign_by([](uint32_t node) { return node; });
-  }
-  return domains;
-}
-
-// A domain holds at most one replica of each group, whatever its weight.
-std::vector<Quota> compute_quotas(std::span<const PlacementNode> nodes,
-                                  std::span<const uint32_t> domains, double group_count) {
-  std::vector<double> weights(nodes.size());
-  for (size_t node = 0; node < nodes.size(); ++node) weights[domains[node]] += nodes[node].weight;
-  const std::vector<double> shares = divide_with_limits(
-      group_count * kReplicaCount, weights, std::vector<double>(nodes.size(), group_count));
-  std::vector<Quota> quotas(nodes.size());
-  for (size_t node = 0; node < nodes.size(); ++node) {
-    if (nodes[node].weight <= 0) continue;
-    quotas[node] = make_quota(shares[domains[node]] * nodes[node].weight / weights[domains[node]]);
-  }
-  return quotas;
-}
-
-class ReplicaPlacer {
+class ReplicaPlacer : PlacementState {
  public:
-  ReplicaPlacer(std::span<const PlacementNode> nodes, std::span<GroupPlacement> groups)
-      : nodes_(nodes),
-        groups_(groups),
-        domains_(assign_domains(nodes)),
-        quotas_(compute_quotas(nodes, domains_, static_cast<double>(groups.size()))),
-        graph_(nodes.size(), groups) {
-    for (uint32_t node = 0; node < nodes.size(); ++node) {
-      // A tiny weight can round to no share, and such a node is an invalid holder.
-      if (quotas_[node].share > 0 && nodes[node].can_receive) receivers_.push_back(node);
-    }
-  }
+  using PlacementState::PlacementState;
 
-  void place() {
-    if (receivers_.empty()) return;
-    const size_t copyset_count = receivers_.size() * kTypicalPeerCount / 2;
-    max_batch_size_ = (groups_.size() * kReplicaCount + copyset_count - 1) / copyset_count;
+  int64_t place(const PlacementOptions& options) {
+    if (receivers_.empty()) return 0;
+    reuse_replicas(options.reusable_replicas);
+    compute_receive_budgets();
     for (int round = 0; round < kMaxRoundCount; ++round) {
       const size_t previous_move_count = move_count_;
       replace_invalid_nodes();
@@ -96,85 +42,108 @@ class ReplicaPlacer {
         while (get_load(node) > quotas_[node].maximum && apply_move(find_move_from(node))) {
         }
       }
+      spread_peers(options.max_spread_move_count);
       if (move_count_ == previous_move_count) break;
     }
     graph_.write_placements(groups_);
+    return spread_move_count_;
   }
 
  private:
-  // Replaces the node at `slot` with `receiver` in `count` groups of `copyset`.
-  struct Move {
-    uint32_t copyset = 0;
-    size_t slot = 0;
-    uint32_t receiver = 0;
-    int64_t count = 0;
-    double score = 0;
-  };
-
-  [[nodiscard]] Nodes get_nodes(uint32_t copyset) const {
-    return graph_.get_copysets()[copyset].nodes;
-  }
-  [[nodiscard]] int64_t get_size(uint32_t copyset) const {
-    return std::ssize(graph_.get_copysets()[copyset].groups);
-  }
-  [[nodiscard]] int64_t get_batch_size(uint32_t copyset) const {
-    return std::min(get_size(copyset), max_batch_size_);
-  }
-  [[nodiscard]] int64_t get_load(uint32_t node) const { return graph_.get_replica_count(node); }
-
-  static void keep_better(std::optional<Move>& best, const std::optional<Move>& move) {
-    if (move && (!best || move->score > best->score)) best = move;
-  }
-
-  bool apply_move(const std::optional<Move>& move) {
-    if (!move) return false;
-    Nodes nodes = get_nodes(move->copyset);
-    nodes[move->slot] = move->receiver;
-    graph_.move_groups(move->copyset, move->count, nodes);
-    ++move_count_;
-    return true;
-  }
-
-  [[nodiscard]] bool can_replace(const Nodes& nodes, size_t slot, uint32_t receiver) const {
-    for (size_t index = 0; index < kReplicaCount; ++index) {
-      const uint32_t node = nodes[index];
-      if (node == receiver) return false;
-      if (index != slot && node != kVacant && quotas_[node].share > 0 &&
-          domains_[node] == domains_[receiver]) {
-        return false;
+  // A node below its quota takes back all that it holds. Any other only cancels its moves.
+  void reuse_replicas(std::span<const ReusableReplica> replicas) {
+    std::vector<bool> is_underfilled(nodes_.size());
+    for (const uint32_t node : receivers_) {
+      is_underfilled[node] = get_load(node) < quotas_[node].minimum;
+    }
+    // The groups of a batch stay in one copyset. Those that are being copied now come first.
+    std::map<std::tuple<NodeId, uint32_t, uint32_t>, std::vector<uint32_t>> batches;
+    for (const ReusableReplica& replica : replicas) {
+      const uint32_t node = to_number(replica.node);
+      const uint32_t group = to_number(replica.group);
+      if (is_underfilled[node] ||
+          (replica.is_member && std::ranges::binary_search(receivers_, node))) {
+        batches[{replica.replacement, node, graph_.get_copyset_of(group)}].push_back(group);
       }
     }
-    return true;
+    for (auto& [key, groups] : batches) {
+      const auto [replacement, receiver, old_copyset] = key;
+      std::ranges::sort(groups);
+      // Another node may have taken some of them back.
+      while (!groups.empty()) {
+        const uint32_t copyset = graph_.get_copyset_of(groups.front());
+        const auto rest = std::ranges::stable_partition(
+            groups, [&](uint32_t group) { return graph_.get_copyset_of(group) == copyset; });
+        const std::span<const uint32_t> batch(groups.begin(), rest.begin());
+        graph_.select_groups(batch);
+        apply_move(find_return({copyset, 0, receiver, std::ssize(batch)}, to_number(replacement),
+                               is_underfilled[receiver]));
+        groups.erase(groups.begin(), rest.begin());
+      }
+    }
   }
 
-  struct PeerChange {
-    double cost = 0;  // Negative if the move takes peer counts closer to kTypicalPeerCount.
-    bool exceeds_limit = false;
-  };
-
-  [[nodiscard]] PeerChange get_peer_change(const Nodes& nodes, const Move& move) const {
-    PeerChange change;
-    const auto add_peers = [&](uint32_t node, int count) {
-      if (count == 0 || node == kVacant || quotas_[node].share <= 0) return;
-      const size_t old_count = graph_.get_peer_count(node);
-      change.cost += get_peer_cost(old_count + count) - get_peer_cost(old_count);
-      change.exceeds_limit |= count > 0 && old_count + count > kPeerLimit;
-    };
-    const uint32_t donor = nodes[move.slot];
-    int gained_count = 0;
-    int lost_count = 0;
-    for (const uint32_t node : nodes) {
-      if (node == donor || node == kVacant) continue;
-      const int gained = graph_.get_shared_count(node, move.receiver) == 0 ? 1 : 0;
-      const int lost =
-          donor != kVacant && graph_.get_shared_count(node, donor) == move.count ? 1 : 0;
-      add_peers(node, gained - lost);
-      gained_count += gained;
-      lost_count += lost;
+  // Chooses the slot for `proposal`, and lowers its count so that both nodes keep their quotas.
+  [[nodiscard]] std::optional<Move> find_return(const Move& proposal, uint32_t replacement,
+                                                bool is_underfilled) const {
+    const Nodes nodes = get_nodes(proposal.copyset);
+    const uint32_t receiver = proposal.receiver;
+    const std::vector<size_t> invalid_slots = find_invalid_slots(nodes);
+    std::optional<Move> best;
+    for (size_t slot = 0; slot < kReplicaCount; ++slot) {
+      const uint32_t donor = nodes[slot];
+      if (!can_replace(nodes, slot, receiver)) continue;
+      Move move = proposal;
+      move.slot = slot;
+      move.count = std::min(move.count, quotas_[receiver].maximum - get_load(receiver));
+      if (std::ranges::count(invalid_slots, slot) != 0) {
+        move.score = 2000;
+      } else if (donor == replacement) {
+        move.score = 1000;
+      } else if (replacement != kVacant || !nodes_[donor].can_receive) {
+        continue;
+      }
+      if (move.score < 2000) {
+        move.count = std::min(move.count, get_load(donor) - quotas_[donor].minimum);
+        // A move that still improves the balance continues.
+        const double gap = get_excess(donor) - get_excess(receiver);
+        if (!is_underfilled) move.count = std::min(move.count, static_cast<int64_t>(gap / 2));
+        move.score += get_excess(donor);
+      }
+      if (move.count <= 0) continue;
+      move.score += static_cast<double>(4 * move.count - get_spread_cost(nodes, move)) -
+                    get_peer_change(nodes, move).cost;
+      keep_better(best, move);
     }
-    add_peers(move.receiver, gained_count);
-    add_peers(donor, -lost_count);
-    return change;
+    return best;
+  }
+
+  // The slowest receiver sets the time of a re-copy. Half a batch is what each source serves.
+  void compute_receive_budgets() {
+    constexpr double kMaxRatio = 1.3;
+    std::vector<double> domain_shares(nodes_.size());
+    for (uint32_t node = 0; node < nodes_.size(); ++node) {
+      domain_shares[get_domain(node)] += quotas_[node].share;
+    }
+    // A domain with a replica of every group replaces its own losses. All others are one pool.
+    const auto get_pool = [&](uint32_t node) {
+      const bool is_full =
+          domain_shares[get_domain(node)] + 0.5 > static_cast<double>(groups_.size());
+      return is_full ? get_domain(node) : nodes_.size();
+    };
+    std::vector<double> deficits(nodes_.size() + 1);
+    std::vector<double> shares(nodes_.size() + 1);
+    for (const uint32_t node : receivers_) {
+      deficits[get_pool(node)] -= get_excess(node);
+      shares[get_pool(node)] += quotas_[node].share;
+    }
+    receive_budgets_.resize(nodes_.size());
+    for (const uint32_t node : receivers_) {
+      const double mean = deficits[get_pool(node)] * quotas_[node].share / shares[get_pool(node)];
+      receive_budgets_[node] =
+          std::max({(max_batch_size_ + 1) / 2, static_cast<int64_t>(kMaxRatio * mean),
+                    quotas_[node].minimum - get_load(node)});
+    }
   }
 
   // Gives the groups of the all-vacant `copyset` their first nodes.
@@ -184,7 +153,7 @@ class ReplicaPlacer {
     for (double& tie_breaker : tie_breakers) tie_breaker = draw_tie_breaker();
     while (get_size(copyset) > 0) {
       Nodes nodes{kVacant, kVacant, kVacant};
-      int64_t count = get_batch_size(copyset);
+      int64_t count = std::min(get_size(copyset), max_batch_size_);
       for (size_t slot = 0; slot < kReplicaCount; ++slot) {
         nodes[slot] = choose_initial_node(nodes, slot, tie_breakers);
         if (nodes[slot] == kVacant) break;
@@ -206,6 +175,7 @@ class ReplicaPlacer {
           quotas_[node].get_fill(static_cast<double>(get_load(node))) + tie_breakers[node];
       if (cost >= best_cost || !can_replace(nodes, slot, node)) continue;
       for (size_t index = 0; index < slot; ++index) {
+        if (get_pair_overflow(node, nodes[index], max_batch_size_) > 0) cost += 0.1;
         const size_t peer_count =
             std::max(graph_.get_peer_count(node), graph_.get_peer_count(nodes[index]));
         if (graph_.get_shared_count(nodes[index], node) > 0) {
@@ -232,7 +202,7 @@ class ReplicaPlacer {
     };
     for (size_t slot = 0; slot < kReplicaCount; ++slot) {
       const size_t next = (slot + 1) % kReplicaCount;
-      if (domains_[nodes[slot]] != domains_[nodes[next]]) continue;
+      if (get_domain(nodes[slot]) != get_domain(nodes[next])) continue;
       slots.push_back(get_fill(slot) > get_fill(next) ? slot : next);
     }
     return slots;
@@ -251,25 +221,33 @@ class ReplicaPlacer {
 
   bool replace_invalid_node(uint32_t copyset) {
     return std::ranges::any_of(find_invalid_slots(get_nodes(copyset)), [&](size_t slot) {
-      return apply_move(find_replacement(copyset, slot));
+      const std::optional<Move> move = find_replacement(copyset, slot);
+      if (move) receive_budgets_[move->receiver] -= move->count;
+      return apply_move(move);
     });
   }
 
-  // Chooses a receiver for a replica that has to move, even if none has room for it.
+  // Chooses a receiver for a replica that has to move, even if that exceeds its quota.
   [[nodiscard]] std::optional<Move> find_replacement(uint32_t copyset, size_t slot) const {
     const Nodes nodes = get_nodes(copyset);
+    const bool is_lost = nodes[slot] == kVacant || quotas_[nodes[slot]].share <= 0;
     std::optional<Move> best;
     for (const uint32_t receiver : receivers_) {
-      if (!can_replace(nodes, slot, receiver)) continue;
+      if (!can_replace(nodes, slot, receiver) || get_room(receiver) <= 0) continue;
       const Quota& quota = quotas_[receiver];
       const int64_t load = get_load(receiver);
-      const int64_t count = std::clamp<int64_t>(quota.maximum - load, 1, get_batch_size(copyset));
+      const int64_t budget = is_lost ? receive_budgets_[receiver] : kUnlimitedCount;
+      const int64_t count =
+          std::clamp<int64_t>(std::min(quota.maximum - load, budget), 1, get_batch_size(copyset));
       Move move{copyset, slot, receiver, count};
       const PeerChange change = get_peer_change(nodes, move);
       const int64_t gain = quota.get_violation(load) - quota.get_violation(load + count);
-      const double cost = (change.cost + 0.2) / static_cast<double>(count);
-      move.score = (gain > 0 ? 1 : 0) - (gain < 0 ? 100 : 0) - (change.exceeds_limit ? 1000 : 0) -
-                   cost - 4 * quota.get_fill(static_cast<double>(load));
+      const double cost =
+          (change.cost + 0.2 + kSpreadWeight * static_cast<double>(get_spread_cost(nodes, move))) /
+          static_cast<double>(count);
+      move.score = (gain > 0 ? 1 : 0) - (budget < count ? 20 : 0) - (gain < 0 ? 100 : 0) -
+                   (change.exceeds_limit ? 1000 : 0) - cost -
+                   4 * quota.get_fill(static_cast<double>(load));
       keep_better(best, move);
     }
     return best;
@@ -285,8 +263,8 @@ class ReplicaPlacer {
     const Quota& to = quotas_[receiver];
     const int64_t from_load = get_load(donor);
     const int64_t to_load = get_load(receiver);
-    const double excess = static_cast<double>(from_load) - from.share;
-    const double deficit = to.share - static_cast<double>(to_load);
+    const double excess = get_excess(donor);
+    const double deficit = -get_excess(receiver);
     const int64_t count =
         std::min({get_batch_size(copyset), from_load - from.minimum, to.maximum - to_load,
                   static_cast<int64_t>(std::ceil(std::max(excess, deficit)))});
@@ -299,8 +277,10 @@ class ReplicaPlacer {
     // A move that helps both of its nodes saves a second move, which outweighs any peer cost.
     const auto size = static_cast<double>(count);
     const double overshoot = std::max(size - excess, 0.0) + std::max(size - deficit, 0.0);
-    move.score = 4 * static_cast<double>(gain) / size - 0.5 * overshoot / size -
-                 (change.cost + 0.5) / size + from.get_fill(excess) + to.get_fill(deficit);
+    const double cost =
+        change.cost + 0.5 + kSpreadWeight * static_cast<double>(get_spread_cost(nodes, move));
+    move.score = 4 * static_cast<double>(gain) / size - 0.5 * overshoot / size - cost / size +
+                 from.get_fill(excess) + to.get_fill(deficit);
     return move;
   }
 
@@ -312,11 +292,6 @@ class ReplicaPlacer {
       }
     }
     return best;
-  }
-
-  [[nodiscard]] size_t find_slot(uint32_t copyset, uint32_t node) const {
-    const Nodes nodes = get_nodes(copyset);
-    return std::ranges::find(nodes, node) - nodes.begin();
   }
 
   [[nodiscard]] std::optional<Move> find_move_from(uint32_t donor) const {
@@ -350,7 +325,8 @@ class ReplicaPlacer {
       for (const size_t slot : {find_slot(copyset, node), find_slot(copyset, peer)}) {
         const int64_t donor_load = get_load(nodes[slot]) - get_size(copyset);
         for (const uint32_t receiver : receivers_) {
-          if (!can_replace(nodes, slot, receiver)) continue;
+          if (!can_replace(nodes, slot, receiver) || get_room(receiver) < get_size(copyset))
+            continue;
           Move move{copyset, slot, receiver, get_size(copyset)};
           const bool gives_node_a_peer =
               nodes[slot] == peer && graph_.get_shared_count(node, receiver) == 0;
@@ -368,31 +344,97 @@ class ReplicaPlacer {
     return true;
   }
 
-  std::span<const PlacementNode> nodes_;
-  std::span<GroupPlacement> groups_;
-  std::vector<uint32_t> domains_;
-  std::vector<Quota> quotas_;
-  CopysetGraph graph_;
-  std::vector<uint32_t> receivers_;
-  std::mt19937 random_;  // With the default seed: placement is a pure function.
-  // Moving this many groups at a time gives an average node kTypicalPeerCount / 2 copysets.
-  int64_t max_batch_size_ = 1;
-  size_t move_count_ = 0;
+  void spread_peers(int64_t max_move_count) {
+    for (const uint32_t node : receivers_) {
+      for (uint32_t rack = 0; rack < rack_limits_.get_rack_count(); ++rack) {
+        while (spread_move_count_ < max_move_count && get_overflow(node, rack, -1) < 0 &&
+               swap_replicas(node, rack)) {
+        }
+      }
+    }
+  }
+
+  // Separates `node` from one of its peers in `rack`. One of the two changes places with a node of
+  // another copyset, so that each keeps its load and its number of peers.
+  bool swap_replicas(uint32_t node, uint32_t rack) {
+    // Taking the best of many swaps moves fewer replicas: see journal/placement.md.
+    constexpr int kCandidateCount = 256;
+    std::optional<std::pair<Move, Move>> best;
+    int candidate_count = 0;
+    const size_t first_index = random_() % receivers_.size();
+    for (size_t index = 0; index < receivers_.size() && candidate_count < kCandidateCount;
+         ++index) {
+      const uint32_t receiver = receivers_[(first_index + index) % receivers_.size()];
+      for (const uint32_t copyset : graph_.get_copysets_of(node)) {
+        const Nodes nodes = get_nodes(copyset);
+        const auto* peer = std::ranges::find_if(nodes, [&](uint32_t other) {
+          return other != node && other != kVacant && get_rack(other) == rack;
+        });
+        if (get_size(copyset) == 0 || peer == nodes.end()) continue;
+        for (const size_t slot : {find_slot(copyset, node), find_slot(copyset, *peer)}) {
+          Move move{copyset, slot, receiver, get_batch_size(copyset)};
+          if (!can_swap(move) || get_spread_cost(nodes, move) >= 0) continue;
+          const std::optional<Move> reverse = find_reverse_move(move);
+          if (!reverse) continue;
+          ++candidate_count;
+          if (!best || reverse->score > best->second.score) best = {move, *reverse};
+        }
+      }
+    }
+    if (!best) return false;
+    spread_move_count_ += best->first.count + best->second.count;
+    return apply_move(best->first) && apply_move(best->second);
+  }
+
+  [[nodiscard]] bool can_swap(const Move& move) const {
+    const Nodes nodes = get_nodes(move.copyset);
+    return move.count > 0 && get_room(move.receiver) >= move.count &&
+           can_replace(nodes, move.slot, move.receiver) &&
+           std::ranges::all_of(nodes, [this](uint32_t node) {
+             return node != kVacant && quotas_[node].share > 0 && nodes_[node].can_receive;
+           });
+  }
+
+  // Returns a move from the receiver of `move` to its donor. The score is that of both moves.
+  [[nodiscard]] std::optional<Move> find_reverse_move(const Move& move) const {
+    const Nodes nodes = get_nodes(move.copyset);
+    const uint32_t donor = nodes[move.slot];
+    const int64_t spread_cost = get_spread_cost(nodes, move);
+    const PeerChange change = get_peer_change(nodes, move);
+    const auto keeps_quota = [this](uint32_t node, int64_t count) {
+      return quotas_[node].get_violation(get_load(node) + count) <=
+             quotas_[node].get_violation(get_load(node));
+    };
+    std::optional<Move> best;
+    for (const uint32_t copyset : graph_.get_copysets_of(move.receiver)) {
+      Move reverse{copyset, find_slot(copyset, move.receiver), donor, get_batch_size(copyset)};
+      const Nodes other_nodes = get_nodes(copyset);
+      if (!keeps_quota(donor, reverse.count - move.count) ||
+          !keeps_quota(move.receiver, move.count - reverse.count) || !can_swap(reverse)) {
+        continue;
+      }
+      const int64_t gain = -spread_cost - get_spread_cost(other_nodes, reverse);
+      if (gain <= 0) continue;
+      const PeerChange reverse_change = get_peer_change(other_nodes, reverse);
+      if (change.exceeds_limit || reverse_change.exceeds_limit) continue;
+      reverse.score =
+          (kSpreadWeight * static_cast<double>(gain) - change.cost - reverse_change.cost) /
+          static_cast<double>(move.count + reverse.count);
+      keep_better(best, reverse);
+    }
+    return best;
+  }
+
+  std::vector<int64_t> receive_budgets_;  // How many more lost replicas each node should take.
+  std::mt19937 random_;                   // With the default seed: placement is a pure function.
+  int64_t spread_move_count_ = 0;
 };
 
 }  // namespace
 
-std::vector<double> compute_replica_shares(std::span<const PlacementNode> nodes,
-                                           size_t group_count) {
-  std::vector<double> shares(nodes.size());
-  std::ranges::transform(
-      compute_quotas(nodes, assign_domains(nodes), static_cast<double>(group_count)),
-      shares.begin(), &Quota::share);
-  return shares;
-}
-
-void place_replicas(std::span<const PlacementNode> nodes, std::span<GroupPlacement> groups) {
-  ReplicaPlacer(nodes, groups).place();
+int64_t place_replicas(std::span<const PlacementNode> nodes, std::span<GroupPlacement> groups,
+                       const PlacementOptions& options) {
+  return nodes.empty() || groups.empty() ? 0 : ReplicaPlacer(nodes, groups).place(options);
 }
 
 }  // namespace picket

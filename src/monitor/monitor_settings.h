@@ -41,7 +41,8 @@ struct MonitorSettings : FailoverTimings {
   // lost`. See journal/damaged-members.md.
   Duration long_down_delay{};
   uint64_t max_feature_version = kFeatureVersion;
-  uint64_t max_moves_per_node = 8;  // 0: every move starts at once.
+  uint64_t max_moves_per_node = 8;                      // 0: every move starts at once.
+  Duration spread_interval = std::chrono::minutes(10);  // 0: uneven peers stay as they are.
 
   Duration store_position_interval = std::chrono::seconds(5);
   Duration bucket_mark_timeout = std::chrono::seconds(5);

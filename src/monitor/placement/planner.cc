@@ -6,6 +6,9 @@ namespace picket {
 namespace {
 
 constexpr size_t kDefaultReplicasPerNode = 200;
+constexpr uint32_t kSpreadFeatureVersion = 5;
+// One plan moves about one replica in this many only to spread peers.
+constexpr size_t kSpreadMoveDivisor = 500;
 
 }  // namespace
 
@@ -32,8 +35,24 @@ void Planner::update_plan() {
   if (!job_ && std::ranges::any_of(excluded_nodes_, can_receive)) view_.request_placement(false);
   // initial_node_count may change without a request.
   if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty())) {
-    start_job();
+    start_job(false);
   }
+  if (is_spread_due()) start_job(true);
+}
+
+bool Planner::is_spread_due() {
+  const ClusterMap& map = view_.get_map();
+  const Duration interval = view_.get_settings().spread_interval;
+  if (is_spread_ || interval == Duration()) return false;
+  const auto is_degraded = [&](NodeId id) {
+    return map.get_node(id).in && (!view_.can_receive_replicas(id) || view_.is_in_maintenance(id) ||
+                                   view_.get_node(id).missing_body_count != 0);
+  };
+  if (!is_plan_current() || !misplaced_groups_.empty()) busy_time_ = view_.get_time();
+  if (view_.get_time() - busy_time_ < interval) return false;
+  busy_time_ = view_.get_time();
+  return !map.recovery_paused && map.feature_version >= kSpreadFeatureVersion &&
+         std::ranges::none_of(view_.get_node_ids(), is_degraded);
 }
 
 bool Planner::has_target_members(GroupId group) const {
@@ -126,7 +145,7 @@ GroupPlacement Planner::get_expected_placement(GroupId group) const {
   return placement;
 }
 
-void Planner::start_job() {
+void Planner::start_job(bool spreads_peers) {
   const ClusterMap& map = view_.get_map();
   const MonitorSettings& settings = view_.get_settings();
   size_t receiver_count = 0;
@@ -153,11 +172,16 @@ void Planner::start_job() {
     const size_t default_count = receiver_count * kDefaultReplicasPerNode / kReplicaCount;
     job->groups.resize(settings.group_count > 0 ? settings.group_count
                                                 : std::min(default_count, kMaxGroupCount));
+    job->max_spread_move_count = kUnlimitedCount;
+  } else if (spreads_peers) {
+    job->max_spread_move_count =
+        static_cast<int64_t>(1 + map.groups.size() * kReplicaCount / kSpreadMoveDivisor);
   }
   view_.get_runtime().run_in_background(
       Runtime::kUnorderedQueue,
       [job] {
-        place_replicas(job->nodes, job->groups);
+        job->spread_move_count = place_replicas(
+            job->nodes, job->groups, {.max_spread_move_count = job->max_spread_move_count});
         place_primaries(job->nodes, job->groups);
       },
       [job] { job->is_done = true; });
@@ -173,7 +197,11 @@ void Planner::adopt_job(Job& job) {
     if (has_lost_node) return;
     view_.create_groups(job.groups);
     draft.add_event(fmt::format("created {} groups", job.groups.size()));
+  } else if (job.spread_move_count > 0) {
+    draft.add_event(fmt::format("moving {} replicas, so that more nodes share a rack's re-copy",
+                                job.spread_move_count));
   }
+  is_spread_ = job.max_spread_move_count > 0 && job.spread_move_count == 0;
   const std::vector<GroupPlacement> old_targets = std::exchange(targets_, std::move(job.groups));
   misplaced_groups_.clear();
   for (uint32_t index = 0; index < targets_.size(); ++index) {

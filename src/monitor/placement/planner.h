@@ -42,13 +42,16 @@ class Planner {
     std::vector<PlacementNode> nodes;
     std::vector<GroupPlacement> groups;
     bool changes_capacity = false;
+    int64_t max_spread_move_count = 0;
+    int64_t spread_move_count = 0;
     bool is_done = false;
   };
 
   [[nodiscard]] bool has_target_members(GroupId group) const;
   [[nodiscard]] GroupPlacement get_expected_placement(GroupId group) const;
   [[nodiscard]] std::optional<NodeId> find_substitute(GroupId group, NodeId replaced_node) const;
-  void start_job();
+  [[nodiscard]] bool is_spread_due();
+  void start_job(bool spreads_peers);
   void adopt_job(Job& job);
 
   ClusterView& view_;
@@ -56,6 +59,8 @@ class Planner {
   std::vector<GroupPlacement> targets_;
   std::vector<GroupId> misplaced_groups_;
   std::vector<NodeId> excluded_nodes_;  // Those that could receive nothing in the last job.
+  bool is_spread_ = false;              // The last job tried to spread peers, and found no move.
+  TimePoint busy_time_ = view_.get_time();  // The start of the current spread_interval.
 };
 
 }  // namespace picket

@@ -24,9 +24,9 @@ class Layout {
   }
 
   // Returns the number of replicas that have to be copied.
-  size_t place() {
+  size_t place(const PlacementOptions& options = {}) {
     const std::vector<GroupPlacement> before = groups;
-    place_replicas(nodes, groups);
+    place_replicas(nodes, groups, options);
     place_primaries(nodes, groups);
     size_t move_count = 0;
     for (size_t group = 0; group < groups.size(); ++group) {
@@ -87,6 +87,46 @@ class Layout {
       ASSERT_EQ(racks.size(), kReplicaCount);
       ASSERT_EQ(std::ranges::count(group.nodes, group.primary), 1);
     }
+  }
+
+  struct Recopy {
+    double replica_count = 0;
+    double max_served_count = 0;  // The two remaining members serve half of a replica each.
+    double max_received_count = 0;
+  };
+
+  template <class Predicate>
+  [[nodiscard]] Recopy measure_recopy(const Predicate& is_lost) const {
+    Layout next = *this;
+    for (uint32_t node = 0; node < nodes.size(); ++node) {
+      if (is_lost(node)) next.nodes[node].weight = 0;
+    }
+    place_replicas(next.nodes, next.groups, {.max_spread_move_count = 0});
+    std::vector<double> served_counts(nodes.size());
+    std::vector<double> received_counts(nodes.size());
+    for (size_t group = 0; group < groups.size(); ++group) {
+      for (const NodeId node : next.groups[group].nodes) {
+        if (std::ranges::count(groups[group].nodes, node) != 0) continue;
+        ++received_counts[to_number(node)];
+        for (const NodeId source : groups[group].nodes) {
+          if (!is_lost(to_number(source))) served_counts[to_number(source)] += 0.5;
+        }
+      }
+    }
+    return {std::accumulate(received_counts.begin(), received_counts.end(), 0.0),
+            std::ranges::max(served_counts), std::ranges::max(received_counts)};
+  }
+
+  // For 600 nodes in 15 racks.
+  void check_recopies() const {
+    for (uint32_t rack = 0; rack < 15; rack += 5) {
+      const Recopy recopy = measure_recopy([&](uint32_t node) { return nodes[node].rack == rack; });
+      EXPECT_LE(recopy.max_served_count, 1.5 * recopy.replica_count / 560) << "rack " << rack;
+      EXPECT_LE(recopy.max_received_count, 1.5 * recopy.replica_count / 560) << "rack " << rack;
+    }
+    const Recopy recopy = measure_recopy([](uint32_t node) { return node == 61; });
+    EXPECT_LE(recopy.max_received_count, 1.25 * recopy.max_served_count);
+    EXPECT_NEAR(get_mean_peer_count(), 32, 4);
   }
 
   // Also requires that placing again changes nothing.
@@ -318,6 +358,103 @@ TEST(Placement, EndsIfAWeightRoundsToNoShare) {
   layout.nodes[0].can_receive = layout.nodes[4].can_receive = true;
   layout.place();
   EXPECT_EQ(layout.count_replicas()[3] + layout.count_replicas()[7], 0);
+}
+
+TEST(PlacementTest, SharesARecopyAmongAllNodes) {
+  Layout layout(600, 15, 40000);
+  layout.place();
+  layout.check_recopies();
+}
+
+TEST(PlacementTest, SharesARecopyAfterGrowingByRacks) {
+  Layout layout(480, 12, 40000);
+  layout.place();
+  for (uint32_t rack = 12; rack < 15; ++rack) {
+    for (int index = 0; index < 40; ++index) layout.add_node(rack);
+    layout.place();
+  }
+  layout.check_recopies();
+}
+
+// With a rack for each node, the peers are as random as those of release 0.4.0.
+TEST(PlacementTest, SpreadsRandomPeersInStepsOfALimitedSize) {
+  Layout layout(600, 15, 40000);
+  for (uint32_t node = 0; node < 600; ++node) layout.nodes[node].rack = node;
+  layout.place();
+  for (uint32_t node = 0; node < 600; ++node) layout.nodes[node].rack = node % 15;
+  layout.place({.max_spread_move_count = 0});
+  EXPECT_EQ(layout.place({.max_spread_move_count = 0}), 0);
+  const auto recopy = layout.measure_recopy([](uint32_t node) { return node % 15 == 0; });
+  ASSERT_GT(recopy.max_served_count, 2 * recopy.replica_count / 560);
+  EXPECT_NEAR(layout.place({.max_spread_move_count = 240}), 240, 26);
+  EXPECT_LE(layout.place(), 0.12 * 120000);
+  layout.check_recopies();
+  layout.check_goals();
+}
+
+TEST(PlacementTest, MovesOnlyTheReplicasThatShareAZone) {
+  Layout layout(90, 9, 6000);
+  layout.place();
+  for (PlacementNode& node : layout.nodes) {
+    EXPECT_EQ(layout.place(), 0) << "while node " << node.host << " has no zone";
+    node.zone = node.rack % 3;
+  }
+  const auto count_repeated_zones = [&] {
+    size_t count = 0;
+    for (const GroupPlacement& group : layout.groups) {
+      std::set<uint32_t> zones;
+      for (const NodeId node : group.nodes) zones.insert(to_number(node) % 3);
+      count += kReplicaCount - zones.size();
+    }
+    return count;
+  };
+  const size_t repeated_count = count_repeated_zones();
+  EXPECT_LE(layout.place({.max_spread_move_count = 0}), 1.01 * repeated_count);
+  EXPECT_EQ(count_repeated_zones(), 0);
+  for (uint32_t node = 0; node < 90; node += 9) layout.nodes[node].weight = 0;
+  layout.place();
+  EXPECT_EQ(count_repeated_zones(), 0);
+  EXPECT_EQ(layout.count_replicas()[0], 0);
+}
+
+TEST(PlacementTest, ReturnsARacksOwnReplicas) {
+  Layout layout(150, 15, 10000);
+  layout.place();
+  const std::vector<GroupPlacement> before = layout.groups;
+  for (uint32_t node = 0; node < 150; node += 15) layout.nodes[node].weight = 0;
+  layout.place({.max_spread_move_count = 0});
+  std::vector<ReusableReplica> replicas;
+  for (uint32_t group = 0; group < before.size(); ++group) {
+    const auto find_missing_node = [](const GroupPlacement& first, const GroupPlacement& second) {
+      const auto* found = std::ranges::find_if(
+          first.nodes, [&](NodeId node) { return std::ranges::count(second.nodes, node) == 0; });
+      return found == first.nodes.end() ? kNoNode : *found;
+    };
+    const NodeId node = find_missing_node(before[group], layout.groups[group]);
+    if (node == kNoNode) continue;
+    replicas.push_back(
+        {GroupId{group}, node, find_missing_node(layout.groups[group], before[group])});
+  }
+  for (uint32_t node = 0; node < 150; node += 15) layout.nodes[node].weight = 1;
+  EXPECT_EQ(layout.place({replicas, 0}), replicas.size());
+  for (size_t group = 0; group < before.size(); ++group) {
+    ASSERT_TRUE(std::ranges::is_permutation(before[group].nodes, layout.groups[group].nodes));
+  }
+}
+
+TEST(PlacementTest, GivesNoNodeMoreThanItsMaximumCount) {
+  Layout layout(9, 3, 300);
+  layout.place();
+  layout.nodes[0].weight = 0;
+  layout.nodes[3].max_replica_count = 110;
+  layout.place();
+  EXPECT_EQ(layout.count_replicas()[0], 0);
+  EXPECT_LE(layout.count_replicas()[3], 110);
+  layout.nodes[6].weight = 0;
+  layout.place();
+  EXPECT_EQ(layout.count_replicas()[3], 110);
+  EXPECT_EQ(layout.count_replicas()[6], 190);
+  layout.check_racks();
 }
 
 }  // namespace
