@@ -1,10 +1,9 @@
-/* One placement group: replication (S4), peering (S7, S8), leases (S9, S10), relays' key leases,
- * membership change (S13) and untrusted disks (S14, S15). README.md explains the abstractions;
+/* One placement group: replication (S4), peering (S7, S8), reads (S9), membership change (S13)
+ * and untrusted disks (S14, S15). README.md explains the abstractions;
  * `check` sets the bounds and the WEAK_* switches.
  *
  * A set of nodes is a bit mask. So is a log: bit 3 * i is the activation entry of interval i, and
- * the next two bits are its writes. The log with the highest last version is the largest number.
- * There is one key, which each write creates if it is absent and otherwise deletes. */
+ * the next two bits are its writes. The log with the highest last version is the largest number. */
 
 #define NODE_COUNT (3 + CHANGES)
 #define BIT(n) (1 << (n))
@@ -17,9 +16,6 @@
 #define INITIAL_MEMBERS 7
 #define SPARE 3
 #define NO_NODE 4
-#define WRITE_PARITY(log) \
-  (((log) >> 1 ^ (log) >> 2 ^ (log) >> 4 ^ (log) >> 5 ^ (log) >> 7 ^ (log) >> 8) & 1)
-#define HAS_KEY(log) (WRITE_PARITY(log) != has_initial_key)
 
 /* The monitors' history of the group's record. */
 byte newest;
@@ -35,7 +31,6 @@ short stop_record[NODE_COUNT]; /* The log of a verified replica that stopped in 
 /* What each interval's primary has sent. It stays deliverable forever. */
 short sent[INTERVALS];
 short appended_after_down;
-byte waited; /* The intervals whose primary has ended its wait for earlier leases. */
 
 /* Replicas. */
 byte known[NODE_COUNT]; /* The interval in the node's map. */
@@ -47,11 +42,14 @@ byte sees_down;
 byte stopped; /* In order, and not booted again yet. */
 byte wiped;
 
-/* The one relay's key lease. */
-short leased_log; /* 0 if it has none. */
-byte key_grantor = NO_NODE;
-byte key_interval;
-byte key_supporters; /* Their grants to `key_grantor` outlast the key lease. */
+/* One read. It holds the first of its two replies, and ends with the second. */
+short required_log; /* What was committed when it began; 0 before that. */
+byte witness = NO_NODE;
+byte witness_interval;
+short witness_log;
+short answered_log; /* 0 without an answer. */
+byte answered_interval;
+byte named_witnesses;
 
 /* The memory of a node while it is the primary of the interval that it knows. */
 #define NOT_PRIMARY 0
@@ -65,17 +63,13 @@ typedef Primary {
   byte replied_rolled_back;
   byte replied_after_down; /* Their log has an entry that was appended after the down mark. */
   short best_log;
-  byte lease_reporters;    /* They had replied when the log was chosen. */
   byte acknowledged[3];
-  byte grantors;           /* Their lease grant has not expired. */
-  byte forgotten_grantors; /* They restarted after that grant. */
 }
 Primary role[NODE_COUNT];
 
 /* Known only to the checker. */
 short committed;
 byte damaged; /* Rolled back and not caught up, or retired and not replaced. */
-bit has_initial_key;
 byte write_count;
 byte restart_count;
 hidden int entry, prefix, other;
@@ -130,41 +124,28 @@ hidden int entry, prefix, other;
      (IS_SUBSET(ABSENT(set), retired) || EXCEPTION_B(set) || IS_TIMED_OUT(set)))))
 #endif
 
-/* S8 and S10: whether a replier reported a grant to an earlier primary that is still running. */
-#define HAS_GRANT_TO(m) \
-  (known[m] < I && (role[m].grantors & ~role[m].forgotten_grantors & role[n].lease_reporters) != 0)
-#define HAS_EARLIER_LEASE \
-  (HAS_GRANT_TO(0) || HAS_GRANT_TO(1) || HAS_GRANT_TO(2) || HAS_GRANT_TO(NODE_COUNT - 1) || \
-   (key_interval < I && (key_supporters & role[n].lease_reporters) != 0))
-#ifdef WEAK_NO_LEASE_WAIT
-#define MAY_END_WAIT true
-#else
-#define MAY_END_WAIT (IS_SUBSET(VOTERS(I), role[n].replied) || !HAS_EARLIER_LEASE)
-#endif
-#define IS_WAITING (LEASES && !HAS(waited, I))
-#ifdef WEAK_WRITE_IGNORES_KEY_LEASE
-#define IS_KEY_LEASED false
-#else
-#define IS_KEY_LEASED (key_grantor == n && key_interval == I)
-#endif
-#define MAY_WRITE (!IS_KEY_LEASED && (!IS_WAITING || (FEATURE_VERSION > 1 && !HAS_KEY(sent[I]))))
-
 /* S9. A read waits for the writes in the primary's log. */
 #define IS_READABLE (role[n].phase == ACTIVE && IS_SUBSET(sent[I] & ALL_WRITES, committed))
-#define HAS_LEASE IS_QUORUM(role[n].grantors | BIT(n), I)
-#ifdef WEAK_LEASE_COVERS_ABSENCE
-#define IS_COVERED true
-#else
-#define IS_COVERED (FEATURE_VERSION == 1 || HAS_KEY(sent[I]))
-#endif
 /* A node that confirms the interval after a request's arrival had not left it at that arrival. */
 #define MAY_CONFIRM(m) (known[m] <= I && !HAS(wiped, m) -> BIT(m) : 0)
 #define IS_CONFIRMED \
   IS_QUORUM(MAY_CONFIRM(0) | MAY_CONFIRM(1) | MAY_CONFIRM(2) | MAY_CONFIRM(NODE_COUNT - 1), I)
-#ifdef WEAK_PEERING_IGNORES_KEY_LEASE
-#define MAY_REPLY true
+#ifdef WEAK_WITNESS_DURING_MOVE
+#define WITNESSES (members[I] & ~BIT(n))
 #else
-#define MAY_REPLY (key_grantor != n)
+#define WITNESSES (next_members[I] == 0 -> members[I] & ~BIT(n) : 0)
+#endif
+#ifdef WEAK_WITNESS_OF_ANY_INTERVAL
+#define AGREES(interval, log, answer_interval, answer_log) true
+#elif defined(WEAK_WITNESS_COMPARES_VERSIONS)
+#define AGREES(interval, log, answer_interval, answer_log) (((log) ^ (answer_log)) & ALL_WRITES) == 0
+#else
+#define AGREES(interval, log, answer_interval, answer_log) ((interval) <= (answer_interval))
+#endif
+#ifdef WEAK_EARLIER_WITNESS
+#define MAY_WITNESS true
+#else
+#define MAY_WITNESS (required_log != 0)
 #endif
 
 inline clear_replies() {
@@ -177,13 +158,10 @@ inline clear_replies() {
 inline leave_interval() {
   clear_replies();
   role[n].replied = 0;
-  role[n].lease_reporters = 0;
   role[n].phase = NOT_PRIMARY;
   role[n].acknowledged[0] = 0;
   role[n].acknowledged[1] = 0;
   role[n].acknowledged[2] = 0;
-  role[n].grantors = 0;
-  role[n].forgotten_grantors = 0;
   catch_up_target[n] = 0
 }
 
@@ -197,7 +175,6 @@ inline erase_old_intervals() {
     primary[other] = 0;
     members[other] = 0;
     next_members[other] = 0;
-    waited = waited & ~BIT(other);
     sent[other] = (DISK_FAULTS && restart_count < RESTARTS -> sent[other] : 0)
   };
   skip
@@ -249,13 +226,11 @@ inline reply_to_query() {
   fi
 }
 
-/* S8: the primary activates at once, and goes on waiting for the leases that were reported. */
 inline activate() {
   sent[I] = role[n].best_log;
   append_entry(ACTIVATION(I));
   clear_replies();
-  role[n].replied = (LEASES -> role[n].replied : 0);
-  role[n].lease_reporters = role[n].replied;
+  role[n].replied = 0;
   role[n].phase = ACTIVATING
 }
 
@@ -281,15 +256,6 @@ inline restart_node() {
 #endif
   rolled_back = rolled_back | (behind & BIT(n));
   behind = behind & ~BIT(n);
-#ifdef WEAK_FORGET_GRANTS
-  for (other : 0 .. NODE_COUNT - 1) {
-    role[other].forgotten_grantors =
-      role[other].forgotten_grantors | (role[other].grantors & BIT(n))
-  };
-#endif
-#ifdef WEAK_FORGET_KEY_LEASE
-  key_grantor = (key_grantor == n -> NO_NODE : key_grantor);
-#endif
   erase_old_intervals()
 }
 
@@ -339,15 +305,14 @@ end:
     }
   :: d_step {
       IS_RUNNING && IS_ADDRESSED && role[P].phase == PEERING && HAS(VOTERS(I), n) &&
-      !HAS(role[P].replied, n) && MAY_REPLY -> reply_to_query()
+      !HAS(role[P].replied, n) -> reply_to_query()
     }
   :: d_step {
       role[n].phase == PEERING && HAS(role[n].replied, n) && IS_PEERED(members[I]) &&
       (next_members[I] == 0 || IS_PEERED(next_members[I])) -> activate()
     }
   :: d_step {
-      role[n].phase == ACTIVE && write_count < WRITES && sent[I] < 4 * ACTIVATION(I) && MAY_WRITE &&
-      !(LEASES && CHANGES && I == 0) -> /* That delete would end the lease's use. */
+      role[n].phase == ACTIVE && write_count < WRITES && sent[I] < 4 * ACTIVATION(I) ->
       write_count++;
       append_entry((sent[I] < 2 * ACTIVATION(I) -> 2 : 4) * ACTIVATION(I))
     }
@@ -371,49 +336,33 @@ end:
       rolled_back = rolled_back & ~BIT(n);
       damaged = damaged & ~(BIT(n) & ~retired)
     }
-#if LEASES
-  :: d_step { /* S8: a reply after the activation can only end the wait. */
-      IS_RUNNING && IS_ADDRESSED && role[P].phase >= ACTIVATING && IS_WAITING &&
-      HAS(VOTERS(I) & ~role[P].replied, n) && MAY_REPLY ->
-      role[P].replied = role[P].replied | BIT(n)
+#if READS
+  :: d_step { /* P2: a read with an echo misses no committed write. */
+      IS_READABLE && IS_CONFIRMED -> assert(IS_SUBSET(committed & ALL_WRITES, sent[I]))
+    }
+  :: d_step { /* The witness replies first. */
+      IS_RUNNING && MAY_WITNESS && witness == NO_NODE && answered_log == 0 ->
+      witness = n;
+      witness_interval = I;
+#ifdef WEAK_WITNESS_COMPARES_VERSIONS
+      witness_log = entries[n]
+#endif
     }
   :: d_step {
-      role[n].phase >= ACTIVATING && IS_WAITING && MAY_END_WAIT ->
-      waited = waited | BIT(I);
-      role[n].replied = 0;
-      role[n].lease_reporters = 0
+      IS_READABLE && required_log != 0 && HAS(WITNESSES, witness) &&
+      AGREES(witness_interval, witness_log, I, sent[I]) ->
+      assert(IS_SUBSET(required_log & committed & ALL_WRITES, sent[I]))
     }
-  :: d_step { /* The last interval needs no lease, because a quorum always confirms it. */
-      I + 1 < INTERVALS && IS_RUNNING && IS_ADDRESSED &&
-      P != n && HAS(VOTERS(I) & ~role[P].grantors, n) ->
-      role[P].grantors = role[P].grantors | BIT(n)
+  :: d_step { /* The primary answers first. */
+      IS_READABLE && required_log != 0 && witness == NO_NODE && answered_log == 0 ->
+      answered_log = sent[I];
+      answered_interval = I;
+      named_witnesses = WITNESSES
     }
-  :: atomic { /* A grant to this node expires. */
-      role[n].grantors != 0 ->
-      choose_below(choice, NODE_COUNT);
-      role[n].grantors = role[n].grantors & ~BIT(choice);
-      role[n].forgotten_grantors = role[n].forgotten_grantors & ~BIT(choice);
-      choice = 0
-    }
-  :: d_step { /* P2: a read misses no committed write. */
-      IS_READABLE && ((HAS_LEASE && IS_COVERED) || IS_CONFIRMED) &&
-      (FEATURE_VERSION > 1 || !IS_WAITING) ->
-      assert(IS_SUBSET(committed & ALL_WRITES, sent[I]))
-    }
-#endif
-#if RELAYS
-  :: d_step { /* Grants a key lease. */
-      leased_log == 0 && IS_READABLE && HAS_LEASE &&
-#ifndef WEAK_KEY_LEASE_COVERS_ABSENCE
-      HAS_KEY(sent[I]) &&
-#endif
-      true ->
-      leased_log = sent[I];
-      key_grantor = n;
-      key_interval = I;
-#ifndef WEAK_KEY_LEASE_OUTLASTS_LEASE
-      key_supporters = role[n].grantors
-#endif
+  :: d_step {
+      IS_RUNNING && HAS(named_witnesses, n) &&
+      AGREES(I, entries[n], answered_interval, answered_log) ->
+      assert(IS_SUBSET(required_log & committed & ALL_WRITES, answered_log))
     }
 #endif
   :: d_step { !HAS(wiped | retired, n) && restart_count < RESTARTS -> restart_node() }
@@ -475,29 +424,10 @@ end:
   od
 }
 
-#if RELAYS
-proctype Relay() {
-end:
-  do
-  :: d_step { leased_log != 0 -> assert(IS_SUBSET(committed & ALL_WRITES, leased_log)) }
-  :: d_step { /* The key lease expires, or is revoked. */
-      leased_log != 0 ->
-      leased_log = 0;
-      key_grantor = NO_NODE;
-      key_interval = 0;
-      key_supporters = 0
-    }
-  od
-}
-#endif
-
 #ifdef WEAK_EARLY_FINAL_INTERVAL
 #define IS_JOINT_INTERVAL_ACTIVE true
-#elif defined(WEAK_FINISH_MOVE_WITHIN_LEASE)
-#define IS_JOINT_INTERVAL_ACTIVE ((committed & ACTIVATION(newest)) != 0)
 #else
-#define IS_JOINT_INTERVAL_ACTIVE \
-  ((committed & ACTIVATION(newest)) != 0 && (!LEASES || HAS(waited, newest)))
+#define IS_JOINT_INTERVAL_ACTIVE ((committed & ACTIVATION(newest)) != 0)
 #endif
 
 /* Starts an interval with any eligible primary. */
@@ -523,6 +453,9 @@ proctype Monitors() {
 end:
   do
   :: atomic { newest + 1 < INTERVALS -> publish_interval(members[newest], next_members[newest]) }
+#if READS
+  :: d_step { required_log == 0 && (committed & ALL_WRITES) != 0 -> required_log = committed }
+#endif
 #if DOWN_MARKS
   :: atomic {
       down == 0 ->
@@ -562,18 +495,10 @@ init {
     sent[0] = ACTIVATION(0);
     committed = ACTIVATION(0);
     role[0].phase = ACTIVE;
-    waited = LEASES;
-    if
-    :: LEASES -> has_initial_key = 1
-    :: !(LEASES && CHANGES)
-    fi;
     for (n : 0 .. NODE_COUNT - 1) {
       entries[n] = (n == SPARE -> 0 : ACTIVATION(0));
       run Node(n)
     };
-#if RELAYS
-    run Relay();
-#endif
     run Monitors()
   }
 }

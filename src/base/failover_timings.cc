@@ -13,7 +13,7 @@ void FailoverTimings::register_timings(SettingRegistry& registry) {
   own.add("slow_link_floor_ms", slow_link_floor, 1, kMinuteMs,
           "A round trip between nodes below this is never evidence of a slow node.");
   own.add("heartbeat_interval_ms", heartbeat_interval, 10, kMinuteMs,
-          "How often a node sends each peer a heartbeat, which also renews read leases.");
+          "How often a node sends each peer a heartbeat.");
   own.add("peer_timeout_ms", peer_timeout, 50, 10 * kMinuteMs,
           "How long a peer may be silent before a node reports it as failed. At least 2 heartbeat "
           "intervals.");

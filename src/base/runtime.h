@@ -82,10 +82,8 @@ class Runtime {
  public:
   virtual ~Runtime() = default;
 
-  // Reads CLOCK_BOOTTIME. It is never cached: leases depend on that.
+  // Reads CLOCK_BOOTTIME. It is never cached.
   virtual TimePoint get_time() = 0;
-  // Equal in all processes of one running kernel, whose clocks therefore stop together. Never 0.
-  [[nodiscard]] virtual uint32_t get_host_id() const = 0;
   // The total time in which the loop has not been waiting for events.
   virtual Duration get_busy_time() = 0;
   // For display only.

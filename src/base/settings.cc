@@ -77,6 +77,12 @@ Setting& SettingRegistry::add(const std::string& name, std::string& field,
              [&field] { return field; }});
 }
 
+void SettingRegistry::add_fixed(const std::string& name, const std::string& value,
+                                std::string_view remedy) {
+  insert_setting(name, {"Has no effect.", fmt::format("{} ({})", value, remedy),
+                        [value](auto text) { return text == value; }, [value] { return value; }});
+}
+
 void SettingRegistry::merge(const SettingRegistry& other) {
   for (const auto& [name, setting] : other.settings_) {
     const auto [position, inserted] = settings_.emplace(name, setting);

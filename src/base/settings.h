@@ -39,6 +39,8 @@ class SettingRegistry {
   // An empty `choices` allows any text.
   Setting& add(const std::string& name, std::string& field, const std::vector<std::string>& choices,
                std::string description);
+  // For a setting that has one value left. `remedy` is part of the error for any other.
+  void add_fixed(const std::string& name, const std::string& value, std::string_view remedy);
 
   // Adds the settings of `other`. A name that is here already sets both fields from now on.
   void merge(const SettingRegistry& other);

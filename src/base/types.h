@@ -44,10 +44,9 @@ inline constexpr size_t kMaxStorageKeyBytes = kMaxKeyBytes + 64;
 inline constexpr size_t kMaxAttributeBytes = size_t{16} << 10;
 inline constexpr size_t kMaxBodyBytes = size_t{4} << 20;  // Larger objects are chunked.
 inline constexpr uint32_t kMaxListLimit = 1000;
-inline constexpr size_t kMaxRelayCount = 16;  // For one key.
 inline constexpr Duration kMaxRequestTimeout = std::chrono::seconds(30);
 
-// Leases and deadlines are safe while the rates of any two monotonic clocks differ by at most 2%.
+// Deadlines are safe while the rates of any two monotonic clocks differ by at most 2%.
 // Returns the margin that covers that difference over `duration`.
 constexpr Duration get_drift_margin(Duration duration) { return duration / 40; }
 // No write deadline is further than this after the clock sample from which it was computed.

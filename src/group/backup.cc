@@ -35,9 +35,6 @@ void Backup::on_message(const proto::GroupMessage& message, std::span<const Buff
 
 void Backup::answer_query() {
   if (replica_.is_installing()) return;
-  const Duration delay = replica_.get_key_lease_remaining();
-  has_unanswered_query_ = delay > Duration::zero();
-  if (has_unanswered_query_) return replica_.start_timer(delay);
   *replica_.add_message(primary_, Delivery::kControl).mutable_query_reply() =
       replica_.describe_state();
 }
@@ -107,10 +104,6 @@ void Backup::update_caught_up() {
 void Backup::on_durable() {
   update_caught_up();
   if (receiver_.get_matched_sequence() != 0) send_progress(Delivery::kData);
-}
-
-void Backup::on_timer() {
-  if (has_unanswered_query_ && replica_.get_key_lease_remaining() == Duration()) answer_query();
 }
 
 void Backup::on_tick() {

@@ -18,7 +18,6 @@ class Backup {
   // `message` is of this interval and comes from its primary.
   void on_message(const proto::GroupMessage& message, std::span<const Buffer> bodies);
   void on_durable();
-  void on_timer();
   void on_tick();
   LogSource& get_source() { return source_; }
   LogReceiver& get_receiver() { return receiver_; }
@@ -58,7 +57,6 @@ class Backup {
   uint64_t catch_up_sequence_ = 0;  // 0 until the primary is active.
   // The highest acknowledgement ever sent. A rebuild drops entries, and must get them all back.
   uint64_t acknowledged_sequence_ = 0;
-  bool has_unanswered_query_ = false;
   bool caught_up_ = false;
   bool reported_complete_ = false;
   bool reported_failed_check_ = false;

@@ -6,16 +6,13 @@
 #include <optional>
 #include <vector>
 
+#include "group/echo_table.h"
 #include "group/group_settings.h"
 #include "group/key_stamps.h"
-#include "group/lease_table.h"
 #include "group/output.h"
 #include "map/members.h"
 
 namespace picket {
-
-// From this feature version on, every replica sends the checksum of its index (S21).
-inline constexpr uint32_t kIndexChecksumFeatureVersion = 3;
 
 // The node's clock, and the levels that limit what a group takes on.
 class Gauges {
@@ -47,7 +44,6 @@ struct GroupCounters {
   uint64_t stale_message_count = 0;
   uint64_t duplicate_write_count = 0;
   uint64_t quorum_read_count = 0;
-  uint64_t revocation_count = 0;
 };
 
 // The bodies that the groups of this node have sent to one peer.
@@ -61,10 +57,9 @@ struct Environment {
   const ClusterMap& map;
   Member self;
   BootId boot_id;
-  LeaseTable& leases;
+  EchoTable& echoes;
   Gauges& gauges;
-  TimePoint boot_lease_expiry;      // S10: when all that an earlier process granted has ended.
-  TimePoint boot_key_lease_expiry;  // The same for its key leases.
+  TimePoint boot_time;
 
   // Reservations hold these three.
   std::map<NodeId, PeerWindow> peer_windows;

@@ -35,15 +35,8 @@ void Group::start_interval(const GroupRecord& record) {
   primary_.reset();
   backup_.reset();
 
-  // S10: grants from now on carry this map's epoch, and do not count for the former primary.
-  const BootId primary_boot_id = environment_.map.get_node(record.primary).boot_id;
-  if (interval_primary_ &&
-      (*interval_primary_ != record.primary || primary_boot_id_ != primary_boot_id)) {
-    replica_.extend_lease_expiry(environment_.leases.get_granted_expiry(*interval_primary_));
-  }
   interval_epoch_ = record.interval_epoch;
   interval_primary_ = record.primary;
-  primary_boot_id_ = primary_boot_id;
 
   if (record.primary == environment_.self.node &&
       contains_member(get_members(record), environment_.self)) {
@@ -75,7 +68,7 @@ void Group::on_durable(Ticket ticket) {
   if (backup_) backup_->on_durable();
 }
 
-void Group::on_grant() {
+void Group::on_echo() {
   if (primary_) primary_->get_reads().release_reads();
 }
 
@@ -97,7 +90,6 @@ void Group::report_if_idle(proto::NodeReport& report) const {
 
 void Group::on_tick() {
   replica_.check_invariants();
-  replica_.on_tick();
   if (primary_) {
     primary_->on_tick();
   } else if (backup_) {
@@ -109,13 +101,12 @@ void Group::on_tick() {
 
 bool Group::is_idle() const {
   const GroupLog& log = replica_.get_log();
-  return replica_.has_lasting_trust() && log.get_applied_sequence() == log.get_last_sequence() &&
+  return replica_.is_verified() && log.get_applied_sequence() == log.get_last_sequence() &&
          (primary_ ? primary_->is_idle() : backup_ != nullptr && backup_->is_idle());
 }
 
 void Group::on_timer() {
   if (primary_) primary_->on_timer();
-  if (backup_) backup_->on_timer();
 }
 
 void Group::on_body_staged(Ticket ticket, const Buffer& body) {

@@ -6,6 +6,7 @@
 // applies the next interval's map, and only messages of the current interval reach it.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <span>
 
@@ -14,6 +15,14 @@
 #include "group/replica.h"
 
 namespace picket {
+
+// Where a read finds its answer, and what else the reader needs to rely on it.
+struct ReadPosition {
+  uint64_t last_sequence = 0;  // The newest entry of the log that counts.
+  // S9: if not empty, one of these backups must report an epoch of at most `map_epoch`.
+  boost::container::static_vector<std::pair<NodeId, BootId>, kReplicaCount - 1> witnesses;
+  Epoch map_epoch{};
+};
 
 class Group {
  public:
@@ -27,12 +36,30 @@ class Group {
   // `sender` is the current process of its node.
   void on_message(Member sender, const proto::GroupMessage& message,
                   std::span<const Buffer> bodies);
-  void on_grant();
+  void on_echo();
   void on_timer();
   void on_tick();
   // Whether, until its next event, on_tick() has only work that may be several ticks late: it
   // expires old records and repeats notices.
   [[nodiscard]] bool is_idle() const;
+
+  // Clients' requests. All but the first require can_serve(), and a request that is not stale.
+
+  // Whether this replica's role allows the read, write or listing now.
+  [[nodiscard]] bool can_serve(const proto::ClientRequest& request) const;
+  void on_write(const ClientCall& call, const proto::WriteRequest& request, const Buffer& body) {
+    find_writes()->on_write(call, request, body);
+  }
+  // Returns nothing if the read must call wait_for_read_position().
+  [[nodiscard]] std::optional<ReadPosition> find_read_position(
+      const proto::ReadRequest& request) const;
+  // `done` receives nothing if the interval ended, or the wait took too long.
+  void wait_for_read_position(const ClientCall& call, const proto::ReadRequest& request,
+                              std::function<void(std::optional<ReadPosition>)> done);
+  // Waits until the index may be listed. `mark_epoch` is that of the listed bucket, or 0. Returns
+  // whether the reader must itself confirm the interval.
+  bool wait_for_listing(const ClientCall& call, const proto::ListRequest& request, Epoch mark_epoch,
+                        ReadGate::Done done);
 
   // The answers to the commands of Output.
   void on_durable(Ticket ticket);
@@ -55,6 +82,7 @@ class Group {
 
  private:
   void start_interval(const GroupRecord& record);
+  [[nodiscard]] ReadPosition list_witnesses(const proto::ReadRequest& request) const;
   [[nodiscard]] LogReceiver* find_receiver() const;
   [[nodiscard]] WriteHandler* find_writes() const {
     return primary_ ? primary_->find_writes() : nullptr;
@@ -65,7 +93,6 @@ class Group {
   Replica replica_;
   Epoch interval_epoch_{};
   std::optional<NodeId> interval_primary_;
-  BootId primary_boot_id_{};
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Backup> backup_;
 };

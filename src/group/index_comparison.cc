@@ -56,9 +56,6 @@ bool IndexComparison::is_blocked_by_snapshot() const {
 }
 
 bool IndexComparison::has_same_rows(const Scan& left, const Scan& right) const {
-  if (environment_.map.feature_version < kIndexChecksumFeatureVersion) {
-    return left.digest.chained_digest() == right.digest.chained_digest();
-  }
   return left.digest.object_count() == right.digest.object_count() &&
          left.digest.hash_sum() == right.digest.hash_sum();
 }

@@ -146,10 +146,8 @@ bool LogReceiver::is_snapshot_needed(const proto::LogBase& base) const {
 
 bool LogReceiver::has_every_record(const proto::SnapshotPage& last_page) const {
   if (PICKET_WEAKENED("install_unchecked_snapshot")) return true;
-  if (!last_page.has_row_count()) {
-    return environment_.map.feature_version < kIndexChecksumFeatureVersion;
-  }
-  return transfer_->checksum == IndexChecksum{last_page.row_count(), last_page.hash_sum()};
+  return last_page.has_row_count() &&
+         transfer_->checksum == IndexChecksum{last_page.row_count(), last_page.hash_sum()};
 }
 
 void LogReceiver::on_snapshot_page(const proto::SnapshotPage& page) {

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "group/node_clock.h"
+#include "base/runtime.h"
 #include "group/request_table.h"
 #include "proto/client.pb.h"
 #include "proto/peer.pb.h"
@@ -26,9 +26,8 @@ enum class Delivery : uint8_t { kControl, kData, kBackground, kWithHeartbeat };
 struct ClientCall {
   Endpoint client;
   uint64_t tag = 0;
-  RequestTime time;
+  TimePoint arrival_stamp;
   proto::ClientRequest::OperationCase operation = proto::ClientRequest::OPERATION_NOT_SET;
-  int64_t send_time_ns = 0;
 };
 
 class Output {
@@ -43,8 +42,8 @@ class Output {
                                            Epoch interval_epoch, std::span<const Buffer> bodies,
                                            size_t size_bytes) = 0;
   virtual void request_echo(NodeId peer) = 0;
-  // Asks for Group::on_grant() after the next message from any peer.
-  virtual void wait_for_grant(GroupId group) = 0;
+  // Asks for Group::on_echo() after the next message from any peer.
+  virtual void wait_for_echo(GroupId group) = 0;
   // Sends a large body ahead of its entry. Answered by Group::on_body_staged().
   virtual void stage_body(GroupId group, Ticket ticket, const Buffer& body, uint64_t transfer_key,
                           const std::vector<NodeId>& receivers) = 0;
@@ -88,7 +87,7 @@ class Output {
 
   // Asks for Group::on_timer().
   virtual void start_timer(GroupId group, Duration delay) = 0;
-  // Replica::has_lasting_trust() changed.
+  // Replica::is_verified() changed.
   virtual void report_trust_change(GroupId group) = 0;
   virtual void report_activation() = 0;
   // Something that the monitors act on changed in this node's report.

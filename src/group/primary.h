@@ -5,8 +5,6 @@
 #include <span>
 
 #include "group/index_comparison.h"
-#include "group/key_leases.h"
-#include "group/lease_wait.h"
 #include "group/peering.h"
 #include "group/read_gate.h"
 #include "group/replicator.h"
@@ -36,9 +34,7 @@ class Primary {
 
   // S8: the activation entry is committed, so requests may be served.
   [[nodiscard]] bool is_active() const { return writes_ && !replica_.needs_snapshot(); }
-  // These require is_active().
-  [[nodiscard]] WriteHandler& get_writes() { return *writes_; }
-  [[nodiscard]] KeyLeases& get_key_leases() { return key_leases_; }
+  // Requires is_active().
   [[nodiscard]] IndexComparison& get_comparison() { return *comparison_; }
 
   [[nodiscard]] ReadGate& get_reads() { return reads_; }
@@ -50,21 +46,16 @@ class Primary {
 
  private:
   void on_log_progress();
-  void watch_lease_wait();
-  void check_lease_wait();
 
   Replica& replica_;
   Environment& environment_ = replica_.get_environment();
   Output& output_ = replica_.get_output();
-  LeaseWait lease_wait_;
   Peering peering_;
   ReadGate reads_;
-  KeyLeases key_leases_;
   std::unique_ptr<Replicator> replicator_;  // Set once peering is done.
   // These two are set once the activation entry is committed.
   std::unique_ptr<WriteHandler> writes_;
   std::unique_ptr<IndexComparison> comparison_;
-  bool is_within_lease_ = false;  // Peering is done, and the lease wait is not.
 };
 
 }  // namespace picket

@@ -43,6 +43,7 @@ struct PeeringReply {
   bool rolled_back = false;
   BootId boot_id{};
   bool has_failed_check = false;
+  bool has_unknown_predecessor = false;
 };
 
 using PeeringReplies = std::map<Member, PeeringReply>;

@@ -17,6 +17,10 @@ constexpr uint64_t kPinnedRetentionFactor = 16;
 constexpr uint64_t kMinimumRetentionDivisor = 256;
 // Fewer entries are retained if their keys and attributes are larger than this on average.
 constexpr uint64_t kRetainedBytesPerEntry = 512;
+// S10: the last feature version at which nodes of release 0.4.0 run.
+constexpr uint32_t kLeaseFeatureVersion = 4;
+// The default of release 0.4.0, with its drift margin.
+constexpr Duration kLeaseDuration = std::chrono::milliseconds(410);
 
 }  // namespace
 
@@ -29,11 +33,7 @@ Replica::Replica(Environment& environment, Output& output, RecoveredGroup recove
       rolled_back_(recovered.rolled_back),
       needs_snapshot_(recovered.needs_snapshot && !PICKET_WEAKENED("forget_wrong_index")),
       has_failed_check_(recovered.has_failed_check && !PICKET_WEAKENED("forget_failed_check")),
-      has_lasting_trust_(verified_),
-      predecessor_lease_expiry_(trust == InitialTrust::kUnverified ? TimePoint::max()
-                                                                   : TimePoint::min()),
-      lease_expiry_(environment.boot_lease_expiry),
-      key_lease_expiry_(environment.boot_key_lease_expiry) {
+      lease_expiry_(environment.boot_time + kLeaseDuration) {
   const TimePoint now = get_time();
   log_.reset(recovered.base);
   requests_.reset(recovered.requests, now);
@@ -108,7 +108,6 @@ void Replica::on_digest(uint64_t sequence, const GroupDigest& digest) {
   digest_.set_sequence(sequence);
   digest_.set_object_count(digest.check.scanned.row_count);
   digest_.set_hash_sum(digest.check.scanned.hash_sum);
-  digest_.set_chained_digest(digest.chained_digest);
   digest_.set_differs_from_stored(!digest.check.has_passed());
   digest_.set_has_failed_check(has_failed_check_);
 }
@@ -185,7 +184,6 @@ void Replica::finish_install() {
 
 void Replica::check_invariants() const {
   log_.check_invariants();
-  PICKET_CHECK(verified_ || !has_lasting_trust_);
   PICKET_CHECK(!verified_ || !needs_snapshot_);
 }
 
@@ -193,21 +191,12 @@ void Replica::check_invariants() const {
 void Replica::mark_caught_up() {
   if (verified_) return;
   verified_ = true;
-  const Duration lease = environment_.settings.lease_duration;
-  predecessor_lease_expiry_ =
-      std::min(predecessor_lease_expiry_, get_time() + lease + get_drift_margin(lease));
+  lease_expiry_ = get_time() + kLeaseDuration;
   if (rolled_back_) {
     trust_ticket_ = environment_.make_ticket();
     output_.clear_rolled_back(group_, trust_ticket_);
   }
   rolled_back_ = false;
-  on_tick();
-}
-
-// A process that inherits the verified flag assumes that no predecessor holds a lease.
-void Replica::on_tick() {
-  if (!verified_ || has_lasting_trust_ || get_time() < predecessor_lease_expiry_) return;
-  has_lasting_trust_ = true;
   output_.report_trust_change(group_);
 }
 
@@ -217,7 +206,7 @@ void Replica::request_rebuild() {
   log(LogLevel::kError, "group {}: committed state differs from the other replicas; rebuilding it",
       to_number(group_));
   needs_snapshot_ = rolled_back_ = true;
-  verified_ = has_lasting_trust_ = false;
+  verified_ = false;
   output_.report_trust_change(group_);
   output_.persist_needs_snapshot(group_);
 }
@@ -245,11 +234,6 @@ bool Replica::allow_overwrite() {
   return !is_kept;
 }
 
-Duration Replica::get_key_lease_remaining() const {
-  if (PICKET_WEAKENED("peering_ignores_key_leases")) return {};
-  return std::max(key_lease_expiry_ - get_time(), Duration::zero());
-}
-
 proto::QueryReply Replica::describe_state() const {
   proto::QueryReply reply;
   // A wrong index must not become the chosen state, so it counts as a disk that lost everything.
@@ -257,9 +241,11 @@ proto::QueryReply Replica::describe_state() const {
   reply.set_verified(verified_);
   reply.set_rolled_back(rolled_back_);
   reply.set_has_failed_check(has_failed_check_);
-  const TimePoint now = get_time();
-  reply.set_has_unknown_predecessor(now < predecessor_lease_expiry_);
-  if (lease_expiry_ > now) reply.set_lease_remaining_ns((lease_expiry_ - now).count());
+  if (environment_.map.feature_version == kLeaseFeatureVersion) {
+    const Duration remaining = std::max(lease_expiry_ - get_time(), Duration());
+    reply.set_lease_remaining_ns(remaining.count());
+    reply.set_has_unknown_predecessor(!verified_ || remaining > Duration());
+  }
   return reply;
 }
 

@@ -15,12 +15,7 @@
 
 namespace picket {
 
-enum class InitialTrust : uint8_t {
-  kNew,  // No earlier process of this node can have held the replica.
-  // One did, and may still run: its disk may have been cloned. The disk may be rolled back too.
-  kUnverified,
-  kVerified,
-};
+enum class InitialTrust : uint8_t { kUnverified, kVerified };
 
 class Replica {
  public:
@@ -88,12 +83,9 @@ class Replica {
   bool accept_verdict(Version version);
   // An operator chose this copy for lack of another, so its index counts as right.
   void accept_own_index() { needs_snapshot_ = false; }
-  // Whether the verified flag may outlive this process.
-  [[nodiscard]] bool has_lasting_trust() const { return has_lasting_trust_; }
   // Whether every body up to `sequence`, and of every later entry in the log, is here, and a
   // restart would not find the replica rolled back.
   [[nodiscard]] bool is_complete(uint64_t sequence) const;
-  void on_tick();
 
   // Losses (S17).
 
@@ -103,13 +95,6 @@ class Replica {
   [[nodiscard]] bool exceeds_loss() const;
   [[nodiscard]] bool has_refused_overwrite() const { return has_refused_overwrite_; }
 
-  // Leases (S10).
-
-  void extend_lease_expiry(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
-  void extend_key_lease_expiry(TimePoint expiry) { key_lease_expiry_ = expiry; }
-  // The time until every key lease that this replica granted has ended. Until then it takes no part
-  // in peering.
-  [[nodiscard]] Duration get_key_lease_remaining() const;
   // Returns this replica's state as a peering reply.
   [[nodiscard]] proto::QueryReply describe_state() const;
 
@@ -126,17 +111,15 @@ class Replica {
   bool needs_snapshot_;
   bool has_failed_check_;
   bool is_scan_short_ = false;
-  bool has_lasting_trust_;
   bool has_refused_overwrite_ = false;
   uint64_t installed_sequence_ = 0;  // Digests up to here are of an index that has been replaced.
   Version verdict_version_;          // The newest verdict that this process has acted on.
   Ticket trust_ticket_{};            // Of the record that cleared `rolled_back_`.
-  TimePoint predecessor_lease_expiry_;  // Of an earlier process that may still run.
   std::optional<proto::LogBase> installed_base_;
   Ticket durable_ticket_{};
   uint64_t bodiless_sequence_ = 0;  // The newest put that arrived without its body.
-  TimePoint lease_expiry_;          // The latest over the grants to all former primaries.
-  TimePoint key_lease_expiry_;
+  // S10: until then, an earlier process of release 0.4.0 may hold or honor a read lease.
+  TimePoint lease_expiry_;
   proto::IndexDigest digest_;
   Lifetime lifetime_;
 };

@@ -33,28 +33,27 @@ bool has_space(const Replica& replica, uint64_t size_bytes) {
 }  // namespace
 
 proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest& request,
-                               TimePoint deadline_clock, size_t pending_count,
-                               uint64_t pending_bytes) {
+                               size_t pending_count, uint64_t pending_bytes) {
   const Environment& environment = replica.get_environment();
   const GroupRecord& record = replica.get_record();
   const GroupLog& log = replica.get_log();
+  const TimePoint now = replica.get_time();
   const TimePoint deadline{Duration(request.deadline_ns())};
   if (!PICKET_WEAKENED("ignore_write_deadline")) {
     // A deadline is too far ahead if this host's clock has stopped since the client sampled it. The
     // reply carries a new reading.
-    if (BootId{request.boot_id()} != environment.boot_id || deadline_clock > deadline ||
-        deadline > deadline_clock + kMaxRequestTimeout) {
+    if (BootId{request.boot_id()} != environment.boot_id || now > deadline ||
+        deadline > now + kMaxRequestTimeout) {
       return proto::REPLY_DEADLINE_EXCEEDED;
     }
   }
   const WriteOrigin origin(Epoch{request.origin_epoch()}, request.origin_ns());
   // Such an origin would exceed the bounds of the later records, or raise them above fresh origins.
-  if (origin > WriteOrigin(record.interval_epoch,
-                           (deadline_clock + kMaxRequestTimeout).time_since_epoch().count())) {
+  if (origin >
+      WriteOrigin(record.interval_epoch, (now + kMaxRequestTimeout).time_since_epoch().count())) {
     return proto::REPLY_DEADLINE_EXCEEDED;
   }
-  if (origin.first != Epoch{} &&
-      replica.get_requests().may_have_expired({request.client_id(), request.request_sequence()},
+  if (replica.get_requests().may_have_expired({request.client_id(), request.request_sequence()},
                                               origin) &&
       !PICKET_WEAKENED("accept_expired_origin")) {
     PICKET_COVER("write_origin_expired");

@@ -5,11 +5,10 @@
 
 namespace picket {
 
-// Returns why the write is refused now, or REPLY_OK. `deadline_clock` is the reading that its
-// deadline is compared with, and `pending_count` the group's writes that wait for their versions.
+// Returns why the write is refused now, or REPLY_OK. `pending_count` counts the
+// group's writes that wait for their versions.
 proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest& request,
-                               TimePoint deadline_clock, size_t pending_count,
-                               uint64_t pending_bytes);
+                               size_t pending_count, uint64_t pending_bytes);
 
 // How many entries may wait for the primary's own disk.
 inline uint64_t get_unapplied_limit(const GroupSettings& settings) {

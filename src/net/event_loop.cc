@@ -3,10 +3,8 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <fstream>
 #include <random>
 
-#include "base/checksum.h"
 #include "io/signal_watch.h"
 #include "net/transport.h"
 
@@ -21,23 +19,11 @@ std::mt19937_64 create_random_generator() {
   return std::mt19937_64(seed);
 }
 
-Result<uint32_t> read_host_id() {
-  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
-  std::string boot_id;
-  if (!(std::ifstream(kPath) >> boot_id)) {
-    return Status(StatusCode::kIoError, std::string("cannot read ") + kPath + ": mount /proc");
-  }
-  return static_cast<uint32_t>(compute_checksum(boot_id)) | 1U;
-}
-
 class EpollEventLoop final : public EventLoop {
  public:
   EpollEventLoop(std::unique_ptr<Reactor> reactor, std::shared_ptr<const FaultSource> faults,
-                 std::unique_ptr<Transport> transport, uint32_t host_id)
-      : host_id_(host_id),
-        reactor_(std::move(reactor)),
-        faults_(std::move(faults)),
-        transport_(std::move(transport)) {
+                 std::unique_ptr<Transport> transport)
+      : reactor_(std::move(reactor)), faults_(std::move(faults)), transport_(std::move(transport)) {
     for (uint32_t queue = 0; queue < kWorkQueueCount; ++queue) {
       const bool is_ordered = queue != kUnorderedQueue;  // Requests wait for the unordered one.
       pools_.emplace_back(*reactor_, "picket-work-" + std::to_string(queue),
@@ -46,7 +32,6 @@ class EpollEventLoop final : public EventLoop {
   }
 
   TimePoint get_time() override { return Reactor::get_time(); }
-  [[nodiscard]] uint32_t get_host_id() const override { return host_id_; }
   std::chrono::system_clock::time_point get_wall_time() override {
     return std::chrono::system_clock::now();
   }
@@ -119,7 +104,6 @@ class EpollEventLoop final : public EventLoop {
   [[nodiscard]] const FaultSource* get_faults() const override { return faults_.get(); }
 
  private:
-  uint32_t host_id_;
   std::unique_ptr<Reactor> reactor_;
   std::shared_ptr<const FaultSource> faults_;
   std::unique_ptr<Transport> transport_;
@@ -142,8 +126,6 @@ void EpollEventLoop::handle_stop_signals(std::function<void()> callback) {
 }  // namespace
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(const EventLoopOptions& options) {
-  const Result<uint32_t> host_id = read_host_id();
-  if (!host_id.ok()) return host_id.status();
   auto reactor = Reactor::create();
   if (!reactor.ok()) return reactor.status();
   Result<std::unique_ptr<Transport>> transport{nullptr};
@@ -151,8 +133,8 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(const EventLoopOptions& opt
     transport = Transport::create(**reactor, options);
     if (!transport.ok()) return transport.status();
   }
-  return std::unique_ptr<EventLoop>(std::make_unique<EpollEventLoop>(
-      *std::move(reactor), options.faults, *std::move(transport), *host_id));
+  return std::unique_ptr<EventLoop>(
+      std::make_unique<EpollEventLoop>(*std::move(reactor), options.faults, *std::move(transport)));
 }
 
 void raise_descriptor_limit() {

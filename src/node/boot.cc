@@ -80,7 +80,7 @@ std::optional<BootResult> Boot::advance() {
   if (store_.get_durable_position() < boot_position_) return std::nullopt;
   // Until now the old marker was the evidence of a rollback. From now on the disk is.
   marker_.reset({boot_, store_.get_durable_position()}, verified_groups_);
-  return BootResult{boot_, std::move(recovered_.groups), reply_->previous_boot_id() == 0};
+  return BootResult{boot_, std::move(recovered_.groups)};
 }
 
 std::optional<HostMarker::Contents> Boot::read_own_marker() const {

@@ -17,7 +17,6 @@ namespace picket {
 struct BootResult {
   BootRecord boot;
   std::vector<RecoveredGroup> groups;  // HostMarker::is_verified() has their flags.
-  bool is_first_boot = false;          // No process has had this node's id before.
 };
 
 class Boot {

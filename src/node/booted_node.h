@@ -35,7 +35,8 @@ class BootedNode {
   void on_client_request(const Endpoint& client, const proto::ClientRequest& request,
                          std::span<const Buffer> bodies) {
     // Probes follow from a delay, so they must not explain it.
-    if (request.operation_case() != proto::ClientRequest::OPERATION_NOT_SET) {
+    if (request.operation_case() != proto::ClientRequest::OPERATION_NOT_SET ||
+        request.is_witness_query()) {
       delays_.count_message(bodies);
     }
     request_router_.on_request(client, request, bodies);
@@ -69,7 +70,6 @@ class BootedNode {
   void schedule_tick();
   void on_tick();
   void send_heartbeats();
-  void update_relays();
   void update_background_work();
   void send_report_if_due();
   void send_report(bool include_groups);
@@ -80,7 +80,7 @@ class BootedNode {
 
   const NodeSettings& settings_;
   MonitorClient& monitors_;
-  LeaseTable leases_;
+  EchoTable echoes_;
   DelayTracker delays_;
   PeerOutbox peers_;
   ClientOutbox clients_;
@@ -90,8 +90,6 @@ class BootedNode {
   HostedGroups groups_;
   BodyRecovery recovery_;
   Scrubber scrubber_;
-  RelayPlanner planner_;
-  ReadRelay relay_;
   PeerRouter peer_router_;
   RequestRouter request_router_;
   RequestForwarder forwarder_;

@@ -15,21 +15,16 @@ proto::ClientReply& ClientOutbox::begin_reply(proto::ReplyStatus status, Epoch i
 void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
   proto::ClientReply& reply = *envelope_.mutable_client_reply();
   reply.set_tag(call.tag);
-  if (call.operation == proto::ClientRequest::OPERATION_NOT_SET) {
-    reply.set_host_id(runtime_.get_host_id());
-  }
   reply.set_map_epoch(to_number(map_.epoch));
   reply.set_boot_id(to_number(boot_id_));
   const TimePoint now = runtime_.get_time();
   if (reply.status() == proto::REPLY_OK || reply.status() == proto::REPLY_NOT_FOUND ||
       reply.status() == proto::REPLY_CONDITION_FAILED) {
     // The status page plots the histogram's count as the rate of served requests.
-    latencies_.at(call.operation).record_duration(now - call.time.arrival_stamp);
+    latencies_.at(call.operation).record_duration(now - call.arrival_stamp);
   }
-  reply.set_clock_ns((now + clock_.get_correction()).time_since_epoch().count());
-  reply.set_clock_correction_ns(clock_.get_correction().count());
-  reply.set_stamp_ns(clock_.make_stamp(now).time_since_epoch().count());
-  reply.set_send_time_ns(call.send_time_ns);
+  reply.set_clock_ns(now.time_since_epoch().count());
+  reply.set_stamp_ns(echoes_.make_stamp(now).time_since_epoch().count());
   reply.set_has_body(body != nullptr);
   ++reply_counts_.at(reply.status());
   reply.set_reply_count(std::reduce(reply_counts_.begin(), reply_counts_.end()));

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "base/runtime.h"
+#include "group/echo_table.h"
 #include "group/output.h"
 #include "map/cluster_map.h"
 #include "proto/envelope.pb.h"
@@ -14,8 +15,8 @@ namespace picket {
 
 class ClientOutbox {
  public:
-  ClientOutbox(Runtime& runtime, const ClusterMap& map, NodeClock& clock, BootId boot_id)
-      : runtime_(runtime), map_(map), clock_(clock), boot_id_(boot_id) {}
+  ClientOutbox(Runtime& runtime, const ClusterMap& map, EchoTable& echoes, BootId boot_id)
+      : runtime_(runtime), map_(map), echoes_(echoes), boot_id_(boot_id) {}
 
   // Returns the reply to fill; send_reply() must follow at once.
   proto::ClientReply& begin_reply(proto::ReplyStatus status, Epoch interval_epoch = {});
@@ -37,7 +38,7 @@ class ClientOutbox {
  private:
   Runtime& runtime_;
   const ClusterMap& map_;
-  NodeClock& clock_;
+  EchoTable& echoes_;
   BootId boot_id_;
   proto::Envelope envelope_;
   std::array<uint64_t, proto::ReplyStatus_ARRAYSIZE> reply_counts_{};

@@ -19,11 +19,11 @@ proto::GroupMessage& GroupDriver::add_message(NodeId receiver, Delivery delivery
 }
 
 void GroupDriver::request_echo(NodeId peer) {
-  if (context_.leases.try_request_echo(peer, context_.runtime.get_time()))
+  if (context_.echoes.try_request_echo(peer, context_.runtime.get_time()))
     context_.peers.send_stamp(peer, true);
 }
 
-void GroupDriver::wait_for_grant(GroupId group) { groups_.wait_for_grant(group); }
+void GroupDriver::wait_for_echo(GroupId group) { groups_.wait_for_echo(group); }
 
 void GroupDriver::stage_body(GroupId group, Ticket ticket, const Buffer& body,
                              uint64_t transfer_key, const std::vector<NodeId>& receivers) {

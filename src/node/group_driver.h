@@ -22,7 +22,7 @@ class GroupDriver final : public Output, public Gauges {
                                    Epoch interval_epoch, std::span<const Buffer> bodies,
                                    size_t size_bytes) override;
   void request_echo(NodeId peer) override;
-  void wait_for_grant(GroupId group) override;
+  void wait_for_echo(GroupId group) override;
   void stage_body(GroupId group, Ticket ticket, const Buffer& body, uint64_t transfer_key,
                   const std::vector<NodeId>& receivers) override;
   void send_result(const ClientCall& call, Epoch interval_epoch,

@@ -19,22 +19,13 @@ HostedGroups::HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher
       watcher_(watcher),
       on_group_active_(std::move(on_group_active)),
       driver_(context, *this, watcher),
-      environment_{
-          context.settings,
-          context.map,
-          context.self,
-          context.boot_id,
-          context.leases,
-          driver_,
-          context.runtime.get_time() +
-              (PICKET_WEAKENED("no_lease_at_boot") ? Duration() : context.settings.lease_duration),
-          context.runtime.get_time() +
-              (PICKET_WEAKENED("no_key_lease_at_boot") ? Duration() : kKeyLeaseDuration)} {}
+      environment_{context.settings,          context.map,    context.self,
+                   context.boot_id,           context.echoes, driver_,
+                   context.runtime.get_time()} {}
 
-void HostedGroups::load_groups(std::vector<RecoveredGroup> recovered, bool is_first_boot) {
+void HostedGroups::load_groups(std::vector<RecoveredGroup> recovered) {
   const auto get_trust = [&](GroupId id) {
-    if (marker_.is_verified(id)) return InitialTrust::kVerified;
-    return is_first_boot ? InitialTrust::kNew : InitialTrust::kUnverified;
+    return marker_.is_verified(id) ? InitialTrust::kVerified : InitialTrust::kUnverified;
   };
   for (RecoveredGroup& group : recovered) {
     if (to_number(group.group) < context_.map.groups.size()) {
@@ -69,7 +60,8 @@ bool HostedGroups::is_holder(GroupId id) const {
 
 void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
   for (const GroupId id : changed_groups) {
-    if (is_holder(id) && find_group(id) == nullptr) add_group({.group = id}, InitialTrust::kNew);
+    if (is_holder(id) && find_group(id) == nullptr)
+      add_group({.group = id}, InitialTrust::kUnverified);
   }
   store_peers();
   std::set<NodeId> peers;
@@ -185,13 +177,13 @@ void HostedGroups::on_durable() {
 }
 
 void HostedGroups::update_marker(GroupId id) {
-  marker_.set_verified(id, find_group(id)->get_replica().has_lasting_trust());
+  marker_.set_verified(id, find_group(id)->get_replica().is_verified());
 }
 
-void HostedGroups::on_grant() {
-  if (grant_waiters_.empty()) return;
-  for (const GroupId id : std::exchange(grant_waiters_, {})) {
-    if (Group* group = find_group(id)) group->on_grant();
+void HostedGroups::on_echo() {
+  if (echo_waiters_.empty()) return;
+  for (const GroupId id : std::exchange(echo_waiters_, {})) {
+    if (Group* group = find_group(id)) group->on_echo();
   }
 }
 

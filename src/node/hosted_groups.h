@@ -1,5 +1,5 @@
 // The groups that one node holds. It creates them as the map says, erases them when the monitors
-// release them, and delivers syncs, grants and peers' messages to them.
+// release them, and delivers syncs, echoes and peers' messages to them.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -36,10 +36,10 @@ class HostedGroups {
   HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher& watcher,
                std::function<void()> on_group_active);
 
-  void load_groups(std::vector<RecoveredGroup> recovered, bool is_first_boot);
+  void load_groups(std::vector<RecoveredGroup> recovered);
   void on_map(const std::vector<GroupId>& changed_groups);
   void on_durable();
-  void on_grant();
+  void on_echo();
   void on_tick();
   void erase_stray_groups(const proto::ReplicaRelease& release);
 
@@ -59,7 +59,7 @@ class HostedGroups {
 
   // For GroupDriver.
   void wait_for_durable(const DurableWaiter& waiter);
-  void wait_for_grant(GroupId group) { grant_waiters_.insert(group); }
+  void wait_for_echo(GroupId group) { echo_waiters_.insert(group); }
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
   void update_marker(GroupId id);
   void on_group_active();
@@ -87,7 +87,7 @@ class HostedGroups {
   std::deque<DurableWaiter> durable_waiters_;
   std::vector<DurableWaiter> durable_batch_;  // Only for on_durable().
   uint64_t queued_bytes_ = 0;
-  std::set<GroupId> grant_waiters_;
+  std::set<GroupId> echo_waiters_;
   std::vector<NodeId> stored_peers_;
   bool has_report_change_ = true;
 };

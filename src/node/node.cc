@@ -49,7 +49,7 @@ class NodeProcess final : public Node {
                   std::span<const Buffer> bodies) override {
     if (envelope.has_monitor()) {
       on_monitor_message(sender, envelope.monitor(), bodies);
-    } else if (!is_serving() || is_from_old_gateway(sender, envelope)) {
+    } else if (!is_serving()) {
       return;
     } else if (envelope.has_client_request()) {
       booted_->on_client_request(sender, envelope.client_request(), bodies);
@@ -105,27 +105,6 @@ class NodeProcess final : public Node {
   }
 
  private:
-  // A gateway of release 0.2.0 gets no more keys from the monitors, and would take the imported
-  // documents for absent. Without replies, it answers 503.
-  [[nodiscard]] bool is_from_old_gateway(const Endpoint& sender,
-                                         const proto::Envelope& envelope) const {
-    const proto::ClientRequest& request = envelope.has_forward_request()
-                                              ? envelope.forward_request().request()
-                                              : envelope.client_request();
-    // Only that release sends an operation without a host.
-    if (request.host_id() != 0 || !get_map().refuses_old_gateways ||
-        request.operation_case() == proto::ClientRequest::OPERATION_NOT_SET) {
-      return false;
-    }
-    if (!sender.is_admin) return sender.is_gateway;
-    // With the administrator's credential, only the bucket tells it from a program of that release.
-    const std::string& key =
-        request.has_read() ? request.read().key() : request.write().object().key();
-    const auto bucket = get_map().bucket_ids.find(kConfigurationBucket);
-    return bucket != get_map().bucket_ids.end() &&
-           key.starts_with(make_storage_key(KeySpace::kObject, bucket->second, ""));
-  }
-
   [[nodiscard]] bool is_serving() const { return booted_ && !booted_->has_stopped(); }
 
   void send_integrity_reply(const Endpoint& receiver, uint64_t nonce) {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/runtime.h"
+#include "group/echo_table.h"
 #include "group/group_settings.h"
-#include "group/lease_table.h"
 #include "map/cluster_map.h"
 #include "node/background_budget.h"
 #include "node/client_outbox.h"
@@ -19,7 +19,7 @@ struct NodeContext {
   const ClusterMap& map;
   Member self;
   BootId boot_id;
-  LeaseTable& leases;
+  EchoTable& echoes;
   PeerOutbox& peers;
   ClientOutbox& clients;
   BackgroundBudget& budget;

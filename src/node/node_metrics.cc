@@ -44,13 +44,8 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
               counters.stale_message_count);
   add_counter("node_duplicate_writes_total", "Retried writes answered from the request-id table.",
               counters.duplicate_write_count);
-  add_counter("node_quorum_reads_total",
-              "Reads that waited for a quorum because no lease was held.",
+  add_counter("node_quorum_reads_total", "Reads that waited for a quorum's echo.",
               counters.quorum_read_count);
-  add_counter("node_relayed_reads_total", "Reads of other primaries' hot objects answered.",
-              relay_.get_answered_count());
-  add_counter("node_key_lease_revocations_total",
-              "Times that writes waited for an object's relays.", counters.revocation_count);
   add_counter("node_forwarded_requests_total",
               "Clients' requests and probes passed on to another node.",
               forwarder_.get_forwarded_count());
@@ -72,8 +67,6 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
             std::ranges::count(statuses, true, &ReplicaStatus::is_active_primary));
   add_gauge("node_unverified_replicas", "Replicas that have not caught up since the boot.",
             std::ranges::count(statuses, false, &ReplicaStatus::verified));
-  add_gauge("node_hot_objects", "Objects of this primary that have relays.",
-            planner_.count_hot_keys());
   add_gauge("node_missing_bodies", "Bodies still to fetch.", recovery_.get_missing_count());
   add_gauge("node_held_requests", "Requests that wait for a map or for peering.",
             request_router_.get_held_count());

@@ -14,11 +14,11 @@ constexpr size_t kMessageOverheadBytes = 64;
 }  // namespace
 
 PeerOutbox::PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-                       const ClusterMap& map, LeaseTable& leases, DelayTracker& delays)
+                       const ClusterMap& map, EchoTable& echoes, DelayTracker& delays)
     : runtime_(runtime),
       store_(store),
       map_(map),
-      leases_(leases),
+      echoes_(echoes),
       delays_(delays),
       arena_block_(kArenaBlockBytes),
       arena_(arena_block_.data(), arena_block_.size()),
@@ -126,7 +126,7 @@ void PeerOutbox::send_batch(Peer& peer, Lane lane) {
 void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& envelope,
                                std::span<const Buffer> bodies) {
   proto::PeerMessage& message = *envelope.mutable_peer();
-  leases_.fill_header(peer.node, runtime_.get_time(), message);
+  echoes_.fill_header(peer.node, runtime_.get_time(), message);
   message.set_receiver_boot_id(to_number(peer.boot_id));
   message.set_wall_time_s(
       std::chrono::ceil<std::chrono::seconds>(runtime_.get_wall_time()).time_since_epoch().count());

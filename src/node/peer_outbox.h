@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "group/lease_table.h"
+#include "group/echo_table.h"
 #include "group/output.h"
 #include "node/body_stager.h"
 #include "node/delay_tracker.h"
@@ -21,7 +21,7 @@ namespace picket {
 class PeerOutbox {
  public:
   PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-             const ClusterMap& map, LeaseTable& leases, DelayTracker& delays);
+             const ClusterMap& map, EchoTable& echoes, DelayTracker& delays);
 
   // Returns a message to fill at once. `bodies` travel with it; `size_bytes` estimates the rest.
   proto::GroupMessage& add_message(NodeId receiver, Delivery delivery, GroupId group,
@@ -33,7 +33,7 @@ class PeerOutbox {
   void send_heartbeat(NodeId receiver, Duration max_gap, Duration interval);
   // Whether a batch has left since the last call.
   bool take_activity() { return std::exchange(has_activity_, false); }
-  // Sends a stamp at the end of this loop iteration, and so the newest grant too.
+  // Sends a stamp at the end of this loop iteration, and so the newest echo too.
   void send_stamp(NodeId receiver, bool reply_requested);
   void acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id);
   // Every later message carries this flag.
@@ -66,7 +66,7 @@ class PeerOutbox {
   Runtime& runtime_;
   const Store& store_;
   const ClusterMap& map_;
-  LeaseTable& leases_;
+  EchoTable& echoes_;
   DelayTracker& delays_;
   std::vector<char> arena_block_;
   google::protobuf::Arena arena_;

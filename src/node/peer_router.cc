@@ -1,7 +1,5 @@
 #include "node/peer_router.h"
 
-#include "node/key_lease_server.h"
-
 namespace picket {
 namespace {
 
@@ -15,11 +13,11 @@ void PeerRouter::on_message(NodeId sender, const proto::PeerMessage& message,
   const Origin origin{sender, BootId{message.boot_id()}, Epoch{message.map_epoch()},
                       context_.runtime.get_time()};
   if (to_number(sender) >= context_.map.nodes.size() || sender == context_.self.node) return;
-  context_.leases.on_message(sender, message, origin.arrival_time);
+  context_.echoes.on_message(sender, message, origin.arrival_time);
   watcher_.on_message(sender, message, origin.arrival_time);
-  const bool needs_echo = context_.leases.take_deferred_echo(sender, origin.arrival_time);
+  const bool needs_echo = context_.echoes.take_deferred_echo(sender, origin.arrival_time);
   if (needs_echo || message.reply_requested()) context_.peers.send_stamp(sender, needs_echo);
-  groups_.on_grant();
+  groups_.on_echo();
   if (BootId{message.receiver_boot_id()} != context_.boot_id) return;
   inbox_.on_batch(sender, message, bodies);
   const auto route_message = [this, origin](const proto::GroupMessage& item,
@@ -55,7 +53,6 @@ bool PeerRouter::deliver_message(const Origin& origin, const proto::GroupMessage
   }
   const Epoch interval_epoch = map.get_group(id).interval_epoch;
   if (Epoch{message.interval_epoch()} > interval_epoch) return has_sender_map;
-  if (deliver_key_lease_message(origin.node, message, bodies)) return true;
   Group* group = groups_.find_group(id);
   if (group == nullptr || (group->get_primary() == nullptr && group->get_backup() == nullptr)) {
     if (Epoch{message.interval_epoch()} == interval_epoch) return has_sender_map;
@@ -64,26 +61,6 @@ bool PeerRouter::deliver_message(const Origin& origin, const proto::GroupMessage
   }
   group->on_message({origin.node, node.incarnation}, message, bodies);
   return true;
-}
-
-bool PeerRouter::deliver_key_lease_message(NodeId sender, const proto::GroupMessage& message,
-                                           std::span<const Buffer> bodies) {
-  const GroupRecord& record = context_.map.get_group(GroupId{message.group()});
-  switch (message.kind_case()) {
-    case proto::GroupMessage::kKeyLeaseRequest:
-      serve_key_lease_request(context_, groups_, planner_, sender, message);
-      return true;
-    case proto::GroupMessage::kKeyLeaseReply:
-      if (Epoch{message.interval_epoch()} == record.interval_epoch) {
-        relay_.on_lease_reply(message.key_lease_reply(), bodies);
-      }
-      return true;
-    case proto::GroupMessage::kKeyLeaseRevocation:
-      relay_.on_revocation(message.key_lease_revocation());
-      return true;
-    default:
-      return false;
-  }
 }
 
 void PeerRouter::hold_message(const Origin& origin, const proto::GroupMessage& message,

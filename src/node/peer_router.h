@@ -1,4 +1,4 @@
-// Takes apart the batches that other nodes send: it records the heartbeat and the grant, and gives
+// Takes apart the batches that other nodes send: it records the heartbeat and the echo, and gives
 // each message to its group. A message of an interval that this node's map does not have yet waits,
 // for a bounded time, for that map (S2).
 #pragma once
@@ -12,21 +12,17 @@
 #include "node/body_recovery.h"
 #include "node/hosted_groups.h"
 #include "node/peer_watcher.h"
-#include "node/read_relay.h"
-#include "node/relay_planner.h"
 
 namespace picket {
 
 class PeerRouter {
  public:
   PeerRouter(NodeContext& context, HostedGroups& groups, PeerWatcher& watcher,
-             BodyRecovery& recovery, RelayPlanner& planner, ReadRelay& relay)
+             BodyRecovery& recovery)
       : context_(context),
         groups_(groups),
         watcher_(watcher),
         recovery_(recovery),
-        planner_(planner),
-        relay_(relay),
         inbox_(context.runtime, context.peers) {}
 
   void on_message(NodeId sender, const proto::PeerMessage& message, std::span<const Buffer> bodies);
@@ -50,9 +46,6 @@ class PeerRouter {
   // Returns false if the message must wait for the sender's map.
   bool deliver_message(const Origin& origin, const proto::GroupMessage& message,
                        std::span<const Buffer> bodies);
-  // Returns false if `message` is not about a key lease. Those involve nodes outside the group.
-  bool deliver_key_lease_message(NodeId sender, const proto::GroupMessage& message,
-                                 std::span<const Buffer> bodies);
   void hold_message(const Origin& origin, const proto::GroupMessage& message,
                     std::span<const Buffer> bodies);
 
@@ -60,8 +53,6 @@ class PeerRouter {
   HostedGroups& groups_;
   PeerWatcher& watcher_;
   BodyRecovery& recovery_;
-  RelayPlanner& planner_;
-  ReadRelay& relay_;
   BodyInbox inbox_;
   std::deque<HeldMessage> held_;
   size_t held_bytes_ = 0;

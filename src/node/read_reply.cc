@@ -6,20 +6,30 @@ namespace picket {
 namespace {
 
 proto::ClientReply& begin_object_reply(ClientOutbox& clients, const ReadCall& read,
-                                       proto::ReplyStatus status, const proto::ObjectRecord& record,
-                                       std::span<const NodeId> relays) {
-  proto::ClientReply& reply = clients.begin_reply(status, read.interval_epoch);
+                                       proto::ReplyStatus status,
+                                       const proto::ObjectRecord& record) {
+  proto::ClientReply& reply = begin_answer(clients, read, status);
   proto::ObjectRecord& object = *reply.mutable_object();
   set_version(object, get_version(record));
   object.set_size(record.size());
   object.set_checksum(record.checksum());
   object.set_attributes(record.attributes());
   object.set_needs_reclaim(record.needs_reclaim());
-  for (const NodeId relay : relays) reply.add_relays(to_number(relay));
   return reply;
 }
 
 }  // namespace
+
+proto::ClientReply& begin_answer(ClientOutbox& clients, const ReadCall& read,
+                                 proto::ReplyStatus status) {
+  proto::ClientReply& reply = clients.begin_reply(status, read.interval_epoch);
+  for (const auto& [node, boot_id] : read.position.witnesses) {
+    reply.add_witness_nodes(to_number(node));
+    reply.add_witness_boot_ids(to_number(boot_id));
+    reply.set_max_witness_epoch(to_number(read.position.map_epoch));
+  }
+  return reply;
+}
 
 ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& request,
                         Epoch interval_epoch) {
@@ -31,21 +41,21 @@ ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& reques
 }
 
 bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,
-                 const Buffer* body, std::span<const NodeId> relays) {
+                 const Buffer* body) {
   const uint64_t length = read.range.get_length_within(record.size());
   const bool needs_body = read.include_body && get_version(record) != read.known_version &&
                           length > 0 && length <= read.range.max_bytes;
   if (!needs_body || body == nullptr) {
     const auto status = needs_body ? proto::REPLY_BODY_MISSING : proto::REPLY_OK;
-    begin_object_reply(clients, read, status, record, relays);
+    begin_object_reply(clients, read, status, record);
     clients.send_reply(read.call);
     return !needs_body;
   }
   if (read.announces_large_body && length >= kMinBulkBodyBytes) {
-    begin_object_reply(clients, read, proto::REPLY_OK, record, {}).set_body_follows(true);
+    begin_object_reply(clients, read, proto::REPLY_OK, record).set_body_follows(true);
     clients.send_reply(read.call);
   }
-  proto::ClientReply& reply = begin_object_reply(clients, read, proto::REPLY_OK, record, relays);
+  proto::ClientReply& reply = begin_object_reply(clients, read, proto::REPLY_OK, record);
   if (length == record.size()) {
     clients.send_reply(read.call, body);
     return true;

@@ -1,8 +1,7 @@
 // Builds the reply to a client's read.
 #pragma once
 
-#include <span>
-
+#include "group/group.h"
 #include "node/client_outbox.h"
 #include "store/store.h"
 
@@ -16,14 +15,19 @@ struct ReadCall {
   bool include_body = false;
   bool announces_large_body = false;
   BodyRange range;
+  ReadPosition position;
 };
 
 ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& request,
                         Epoch interval_epoch);
 
+// Returns the reply to fill, for an object or its absence.
+proto::ClientReply& begin_answer(ClientOutbox& clients, const ReadCall& read,
+                                 proto::ReplyStatus status);
+
 // `body` is the whole body or the requested range. Returns false if the reply says that this node
 // lacks the requested body.
 bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,
-                 const Buffer* body, std::span<const NodeId> relays);
+                 const Buffer* body);
 
 }  // namespace picket

@@ -43,7 +43,6 @@ class RequestForwarder {
     NodeId node{};      // The node that the client named.
     NodeId receiver{};  // The same, unless a test has weakened S19.
     TimePoint send_time;
-    int64_t client_send_time_ns = 0;
   };
 
   void send_status(const Call& call, proto::ReplyStatus status, std::string_view error);

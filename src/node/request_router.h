@@ -13,22 +13,18 @@
 #include "node/node_settings.h"
 #include "node/peer_watcher.h"
 #include "node/read_handler.h"
-#include "node/read_relay.h"
 
 namespace picket {
 
 class RequestRouter {
  public:
   RequestRouter(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
-                BodyRecovery& recovery, RelayPlanner& planner, ReadRelay& relay,
-                PeerWatcher& watcher)
+                BodyRecovery& recovery, PeerWatcher& watcher)
       : context_(context),
         settings_(settings),
         groups_(groups),
-        planner_(planner),
-        relay_(relay),
         watcher_(watcher),
-        reads_(context, groups, recovery, planner) {}
+        reads_(context, groups, recovery) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
                   std::span<const Buffer> bodies);
@@ -51,7 +47,7 @@ class RequestRouter {
   // Each returns false if the request must wait.
   bool route_request(const ClientCall& call, const proto::ClientRequest& request,
                      const Buffer& body);
-  bool route_keyed_request(ClientCall call, const proto::ClientRequest& request,
+  bool route_keyed_request(const ClientCall& call, const proto::ClientRequest& request,
                            const Buffer& body);
   bool route_listing(const ClientCall& call, const proto::ClientRequest& request);
   // Returns whether it has refused the read or listing of `storage_key`.
@@ -60,8 +56,6 @@ class RequestRouter {
 
   void send_positions(const ClientCall& call, const proto::ListRequest& list);
 
-  [[nodiscard]] bool can_use_lease(const proto::ClientRequest& request, GroupId group) const;
-  [[nodiscard]] bool can_list_group(GroupId group, const proto::ListRequest& list) const;
   // `group` has a replica here.
   [[nodiscard]] const GroupLog& get_log(GroupId group) const;
   [[nodiscard]] bool is_stale(Epoch stamp, GroupId group) const;
@@ -71,8 +65,6 @@ class RequestRouter {
   NodeContext& context_;
   const NodeSettings& settings_;
   HostedGroups& groups_;
-  RelayPlanner& planner_;
-  ReadRelay& relay_;
   PeerWatcher& watcher_;
   ReadHandler reads_;
   std::deque<HeldRequest> held_;

@@ -12,6 +12,9 @@ std::string_view find_write_error(const proto::WriteRequest& write,
                                   std::span<const Buffer> bodies) {
   const proto::ObjectRecord& object = write.object();
   if (!is_valid_storage_key(object.key())) return kInvalidKey;
+  if (write.stamp_ns() == 0) {
+    return "the write has no stamp: upgrade the program's library to release 0.4.0 or later";
+  }
   if (!proto::Condition_IsValid(write.condition())) return "the condition is unknown";
   if (write.is_delete() && write.has_required()) return "a delete cannot require a key";
   if (write.is_delete()) return write.consumed_key().empty() ? "" : "a delete cannot consume a key";

@@ -99,14 +99,15 @@ void SnapshotManager::read_snapshot(SnapshotId id, const std::string& start_afte
 }
 
 void SnapshotManager::compute_digest(SnapshotId id, Store::Done<GroupDigest> done) {
-  query_snapshot<DigestedTable>(
-      id, &digest_table, [this, id, done = std::move(done)](Result<DigestedTable> result) {
-        if (!result.ok()) return done(result.status());
-        const GroupDigest digest{result->scan.check, result->chained_digest};
-        if (snapshots_.contains(id)) pending_corrections_.erase(snapshots_[id]->group);
-        finish_scan(id, std::move(result->scan));
-        done(digest);
-      });
+  query_snapshot<CheckedScan>(id, &digest_table,
+                              [this, id, done = std::move(done)](Result<CheckedScan> result) {
+                                if (!result.ok()) return done(result.status());
+                                const GroupDigest digest{result->check};
+                                if (snapshots_.contains(id))
+                                  pending_corrections_.erase(snapshots_[id]->group);
+                                finish_scan(id, *std::move(result));
+                                done(digest);
+                              });
 }
 
 void SnapshotManager::finish_scan(SnapshotId id, CheckedScan scan) {

@@ -140,7 +140,6 @@ struct BucketTotals {
 
 struct GroupDigest {
   IndexCheck check;
-  uint64_t chained_digest = 0;  // Of every record's key, version, size, checksum and attributes.
 };
 
 struct VerifyProgress {

@@ -48,8 +48,6 @@ class Host {
   void stop_clock();
   Duration restart_clock();
 
-  // If set, this host's process reports that host's id, and must be frozen together with it.
-  const Host* kernel_host = nullptr;
   // Added to the wall clock of this host's processes.
   Duration wall_clock_offset{};
   // Runs after the process has ended by Runtime::stop(), with its argument.

@@ -21,10 +21,6 @@ Duration Process::get_busy_time() {
   return world_.get_network().get_capacity_model().get_busy_time(host_);
 }
 
-uint32_t Process::get_host_id() const {
-  return (host_.kernel_host ? *host_.kernel_host : host_).get_index() + 1;
-}
-
 std::chrono::system_clock::time_point Process::get_wall_time() {
   constexpr std::chrono::sys_days kStartDate = std::chrono::year(2025) / 1 / 1;
   return kStartDate + world_.get_time() + host_.wall_clock_offset;

@@ -25,7 +25,6 @@ class Process final : public Runtime {
   Process(Host& host, Endpoint identity);
 
   TimePoint get_time() override;
-  [[nodiscard]] uint32_t get_host_id() const override;
   Duration get_busy_time() override;
   std::chrono::system_clock::time_point get_wall_time() override;
   uint64_t get_random() override { return random_.draw_bits(); }

@@ -201,14 +201,12 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
         make_upload_attributes(dispatcher_, upload_, options_.etag, options_.metadata);
     const Result<Buffer> body = build_manifest(parts_, scan, attributes);
     if (!body.ok()) return report_if_open<Version>(dispatcher_, upload_, body.status(), done_);
-    const auto condition =
-        can_order_commits(dispatcher_) ? std::optional(sweep_version) : std::nullopt;
-    commit_manifest(dispatcher_, upload_, condition, attributes, *body, options_,
-                    [self = shared_from_this(), condition](const Result<Version>& version) {
-                      if (!condition || get_status_code(version) != StatusCode::kConditionFailed) {
+    commit_manifest(dispatcher_, upload_, sweep_version, attributes, *body, options_,
+                    [self = shared_from_this(), sweep_version](const Result<Version>& version) {
+                      if (get_status_code(version) != StatusCode::kConditionFailed) {
                         return self->done_(version);
                       }
-                      self->check_sweep_record(condition, version.status());
+                      self->check_sweep_record(sweep_version, version.status());
                     });
   }
 

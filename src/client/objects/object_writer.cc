@@ -356,7 +356,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     WriteSpec spec{.key = upload_.make_part_key(part_number_, extent_.writer_id()),
                    .attributes = attributes.SerializeAsString(),
                    .is_cancelled = options_.is_cancelled};
-    if (upload_.is_indexed() && can_order_commits(dispatcher_)) {
+    if (upload_.is_indexed()) {
       spec.required_key = upload_.make_record_key();
       spec.consumed_key = upload_.make_completion_sweep().make_record_key();
       spec.consumed_key_may_be_absent = true;
@@ -365,7 +365,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
         dispatcher_, std::move(spec), *deadline,
         [&dispatcher = dispatcher_, upload = upload_, done = std::exchange(commit_done_, {}),
          exemption = exempt_request()](const Result<Version>& version) {
-          if (version.ok() && !upload.is_indexed() && can_order_commits(dispatcher)) {
+          if (version.ok() && !upload.is_indexed()) {
             return fence_completions(dispatcher, upload, *version, done);
           }
           const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;

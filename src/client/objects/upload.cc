@@ -173,12 +173,6 @@ void read_upload_record(Dispatcher& dispatcher, const Upload& upload, Callback<R
               });
 }
 
-bool can_order_commits(const Dispatcher& dispatcher) {
-  // A primary of an earlier feature version ignores WriteRequest.required.
-  constexpr uint32_t kRequiredKeyFeatureVersion = 4;
-  return dispatcher.get_map().feature_version >= kRequiredKeyFeatureVersion;
-}
-
 void fence_completions(Dispatcher& dispatcher, const Upload& upload, Version part_version,
                        Callback<Version> done) {
   write_record(

@@ -100,8 +100,6 @@ void read_upload_record(Dispatcher& dispatcher, const Upload& upload, Callback<R
 void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                      std::optional<Version> sweep_version, const proto::Attributes& attributes,
                      Buffer body, const WriteOptions& options, Callback<Version> done);
-// Whether the commits of an upload's parts and of its manifest can exclude each other.
-bool can_order_commits(const Dispatcher& dispatcher);
 // Follows the commit of a part of an unindexed `upload`, whose record is in another group. It puts
 // the sweep record, so that each completion in progress lists the parts again. Reports
 // `part_version`, or kOutcomeUnknown.

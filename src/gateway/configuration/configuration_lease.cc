@@ -138,7 +138,6 @@ void ConfigurationLease::send_probes(std::span<const NodeId> nodes) {
   proto::Envelope envelope;
   proto::ClientRequest& request = *envelope.mutable_client_request();
   request.set_tag(++sequence_ | kProbeTagBit);
-  request.set_send_time_ns(runtime_.get_time().time_since_epoch().count());
   request.set_map_epoch(to_number(client_.get_map().epoch));
   for (const NodeId node : nodes) runtime_.send(make_endpoint(node), Lane::kData, envelope, {});
 }

@@ -1,7 +1,5 @@
 #include "store/index/index_check.h"
 
-#include <fmt/format.h>
-
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -39,22 +37,13 @@ Result<CheckedScan> check_scan(IndexReader& reader, TableId table, IndexChecksum
   return compare_totals(table, *stored, scanned);
 }
 
-Result<DigestedTable> digest_table(IndexReader& reader, TableId table) {
-  DigestedTable result;
+Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
   IndexChecksum scanned;
   uint64_t missing_count = 0;
   BucketCounter buckets(reader);
-  std::string text;
   Status status = scan_rows<disk_format::ObjectRow>(
       reader, make_row_range(RowKind::kObject, table),
       [&](std::string_view row_key, const disk_format::ObjectRow& row) {
-        // Replicas of feature version 2 compute this digest too, so its encoding must not change.
-        text.clear();
-        fmt::format_to(std::back_inserter(text), "{} {} {} {} {} {} ", result.chained_digest,
-                       row.epoch(), row.sequence(), row.size(), row.checksum(),
-                       row.attributes().size());
-        text.append(row.attributes()).append(get_row_suffix(row_key));
-        result.chained_digest = compute_checksum(text);
         scanned.add_row(get_row_suffix(row_key), row);
         missing_count += is_body_missing(row) ? 1 : 0;
         buckets.count_change(row_key, nullptr, &row);
@@ -63,13 +52,13 @@ Result<DigestedTable> digest_table(IndexReader& reader, TableId table) {
   if (!status.ok()) return status;
   const Result<TableTotals> stored = read_table_totals(reader, table);
   if (!stored.ok()) return stored.status();
-  result.scan = compare_totals(table, *stored, scanned);
-  if (result.scan.check.has_passed()) return result;
+  CheckedScan result = compare_totals(table, *stored, scanned);
+  if (result.check.has_passed()) return result;
   status = buckets.subtract_stored_totals(table);
   if (!status.ok()) return status;
-  result.scan.correction = {table, scanned.row_count - stored->object_count,
-                            missing_count - stored->missing_count,
-                            scanned.hash_sum - stored->hash_sum, buckets.take_deltas()};
+  result.correction = {table, scanned.row_count - stored->object_count,
+                       missing_count - stored->missing_count, scanned.hash_sum - stored->hash_sum,
+                       buckets.take_deltas()};
   return result;
 }
 

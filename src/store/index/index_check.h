@@ -14,14 +14,9 @@ struct CheckedScan {
   std::optional<TotalsCorrection> correction;
 };
 
-struct DigestedTable {
-  uint64_t chained_digest = 0;
-  CheckedScan scan;
-};
-
 // `scanned` covers every row that a scan of `table` returned. The correction only adds a hash sum.
 Result<CheckedScan> check_scan(IndexReader& reader, TableId table, IndexChecksum scanned);
 
-Result<DigestedTable> digest_table(IndexReader& reader, TableId table);
+Result<CheckedScan> digest_table(IndexReader& reader, TableId table);
 
 }  // namespace picket

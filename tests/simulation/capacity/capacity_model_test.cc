@@ -8,20 +8,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-CapacityOptions make_small_options(const std::string& read_mode) {
+CapacityOptions make_small_options() {
   return {.rack_count = 3,
           .nodes_per_rack = 2,
           .client_count = 12,
-          .settings = {{"read_mode", read_mode}},
           .capacity = {.max_batch_size = 1, .stall_probability = 0}};
 }
 
-// The parameter is the read mode.
-using HostLimitByReadMode = testing::TestWithParam<std::string>;
-INSTANTIATE_TEST_SUITE_P(ReadMode, HostLimitByReadMode, testing::Values("quorum", "lease"));
-
-TEST_P(HostLimitByReadMode, MeasuredLoadFactorGivesTheRequestedUtilization) {
-  CapacityCluster cluster(make_small_options(GetParam()));
+TEST(HostLimit, MeasuredLoadFactorGivesTheRequestedUtilization) {
+  CapacityCluster cluster(make_small_options());
   ASSERT_TRUE(cluster.start().ok());
   const double factor = cluster.measure_load_factor(0.6);
   cluster.set_load({.factor = factor});
@@ -33,19 +28,19 @@ TEST_P(HostLimitByReadMode, MeasuredLoadFactorGivesTheRequestedUtilization) {
   EXPECT_THAT(cluster.finish(), testing::IsEmpty());
 }
 
-// A read under a lease takes two packets of 200 us, so six hosts serve at most 15,000 a second.
+// A read and its witness take four packets of 200 us, so six hosts serve about 7,500 a second.
 TEST(HostLimit, BoundsTheGoodputOfAClosedLoop) {
-  CapacityCluster cluster(make_small_options("lease"));
+  CapacityCluster cluster(make_small_options());
   ASSERT_TRUE(cluster.start().ok());
   cluster.start_closed_loop(cluster.get_client(0), 64, CallKind::kColdRead);
   const PeriodSummary summary = cluster.summarize(cluster.run_for(2s));
-  EXPECT_THAT(summary.goodput, testing::AllOf(testing::Gt(9000), testing::Lt(15'000)));
+  EXPECT_THAT(summary.goodput, testing::AllOf(testing::Gt(6500), testing::Lt(8500)));
   EXPECT_GT(summary.max_utilization, 0.9);
   EXPECT_THAT(cluster.finish(), testing::IsEmpty());
 }
 
-TEST_P(HostLimitByReadMode, SummaryCountsTheFailoverOfASilentNode) {
-  CapacityCluster cluster(make_small_options(GetParam()));
+TEST(HostLimit, SummaryCountsTheFailoverOfASilentNode) {
+  CapacityCluster cluster(make_small_options());
   ASSERT_TRUE(cluster.start().ok());
   cluster.set_load({.hot_read_fraction = 0.1, .hot_writes_per_s = 5});
   cluster.run_for(1s);

@@ -133,8 +133,7 @@ void end_trigger(CapacityCluster& cluster, const CapacityPlan& plan) {
 }
 
 std::string describe_miss(const CapacityPlan& plan, const char* limit, const std::string& details) {
-  return fmt::format("{}{}/{}: {}; plan: {}", kMissedLimitPrefix,
-                     plan.options.settings.at("read_mode"), limit, details, describe_plan(plan));
+  return fmt::format("{}{}: {}; plan: {}", kMissedLimitPrefix, limit, details, describe_plan(plan));
 }
 
 // One stall can decide the tail of so short a period, so the longest one counts as normal.
@@ -178,8 +177,7 @@ void check_roles(const CapacityPlan& plan, const PeriodSummary& summary,
   }
 }
 
-SeedResult run_plan(CapacityPlan plan, const std::string& read_mode) {
-  plan.options.settings["read_mode"] = read_mode;
+SeedResult run_plan(CapacityPlan plan) {
   CapacityCluster cluster(plan.options);
   if (const Status status = cluster.start(); !status.ok()) {
     return {.violations = {"P5: " + status.message()}};
@@ -201,7 +199,7 @@ SeedResult run_plan(CapacityPlan plan, const std::string& read_mode) {
 
   SeedResult result{.violations = cluster.finish(), .fault_count = 1};
   if (!result.violations.empty()) {
-    result.violations.front() += "; plan: " + read_mode + " reads, " + describe_plan(plan);
+    result.violations.front() += "; plan: " + describe_plan(plan);
   }
   const PeriodSummary total = cluster.summarize({start_time, cluster.get_time()});
   check_recovery(plan, steady, cluster.summarize(recovered_period), result.violations);
@@ -218,11 +216,7 @@ SeedResult run_plan(CapacityPlan plan, const std::string& read_mode) {
 SeedResult run_capacity_seed(uint64_t seed, TranscriptLevel transcript_level) {
   CapacityPlan plan = draw_plan(seed);
   plan.options.transcript_level = transcript_level;
-  const std::vector<std::string> lease_violations = run_plan(plan, "lease").violations;
-  SeedResult result = run_plan(plan, "quorum");
-  result.violations.insert(result.violations.begin(), lease_violations.begin(),
-                           lease_violations.end());
-  return result;
+  return run_plan(plan);
 }
 
 }  // namespace picket::sim

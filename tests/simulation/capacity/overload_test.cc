@@ -18,21 +18,14 @@ void expect_normal(const PeriodSummary& period, const PeriodSummary& steady) {
   EXPECT_LE(period.all_calls.get_latency(0.99), 2 * steady.all_calls.get_latency(0.99) + 20ms);
 }
 
-// The parameters are the read mode and the number of clients.
-using Overload = testing::TestWithParam<std::tuple<std::string, uint32_t>>;
-INSTANTIATE_TEST_SUITE_P(ReadModeAndClientCount, Overload,
-                         testing::Combine(testing::Values("lease", "quorum"),
-                                          testing::Values(12U, 150U)));
+// The parameter is the number of clients.
+using Overload = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(ClientCount, Overload, testing::Values(12U, 150U));
 
 TEST_P(Overload, KeepsItsGoodputAndEndsWithinASecond) {
-  const auto& [read_mode, client_count] = GetParam();
-  CapacityCluster cluster({.nodes_per_rack = 2, .client_count = client_count});
+  CapacityCluster cluster({.nodes_per_rack = 2, .client_count = GetParam()});
   ASSERT_TRUE(cluster.start().ok());
-  // The cost of quorum reads falls as they share echoes, so it cannot be extrapolated.
-  Settings& settings = cluster.get_cluster().get_settings();
-  settings.apply_values({{"read_mode", "lease"}});
   const double full_factor = cluster.measure_load_factor(1);
-  settings.apply_values({{"read_mode", read_mode}});
   cluster.set_load({});
   const PeriodSummary steady = cluster.summarize(cluster.run_for(2s));
   cluster.set_load({.factor = 0.9 * full_factor});
@@ -48,12 +41,7 @@ TEST_P(Overload, KeepsItsGoodputAndEndsWithinASecond) {
   const PeriodSummary busy = cluster.summarize(busy_period);
   const PeriodSummary overload = cluster.summarize(overload_period);
   SCOPED_TRACE(format_summary(overload));
-  if (read_mode == "lease") {
-    EXPECT_EQ(busy.all_calls.error_count, 0);
-  } else {
-    // Known issue: 90% of the capacity with lease reads is already an overload with quorum reads.
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy.all_calls.error_count, 0), "error_count");
-  }
+  EXPECT_EQ(busy.all_calls.error_count, 0);
   EXPECT_GE(overload.goodput, busy.goodput);
   EXPECT_LE(overload.all_calls.get_latency(0.99), 300ms);
   EXPECT_LE(overload.all_calls.max_error_latency, 1s);
@@ -91,29 +79,6 @@ TEST(ClosedLoop, IsNeverRefused) {
   EXPECT_GT(summary.max_utilization, 0.9);
   // No call starves: the slowest waits about as long as it takes to serve all 1,024.
   EXPECT_LE(summary.all_calls.get_latency(1), 3 * 1024 * 1.0s / summary.goodput);
-}
-
-// The key takes 7,000 reads a second. Its three members could serve about 5,000.
-TEST(PopularKey, IsServedByItsRelaysWhileItIsReplaced) {
-  CapacityCluster cluster({.nodes_per_rack = 6,
-                           .groups_per_node = 40,
-                           .hot_key_count = 1,
-                           .settings = {{"read_mode", "lease"}}});
-  ASSERT_TRUE(cluster.start().ok());
-  const Load load{.factor = 1.55, .hot_read_fraction = 0.5, .hot_writes_per_s = 20};
-  const DurationRange start_period{cluster.get_time(), cluster.get_time() + 6s};
-  cluster.set_load(load);
-  cluster.run_for(3s);
-  const DurationRange period = cluster.run_for(3s);
-  EXPECT_THAT(cluster.finish(), IsEmpty());
-  const PeriodSummary total = cluster.summarize(start_period);
-  const PeriodSummary summary = cluster.summarize(period);
-  SCOPED_TRACE(format_summary(summary));
-  EXPECT_EQ(total.all_calls.error_count, 0);
-  const GroupId group = cluster.get_cluster().find_group(cluster.get_hot_key(0));
-  EXPECT_EQ(total.primary_change_counts[to_number(group)], 0);
-  EXPECT_LE(summary.get_calls(CallKind::kHotRead).get_latency(0.99), 100ms);
-  EXPECT_LE(summary.get_calls(CallKind::kColdRead).get_latency(0.99), 50ms);
 }
 
 }  // namespace

@@ -218,7 +218,7 @@ void FaultInjector::supervise_servers() {
   schedule(kSupervisionInterval, [this] { supervise_servers(); });
 }
 
-// The ranges lie below, around and above the lease and the failure timeout.
+// The ranges lie below, around and above the failure timeouts.
 Duration FaultInjector::draw_fault_duration() {
   return random_.draw_duration(random_.draw_choice<DurationRange>(
       {{0ms, 100ms}, {100ms, 1200ms}, {800ms, 2500ms}, {1500ms, 5s}}));

@@ -169,8 +169,6 @@ class FaultInjector {
   std::map<std::pair<uint64_t, uint64_t>, std::pair<proto::Envelope, std::vector<Buffer>>>
       writes_to_duplicate_;
   Duration last_peering_fault_time_{};
-  Duration server_thaw_time_{};  // When the last freeze of a server ends.
-  Duration client_thaw_time_{};
   std::optional<Endpoint> damaged_node_;
   std::optional<Endpoint> damaged_monitor_;
   bool has_latent_damage_ = false;     // `damaged_node_` may hold corruption that nothing has read.

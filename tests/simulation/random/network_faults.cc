@@ -199,7 +199,7 @@ bool FaultInjector::intercept_messages(const Target& target) {
            GroupMessage::kQueryReply, GroupMessage::kCopyRequest, GroupMessage::kAppend,
            GroupMessage::kAppend, GroupMessage::kProgress, GroupMessage::kAppendRejected,
            GroupMessage::kSnapshotRequest, GroupMessage::kSnapshotPage, GroupMessage::kBodyReply,
-           GroupMessage::kDurableReply, GroupMessage::kKeyLeaseReply}),
+           GroupMessage::kDurableReply}),
       random_.draw_choice({Verdict::kDrop, Verdict::kHold}),
       cluster_.get_world().get_time() + duration};
   log(LogLevel::kInfo, "*** {} messages of kind {} for {} ms",

@@ -110,31 +110,19 @@ void FaultInjector::freeze_several_hosts() {
   schedule(duration, [delay_requests] { delay_requests({}); });
 }
 
-// With leases, S18 promises nothing if a server and a client on another host are frozen together.
 bool FaultInjector::freeze_server(const Target& target) {
-  if (plan_.freezes_any_hosts && random_.draw_bool(0.5)) {
+  if (random_.draw_bool(0.5)) {
     freeze_several_hosts();
     return true;
   }
-  const Duration now = cluster_.get_world().get_time();
-  if (!target.server.is_running() || target.server.is_paused() ||
-      (now <= client_thaw_time_ && !plan_.freezes_any_hosts)) {
-    return false;
-  }
+  if (!target.server.is_running() || target.server.is_paused()) return false;
   const Duration duration = draw_fault_duration();
-  const bool is_only_frozen_host = now > server_thaw_time_;
-  server_thaw_time_ = std::max(server_thaw_time_, now + duration);
   target.server.freeze();
   SimulatedClient& client = draw_client();
-  const Host*& kernel_host = client.get_host().kernel_host;
-  if (is_only_frozen_host && !client.get_process().is_paused() && random_.draw_bool(0.3) &&
-      (kernel_host == nullptr || kernel_host == &target.server.get_host())) {
-    kernel_host = &target.server.get_host();
-    client_thaw_time_ = now + duration;
+  if (!client.get_process().is_paused() && random_.draw_bool(0.3)) {
     client.get_process().freeze();
     schedule(duration, [&client] { client.get_process().resume(); });
   }
-  // Only this client's requests can then show the server that time has passed.
   if (random_.draw_bool(0.5)) {
     split_network({&target.server.get_host(), &client.get_host()}, duration + 500ms);
   }
@@ -143,14 +131,10 @@ bool FaultInjector::freeze_server(const Target& target) {
 }
 
 bool FaultInjector::freeze_client(const Target& /*target*/) {
-  const Duration now = cluster_.get_world().get_time();
   Process& process = draw_client().get_process();
-  if (process.is_paused() || (now <= server_thaw_time_ && !plan_.freezes_any_hosts)) {
-    return false;
-  }
+  if (process.is_paused()) return false;
   // The nodes remember a request id for 35 s.
   const Duration duration = plan_.is_long && random_.draw_bool(0.5) ? 45s : draw_fault_duration();
-  client_thaw_time_ = std::max(client_thaw_time_, now + duration);
   log(LogLevel::kInfo, "*** {}: freeze for {} ms", process.get_host().get_address(),
       duration / 1ms);
   process.freeze();

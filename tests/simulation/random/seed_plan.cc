@@ -21,12 +21,10 @@ std::vector<SettingChoices> get_server_choices() {
       {"flap_backoff_ms", {"0", "500", "10000"}},
       {"max_moves_per_node", {"1", "8"}},
       {"store_position_interval_ms", {"300", "5000"}},
-      {"lease_duration_ms", {"100", "700", "700", "3000"}},
       {"peer_timeout_ms", {"400", "800"}},
       {"report_timeout_ms", {"400", "800"}},
       {"probe_timeout_ms", {"6", "60", "60", "60000"}},
       {"slow_link_floor_ms", {"2", "25"}},
-      {"read_mode", {"lease", "quorum"}},
       {"retransmit_timeout_ms", {"30", "200"}},
       {"log_retention_entries", {"1", "8", "64", "4096"}},
       {"replication_window_entries", {"2", "16", "2048"}},
@@ -138,15 +136,8 @@ SeedPlan draw_seed_plan(uint64_t seed) {
       plan.upgrade_delay = random.draw_duration({0s, plan.duration});
     }
   }
-  // Half of the seeds give the hot keys relays, however often they are written.
-  if (random.draw_bool(0.5)) {
-    plan.cluster.settings["relay_reads_per_s"] = random.draw_choice({"1", "4"});
-    plan.cluster.settings["relay_reads_per_write"] = "0";
-  }
   // Equal bodies share one token, so P1's check cannot tell which of their puts a read returned.
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
-  plan.freezes_any_hosts = plan.cluster.settings["read_mode"] == "quorum" &&
-                           !plan.cluster.settings.contains("max_feature_version");
   return plan;
 }
 

@@ -32,8 +32,6 @@ struct SeedPlan {
   DamageModel damage_model = DamageModel::kOneDisk;
   // The cluster starts at kMinFeatureVersion, and may raise it after this time.
   std::optional<Duration> upgrade_delay;
-  // Without leases and with write stamps, any hosts may be frozen with their clocks at once.
-  bool freezes_any_hosts = false;
   bool adds_clients = false;  // New clients join during the run.
   bool moves_replicas_often = false;
   // The run is long enough for request ids to expire and for chunks to be reclaimed.

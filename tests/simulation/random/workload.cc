@@ -46,7 +46,7 @@ void Workload::start_burst() {
   world.schedule(random_.draw_duration({0ms, 2 * mean_interval}), [this] { start_burst(); });
 }
 
-// A new primary accepts such a put while its predecessor still has a lease (S8).
+// A deposed primary must not report such a key as absent (S9).
 void Workload::upload_new_key() {
   const std::string key = fmt::format("new/{}", new_key_count_++);
   if (SimulatedClient* client = draw_ready_client()) {

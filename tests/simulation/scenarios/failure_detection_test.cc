@@ -237,7 +237,7 @@ TEST_F(FailureDetection, GroupsActivateWithoutANewEpochAfterOneLossOfEachMessage
   std::set<std::tuple<Endpoint, Endpoint, int>> lost_kinds;
   drop_messages({.condition = [&](const MessageView& message) {
     const auto& parts = message.envelope.peer().messages();
-    // A PeerMessage without parts is a lease grant.
+    // A PeerMessage without parts is a heartbeat.
     const int kind = is_map_update(message) ? -1 : parts.empty() ? 0 : parts[0].kind_case();
     return (kind == -1 || message.envelope.has_peer()) &&
            lost_kinds.emplace(message.sender, message.receiver, kind).second;

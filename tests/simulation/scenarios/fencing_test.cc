@@ -12,12 +12,14 @@ bool is_acknowledgement(const MessageView& message) {
 }
 
 TEST_F(Fencing, DeposedPrimaryWriteIsRejectedForItsStaleEpoch) {
-  // Without a lease, P would not even log the write.
-  start_cluster({.settings = {kLeaseReads, {"lease_duration_ms", "8000"}}});
+  start_cluster();
   SimulatedClient& stale_client = add_client({{"client_request_timeout_ms", "1000"}});
   cut_off({&p->get_host(), &stale_client.get_host()});
+  // Without a recent echo by its own clock, P would not even log the write.
+  p->freeze();
   wait_for_failover(*p);
   const Value value = put_object("key");
+  p->resume();
 
   // P reaches the backups again, but no map tells it that it is deposed.
   drop_messages({.to = p, .condition = is_map_update});

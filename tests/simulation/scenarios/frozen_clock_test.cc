@@ -1,7 +1,6 @@
-// Hosts that are frozen together with their monotonic clocks (S18).
+// Hosts that are frozen together with their monotonic clocks.
 #include <gtest/gtest-spi.h>
 
-#include "base/test_hooks.h"
 #include "group/request_table.h"
 #include "jobs/reclaimer.h"
 #include "simulation/scenarios/scenario.h"
@@ -25,7 +24,7 @@ using FrozenPrimary = ScenarioWith<bool>;
 INSTANTIATE_TEST_SUITE_P(KnownReader, FrozenPrimary, testing::Bool());
 
 TEST_P(FrozenPrimary, ServesNoStaleReadAfterItsSuccessorReplacedTheKey) {
-  start_cluster({.settings = {kLeaseReads}});
+  start_cluster();
   SimulatedClient& reader = cluster->add_client(kOnlyThePrimary);
   if (!GetParam()) get_network().block(reader.get_host(), p->get_host());
   put_object("key");
@@ -42,13 +41,11 @@ TEST_P(FrozenPrimary, ServesNoStaleReadAfterItsSuccessorReplacedTheKey) {
 }
 
 // A put times out in the network while P is frozen and stays the primary. A delete then overtakes
-// it. The parameters are the feature version, of which 3 has no write stamps, and the read mode.
-class LatePut : public ScenarioWith<std::tuple<std::string, std::string>> {
+// it.
+class LatePut : public Scenario {
  protected:
   void SetUp() override {
-    const auto& [feature_version, read_mode] = GetParam();
-    start_cluster(
-        {.settings = {{"max_feature_version", feature_version}, {"read_mode", read_mode}}});
+    start_cluster();
     writer_ = &add_client(kOnlyThePrimary);
     deleter_ = &add_client({{"client_hedged_reads", "false"}});
     put_object("key");
@@ -92,24 +89,21 @@ class LatePut : public ScenarioWith<std::tuple<std::string, std::string>> {
   SimulatedClient* deleter_ = nullptr;
   bool are_peers_heard_ = true;
 };
-INSTANTIATE_TEST_SUITE_P(VersionAndReadMode, LatePut,
-                         testing::Combine(testing::Values("3", "4"),
-                                          testing::Values("quorum", "lease")));
 
-TEST_P(LatePut, IsRefusedOnceAPeerHasShownTheStop) {
+TEST_F(LatePut, IsRefusedAfterALongStop) {
   time_out_put(5s);
   p->resume();
   are_peers_heard_ = true;
   expect_key_to_stay_deleted(*deleter_);
 }
 
-TEST_P(LatePut, IsRefusedAfterAStopWithinTheLeaseThatOnlyTheDeleteShows) {
+TEST_F(LatePut, IsRefusedAfterAShortStop) {
   time_out_put(150ms);
   p->resume();
   expect_key_to_stay_deleted(*deleter_);
 }
 
-TEST_P(LatePut, DoesNotFollowADeleteFromANewConnection) {
+TEST_F(LatePut, DoesNotFollowADeleteFromANewConnection) {
   time_out_put(5s);
   SimulatedClient& deleter = cluster->add_client({{"client_hedged_reads", "false"}});
   run_for(1s);
@@ -117,7 +111,7 @@ TEST_P(LatePut, DoesNotFollowADeleteFromANewConnection) {
   expect_key_to_stay_deleted(deleter);
 }
 
-TEST_P(LatePut, IsRefusedAlthoughEveryPeerHasRestartedDuringTheStop) {
+TEST_F(LatePut, IsRefusedAlthoughEveryPeerHasRestartedDuringTheStop) {
   time_out_put(1s);
   for (NodeServer* node : {b, c}) {
     node->kill();
@@ -178,35 +172,16 @@ TEST_F(FrozenClient, AppliesItsPutOnceAlthoughEveryNodeHasRestarted) {
   });
 }
 
-// The weakened rule makes the primaries ignore origins, as those of feature version 2 do.
-class FrozenClientInUpgrade : public FrozenClient {
- protected:
-  void SetUp() override {
-    start_cluster({.settings = {{"max_feature_version", "2"}}});
-    previous_rule_ = std::exchange(test_hooks.weakened_rule, "accept_expired_origin");
-  }
-
-  void TearDown() override {
-    test_hooks.weakened_rule = previous_rule_;
-    FrozenClient::TearDown();
-  }
-
- private:
-  std::string previous_rule_;
-};
-
-TEST_F(FrozenClientInUpgrade, AppliesItsPutOnce) {
-  expect_single_application([] {});
-}
-
-TEST_F(FrozenClientInUpgrade, AppliesItsPutOnceAlthoughThePrimaryHasChanged) {
+TEST_F(FrozenClient, AppliesItsPutOnceAlthoughThePrimaryHasChanged) {
+  start_cluster();
   expect_single_application([this] {
     p->kill();
     wait_for_failover(*p);
   });
 }
 
-TEST_F(FrozenClientInUpgrade, LearnsALoggedResultFromTheNextPrimary) {
+TEST_F(FrozenClient, LearnsALoggedResultFromTheNextPrimary) {
+  start_cluster();
   SimulatedClient& writer = add_client();
   const Call& put = start_put_and_freeze(writer, 100);
   p->kill();
@@ -214,7 +189,8 @@ TEST_F(FrozenClientInUpgrade, LearnsALoggedResultFromTheNextPrimary) {
   EXPECT_TRUE(writer.wait_for(put).is_ok());
 }
 
-TEST_F(FrozenClientInUpgrade, ResendsAnUncommittedPutToTheNextPrimary) {
+TEST_F(FrozenClient, ResendsAnUncommittedPutToTheNextPrimary) {
+  start_cluster();
   SimulatedClient& writer = add_client();
   run_for(1min);
   for (const NodeServer* backup : {b, c}) stop_replication_to(*backup);

@@ -1,4 +1,4 @@
-// Several hosts are frozen with their clocks, in turn or because they share a kernel (S6, S18).
+// Several hosts are frozen with their clocks, in turn or because they share a kernel (S6, S9).
 // A first parameter of 0 or false selects the same execution without the earlier fault.
 #include "simulation/scenarios/scenario.h"
 
@@ -10,7 +10,7 @@ bool is_write(const MessageView& message) {
          message.envelope.forward_request().request().has_write();
 }
 
-// S6, S18. The parameter is the age, in minutes, of the writer's clock samples of the backups.
+// The parameter is the age, in minutes, of the writer's clock samples of the backups.
 using OldClockSample = ScenarioWith<int>;
 INSTANTIATE_TEST_SUITE_P(AgeMinutes, OldClockSample, testing::Values(0, 30));
 
@@ -36,17 +36,13 @@ TEST_P(OldClockSample, FrozenClientAppliesItsPutOnce) {
   EXPECT_EQ(read_value("key"), kAbsent);
 }
 
-// S18. P is frozen alone, and its peers show too little of that stop. The parameters are whether
-// there is an earlier fault, the feature version, of which 3 has no write stamps, and the read
-// mode.
-class StalePeerOffset : public ScenarioWith<std::tuple<bool, std::string, std::string>> {
+// P is frozen alone, so a deadline on its clock has not passed. The parameter says whether there is
+// an earlier fault.
+class FrozenDeadline : public ScenarioWith<bool> {
  protected:
-  void SetUp() override {
-    start_cluster({.settings = {{"max_feature_version", std::get<1>(GetParam())},
-                                {"read_mode", std::get<2>(GetParam())}}});
-  }
+  void SetUp() override { start_cluster(); }
 
-  static bool has_earlier_fault() { return std::get<0>(GetParam()); }
+  static bool has_earlier_fault() { return GetParam(); }
 
   void freeze_and_repair(NodeServer& node) {
     node.freeze();
@@ -72,12 +68,9 @@ class StalePeerOffset : public ScenarioWith<std::tuple<bool, std::string, std::s
     EXPECT_EQ(read_value("key"), kAbsent);
   }
 };
-INSTANTIATE_TEST_SUITE_P(FaultVersionAndReadMode, StalePeerOffset,
-                         testing::Combine(testing::Bool(), testing::Values("3", "4"),
-                                          testing::Values("quorum", "lease")));
+INSTANTIATE_TEST_SUITE_P(EarlierFault, FrozenDeadline, testing::Bool());
 
-// One host at a time is frozen, as docs/guarantees.md recommends.
-TEST_P(StalePeerOffset, TimedOutPutPrecedesDeleteAfterPeersWereFrozenInTurn) {
+TEST_P(FrozenDeadline, TimedOutPutPrecedesDeleteAfterPeersWereFrozenInTurn) {
   if (has_earlier_fault()) {
     freeze_and_repair(*b);
     freeze_and_repair(*c);
@@ -89,9 +82,8 @@ TEST_P(StalePeerOffset, TimedOutPutPrecedesDeleteAfterPeersWereFrozenInTurn) {
   expect_timed_out_put_to_precede_delete(writer);
 }
 
-// Only P is ever frozen. The first message of C's new process arrives 30 s late, and P takes that
-// for a stop of its own clock. C is down when P is frozen, so only B can show that stop.
-TEST_P(StalePeerOffset, TimedOutPutPrecedesDeleteAfterADelayedFirstMessage) {
+// The first message of C's new process arrives 30 s late, and C is down when P is frozen.
+TEST_P(FrozenDeadline, TimedOutPutPrecedesDeleteAfterADelayedFirstMessage) {
   if (has_earlier_fault()) {
     c->kill();
     hold_messages({.from = c, .to = p, .condition = [this](const MessageView& message) {
@@ -118,9 +110,7 @@ TEST_P(StalePeerOffset, TimedOutPutPrecedesDeleteAfterADelayedFirstMessage) {
   expect_timed_out_put_to_precede_delete(writer);
 }
 
-// No peer shows the stop of 45 s, so P ends all deadlines. That must include those that the writer
-// computes later from its earlier sample.
-TEST_P(StalePeerOffset, TimedOutPutPrecedesDeleteAfterPeersRestartedDuringTheStop) {
+TEST_P(FrozenDeadline, TimedOutPutPrecedesDeleteAfterPeersRestartedDuringTheStop) {
   SimulatedClient& writer = add_client();
   get_network().isolate(p->get_host());
   p->freeze();
@@ -142,7 +132,7 @@ TEST_P(StalePeerOffset, TimedOutPutPrecedesDeleteAfterPeersRestartedDuringTheSto
 class FrozenHosts : public Scenario {
  protected:
   void SetUp() override {
-    start_cluster({.settings = {kLeaseReads}});
+    start_cluster();
     gateway_ = &add_client();
     put_object("key");
   }
@@ -154,7 +144,7 @@ class FrozenHosts : public Scenario {
     }
   }
 
-  // Freezes P, replaces the key at its successor, and resumes P with its lease unexpired.
+  // Freezes P, replaces the key at its successor, and resumes P.
   Value replace_key_during_freeze() {
     cut_off({&p->get_host(), &gateway_->get_host()});
     p->freeze();
@@ -172,8 +162,7 @@ class FrozenHosts : public Scenario {
   SimulatedClient* gateway_ = nullptr;
 };
 
-TEST_F(FrozenHosts, ClientOnThePrimarysHostReadsNoStaleValue) {
-  gateway_->get_host().kernel_host = &p->get_host();
+TEST_F(FrozenHosts, ClientThatWasFrozenForAsLongAsThePrimaryReadsNoStaleValue) {
   read_twice();
   gateway_->get_process().freeze();
   const Value value = replace_key_during_freeze();
@@ -189,7 +178,6 @@ TEST_F(FrozenHosts, ClientThatWasFrozenEarlierReadsNoStaleValue) {
   expect_no_stale_read(replace_key_during_freeze());
 }
 
-// The stop is too short to make the next request seem late.
 TEST_F(FrozenHosts, ClientThatWasFrozenBrieflyReadsNoStaleValue) {
   read_twice();
   run_for(300ms);
@@ -204,40 +192,6 @@ TEST_F(FrozenHosts, ClientThatWasFrozenBrieflyReadsNoStaleValue) {
   const Value value = put_object("key");
   p->resume();
   expect_no_stale_read(value);
-}
-
-using FrozenHostsByDefault = FrozenHosts;
-
-TEST_F(FrozenHostsByDefault, ClientThatWasFrozenForAsLongAsThePrimaryReadsNoStaleValue) {
-  cluster->get_settings().apply_values({{"read_mode", GroupSettings().read_mode}});
-  read_twice();
-  gateway_->get_process().freeze();
-  const Value value = replace_key_during_freeze();
-  gateway_->get_process().resume();
-  expect_no_stale_read(value);
-}
-
-using LocalCluster = Scenario;
-
-TEST_F(LocalCluster, ClientUsesLeasesIfEveryMemberIsOnItsHost) {
-  start_cluster({.settings = {kLeaseReads}});
-  for (Host* host : {&b->get_host(), &c->get_host(), &client->get_host()}) {
-    host->kernel_host = &p->get_host();
-  }
-  for (NodeServer* node : {p, b, c}) {
-    node->kill();
-    node->start();
-  }
-  wait_until_clean();
-  const Value value = put_object("key");
-  run_for(300ms);
-  ASSERT_EQ(read_value("key"), value);
-  drop_messages(
-      {.condition = [](const MessageView& message) { return message.envelope.has_peer(); }});
-  SimulatedClient& reader = *client;
-  const size_t hedge_count = reader.get_core().get_counters().hedge_count;
-  EXPECT_EQ(reader.get("key").value, value);
-  EXPECT_EQ(reader.get_core().get_counters().hedge_count, hedge_count);
 }
 
 using FullRestart = Scenario;

@@ -1,26 +1,10 @@
 // A second process with the id of a node that still runs.
-#include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/clone_scenario.h"
 
 namespace picket::sim {
 namespace {
 
-class Clones : public Scenario {
- protected:
-  NodeServer& make_clone_of(const NodeServer& node) {
-    context_.emplace(cluster->get_settings(), cluster->get_monitor_addresses(),
-                     [](Role, const ClusterMap&) {});
-    return clone_.emplace(*context_, cluster->get_world().add_host("clone:1"), node.get_id(),
-                          node.get_rack());
-  }
-  void TearDown() override {
-    Scenario::TearDown();
-    cluster.reset();
-  }
-
- private:
-  std::optional<ServerContext> context_;
-  std::optional<NodeServer> clone_;
-};
+using Clones = CloneScenario;
 
 // The parameter says whether the clone has a copy of the disk.
 class RefusedClone : public Clones, public testing::WithParamInterface<bool> {};
@@ -40,8 +24,8 @@ TEST_P(RefusedClone, LeavesTheRunningNodeAsItIs) {
   EXPECT_EQ(read_value("key"), value);
 }
 
-TEST_F(Clones, CloneOfThePrimaryWaitsForTheOriginalsLease) {
-  start_cluster({.settings = {kLeaseReads, {"lease_duration_ms", "8000"}}});
+TEST_F(Clones, OriginalOfAClonedPrimaryServesNoStaleRead) {
+  start_cluster();
   SimulatedClient& reader = add_client({{"client_hedged_reads", "false"}});
   put_object("key");
   NodeServer& clone = make_clone_of(*p);

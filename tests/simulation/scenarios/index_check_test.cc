@@ -144,7 +144,7 @@ class CheckedIndexAtVersion : public CheckedIndex, public testing::WithParamInte
   ClusterOptions options_{
       .settings = {{"max_feature_version", GetParam()}, {"store_page_bytes", "200"}}};
 };
-INSTANTIATE_TEST_SUITE_P(FeatureVersion, CheckedIndexAtVersion, testing::Values("2", "3"));
+INSTANTIATE_TEST_SUITE_P(FeatureVersion, CheckedIndexAtVersion, testing::Values("4", "5"));
 
 TEST_P(CheckedIndexAtVersion, ShortSnapshotIsNotCompleted) {
   options_.node_racks = {0, 1, 2, 3};
@@ -316,8 +316,14 @@ TEST_F(CheckedIndex, ScrubReportsTheRepairOfALaterPrimaryWhoseReplyIsLost) {
 // Only the previous primary has the lost reply.
 TEST_F(CheckedIndex, ScrubReportsARepairAfterASecondPrimaryChange) {
   repair_index_and_drop_reply();
-  move_primary_to(&get_primary() == b ? *c : *b);
   clear_message_rules();
+  const size_t& reply_count = count_messages(
+      {.to = p,
+       .condition = [interval_epoch = get_record().interval_epoch, this](const MessageView& view) {
+         return view.envelope.has_comparison() && get_record().interval_epoch == interval_epoch;
+       }});
+  move_primary_to(&get_primary() == b ? *c : *b);
+  ASSERT_EQ(reply_count, 0);
   EXPECT_EQ(wait_for_scrub().repaired_count(), 1);
   expect_values_on_every_member();
 }

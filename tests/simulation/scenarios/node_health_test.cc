@@ -136,13 +136,6 @@ TEST_F(FaultyNode, KnownIssueMtuBlackHoleOfAPrimaryIsNotDetectedForAnOldClient) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
 }
 
-TEST_F(FaultyNode, KnownIssueInboundMtuBlackHoleIsNotDetectedDuringAnUpgrade) {
-  start_cluster({.settings = {{"max_feature_version", "3"}}});
-  drop_messages({.to = p, .condition = is_bulk});
-  const bool is_stored = repeat_large_put();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
-}
-
 // The first put is logged before the demotion, so neither backup is caught up then.
 TEST_F(FaultyNode, ImpairedPrimaryWhoseEntriesDoNotCommitIsReplaced) {
   start_cluster();

@@ -64,11 +64,10 @@ TEST_F(QueuedLinks, SeveralClientsAtAHighRateGetNoRefusal) {
   EXPECT_EQ(count_failed_reads({.delay = {20ms, 20ms}, .reads_per_s = 1200, .client_count = 4}), 0);
 }
 
-// A known issue: the shared window does not grow once the client has detected an overload.
 TEST_F(QueuedLinks, SurgeAtTheSameTimeCausesNoRefusal) {
   const size_t failed_count =
       count_failed_reads({.delay = {20ms, 20ms}, .reads_per_s = 4500, .warm_up_duration = 300ms});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+  EXPECT_EQ(failed_count, 0);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Leases, quorum reads and hedged reads (S9 to S11).
+// Reads with an echo, hedged reads, and the leases of release 0.4.0 (S9 to S11).
 #include "simulation/scenarios/scenario.h"
 #include "unit/client/simulated_calls.h"
 
@@ -7,25 +7,7 @@ namespace {
 
 class Reads : public Scenario {
  protected:
-  // The lease outlasts the failure detection, so only the new primary's wait keeps reads right.
-  void start_cluster_with_long_lease() {
-    start_cluster(
-        {.settings = {
-             kLeaseReads, {"lease_duration_ms", "5000"}, {"shutdown_timeout_ms", "20000"}}});
-    reader = &add_client({{"client_hedged_reads", "false"}, {"client_request_timeout_ms", "100"}});
-    old_value = put_object("key");
-  }
-
-  void expect_no_stale_read_after_overwrite() {
-    EXPECT_EQ(reader->get("key").value, old_value) << "P's lease should still be valid";
-    put_object("key");
-    for (int index = 0; index < 20; ++index) {
-      EXPECT_FALSE(is_answered(reader->get("key")));
-    }
-  }
-
   SimulatedClient* reader = nullptr;
-  Value old_value = kAbsent;
 };
 
 bool is_read_of_kind(const MessageView& message, proto::ReadKind kind) {
@@ -36,9 +18,12 @@ bool is_read_of_kind(const MessageView& message, proto::ReadKind kind) {
 bool is_client_reply(const MessageView& message) { return message.envelope.has_client_reply(); }
 
 TEST_F(Reads, ReadDoesNotShareAnEarlierQuorumConfirmation) {
-  start_cluster({.settings = {{"read_mode", "quorum"}}});
+  start_cluster();
   reader = &add_client({{"client_hedged_reads", "false"}, {"client_share_validations", "false"}});
   put_object("key");
+  get_network().partition({&reader->get_host()}, {&b->get_host(), &c->get_host()});
+  // From now on the reader asks for an echo at once.
+  ASSERT_TRUE(reader->get("key").is_ok());
   hold_messages({.from = b, .to = p});
   hold_messages({.from = c, .to = p});
   reader->start_get("key");
@@ -54,32 +39,53 @@ TEST_F(Reads, ReadDoesNotShareAnEarlierQuorumConfirmation) {
   EXPECT_FALSE(is_answered(reader->wait_for(late_read)));
 }
 
-TEST_F(Reads, LeaseSurvivesTwoQuickChangesOfPrimary) {
-  start_cluster_with_long_lease();
-  cut_off({&p->get_host(), &reader->get_host()});
-  wait_until([&] { return &get_primary() != p; });
-  NodeServer& second = get_primary();
-  // It hands over while it still waits for P's lease, and stays as the second replica.
-  second.shut_down();
-  wait_until([&] { return &get_primary() != &second; });
-  ASSERT_NE(&get_primary(), p);
-  expect_no_stale_read_after_overwrite();
-}
+// The parameter is the feature version.
+using EarlierProcess = ScenarioWith<int>;
+INSTANTIATE_TEST_SUITE_P(FeatureVersion, EarlierProcess, testing::Values(4, 5));
 
-TEST_F(Reads, LeaseSurvivesTheRestartOfItsGrantor) {
-  start_cluster_with_long_lease();
-  get_network().partition({&p->get_host()}, {&c->get_host()});
-  run_for(6s);
-  ASSERT_EQ(&get_primary(), p);
-  cut_off({&p->get_host(), &reader->get_host()});
+// S10: B's earlier process may have been of release 0.4.0, and granted P a lease of 400 ms.
+TEST_P(EarlierProcess, DelaysAFailoverOnlyDuringTheUpgrade) {
+  start_cluster({.settings = {{"max_feature_version", std::to_string(GetParam())}}});
+  run_for(1s);
+  p->kill();
   b->kill();
   b->start();
-  wait_until([&] { return &get_primary() != p; });
-  expect_no_stale_read_after_overwrite();
+  wait_until_booted(*b);
+  const Duration boot_time = get_time();
+  wait_for_failover(*p);
+  EXPECT_EQ(get_time() - boot_time >= 400ms, GetParam() == 4);
 }
 
-TEST_F(Reads, PrimaryPausedPastItsLeaseServesNoStaleRead) {
-  start_cluster({.settings = {kLeaseReads}});
+TEST_F(Reads, PlannedHandoverDuringTheUpgradeWaitsForNoLease) {
+  start_cluster({.settings = {{"max_feature_version", "4"}}});
+  run_for(1s);
+  move_primary_to(*b);
+  wait_until_active(20ms);
+}
+
+TEST_F(Reads, ListingOfEveryGroupCostsTheNodesNoRoundTrip) {
+  start_cluster({.node_racks = {0, 1, 2, 3, 4, 5}, .group_count = 24});
+  put_objects("key", 30);
+  run_for(1s);
+  const size_t& echo_count = count_messages({.condition = [](const MessageView& message) {
+    return message.envelope.peer().reply_requested();
+  }});
+  ASSERT_TRUE(client->list().is_ok());
+  EXPECT_EQ(echo_count, 0);
+}
+
+TEST_F(Reads, DeposedPrimaryListsNothing) {
+  start_cluster();
+  reader = &add_client({{"client_hedged_reads", "false"}, {"client_request_timeout_ms", "100"}});
+  cut_off({&p->get_host(), &reader->get_host()});
+  wait_for_failover(*p);
+  put_object("new");
+  EXPECT_FALSE(is_answered(reader->get("new")));
+  EXPECT_FALSE(is_answered(reader->list()));
+}
+
+TEST_F(Reads, PausedPrimaryServesNoStaleRead) {
+  start_cluster();
   reader = &add_client({{"client_hedged_reads", "false"}, {"client_share_validations", "false"}});
   put_object("key");
   cut_off({&p->get_host(), &reader->get_host()});

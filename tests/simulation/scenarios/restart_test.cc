@@ -236,7 +236,7 @@ TEST_F(Restarts, ServiceResumesAtOnceWhenOneOfTwoKilledNodesRestarts) {
   clear_message_rules();
   run_for(3s);
   b->start();
-  // Booting takes an epoch, and a restarted grantor reports one full lease.
+  // Booting takes an epoch.
   wait_until_active(1500ms);
   EXPECT_EQ(read_value("key"), value);
 }

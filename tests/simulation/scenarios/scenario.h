@@ -24,9 +24,6 @@ using namespace std::chrono_literals;
 using proto::GroupMessage;
 
 inline constexpr GroupId kGroup{0};
-inline const SettingValues::value_type kLeaseReads{"read_mode", "lease"};
-// Clients then send no stamps, like those of release 0.3.0, so only deadlines order their writes.
-inline const SettingValues::value_type kNoWriteStamps{"max_feature_version", "3"};
 
 // Matches a message if every field that is set does.
 struct MessagePattern {

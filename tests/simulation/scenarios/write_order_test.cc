@@ -1,6 +1,4 @@
 // A write that timed out precedes every later write of its key, whatever the clocks do (S6).
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 #include "unit/client/simulated_calls.h"
 
@@ -9,10 +7,8 @@ namespace {
 
 class WriteOrder : public Scenario {
  protected:
-  [[nodiscard]] virtual SettingValues get_settings() const { return {}; }
-
   void SetUp() override {
-    start_cluster({.settings = get_settings()});
+    start_cluster();
     writer_ = &add_client({{"client_request_timeout_ms", "2000"}});
     put_object("key");
     writer_->get("key");
@@ -64,19 +60,25 @@ TEST_F(WriteOrder, TimedOutPutDoesNotFollowADelete) {
   EXPECT_EQ(read_value("key"), kAbsent);
 }
 
-// The writes of a library before 0.4.0 have no stamp either.
-class KnownIssueWithoutStamps : public WriteOrder {
- protected:
-  [[nodiscard]] SettingValues get_settings() const override { return {kNoWriteStamps}; }
-};
-
-TEST_F(KnownIssueWithoutStamps, TimedOutPutDoesNotFollowADelete) {
-  time_out_put_while_all_nodes_are_frozen();
-  remove_object("key");
-  deliver_timed_out_put();
-  run_for(3s);
-  const bool is_absent = read_value("key") == kAbsent;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_absent), "is_absent");
+// As a library before release 0.4.0 sends it.
+TEST_F(WriteOrder, WriteWithoutAStampIsRefused) {
+  proto::Envelope unstamped;
+  drop_messages({.condition = [&](const MessageView& message) {
+    const proto::WriteRequest& write = message.envelope.client_request().write();
+    if (write.stamp_ns() != 0) unstamped = message.envelope;
+    return write.stamp_ns() != 0;
+  }});
+  writer_->start_remove("key");
+  run_for(5ms);
+  const size_t& refusal_count = count_messages(
+      {.from = p, .condition = [](const auto& message) {
+         return message.envelope.client_reply().error().find("library") != std::string::npos;
+       }});
+  unstamped.mutable_client_request()->mutable_write()->set_stamp_ns(0);
+  writer_->get_process().send(p->get_endpoint(), Lane::kData, unstamped, {});
+  run_for(100ms);
+  EXPECT_EQ(refusal_count, 1);
+  EXPECT_NE(read_value("key"), kAbsent);
 }
 
 TEST_F(WriteOrder, TimedOutPutDoesNotFollowAFailedCondition) {

@@ -24,11 +24,15 @@ TEST_F(Writes, PrimaryNeverReusesTheVersionOfAnUnsyncedWrite) {
 
 TEST_F(Writes, PutThatTimedOutInPausedPrimaryDoesNotReviveTheKey) {
   // The put must time out before a successor can replace the key.
-  start_cluster({.settings = {{"lease_duration_ms", "700"}}});
+  start_cluster();
   SimulatedClient& writer = add_client({{"client_request_timeout_ms", "500"}});
   put_object("key");
+  pause_monitors();
   p->pause();
   EXPECT_EQ(writer.put("key").code, StatusCode::kOutcomeUnknown);
+  for (Server* server : cluster->get_servers()) {
+    if (server != p && server->is_paused()) server->resume();
+  }
   remove_object("key");
   p->resume();
   run_for(2s);

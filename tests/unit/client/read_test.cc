@@ -20,7 +20,8 @@ class ReadTest : public testing::Test {
   void silence_primary(const std::function<void(uint32_t node, FakeResponse&)>& edit = {}) {
     cluster.handler = [this, edit](const FakeRequest& request) -> Response {
       const bool is_probe =
-          request.message.operation_case() == proto::ClientRequest::OPERATION_NOT_SET;
+          request.message.operation_case() == proto::ClientRequest::OPERATION_NOT_SET &&
+          !request.message.is_witness_query();
       if (request.is_read(proto::READ_PRIMARY) || is_probe) return std::nullopt;
       FakeResponse response = cluster.serve(request);
       if (edit) edit(request.node, response);

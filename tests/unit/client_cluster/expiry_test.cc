@@ -59,8 +59,8 @@ class ExpiryTest : public ClusterTest {
     EXPECT_TRUE(calls->put("video", body).ok());
     cluster.get_network().set_filter({});
     request.mutable_client_request()->mutable_write()->set_request_sequence(1'000'000);
-    // With its stamp, the primary would hold the replay.
-    request.mutable_client_request()->mutable_write()->clear_stamp_ns();
+    // With its own stamp, the primary would hold the replay.
+    request.mutable_client_request()->mutable_write()->set_stamp_ns(INT64_MAX);
     cluster.get_clients().back().get_process().send(primary, Lane::kData, request, {});
     EXPECT_EQ(count_internal_records(), body.size() / kChunkBytes + 1);
     wait_for_reclaim();

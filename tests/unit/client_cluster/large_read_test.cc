@@ -10,8 +10,7 @@ using namespace std::chrono_literals;
 class LargeReadTest : public LinkTest {
  protected:
   // Every read goes to the disk.
-  explicit LargeReadTest(const std::string& read_mode = "quorum")
-      : LinkTest({{"store_cache_bytes", "0"}, {"read_mode", read_mode}}) {}
+  LargeReadTest() : LinkTest({{"store_cache_bytes", "0"}}) {}
 
   void SetUp() override {
     LinkTest::SetUp();
@@ -32,7 +31,7 @@ class LargeReadTest : public LinkTest {
   }
 
   size_t count_read_requests(int read_count) {
-    // A connection's first request takes a quorum (S18), and may be hedged.
+    // A connection's first request may be hedged.
     client->get_core().warm_up({});
     world.run_for(1s);
     run_load(20, 1s, make_photo_reads());
@@ -48,13 +47,6 @@ class LargeReadTest : public LinkTest {
     return request_count;
   }
 };
-
-class LargeLeaseReadTest : public LargeReadTest {
- protected:
-  LargeLeaseReadTest() : LargeReadTest("lease") {}
-};
-
-TEST_F(LargeLeaseReadTest, HealthyReadIsOneRequest) { EXPECT_EQ(count_read_requests(20), 20); }
 
 TEST_F(LargeReadTest, HealthyReadIsOneRequest) { EXPECT_EQ(count_read_requests(300), 300); }
 

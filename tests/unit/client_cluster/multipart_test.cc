@@ -191,22 +191,6 @@ TEST_F(PartReplacementTest, CompletionOfUnindexedUploadDropsNoAcknowledgedPart) 
   EXPECT_EQ(count_internal_records(), 60);
 }
 
-// At feature version 3, the library sends no condition with either commit, as release 0.3.0 does.
-class UnorderedPartReplacementTest : public PartReplacementTest {
- protected:
-  UnorderedPartReplacementTest() { cluster.get_settings().monitor.max_feature_version = 3; }
-};
-
-TEST_F(UnorderedPartReplacementTest, KnownIssueCompletionDropsAnAcknowledgedPart) {
-  UploadCalls other = make_calls(cluster.add_client());
-  int dropped_count = 0;
-  for (int step = -30; step < 30; ++step) {
-    const RaceResult result = run_race(other, step);
-    if (result.new_version.ok() && result.completion_code == StatusCode::kOk) ++dropped_count;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
-}
-
 TEST_F(MultipartTest, OneOfTwoCompletionsSucceedsBesideCommitsOfOtherParts) {
   UploadCalls other = make_calls(cluster.add_client());
   for (int step = 0; step < 30; ++step) {

@@ -125,7 +125,6 @@ class LeaseTest : public GatewayTest {
   std::string_view use_key_after_freeze_with_node() {
     sim::Host& host = cluster.get_node(NodeId{0}).get_host();
     sim::Host& second_host = cluster.get_node(NodeId{2}).get_host();
-    gateway->client.get_host().kernel_host = second_host.kernel_host = &host;
     world.run_for(5s);
     const std::vector<sim::Process*> processes{&gateway->client.get_process(), host.get_process(),
                                                second_host.get_process()};
@@ -344,10 +343,7 @@ TEST_F(LeaseTest, FrozenGatewayThatHasTheMapButNotTheKeysAcceptsNoRevokedKey) {
   EXPECT_EQ(use_key(), kUnavailable);
 }
 
-TEST_F(LeaseTest, NodesThatAreAllOnTheGatewaysHostByNowVerifyRequests) {
-  for (sim::NodeServer& node : cluster.get_nodes()) {
-    node.get_host().kernel_host = &gateway->client.get_host();
-  }
+TEST_F(LeaseTest, NodesVerifyRequests) {
   world.run_for(30s);
   const Duration start_time = world.get_time();
   for (int index = 0; index < 10; ++index) {

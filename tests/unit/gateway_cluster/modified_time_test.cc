@@ -1,6 +1,4 @@
 // Modification times and If-Modified-Since on a simulated cluster whose clocks disagree.
-#include <gtest/gtest-spi.h>
-
 #include "gateway/operations/object_attributes.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
@@ -11,7 +9,9 @@ using namespace std::chrono_literals;
 
 class ModifiedTimeTest : public ClusterTest {
  protected:
-  ModifiedTimeTest() : ClusterTest({.node_racks = {0, 1, 2}, .group_count = 1}) {}
+  explicit ModifiedTimeTest(const ClusterTestOptions& options = {.node_racks = {0, 1, 2},
+                                                                 .group_count = 1})
+      : ClusterTest(options) {}
 
   ObjectInfo put_object(const std::string& key, Duration writer_offset = {},
                         size_t size_bytes = 1) {
@@ -114,17 +114,19 @@ TEST_F(ModifiedTimeTest, WriterAndPrimaryWithOneFastClockPutNoTimeIntoTheFuture)
   EXPECT_LE(second.modified_time, get_true_time());
 }
 
-TEST_F(ModifiedTimeTest, KnownIssueWriterAndTwoMembersWithFastClocksAffectLaterObjects) {
-  set_node_clocks(1000h);
-  const GroupRecord record = cluster.get_map().get_group(GroupId{});
-  const Member backup = record.members[record.members[0].node == record.primary ? 1 : 0];
-  cluster.get_node(backup.node).get_host().wall_clock_offset = 0h;
+class SixNodeModifiedTimeTest : public ModifiedTimeTest {
+ protected:
+  SixNodeModifiedTimeTest()
+      : ModifiedTimeTest({.node_racks = {0, 1, 2, 3, 4, 5}, .group_count = 64}) {}
+};
+
+TEST_F(SixNodeModifiedTimeTest, WriterAndAllMembersWithFastClocksPutNoTimeIntoTheFuture) {
+  for (const Member member : cluster.get_map().get_group(cluster.find_group("key")).members) {
+    cluster.get_node(member.node).get_host().wall_clock_offset = 1000h;
+  }
   world.run_for(1s);
-  put_object("key", 1000h);
-  set_node_clocks(0h);
-  world.run_for(1s);
-  const ObjectInfo later = put_object("other");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(later.modified_time, get_true_time()), "later.modified_time");
+  // The peers' readings are rounded up to seconds.
+  EXPECT_LE(put_object("key", 1000h).modified_time, get_true_time() + 1s);
 }
 
 TEST_F(ModifiedTimeTest, OneBackupWithASlowClockPutsNoTimeIntoThePast) {

@@ -26,10 +26,9 @@ std::string describe_entry(const proto::LogEntry& entry) {
 std::string describe_message(const proto::GroupMessage& message) {
   if (message.has_query_reply()) {
     const proto::QueryReply& reply = message.query_reply();
-    return fmt::format("log ends at {}{}{}{}", format_version(get_version(reply.last_entry())),
+    return fmt::format("log ends at {}{}{}", format_version(get_version(reply.last_entry())),
                        reply.verified() ? "" : ", unverified",
-                       reply.rolled_back() ? ", rolled back" : "",
-                       reply.lease_remaining_ns() > 0 ? ", lease remains" : "");
+                       reply.rolled_back() ? ", rolled back" : "");
   }
   if (message.has_append()) {
     const proto::Append& append = message.append();
@@ -49,8 +48,8 @@ RecordingNode::RecordingNode(Recording& recording, const GroupSettings& settings
                              ClusterMap initial_map, NodeId id, RecoveredGroup recovered,
                              InitialTrust trust)
     : map(std::move(initial_map)),
-      leases(settings, map, map.get_node(id).boot_id, to_number(id) + 1),
-      environment{settings, map, {id, 1}, map.get_node(id).boot_id, leases, *this},
+      echoes(map, map.get_node(id).boot_id),
+      environment{settings, map, {id, 1}, map.get_node(id).boot_id, echoes, *this},
       recording_(recording) {
   group.emplace(environment, *this, std::move(recovered), trust);
 }
@@ -61,7 +60,7 @@ void RecordingNode::add_line(const std::string& text) {
 
 SentMessage& RecordingNode::add_batch(NodeId receiver) {
   SentMessage& sent = recording_.messages.emplace_back(environment.self.node, receiver);
-  leases.fill_header(receiver, recording_.time, sent.batch);
+  echoes.fill_header(receiver, recording_.time, sent.batch);
   return sent;
 }
 
@@ -77,9 +76,9 @@ proto::GroupMessage& RecordingNode::add_message(NodeId receiver, Delivery /*deli
 }
 
 void RecordingNode::receive_message(const SentMessage& message) {
-  leases.on_message(message.sender, message.batch, recording_.time);
+  echoes.on_message(message.sender, message.batch, recording_.time);
   if (message.batch.reply_requested()) add_batch(message.sender);
-  group->on_grant();
+  group->on_echo();
   for (const proto::GroupMessage& item : message.batch.messages()) {
     group->on_message({message.sender, 1}, item, message.bodies);
   }

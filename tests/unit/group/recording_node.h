@@ -37,7 +37,7 @@ class RecordingNode final : public Output, public Gauges {
   void finish_commands();
 
   ClusterMap map;
-  LeaseTable leases;
+  EchoTable echoes;
   Environment environment;
   std::map<std::string, proto::ObjectRecord> index;
   std::function<void(RecordPage&)> alter_snapshot_page;  // Runs after the store's own check.
@@ -67,8 +67,8 @@ class RecordingNode final : public Output, public Gauges {
   [[nodiscard]] TimePoint get_time() const override { return recording_.time; }
   [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override { return {}; }
 
-  // The tests call on_grant() and on_timer() unasked, and have no large body and no limit.
-  void wait_for_grant(GroupId /*id*/) override {}
+  // The tests call on_echo() and on_timer() unasked, and have no large body and no limit.
+  void wait_for_echo(GroupId /*id*/) override {}
   void stage_body(GroupId /*id*/, Ticket /*ticket*/, const Buffer& /*body*/,
                   uint64_t /*transfer_key*/, const std::vector<NodeId>& /*receivers*/) override {}
   void trim_requests(GroupId /*id*/, uint64_t /*sequence*/) override {}

@@ -86,12 +86,13 @@ class Transcript : public testing::Test {
     request.set_client_id(1);
     request.set_request_sequence(request_id);
     request.set_boot_id(1);
+    request.set_origin_epoch(to_number(nodes.at(id)->map.groups[0].interval_epoch));
+    request.set_origin_ns(recording.time.time_since_epoch().count());
     request.set_deadline_ns((recording.time + 10s).time_since_epoch().count());
     request.set_condition(condition);
-    const TimePoint stamp = nodes.at(id)->leases.get_clock().make_stamp(recording.time);
+    const TimePoint stamp = nodes.at(id)->echoes.make_stamp(recording.time);
     request.set_stamp_ns(stamp.time_since_epoch().count());
-    nodes.at(id)->group->get_primary()->get_writes().on_write(
-        {.tag = request_id, .time = {stamp, TimePoint::min(), stamp}}, request, body);
+    nodes.at(id)->group->on_write({.tag = request_id, .arrival_stamp = stamp}, request, body);
   }
 
   Recording recording{.text = "\n"};
@@ -156,14 +157,14 @@ TEST_F(Transcript, RetryAndFailedConditionAreAnsweredFromTheLog) {
 )");
 }
 
-TEST_F(Transcript, NewPrimaryCopiesTheHighestLogAndDefersOnlyReplaces) {
+TEST_F(Transcript, NewPrimaryCopiesTheHighestLog) {
   activate_group();
   send_put(0, 1, "a");
   run_nodes({0, 1});
   move_primary(2, {1, 2});
   EXPECT_EQ(run_nodes({1, 2}), R"(
 2 > 1 query
-1 > 2 log ends at 5.2, lease remains
+1 > 2 log ends at 5.2
 2 > 1 copy_request
 1 > 2 append after 5.1, 5.2 put a; commit 1
 2 persists 5.2 put a
@@ -176,27 +177,6 @@ TEST_F(Transcript, NewPrimaryCopiesTheHighestLogAndDefersOnlyReplaces) {
 2 > 1 append after 11.3; commit 3
 1 applies 5.2 put a
 1 > 2 durable 3, caught up
-)");
-  send_put(2, 2, "a");
-  send_put(2, 3, "b");
-  EXPECT_EQ(run_nodes({1, 2}), R"(
-2 persists 11.4 put b
-2 > 1 append after 11.3, 11.4 put b; commit 3
-1 persists 11.4 put b
-1 > 2 durable 4, caught up
-2 applies 11.4 put b
-2 answers request 3: 11.4
-)");
-  recording.time += 600ms;
-  nodes[2]->group->on_timer();
-  EXPECT_EQ(run_nodes({1, 2}), R"(
-2 persists 11.5 put a
-2 > 1 append after 11.4, 11.5 put a; commit 4
-1 persists 11.5 put a
-1 applies 11.4 put b
-1 > 2 durable 5, caught up
-2 applies 11.5 put a
-2 answers request 2: 11.5
 )");
 }
 

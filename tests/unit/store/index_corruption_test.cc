@@ -120,9 +120,9 @@ class IndexCorruptionTest : public testing::Test, protected RealStore {
         return testing::AssertionFailure() << "a listing has " << records.size() << " records";
       }
     }
-    const Result<DigestedTable> digest = digest_table(*index->create_snapshot(), table);
-    if (digest.ok() && (!digest->scan.check.has_passed() ||
-                        digest->scan.check.scanned.row_count != kObjectCount)) {
+    const Result<CheckedScan> digest = digest_table(*index->create_snapshot(), table);
+    if (digest.ok() &&
+        (!digest->check.has_passed() || digest->check.scanned.row_count != kObjectCount)) {
       return testing::AssertionFailure() << "a scan fails its check";
     }
     for (const auto& [key, record] : expected_records_) {
@@ -242,12 +242,12 @@ TEST_F(IndexCorruptionTest, ChecksumCatchesTheShortScanOfRocksDb) {
   invert_byte(list_tables().at(1), 100);
   const std::unique_ptr<KeyValueIndex> index = create_rocksdb_index(directory, settings);
   ASSERT_TRUE(index->open_read_only().ok());
-  const Result<DigestedTable> digest = digest_table(*index, 1);
+  const Result<CheckedScan> digest = digest_table(*index, 1);
   constexpr int kVersion = (ROCKSDB_MAJOR * 100) + ROCKSDB_MINOR;
   if (kVersion >= 707 && kVersion < 805) {
     ASSERT_TRUE(digest.ok()) << "the scan is not short";
   }
-  EXPECT_TRUE(!digest.ok() || !digest->scan.check.has_passed());
+  EXPECT_TRUE(!digest.ok() || !digest->check.has_passed());
 }
 
 // Without the workaround, the last level ends early. Level 0 continues, so a page can also have a

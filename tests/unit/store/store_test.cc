@@ -559,7 +559,7 @@ TEST_F(StoreTest, DigestDependsOnRecordsButNotOnBodies) {
     const auto digest =
         wait_for_result<GroupDigest>([&](auto done) { store->compute_digest(snapshot, done); });
     store->close_snapshot(snapshot);
-    return std::pair(digest.check.scanned.row_count, digest.chained_digest);
+    return std::pair(digest.check.scanned.row_count, digest.check.scanned.hash_sum);
   };
   const proto::LogEntry entry = put_object(kGroup, "a");
   wait_for_position(store->append(kOtherGroup, entry, std::nullopt, 1));

@@ -27,10 +27,12 @@ class FakeCluster::Node final : public MessageHandler {
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override {
     if (!envelope.has_client_request()) return;
-    cluster_.requests.push_back({id_, envelope.client_request(),
-                                 bodies.empty() ? Buffer() : bodies.front(),
-                                 cluster_.world.get_time()});
-    std::optional<FakeResponse> response = cluster_.handler(cluster_.requests.back());
+    const FakeRequest request{id_, envelope.client_request(),
+                              bodies.empty() ? Buffer() : bodies.front(),
+                              cluster_.world.get_time()};
+    // No answer of these nodes names a witness, so the tests do not count those queries.
+    if (!envelope.client_request().is_witness_query()) cluster_.requests.push_back(request);
+    std::optional<FakeResponse> response = cluster_.handler(request);
     if (!response) return;
     response->reply.set_tag(envelope.client_request().tag());
     response->reply.set_map_epoch(to_number(cluster_.map.epoch));

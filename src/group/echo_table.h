@@ -1,0 +1,64 @@
+// What one node knows from the headers of its peers' messages.
+//
+// Each message carries a stamp of its sender and echoes the newest stamp of its receiver. Stamps
+// increase even if the clock stops. So the echo of a stamp that was made after a request arrived
+// proves that the peer still had the echo's map epoch after that arrival (S9).
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "base/types.h"
+#include "map/cluster_map.h"
+#include "proto/peer.pb.h"
+
+namespace picket {
+
+class EchoTable {
+ public:
+  EchoTable(const ClusterMap& map, BootId boot_id) : map_(map), boot_id_(boot_id) {}
+
+  // Returns `now`, or just after the previous stamp if the clock has not advanced.
+  TimePoint make_stamp(TimePoint now) {
+    return last_stamp_ = std::max(now, last_stamp_ + Duration(1));
+  }
+  // Fills the sender's identity, its stamp and its echo.
+  void fill_header(NodeId receiver, TimePoint now, proto::PeerMessage& message);
+  void on_message(NodeId sender, const proto::PeerMessage& message, TimePoint now);
+
+  // Whether `member` has echoed a stamp after `stamp`, with a map from `min_epoch` to this node's.
+  [[nodiscard]] bool has_echo(Member member, Epoch min_epoch, TimePoint stamp) const;
+  // An echo for each group's reads would lengthen the queue of an overloaded peer, so one that is
+  // late is not asked again. If this returns false, take_deferred_echo() returns true once the late
+  // echo has arrived.
+  [[nodiscard]] bool try_request_echo(NodeId node, TimePoint now);
+  [[nodiscard]] bool take_deferred_echo(NodeId node, TimePoint now);
+  // The median of what the wall clocks of the peers that are up read at `now`.
+  [[nodiscard]] std::optional<std::chrono::system_clock::time_point> find_median_wall_time(
+      TimePoint now);
+
+ private:
+  struct Echo {
+    Epoch epoch{};
+    TimePoint stamp = TimePoint::min();
+  };
+  struct Peer {
+    BootId boot_id{};
+    TimePoint received_stamp = TimePoint::min();
+    TimePoint received_time;   // Of received_stamp, on this node's clock.
+    uint32_t wall_time_s = 0;  // The peer's, in the message with received_stamp.
+    Echo newest;
+    Echo previous;  // Still counts while `newest` is tagged with a map that has not arrived.
+    TimePoint echo_request_time = TimePoint::min();  // Of the first that is unanswered.
+    bool has_deferred_echo = false;
+  };
+
+  const ClusterMap& map_;
+  BootId boot_id_;
+  TimePoint last_stamp_ = TimePoint::min();
+  boost::unordered_flat_map<NodeId, Peer> peers_;
+  std::optional<Duration> wall_offset_;  // From this node's monotonic clock to the median.
+  TimePoint wall_offset_expiry_ = TimePoint::min();
+};
+
+}  // namespace picket
