@@ -97,6 +97,9 @@ struct ClusterMap {
   std::map<BucketId, BucketRecord> buckets;  // An id is never used twice.
   std::map<std::string, BucketId, std::less<>> bucket_ids;
   BucketId last_bucket_id{};
+  // No release before 0.3.0 has stored an object here, so no key's modification time has ever
+  // decreased. It is false if that is unknown.
+  bool has_only_ordered_times = false;
   std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
   bool recovery_paused = false;
   uint64_t scrub_id = 0;                          // Increased to request a scrub of every node.
