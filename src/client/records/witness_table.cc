@@ -133,6 +133,7 @@ void WitnessTable::send_queries() {
     State& state = get_state(node);
     if (state.query_tag > batch_end_tag) continue;
     send_query_(node);
+    add_recent_read(node);
     state.query_tag = last_tag_;
     const bool is_outdated = now > state.timed_send_time + kSampleLifetime;
     if (is_outdated) state.round_trip = {};

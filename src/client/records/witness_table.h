@@ -11,6 +11,7 @@
 #pragma once
 
 #include <array>
+#include <boost/circular_buffer.hpp>
 #include <boost/container/static_vector.hpp>
 #include <boost/intrusive/list.hpp>
 #include <deque>
@@ -60,6 +61,18 @@ class WitnessTable {
   void on_request(NodeId node, uint64_t tag) { get_state(node).sent_tag = last_tag_ = tag; }
   void on_reply(NodeId node, const proto::ClientReply& reply);
 
+  // The latest reads and queries, oldest first. A gateway counts on their replies for its key
+  // check.
+  struct RecentRead {
+    NodeId node{};
+    uint64_t tag = 0;
+  };
+  // Call it right after on_request().
+  void add_recent_read(NodeId node) { recent_reads_.push_back({node, last_tag_}); }
+  [[nodiscard]] const boost::circular_buffer<RecentRead>& get_recent_reads() const {
+    return recent_reads_;
+  }
+
   // A read's `start_tag`: every request with a higher one is sent later.
   [[nodiscard]] uint64_t get_last_tag() const { return last_tag_; }
   // Asks one of `backups` at the end of this loop iteration. Returns false if each has left a query
@@ -74,6 +87,8 @@ class WitnessTable {
   void notify_waiters(NodeId node);
 
  private:
+  static constexpr size_t kMaxRecentReadCount = 8;
+
   struct State {
     uint64_t sent_tag = 0;
     uint64_t query_tag = 0;
@@ -99,6 +114,7 @@ class WitnessTable {
   const std::function<void(NodeId)> send_query_;
   std::deque<State> states_;  // Indexed by NodeId. References stay valid when it grows.
   uint64_t last_tag_ = 0;
+  boost::circular_buffer<RecentRead> recent_reads_{kMaxRecentReadCount};
   std::vector<BackupNodes> batch_;  // Each element needs a query to one of its nodes.
   uint64_t batch_start_tag_ = 0;
   Lifetime lifetime_;

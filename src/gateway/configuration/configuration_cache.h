@@ -59,6 +59,8 @@ class ConfigurationCache {
   [[nodiscard]] Duration get_age() const { return runtime_.get_time() - refresh_time_; }
 
  private:
+  friend class DeferredCheck;
+
   void schedule_refresh();
   void start_refresh();
   void watch_refresh();

@@ -1,4 +1,7 @@
 // No partition and no stopped clock lets a gateway use a key or a policy that was withdrawn.
+#include <set>
+
+#include "gateway/configuration/deferred_check.h"
 #include "gateway/configuration/document_import.h"
 #include "gateway/protocol/s3_error.h"
 #include "monitor_client/server_report.h"
@@ -10,6 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr int kRandomRoundCount = 20;
 constexpr std::string_view kKeyId = "uploader";
 constexpr std::string_view kAccepted = "accepted";
 constexpr std::string_view kUnavailable = "ServiceUnavailable";
@@ -41,8 +45,20 @@ class LeaseTest : public GatewayTest {
     return cluster.get_admin().run_command(request).status();
   }
 
+  // Starts a lookup as the router starts a GET. Returns whether its outcome may be sent.
+  Task<bool> read_with_deferred_check() {
+    const std::optional<DeferredCheck> check = DeferredCheck::try_start(gateway->cache);
+    if (!check || !check->find_key(kKeyId)) co_return false;
+    Completion<Result<ObjectInfo>> lookup;
+    gateway->client.get_core().stat(std::string(sim::kBucket), "key", lookup.get_callback());
+    static_cast<void>(co_await lookup);
+    const bool is_verified = co_await check->finish();
+    co_return is_verified;
+  }
+
   // Admits a request as the router does. Returns kAccepted, or the code of the error.
   std::string_view use_key() {
+    if (defers_checks && finish_task(read_with_deferred_check())) return kAccepted;
     try {
       finish_task(gateway->cache.find_key(kKeyId));
       return kAccepted;
@@ -166,6 +182,7 @@ class LeaseTest : public GatewayTest {
   }
 
   std::optional<SimulatedGateway> gateway;
+  bool defers_checks = false;
 };
 
 TEST_F(LeaseTest, RequestWaitsForARenewalThatIsBrieflyLate) {
@@ -406,6 +423,10 @@ class ProbeQuorumTest : public LeaseTest {
   Status revoke_key_while_frozen_with(const std::vector<NodeId>& nodes) {
     wait_for_renewal();
     report_gateway();
+    return freeze_and_revoke(nodes);
+  }
+
+  Status freeze_and_revoke(const std::vector<NodeId>& nodes) {
     isolate_gateway_with(nodes);
     for (sim::Process* process : list_processes(nodes)) process->freeze();
     Status status = revoke_key();
@@ -469,6 +490,143 @@ TEST_F(ProbeQuorumTest, ServiceOutlastsTheMonitorsAndTheProbedNodes) {
     ASSERT_LT(world.get_time() - start_time, 50ms) << "request " << index;
     world.run_for(20ms);
   }
+}
+
+class DeferredCheckTest : public ProbeQuorumTest {
+ protected:
+  void SetUp() override {
+    ProbeQuorumTest::SetUp();
+    defers_checks = true;
+    wait_for_renewal();
+  }
+
+  // The gateway resumes with `nodes`, and reaches no other server.
+  std::string_view use_key_after_freeze_with(const std::vector<NodeId>& nodes) {
+    EXPECT_EQ(use_key(), kAccepted);
+    EXPECT_TRUE(revoke_key_while_frozen_with(nodes).ok());
+    return use_key();
+  }
+
+  // The gateway reaches every node, but gets no new map.
+  std::string_view use_key_with_outdated_map() {
+    disconnect_from_monitors(*gateway);
+    cluster.get_network().set_filter([&](const sim::MessageView& message) {
+      return message.sender.role == Role::kClient && message.envelope.has_monitor() && is_revoked_
+                 ? sim::Verdict::kDrop
+                 : sim::Verdict::kDeliver;
+    });
+    revoke_key_while_frozen({&gateway->client.get_process()});
+    is_revoked_ = true;
+    gateway->client.get_process().resume();
+    return use_key();
+  }
+
+  // The gateway reloads its keys while the check of a request with the revoked key is open.
+  bool finish_check_after_reload() {
+    revoke_key_while_frozen({&gateway->client.get_process()});
+    gateway->client.get_process().resume();
+    const std::optional<DeferredCheck> check = DeferredCheck::try_start(gateway->cache);
+    EXPECT_TRUE(check && check->find_key(kKeyId));
+    world.run_for(5s);
+    return check && finish_task(check->finish());
+  }
+
+ private:
+  bool is_revoked_ = false;
+};
+
+TEST_F(DeferredCheckTest, ReadProbesOneNodeAndTakesOneRoundTrip) {
+  constexpr Duration kDelay = 1ms;
+  for (sim::NodeServer& node : cluster.get_nodes()) {
+    cluster.get_network().set_delay(node.get_host(), gateway->client.get_host(), kDelay);
+  }
+  const Duration start_time = world.get_time();
+  ASSERT_TRUE(finish_task(read_with_deferred_check()));
+  EXPECT_LT(world.get_time() - start_time, 2 * kDelay);
+  EXPECT_EQ(list_probed_nodes().size(), 1);
+}
+
+TEST_F(DeferredCheckTest, ProbesMoveOverAllNodes) {
+  defers_checks = false;
+  std::set<NodeId> probed_nodes;
+  for (int index = 0; index < 1000; ++index) {
+    for (const NodeId node : list_probed_nodes()) probed_nodes.insert(node);
+  }
+  EXPECT_EQ(probed_nodes.size(), cluster.get_nodes().size());
+}
+
+TEST_F(DeferredCheckTest, PausedNodeDelaysOneRead) {
+  const NodeId node = list_probed_nodes().at(0);
+  cluster.get_node(node).get_host().get_process()->pause();
+  size_t delayed_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    const Duration start_time = world.get_time();
+    ASSERT_TRUE(finish_task(read_with_deferred_check()));
+    delayed_count += world.get_time() - start_time >= 5ms ? 1 : 0;
+  }
+  EXPECT_LE(delayed_count, 1);
+}
+
+TEST_F(DeferredCheckTest, PrimaryAndWitnessAcceptNoRevokedKey) {
+  EXPECT_EQ(use_key_after_freeze_with(list_quorum()), kUnavailable);
+}
+
+TEST_F(DeferredCheckTest, DetectsACheckByPrimaryAndWitness) {
+  test_hooks.weakened_rule = "key_check_by_two_nodes";
+  EXPECT_EQ(use_key_after_freeze_with(list_quorum()), kAccepted);
+}
+
+TEST_F(DeferredCheckTest, DetectsACheckByRepliesToEarlierRequests) {
+  test_hooks.weakened_rule = "key_check_by_earlier_replies";
+  EXPECT_EQ(use_key_after_freeze_with(list_quorum()), kAccepted);
+}
+
+TEST_F(DeferredCheckTest, RepliesWithANewerMapAcceptNoRevokedKey) {
+  EXPECT_EQ(use_key_with_outdated_map(), kUnavailable);
+}
+
+TEST_F(DeferredCheckTest, DetectsACheckByRepliesWithANewerMap) {
+  test_hooks.weakened_rule = "key_check_by_newer_map";
+  EXPECT_EQ(use_key_with_outdated_map(), kAccepted);
+}
+
+TEST_F(DeferredCheckTest, CheckFailsIfTheCopyWasReloaded) {
+  EXPECT_FALSE(finish_check_after_reload());
+}
+
+TEST_F(DeferredCheckTest, DetectsACheckOfAnotherCopy) {
+  test_hooks.weakened_rule = "key_check_of_another_copy";
+  EXPECT_TRUE(finish_check_after_reload());
+}
+
+// Each round freezes the gateway with random nodes, cuts it off or not, and revokes the key.
+TEST_F(DeferredCheckTest, NoRandomFreezeOrPartitionAdmitsARevokedKey) {
+  size_t revocation_count = 0;
+  for (int round = 0; round < kRandomRoundCount; ++round) {
+    std::vector<NodeId> nodes = round % 2 == 0 ? list_quorum() : std::vector<NodeId>();
+    for (uint32_t id = 0; id < cluster.get_nodes().size(); ++id) {
+      if (gateway->client.get_process().get_random() % 8 == 0 &&
+          std::ranges::count(nodes, NodeId{id}) == 0) {
+        nodes.push_back(NodeId{id});
+      }
+    }
+    // The replies to this read arrive after the freeze.
+    const Task<bool> earlier_read = read_with_deferred_check();
+    world.run_for(std::chrono::microseconds(gateway->client.get_process().get_random() % 500));
+    const bool is_revoked = freeze_and_revoke(nodes).ok();
+    if (round % 3 == 0) cluster.get_network().heal();
+    if (is_revoked) {
+      ++revocation_count;
+      ASSERT_NE(use_key(), kAccepted) << "round " << round;
+    }
+    cluster.get_network().heal();
+    world.run_for(20s);
+    ASSERT_TRUE(earlier_read.await_ready() && put_key("first secret").ok());
+    ASSERT_EQ(use_key(), kAccepted) << "round " << round;
+    wait_for_renewal();
+    report_gateway();
+  }
+  EXPECT_GT(revocation_count, kRandomRoundCount / 4);
 }
 
 class FourNodeQuorumTest : public ProbeQuorumTest {
