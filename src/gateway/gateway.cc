@@ -49,7 +49,7 @@ Result<gateway::HttpsContext> load_certificate(const GatewaySettings& settings) 
 class ThreadedGateway final : public Gateway {
  public:
   ThreadedGateway(EventLoop& loop, const GatewayOptions& options, Descriptor socket,
-                  gateway::HttpsContext https)
+                  gateway::HttpsContext https, std::vector<gateway::IpRange> trusted_proxies)
       : loop_(loop),
         on_drained_(options.on_drained),
         shared_{options.settings, options.client_settings},
@@ -63,6 +63,7 @@ class ThreadedGateway final : public Gateway {
                                                                      : get_default_thread_count();
     shared_.client_settings.cache_bytes /= thread_count;
     shared_.https = std::move(https);
+    shared_.trusted_proxies = std::move(trusted_proxies);
     for (const std::string_view domain : gateway::split_items(options.settings.domains, ',')) {
       shared_.domains.push_back(gateway::to_lower_case(domain));
     }
@@ -210,6 +211,8 @@ class ThreadedGateway final : public Gateway {
 Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
                                                 const GatewayOptions& options) {
   const GatewaySettings& settings = options.settings;
+  auto trusted_proxies = gateway::parse_trusted_proxies(settings.trusted_proxies);
+  if (!trusted_proxies.ok()) return trusted_proxies.status();
   Result<gateway::HttpsContext> https = load_certificate(settings);
   if (!https.ok()) return https.status();
   if (Status status = gateway::AccessLog::check_file(settings.access_log_file); !status.ok()) {
@@ -225,8 +228,8 @@ Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
                               "\"off\" allows plain HTTP",
                               options.listen_address));
   }
-  return std::unique_ptr<Gateway>(
-      std::make_unique<ThreadedGateway>(main_loop, options, *std::move(socket), *std::move(https)));
+  return std::unique_ptr<Gateway>(std::make_unique<ThreadedGateway>(
+      main_loop, options, *std::move(socket), *std::move(https), *std::move(trusted_proxies)));
 }
 
 }  // namespace picket

@@ -15,6 +15,10 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
       "The region that buckets report. Requests may be signed for any region.");
   add("domains", domains, any_text,
       "Domains under which the host name BUCKET.DOMAIN addresses a bucket.");
+  add("owner_id", owner_id, any_text,
+      "The owner of every bucket and object, which x-amz-expected-bucket-owner must name.");
+  add("trusted_proxies", trusted_proxies, any_text,
+      "IP addresses and ranges whose X-Forwarded-For decides a policy's aws:SourceIp.");
   add("tls", tls, std::vector<std::string>{"auto", "on", "off"},
       "Whether S3 clients must use HTTPS. auto: all but those on loopback.");
   add("tls_certificate_file", tls_certificate_file, any_text,

@@ -13,6 +13,8 @@ struct GatewaySettings {
   uint64_t thread_count = 0;
   std::string region = "us-east-1";
   std::string domains = "localhost";
+  std::string owner_id = "picket";
+  std::string trusted_proxies;
   std::string tls = "auto";
   std::string tls_certificate_file;
   std::string tls_key_file;

@@ -82,7 +82,7 @@ def test_access_key_has_only_its_permissions_until_revoked(photos):
 
 @pytest.mark.parametrize("expected_status, headers", [
     (400, {"content-md5": "1B2M2Y8AsgTpgAmY7PhCfg=="}), (400, {"x-amz-checksum-crc32": "AAAAAA=="}),
-    (400, {"x-amz-meta-name": "v" * 7200}), (501, {"x-amz-acl": "public-read"}),
+    (400, {"x-amz-meta-name": "v" * 7200}), (400, {"x-amz-acl": "public-read"}),
     (501, {"x-amz-unknown": "1"}), (400, {"content-length": "100"}),
 ])
 def test_refused_s3_upload_stores_nothing(photos, expected_status, headers):

@@ -7,6 +7,7 @@
 #include "gateway/lifecycle/lifecycle_rules.h"
 #include "gateway/operations/part_selection.h"
 #include "gateway/protocol/s3_error.h"
+#include "gateway/protocol/tags.h"
 #include "gateway/protocol/text.h"
 
 namespace picket::gateway {
@@ -43,6 +44,14 @@ void check_bytes(std::string bytes) {
         "LifecycleConfiguration>"));
     PICKET_CHECK(format_lifecycle_rules(parse_lifecycle_rules(stored)) == stored);
   });
+  check_document([&] {
+    const Tags tags = parse_tagging(
+        "<Tagging><TagSet><Tag><Value/><Key>" + bytes + "</Key></Tag></TagSet></Tagging>",
+        kMaxBucketTagCount);
+    PICKET_CHECK(parse_tagging(format_tagging(tags), kMaxBucketTagCount) == tags);
+  });
+  if (const std::optional<IpRange> range = IpRange::parse(bytes))
+    PICKET_CHECK(range->contains(range->address));
   check_document([&] { parse_bucket_policy(bytes); });
   check_document([&] {
     parse_bucket_policy(R"({"Statement": {"Effect": "Allow", "Principal": "*", "Action": )"

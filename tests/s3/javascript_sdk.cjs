@@ -41,7 +41,7 @@ async function checkPresignedRequests() {
   // The checksums of an empty body.
   assert.equal(await put({ ChecksumSHA256: "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=" }), 400);
   assert.equal(await put({ ChecksumCRC32: "AAAAAA==" }), 400);
-  assert.equal(await put({ ACL: "public-read" }), 501);
+  assert.equal(await put({ ACL: "public-read" }), 400);
   assert.deepEqual((await checkObject("url", "presigned")).Metadata, { owner: "ada" });
   const url = await getSignedUrl(s3, new sdk.GetObjectCommand({ Bucket, Key: "url" }));
   assert.equal(await (await fetch(url)).text(), "presigned");

@@ -22,6 +22,7 @@ def list_object_calls(bucket, prefix):
     copy = {"x-amz-copy-source": f"{bucket}/{prefix}source"}
     return [
         ({"get"}, "GET", path), ({"get"}, "HEAD", path), ({"get"}, "GET", f"{path}?tagging"),
+        ({"get"}, "GET", f"{path}?acl"), ({"put"}, "PUT", f"{path}?acl"),
         ({"get"}, "GET", f"{path}?attributes", b"", {"x-amz-object-attributes": "ETag"}),
         ({"get"}, "GET", path, b"", {"if-none-match": ETAG}),
         ({"get"}, "GET", path, b"", {"range": "bytes=99-"}),
@@ -48,8 +49,10 @@ def list_bucket_calls(bucket):
     return [("GET", f"/{bucket}"), ("GET", f"/{bucket}?prefix=in"), ("GET", f"/{bucket}?uploads"),
             ("PUT", f"/{bucket}-new"), ("DELETE", f"/{bucket}"), ("PUT", f"/{bucket}?cors", CORS),
             ("DELETE", f"/{bucket}?cors"), ("GET", "/picket.gateway"),
+            ("GET", f"/{bucket}?policyStatus"), ("PUT", f"/{bucket}?acl"),
             *((method, f"/{bucket}?{name}") for method in ("GET", "PUT", "DELETE")
-              for name in ("policy", "lifecycle"))]
+              for name in ("policy", "lifecycle", "tagging", "publicAccessBlock",
+                           "ownershipControls"))]
 
 
 @pytest.fixture

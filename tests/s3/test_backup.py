@@ -63,6 +63,8 @@ def read_objects(s3, bucket):
 
 def read_configuration(s3, bucket):
     return (s3.get_bucket_policy(Bucket=bucket)["Policy"].strip(),
+            s3.get_public_access_block(Bucket=bucket)["PublicAccessBlockConfiguration"],
+            s3.get_bucket_tagging(Bucket=bucket)["TagSet"],
             s3.get_bucket_cors(Bucket=bucket)["CORSRules"],
             s3.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"])
 
@@ -100,6 +102,9 @@ def override_headers(values):
 def test_deleted_bucket_is_restored_from_its_backup(pair):
     s3, bucket = pair.s3, pair.bucket
     s3.put_bucket_policy(Bucket=bucket, Policy=make_public_policy(f"{bucket}/a*"))
+    s3.put_public_access_block(Bucket=bucket,
+                               PublicAccessBlockConfiguration={"RestrictPublicBuckets": True})
+    s3.put_bucket_tagging(Bucket=bucket, Tagging={"TagSet": [{"Key": "team", "Value": "a"}]})
     s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={
         "CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]})
     s3.put_bucket_lifecycle_configuration(Bucket=bucket,

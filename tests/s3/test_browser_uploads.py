@@ -60,7 +60,7 @@ def test_form_obeys_its_policy(presigner, s3, bucket):
             ("MaxPostPreDataLengthExceededError", send_form(form, b"body", large="x" * 40_000)),
             ("AccessDenied", send_form(
                 presigner.generate_presigned_post(bucket, "late", ExpiresIn=-5), b"body")),
-            ("NotImplemented", send_form(presigner.generate_presigned_post(
+            ("AccessControlListNotSupported", send_form(presigner.generate_presigned_post(
                 bucket, "public", {"acl": "public-read"}, [{"acl": "public-read"}]), b"body"))]:
         assert response.code == code
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0

@@ -30,7 +30,7 @@ def test_only_reads_ignore_cache_parameters(gateway, path):
         assert gateway.send_request("HEAD", f"{path}?{query}").status == 200
         for method in ("PUT", "DELETE"):
             assert gateway.send_request(method, f"{path}?{query}").status == 501
-    for query in ("future", "acl=1", "uploads=1", "VersionId=1"):
+    for query in ("future", "retention=1", "uploads=1", "VersionId=1"):
         assert gateway.send_request("GET", f"{path}?{query}").status == 501
 
 
@@ -40,7 +40,7 @@ def test_public_url_may_have_a_parameter_without_a_value(gateway, s3, bucket, pa
     for query in ("download", "download=", "raw&v=2"):
         assert send_unsigned_request("GET", f"{url}?{query}").body == b"body"
         assert send_unsigned_request("HEAD", f"{url}?{query}").status == 200
-    for query, expected_status in (("acl", 501), ("torrent", 501), ("download&tagging", 403)):
+    for query, expected_status in (("acl", 403), ("torrent", 501), ("download&tagging", 403)):
         assert send_unsigned_request("GET", f"{url}?{query}").status == expected_status
 
 
@@ -97,8 +97,16 @@ def test_object_attributes(s3, bucket, tmp_path):
         "Checksum": {"ChecksumCRC32": stored["ChecksumCRC32"], "ChecksumType": "FULL_OBJECT"}}
     (tmp_path / "large").write_bytes(bytes(9 * MIB))
     s3.upload_file(tmp_path / "large", bucket, "large")
+    parts = [{"PartNumber": 1, "Size": 8 * MIB}, {"PartNumber": 2, "Size": MIB}]
     assert get_attributes("large", ["ObjectParts", "ObjectSize"]) == {
-        "ObjectParts": {"TotalPartsCount": 2}, "ObjectSize": 9 * MIB}
+        "ObjectSize": 9 * MIB, "ObjectParts": {
+            "TotalPartsCount": 2, "PartNumberMarker": 0, "NextPartNumberMarker": 2,
+            "MaxParts": 1000, "IsTruncated": False, "Parts": parts}}
+    for marker in (0, 1, 2, 3):
+        page = s3.get_object_attributes(Bucket=bucket, Key="large", PartNumberMarker=marker,
+                                        MaxParts=1, ObjectAttributes=["ObjectParts"])["ObjectParts"]
+        assert page.get("Parts", []) == parts[marker:marker + 1]
+        assert page["IsTruncated"] == (marker == 0)
     with expect_error("NoSuchKey"):
         get_attributes("absent")
     with expect_error("InvalidArgument"):

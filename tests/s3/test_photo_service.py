@@ -68,7 +68,7 @@ def configure_bucket(s3, origin):
     rules = [{"ID": "temporary", "Status": "Enabled", "Filter": {"Prefix": "incoming/"},
               "Expiration": {"Days": 3},
               "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 1}},
-             {"Status": "Disabled", "Prefix": "", "Expiration": {"Days": 1}}]
+             {"ID": "all", "Status": "Disabled", "Prefix": "", "Expiration": {"Days": 1}}]
     s3.put_bucket_lifecycle_configuration(Bucket=BUCKET, LifecycleConfiguration={"Rules": rules})
     assert s3.get_bucket_lifecycle_configuration(Bucket=BUCKET)["Rules"] == rules
 

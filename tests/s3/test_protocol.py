@@ -32,13 +32,13 @@ def path(gateway, bucket):
 
 @pytest.mark.parametrize("method, query, headers", [
     *((method, query, {}) for method in ("PUT", "DELETE")
-      for query in ("?acl", "?tagging", "?retention", "?legal-hold", "?future", "?partNumber=1",
+      for query in ("?tagging", "?retention", "?legal-hold", "?future", "?partNumber=1",
                     "?uploads", "?x-amz-server-side-encryption=AES256")),
-    ("POST", "?restore", {}), ("PATCH", "", {}), ("GET", "?torrent", {}),
+    ("DELETE", "?acl", {}), ("POST", "?restore", {}), ("PATCH", "", {}), ("GET", "?torrent", {}),
     *(("PUT", "", {name: value}) for name, value in [
-        ("x-amz-server-side-encryption", "AES256"), ("x-amz-acl", "public-read"),
+        ("x-amz-server-side-encryption", "AES256"),
         ("x-amz-server-side-encryption-customer-algorithm", "AES256"), ("x-amz-tagging", "a=b"),
-        ("x-amz-object-lock-mode", "COMPLIANCE"), ("x-amz-grant-read", "id=1"),
+        ("x-amz-object-lock-mode", "COMPLIANCE"),
         ("x-amz-storage-class", "GLACIER"), ("x-amz-write-offset-bytes", "8"),
         ("x-amz-checksum-future", "AAAA"), ("content-range", "bytes 0-2/8"),
         ("if-none-match", '"etag"'), ("if-unmodified-since", "Sat, 01 Jan 2000 00:00:00 GMT")]),
@@ -48,7 +48,7 @@ def test_unsupported_features_change_nothing(gateway, path, method, query, heade
     assert (response.status, response.code) == (501, "NotImplemented")
 
 
-@pytest.mark.parametrize("query", ["acl", "replication", "versioning", "encryption", "website"])
+@pytest.mark.parametrize("query", ["replication", "versioning", "encryption", "website"])
 def test_unsupported_subresource_keeps_the_bucket(gateway, bucket, query):
     for method in ("PUT", "DELETE"):
         assert gateway.send_request(method, f"/{bucket}?{query}").code == "NotImplemented"

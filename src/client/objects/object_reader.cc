@@ -175,6 +175,27 @@ void open_object_reader(ClientContext& context, std::string bucket, std::string 
                   });
 }
 
+void read_part_sizes(Dispatcher& dispatcher, BucketId bucket, const ObjectInfo& info,
+                     Callback<std::vector<uint64_t>> done) {
+  auto on_record = [version = info.version, done = std::move(done)](const Result<Record>& record) {
+    if (record.ok() ? record->version != version
+                    : record.status().code() == StatusCode::kNotFound) {
+      return done(Status(StatusCode::kConditionFailed, "the object was replaced or deleted"));
+    }
+    if (!record.ok()) return done(record.status());
+    const Result<proto::Attributes> attributes = decode_attributes(record->attributes);
+    if (!attributes.ok()) return done(attributes.status());
+    const Result<std::vector<proto::Extent>> extents = decode_extents(*attributes, record->body);
+    if (!extents.ok()) return done(extents.status());
+    std::vector<uint64_t> sizes(extents->size());
+    std::ranges::transform(*extents, sizes.begin(), &proto::Extent::size);
+    done(std::move(sizes));
+  };
+  read_record(dispatcher,
+              {.key = make_storage_key(KeySpace::kObject, bucket, info.key), .include_body = true},
+              dispatcher.make_deadline(), std::move(on_record));
+}
+
 void stat_object(ClientContext& context, std::string bucket, std::string key,
                  Callback<ObjectInfo> done) {
   Status validation = validate_key(key);

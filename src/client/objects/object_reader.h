@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "client/objects/client_context.h"
 
@@ -17,5 +18,10 @@ void stat_object(ClientContext& context, std::string bucket, std::string key,
                  Callback<ObjectInfo> done);
 void open_object_reader(ClientContext& context, std::string bucket, std::string key,
                         const ReadOptions& options, Callback<std::shared_ptr<ObjectReader>> done);
+
+// Returns the sizes of the parts of a multipart object. Fails with kConditionFailed unless it still
+// has the version of `info`.
+void read_part_sizes(Dispatcher& dispatcher, BucketId bucket, const ObjectInfo& info,
+                     Callback<std::vector<uint64_t>> done);
 
 }  // namespace picket

@@ -31,6 +31,16 @@ void require_rights(const Exchange& exchange, Rights rights, std::string_view bu
                  key.empty() ? std::string(bucket) : fmt::format("{}/{}", bucket, key));
 }
 
+void check_expected_owner(const Exchange& exchange, const FieldList& fields) {
+  for (const std::string_view name :
+       {"x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"}) {
+    const std::optional<std::string_view> owner_id = fields.find_value(name);
+    if (!owner_id || *owner_id == exchange.services.shared.settings.owner_id) continue;
+    throw_s3_error(kAccessDenied, "{} is {:?}, which differs from gateway_owner_id", name,
+                   *owner_id);
+  }
+}
+
 Task<> authorize_read(Exchange& exchange) {
   const Request& request = exchange.request;
   if (has_rights(exchange, kGetRight, request.bucket, request.key)) co_return;
@@ -39,7 +49,10 @@ Task<> authorize_read(Exchange& exchange) {
   const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);
   if (!id) refuse_read(exchange, request.bucket, request.key);
   const DocumentPointer document = co_await configuration.get_document(*id, proto::DOCUMENT_POLICY);
-  if (!document->policy.allows_read(request.bucket, request.key)) {
+  const std::optional<IpAddress> source = find_source_address(
+      exchange.get_remote_address(), request.headers.get_value("x-forwarded-for"),
+      exchange.services.shared.trusted_proxies);
+  if (document->is_blocked || !document->policy.allows_read(request.bucket, request.key, source)) {
     if (!exchange.access_key) configuration.require_fresh_copy();
     refuse_read(exchange, request.bucket, request.key);
   }

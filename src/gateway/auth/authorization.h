@@ -12,6 +12,9 @@ namespace picket::gateway {
 void require_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
                     std::string_view key);
 
+// Requires that each expected owner in `fields` is the one that all buckets have.
+void check_expected_owner(const Exchange& exchange, const FieldList& fields);
+
 // Requires that the access key or the bucket's policy allows reading the request's object.
 Task<> authorize_read(Exchange& exchange);
 

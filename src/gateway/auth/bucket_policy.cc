@@ -48,8 +48,36 @@ BucketPolicy::Resource parse_resource(std::string_view arn) {
   return {std::string(bucket), std::string(key), is_prefix};
 }
 
+// Returns no range if `condition` lacks the operator `name`.
+std::vector<IpRange> parse_source_ranges(const Json& condition, const char* name) {
+  if (!condition.contains(name)) return {};
+  const Json& keys = condition.at(name);
+  if (!keys.is_object() || keys.size() != 1 ||
+      to_lower_case(keys.begin().key()) != "aws:sourceip") {
+    throw_s3_error(kMalformedPolicy, "{} must have exactly the key aws:SourceIp", name);
+  }
+  std::vector<IpRange> ranges;
+  for (const Json& item : get_items(keys, keys.begin().key().c_str())) {
+    const auto& text = item.get_ref<const std::string&>();
+    const std::optional<IpRange> range = IpRange::parse(text);
+    if (!range) {
+      throw_s3_error(kMalformedPolicy,
+                     "aws:SourceIp {:?} is not like 203.0.113.0/24 or 2001:db8::/32", text);
+    }
+    ranges.push_back(*range);
+  }
+  return ranges;
+}
+
+bool is_source_allowed(const BucketPolicy::Statement& statement,
+                       const std::optional<IpAddress>& source) {
+  if (!statement.has_condition()) return true;
+  return source && !is_in_ranges(*source, statement.excluded_sources) &&
+         (statement.allowed_sources.empty() || is_in_ranges(*source, statement.allowed_sources));
+}
+
 void add_statement(const Json& statement, BucketPolicy& policy) {
-  check_names(statement, "Sid Effect Principal Action Resource", kMalformedPolicy);
+  check_names(statement, "Sid Effect Principal Action Resource Condition", kMalformedPolicy);
   require_value(statement, "Effect", "Allow");
   require_value(statement, "Action", "s3:GetObject");
   if (const Json& principal = statement.at("Principal"); principal.is_object()) {
@@ -58,9 +86,15 @@ void add_statement(const Json& statement, BucketPolicy& policy) {
   } else {
     require_value(statement, "Principal", "*");
   }
+  BucketPolicy::Statement& parsed = policy.statements.emplace_back();
   for (const Json& resource : get_items(statement, "Resource")) {
-    policy.resources.push_back(parse_resource(resource.get_ref<const std::string&>()));
+    parsed.resources.push_back(parse_resource(resource.get_ref<const std::string&>()));
   }
+  if (!statement.contains("Condition")) return;
+  const Json& condition = statement.at("Condition");
+  check_names(condition, "IpAddress NotIpAddress", kMalformedPolicy);
+  parsed.allowed_sources = parse_source_ranges(condition, "IpAddress");
+  parsed.excluded_sources = parse_source_ranges(condition, "NotIpAddress");
 }
 
 BucketPolicy parse_policy(std::string_view document, bool checks_labels) {
@@ -86,10 +120,25 @@ BucketPolicy parse_policy(std::string_view document, bool checks_labels) {
 
 }  // namespace
 
-bool BucketPolicy::allows_read(std::string_view bucket, std::string_view key) const {
-  return std::ranges::any_of(resources, [&](const Resource& resource) {
+bool BucketPolicy::allows_read(std::string_view bucket, std::string_view key,
+                               const std::optional<IpAddress>& source) const {
+  const auto matches_object = [&](const Resource& resource) {
     return resource.bucket == bucket &&
            (resource.is_prefix ? key.starts_with(resource.key) : key == resource.key);
+  };
+  return std::ranges::any_of(statements, [&](const Statement& statement) {
+    return std::ranges::any_of(statement.resources, matches_object) &&
+           is_source_allowed(statement, source);
+  });
+}
+
+bool BucketPolicy::is_public() const {
+  const auto is_broad = [](const IpRange& range) {
+    return range.prefix_length < (range.address.is_ipv4 ? 8 : 32);
+  };
+  return std::ranges::any_of(statements, [&](const Statement& statement) {
+    return statement.allowed_sources.empty() ||
+           std::ranges::any_of(statement.allowed_sources, is_broad);
   });
 }
 

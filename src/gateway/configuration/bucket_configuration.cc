@@ -116,13 +116,15 @@ Task<> BucketConfiguration::write_document(const Write& write) {
     throw_s3_error(kMessageTooLong, "with escapes, the document exceeds {} bytes",
                    kMaxStoredDocumentBytes);
   }
-  const DocumentPointer document = parse_document(write.key.second, write.text);
+  Document document = *parse_document(write.key.second, write.text);
+  document.has_varying_transition_size = write.has_varying_transition_size;
+  require_document_support(client_.get_map(), write.key.second, document);
   // This fails at the limit of buckets, where the rules could never be applied.
-  if (std::ranges::any_of(document->lifecycle_rules, &LifecycleRule::is_enabled)) {
+  if (std::ranges::any_of(document.lifecycle_rules, &LifecycleRule::is_enabled)) {
     co_await create_configuration_bucket(client_);
   }
   if (!cache_.get_documents()) co_await import_documents(client_);
-  co_await send_change(write, *document);
+  co_await send_change(write, document);
   if (write.key.second == proto::DOCUMENT_LIFECYCLE) co_await fence_expiry(write.key.first);
 }
 

@@ -35,6 +35,7 @@ class BucketConfiguration {
     std::string text;  // Empty deletes the document.
     std::string access_key_id;
     WriteOptions options;  // With is_cancelled.
+    bool has_varying_transition_size = false;
   };
   // The client's map must have been confirmed since the request arrived.
   Task<> write_document(const Write& write);

@@ -1,26 +1,55 @@
 #include "gateway/configuration/bucket_document.h"
 
+#include <algorithm>
+
 #include "gateway/protocol/s3_error.h"
 
 namespace picket::gateway {
 
-DocumentPointer parse_document(proto::DocumentKind kind, std::string text, bool is_suspended) {
+DocumentPointer parse_document(const proto::BucketDocument& stored) {
+  const proto::DocumentKind kind = stored.kind();
+  const std::string& text = stored.text();
   static const auto kAbsentDocument = std::make_shared<const Document>();
   if (text.empty()) return kAbsentDocument;
   const auto document = std::make_shared<Document>();
-  document->is_suspended = is_suspended;
+  document->is_suspended = stored.is_suspended();
+  document->is_blocked = stored.is_blocked();
+  document->has_varying_transition_size = stored.has_varying_transition_size();
   try {
     if (kind == proto::DOCUMENT_CORS) document->cors_rules = parse_cors_rules(text);
     if (kind == proto::DOCUMENT_POLICY) document->policy = parse_stored_policy(text);
     if (kind == proto::DOCUMENT_LIFECYCLE) document->lifecycle_rules = parse_lifecycle_rules(text);
-    if (is_suspended) {
+    if (kind == proto::DOCUMENT_PUBLIC_ACCESS_BLOCK) {
+      document->public_access_block = parse_public_access_block(text);
+    }
+    if (stored.is_suspended()) {
       for (LifecycleRule& rule : document->lifecycle_rules) rule.is_enabled = false;
     }
   } catch (const S3Error& error) {
     document->parse_error = error.what();
   }
-  document->text = std::move(text);
+  document->text = text;
   return document;
+}
+
+DocumentPointer parse_document(proto::DocumentKind kind, std::string text) {
+  proto::BucketDocument stored;
+  stored.set_kind(kind);
+  stored.set_text(std::move(text));
+  return parse_document(stored);
+}
+
+void require_document_support(const ClusterMap& map, proto::DocumentKind kind,
+                              const Document& document) {
+  constexpr uint32_t kPublicAccessFeatureVersion = 5;
+  const bool is_new =
+      kind > proto::DOCUMENT_LIFECYCLE || document.has_varying_transition_size ||
+      std::ranges::any_of(document.policy.statements, &BucketPolicy::Statement::has_condition);
+  if (!is_new || map.feature_version >= kPublicAccessFeatureVersion) return;
+  throw_s3_error(kServiceUnavailable,
+                 "this configuration needs feature version {}, and the cluster has {}: finish the "
+                 "upgrade of its monitors and nodes",
+                 kPublicAccessFeatureVersion, map.feature_version);
 }
 
 proto::DocumentChange make_document_change(DocumentKey key, const Document& document) {
@@ -29,9 +58,16 @@ proto::DocumentChange make_document_change(DocumentKey key, const Document& docu
   encoded.set_bucket_id(to_number(key.first));
   encoded.set_kind(key.second);
   encoded.set_text(document.text);
-  for (const BucketPolicy::Resource& resource : document.policy.resources) {
-    encoded.add_public_keys(resource.is_prefix ? resource.key + '*' : resource.key);
+  for (const BucketPolicy::Statement& statement : document.policy.statements) {
+    for (const BucketPolicy::Resource& resource : statement.resources) {
+      encoded.add_public_keys(resource.is_prefix ? resource.key + '*' : resource.key);
+    }
   }
+  encoded.set_has_fixed_sources(!document.policy.statements.empty() &&
+                                !document.policy.is_public());
+  encoded.set_blocks_public_policy(document.public_access_block.blocks_public_policy);
+  encoded.set_restricts_public_buckets(document.public_access_block.restricts_public_buckets);
+  encoded.set_has_varying_transition_size(document.has_varying_transition_size);
   return change;
 }
 

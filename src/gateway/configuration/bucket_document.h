@@ -1,4 +1,4 @@
-// A document that configures a bucket: its CORS rules, its policy or its lifecycle rules.
+// A document that configures a bucket, such as its policy or its lifecycle rules.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 
 #include "client/client_core.h"
 #include "gateway/auth/bucket_policy.h"
+#include "gateway/auth/public_access_block.h"
 #include "gateway/configuration/cors.h"
 #include "gateway/lifecycle/lifecycle_rules.h"
 #include "monitor_client/command_kind.h"
@@ -24,15 +25,21 @@ struct Document {
   std::string text;
   std::optional<std::string> parse_error;
   bool is_suspended = false;  // As in proto::BucketDocument. Its lifecycle rules are then disabled.
+  bool is_blocked = false;    // A public-access block disables this policy.
+  bool has_varying_transition_size = false;
   CorsRules cors_rules;
   BucketPolicy policy;
+  PublicAccessBlock public_access_block;
   LifecycleRules lifecycle_rules;
 };
 using DocumentPointer = std::shared_ptr<const Document>;
 
-// Does not throw.
-DocumentPointer parse_document(proto::DocumentKind kind, std::string text,
-                               bool is_suspended = false);
+// Neither throws.
+DocumentPointer parse_document(const proto::BucketDocument& stored);
+DocumentPointer parse_document(proto::DocumentKind kind, std::string text);
+// Throws ServiceUnavailable unless every monitor of `map` can store a document like this one.
+void require_document_support(const ClusterMap& map, proto::DocumentKind kind,
+                              const Document& document);
 // Returns the command that stores `document`.
 proto::DocumentChange make_document_change(DocumentKey key, const Document& document);
 

@@ -199,8 +199,7 @@ bool ConfigurationCache::update_documents(const proto::DocumentList& list) {
   for (const proto::BucketDocument& entry : list.documents()) {
     const DocumentKey key(BucketId{entry.bucket_id()}, entry.kind());
     if (!entry.text().empty()) {
-      next_documents_[key] = {entry.epoch(),
-                              parse_document(entry.kind(), entry.text(), entry.is_suspended())};
+      next_documents_[key] = {entry.epoch(), parse_document(entry)};
     } else if (documents_ && documents_->contains(key) &&
                documents_->at(key).epoch == entry.epoch()) {
       next_documents_[key] = documents_->at(key);

@@ -3,14 +3,14 @@
 
 #include "gateway/auth/authorization.h"
 #include "gateway/configuration/bucket_configuration.h"
+#include "gateway/operations/document_calls.h"
+#include "gateway/operations/feature_check.h"
 #include "gateway/operations/operations.h"
-#include "gateway/transfer/payload.h"
+#include "gateway/protocol/tags.h"
 #include "proto/admin.pb.h"
 
 namespace picket::gateway {
 namespace {
-
-constexpr size_t kMaxConfigurationBytes = size_t{8} << 10;
 
 // Clients probe a bucket before they use it, so the nodes answer while the monitors are
 // unreachable.
@@ -53,12 +53,45 @@ Task<bool> cancel_deletion(Exchange& exchange) {
   co_return true;
 }
 
+// The native API allows these names, so a bucket that has one keeps working.
+void check_new_bucket_name(std::string_view name) {
+  const auto is_in_name = [&](std::string_view text) {
+    return name.find(text) != std::string_view::npos;
+  };
+  if (IpAddress::parse(name) || is_in_name("..") || is_in_name(".-") || is_in_name("-.")) {
+    throw_s3_error(kInvalidBucketName,
+                   "bucket name {:?} is an IP address, or has a dot beside a dot or a hyphen",
+                   name);
+  }
+}
+
+// Any region is accepted.
+Tags parse_creation_tags(std::string_view text) {
+  if (text.empty()) return {};
+  const XmlElement root = parse_xml(text, "CreateBucketConfiguration");
+  root.check_children({"LocationConstraint", "Tags"});
+  static_cast<void>(root.find_text("LocationConstraint"));
+  const auto list = std::ranges::find(root.children, "Tags", &XmlElement::name);
+  return list == root.children.end() ? Tags() : parse_tags(*list, kMaxBucketTagCount);
+}
+
+Task<> store_creation_tags(Exchange& exchange, const Tags& tags) {
+  const std::string text = format_tagging(tags);
+  try {
+    co_await store_text(exchange, proto::DOCUMENT_TAGS, text);
+  } catch (const S3Error& error) {
+    // Any other status would promise that the call had no effect.
+    throw_s3_error(kInternalError, "the bucket is created, but may lack its tags: {}",
+                   error.what());
+  }
+}
+
+}  // namespace
+
 Task<> require_bucket(Exchange& exchange) {
   const Status status = co_await probe_bucket(exchange);
   check_status(status, kNoSuchBucket);
 }
-
-}  // namespace
 
 Task<> list_buckets(Exchange& exchange) {
   const FieldList& query = exchange.request.query;
@@ -77,7 +110,7 @@ Task<> list_buckets(Exchange& exchange) {
   });
   std::ranges::sort(buckets, {}, &BucketInfo::name);
   XmlWriter document("ListAllMyBucketsResult");
-  add_owner_element(document, "Owner");
+  add_owner_element(exchange, document, "Owner");
   if (const auto prefix = query.find_value("prefix"); prefix && is_header_name(*prefix)) {
     document.add_element("Prefix", *prefix);
   }
@@ -97,29 +130,32 @@ Task<> list_buckets(Exchange& exchange) {
 }
 
 // As in S3's us-east-1, creating an existing bucket succeeds. rclone does so before each upload.
+// With tags it fails, because it would either drop them or replace the bucket's.
 Task<> create_bucket(Exchange& exchange) {
   const std::string& bucket = exchange.request.bucket;
-  const ExpectedDigests expected = ExpectedDigests::from_request(exchange.request);
-  const std::string text = co_await read_document(exchange, expected, kMaxConfigurationBytes);
-  if (!text.empty()) {
-    const XmlElement root = parse_xml(text, "CreateBucketConfiguration");
-    root.check_children({"LocationConstraint"});
-    static_cast<void>(root.find_text("LocationConstraint"));  // Any region is accepted.
-  }
+  for (const auto& [name, value] : exchange.request.headers)
+    check_acl_field(name, value, kInvalidBucketAcl);
+  const std::string text = co_await receive_text(exchange, kMaxTaggingBytes);
+  const Tags tags = parse_creation_tags(text);
   exchange.add_header("Location", "/" + bucket);
   Status existence = co_await probe_bucket(exchange);
   if (existence.ok()) {
     const bool was_marked = co_await cancel_deletion(exchange);
     if (was_marked) existence = co_await probe_bucket(exchange);
   }
-  if (existence.ok()) co_return;
+  if (existence.ok() && tags.empty()) co_return;
+  if (existence.ok())
+    throw_s3_error(kBucketExists, "bucket {:?} exists, and keeps its tags", bucket);
   if (existence.code() != StatusCode::kNoBucket) check_status(existence);
   require_rights(exchange, kConfigureRight, kEveryBucket, "");
+  check_new_bucket_name(bucket);
+  if (!tags.empty()) require_document_support(exchange.client.get_map(), proto::DOCUMENT_TAGS, {});
   exchange.require_connected_client();
   Completion<Status> creation;
   exchange.client.create_bucket(bucket, creation.get_callback());
   const Status status = co_await creation;
-  if (status.code() != StatusCode::kAlreadyExists) check_status(status);
+  if (status.code() != StatusCode::kAlreadyExists || !tags.empty()) check_status(status);
+  if (!tags.empty()) co_await store_creation_tags(exchange, tags);
 }
 
 Task<> head_bucket(Exchange& exchange) {
@@ -148,6 +184,11 @@ Task<> get_bucket_location(Exchange& exchange) {
 Task<> get_bucket_versioning(Exchange& exchange) {
   co_await require_bucket(exchange);
   exchange.set_xml_body(XmlWriter("VersioningConfiguration").finish_document());
+}
+
+Task<> get_bucket_encryption(Exchange& exchange) {
+  co_await require_bucket(exchange);
+  throw_s3_error(kNoEncryption, "objects are not encrypted at rest");
 }
 
 Task<> get_object_lock_configuration(Exchange& exchange) {

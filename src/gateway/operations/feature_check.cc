@@ -15,15 +15,13 @@ constexpr std::string_view kCommonHeaders =
     "x-amz-checksum-mode x-amz-checksum-algorithm x-amz-checksum-type x-amz-trailer "
     "x-amz-decoded-content-length x-amz-user-agent x-amz-api-version x-amz-te "
     "x-amz-request-payer x-amz-optional-object-attributes x-amz-tagging-directive "
-    "x-amz-object-annotation-directive";
+    "x-amz-object-annotation-directive x-amz-expected-bucket-owner "
+    "x-amz-source-expected-bucket-owner";
 
 // The values that ask for what the gateway does anyway. These storage classes promise no more than
 // STANDARD, and tools copy them from another store's objects.
 constexpr auto kNeutralValues = std::to_array<std::pair<std::string_view, std::string_view>>(
-    {{"x-amz-acl", "private"},
-     {"x-amz-acl", "bucket-owner-full-control"},
-     {"x-amz-acl", ""},
-     {"x-amz-storage-class", "STANDARD"},
+    {{"x-amz-storage-class", "STANDARD"},
      {"x-amz-storage-class", "REDUCED_REDUNDANCY"},
      {"x-amz-storage-class", "STANDARD_IA"},
      {"x-amz-storage-class", "ONEZONE_IA"},
@@ -33,6 +31,10 @@ constexpr auto kNeutralValues = std::to_array<std::pair<std::string_view, std::s
      {"x-amz-bucket-object-lock-enabled", "false"},
      {"x-amz-object-ownership", "BucketOwnerEnforced"}});
 
+bool is_acl_field(std::string_view name) {
+  return name == "x-amz-acl" || name.starts_with("x-amz-grant-");
+}
+
 void check_field(std::string_view name, std::string_view value, std::string_view specific_names) {
   if (!name.starts_with("x-amz-") && !name.starts_with("if-") && name != "content-range") return;
   if (is_listed(kCommonHeaders, name) || is_cdn_header(name) || is_listed(specific_names, name) ||
@@ -40,6 +42,7 @@ void check_field(std::string_view name, std::string_view value, std::string_view
       std::ranges::count(kNeutralValues, std::pair(name, value)) > 0) {
     return;
   }
+  if (is_acl_field(name)) return check_acl_field(name, value, kAclNotSupported);
   // The value may be an encryption key.
   throw_s3_error(kNotImplemented, "{:?} is not supported with this value or operation", name);
 }
@@ -54,6 +57,20 @@ bool is_listed(std::string_view names, std::string_view name) {
     }
   }
   return false;
+}
+
+void check_acl_field(std::string_view name, std::string_view value, const ErrorKind& refusal) {
+  if (!is_acl_field(name)) return;
+  if (name == "x-amz-acl") {
+    if (value.empty() || is_listed("private bucket-owner-full-control", value)) return;
+    if (!is_listed("public-read public-read-write authenticated-read aws-exec-read "
+                   "bucket-owner-read log-delivery-write",
+                   value)) {
+      throw_s3_error(kInvalidArgument, "x-amz-acl {:?} is not a canned ACL", value);
+    }
+  }
+  throw_s3_error(refusal, "{:?} is {:?}, but the bucket does not allow ACLs; use a bucket policy",
+                 name, value);
 }
 
 void check_header_features(const FieldList& headers, std::string_view operation_headers) {

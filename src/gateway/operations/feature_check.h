@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "gateway/protocol/request.h"
+#include "gateway/protocol/s3_error.h"
 
 namespace picket::gateway {
 
@@ -13,6 +14,8 @@ namespace picket::gateway {
 // the request's operation. A name that ends in '*' is a prefix.
 void check_header_features(const FieldList& headers, std::string_view operation_headers);
 void check_form_features(const FieldList& fields);
+// Throws `refusal` if the field is an ACL that grants something.
+void check_acl_field(std::string_view name, std::string_view value, const ErrorKind& refusal);
 
 // `names` is such a list.
 bool is_listed(std::string_view names, std::string_view name);

@@ -73,7 +73,9 @@ Task<> authenticate_form(Exchange& exchange, const FieldList& fields) {
   claim.is_v4 = fields.contains("x-amz-signature");
   claim.signature = fields.get_value(claim.is_v4 ? "x-amz-signature" : "signature");
   if (policy.empty() || claim.signature.empty()) {
-    throw_s3_error(kAccessDenied, "the form has no policy with a signature");
+    const bool is_anonymous = policy.empty() && claim.signature.empty();
+    throw_s3_error(is_anonymous ? kAccessDenied : kInvalidArgument,
+                   "the form has no policy with a signature");
   }
   if (claim.is_v4) {
     if (fields.get_value("x-amz-algorithm") != kV4Algorithm) {
@@ -152,6 +154,7 @@ Task<> post_object(Exchange& exchange) {
       check_form_policy(decode_base64(fields.get_value("policy")).value_or(""), request.bucket,
                         fields, exchange.get_wall_time());
   check_form_features(fields);
+  check_expected_owner(exchange, fields);
   reject_digest_headers(request);
   request.key = fields.get_value("key");
   check_key_length(request.key);

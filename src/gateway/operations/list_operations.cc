@@ -43,9 +43,10 @@ class ListingWriter : public XmlWriter {
     }
   }
 
-  void add_page(const Request& request, const ListPage& page, std::string_view element,
+  void add_page(const Exchange& exchange, const ListPage& page, std::string_view element,
                 bool has_owner) {
     constexpr size_t kTypicalEntryBytes = 320;
+    const Request& request = exchange.request;
     reserve_bytes(kTypicalEntryBytes * page.objects.size());
     add_element("Name", request.bucket);
     add_number("MaxKeys", get_page_limit(request.query, "max-keys"));
@@ -58,7 +59,7 @@ class ListingWriter : public XmlWriter {
       add_markup("</LastModified><ETag>").add_text(get_etag(object));
       add_markup("</ETag><Size>").add_text(fmt::format_int(object.size).c_str());
       add_markup("</Size><StorageClass>STANDARD</StorageClass>");
-      if (has_owner) add_owner_element(*this, "Owner");
+      if (has_owner) add_owner_element(exchange, *this, "Owner");
       close_element();
     }
     add_common_prefixes(page.common_prefixes);
@@ -113,7 +114,7 @@ Task<> list_objects(Exchange& exchange) {
   ListingWriter document("ListBucketResult", exchange.request);
   document.add_key("Marker", marker);
   if (page.next_start_after) document.add_key("NextMarker", *page.next_start_after);
-  document.add_page(exchange.request, page, "Contents", true);
+  document.add_page(exchange, page, "Contents", true);
   exchange.set_xml_body(document.finish_document());
 }
 
@@ -137,7 +138,7 @@ Task<> list_objects_v2(Exchange& exchange) {
     document.add_element("NextContinuationToken", encode_hex(*page.next_start_after));
   }
   document.add_number("KeyCount", page.objects.size() + page.common_prefixes.size());
-  document.add_page(exchange.request, page, "Contents", query.get_value("fetch-owner") == "true");
+  document.add_page(exchange, page, "Contents", query.get_value("fetch-owner") == "true");
   exchange.set_xml_body(document.finish_document());
 }
 
@@ -153,7 +154,7 @@ Task<> list_object_versions(Exchange& exchange) {
     document.add_key("NextKeyMarker", *page.next_start_after);
     document.add_element("NextVersionIdMarker", "null");
   }
-  document.add_page(exchange.request, page, "Version", true);
+  document.add_page(exchange, page, "Version", true);
   exchange.set_xml_body(document.finish_document());
 }
 
@@ -196,8 +197,8 @@ Task<> list_multipart_uploads(Exchange& exchange) {
     document.add_element("UploadId", upload.upload_id)
         .add_element("Initiated", format_iso_time(upload.creation_time))
         .add_element("StorageClass", "STANDARD");
-    add_owner_element(document, "Initiator");
-    add_owner_element(document, "Owner");
+    add_owner_element(exchange, document, "Initiator");
+    add_owner_element(exchange, document, "Owner");
     document.close_element();
   }
   document.add_common_prefixes(page.common_prefixes);

@@ -191,8 +191,8 @@ Task<> list_parts(Exchange& exchange) {
     document.add_number("NextPartNumberMarker",
                         page.parts.empty() ? marker : page.parts.back().number);
   }
-  add_owner_element(document, "Initiator");
-  add_owner_element(document, "Owner");
+  add_owner_element(exchange, document, "Initiator");
+  add_owner_element(exchange, document, "Owner");
   if (const ChecksumPlan plan = load_plan(page.upload.metadata); plan.kind != nullptr) {
     document.add_element("ChecksumAlgorithm", plan.kind->name)
         .add_element("ChecksumType", plan.get_type());

@@ -2,10 +2,11 @@
 
 namespace picket::gateway {
 
-void add_owner_element(XmlWriter& document, std::string_view name) {
+void add_owner_element(const Exchange& exchange, XmlWriter& document, std::string_view name) {
+  const std::string& owner_id = exchange.services.shared.settings.owner_id;
   document.open_element(name)
-      .add_element("ID", "picket")
-      .add_element("DisplayName", "picket")
+      .add_element("ID", owner_id)
+      .add_element("DisplayName", owner_id)
       .close_element();
 }
 

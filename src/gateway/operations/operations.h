@@ -7,6 +7,24 @@
 
 namespace picket::gateway {
 
+// access_operations.cc
+Task<> get_bucket_policy(Exchange& exchange);
+Task<> put_bucket_policy(Exchange& exchange);
+Task<> delete_bucket_policy(Exchange& exchange);
+Task<> get_public_access_block(Exchange& exchange);
+Task<> put_public_access_block(Exchange& exchange);
+Task<> delete_public_access_block(Exchange& exchange);
+Task<> get_ownership_controls(Exchange& exchange);
+Task<> put_ownership_controls(Exchange& exchange);
+Task<> delete_ownership_controls(Exchange& exchange);
+Task<> get_bucket_policy_status(Exchange& exchange);
+Task<> get_bucket_acl(Exchange& exchange);
+Task<> get_object_acl(Exchange& exchange);
+Task<> put_acl(Exchange& exchange);  // Of a bucket or an object.
+
+// attribute_query.cc
+Task<> get_object_attributes(Exchange& exchange);
+
 // bucket_operations.cc
 Task<> list_buckets(Exchange& exchange);
 Task<> create_bucket(Exchange& exchange);
@@ -14,18 +32,19 @@ Task<> head_bucket(Exchange& exchange);
 Task<> delete_bucket(Exchange& exchange);
 Task<> get_bucket_location(Exchange& exchange);
 Task<> get_bucket_versioning(Exchange& exchange);
+Task<> get_bucket_encryption(Exchange& exchange);
 Task<> get_object_lock_configuration(Exchange& exchange);
 
 // configuration_operations.cc
 Task<> get_bucket_cors(Exchange& exchange);
 Task<> put_bucket_cors(Exchange& exchange);
 Task<> delete_bucket_cors(Exchange& exchange);
-Task<> get_bucket_policy(Exchange& exchange);
-Task<> put_bucket_policy(Exchange& exchange);
-Task<> delete_bucket_policy(Exchange& exchange);
 Task<> get_bucket_lifecycle(Exchange& exchange);
 Task<> put_bucket_lifecycle(Exchange& exchange);
 Task<> delete_bucket_lifecycle(Exchange& exchange);
+Task<> get_bucket_tagging(Exchange& exchange);
+Task<> put_bucket_tagging(Exchange& exchange);
+Task<> delete_bucket_tagging(Exchange& exchange);
 
 // cors_operations.cc
 Task<> answer_preflight(Exchange& exchange);
@@ -40,7 +59,6 @@ Task<> list_multipart_uploads(Exchange& exchange);
 
 // read_operations.cc
 Task<> get_object(Exchange& exchange);  // Also for HEAD.
-Task<> get_object_attributes(Exchange& exchange);
 Task<> get_object_tagging(Exchange& exchange);
 
 // write_operations.cc
@@ -62,8 +80,11 @@ Task<> abort_multipart_upload(Exchange& exchange);
 
 // Helpers that several of those files share.
 
+// These throw unless the request's bucket, or the requested version of its object, exists.
+Task<> require_bucket(Exchange& exchange);
+Task<ObjectInfo> require_object(Exchange& exchange);
 // Objects have no individual owners.
-void add_owner_element(XmlWriter& document, std::string_view name);
+void add_owner_element(const Exchange& exchange, XmlWriter& document, std::string_view name);
 // The URL of the request's bucket and key.
 std::string get_object_url(const Exchange& exchange);
 // The value of the parameter `name`, cut to S3's page size.

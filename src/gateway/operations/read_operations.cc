@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "gateway/auth/authorization.h"
-#include "gateway/operations/feature_check.h"
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/operations.h"
 #include "gateway/transfer/download_buffer.h"
@@ -217,44 +216,14 @@ Task<> get_object(Exchange& exchange) {
                  kMaxReadAttemptCount);
 }
 
-// Parts have no checksums once their upload is complete, so only their count is reported.
-Task<> get_object_attributes(Exchange& exchange) {
-  constexpr std::string_view kNames = "ETag Checksum ObjectParts StorageClass ObjectSize";
-  const Request& request = exchange.request;
-  check_version_id(request.query.find_value("versionId"));
-  const std::vector<std::string_view> names =
-      split_items(request.headers.get_value("x-amz-object-attributes"), ',');
-  if (names.empty() ||
-      !std::ranges::all_of(names, [&](std::string_view name) { return is_listed(kNames, name); })) {
-    throw_s3_error(kInvalidArgument, "x-amz-object-attributes must list some of: {}", kNames);
-  }
-  const ObjectInfo info = co_await stat_object(exchange);
-  const auto is_requested = [&](std::string_view name) {
-    return std::ranges::count(names, name) > 0;
-  };
-  XmlWriter document("GetObjectAttributesResponse");
-  if (is_requested("ETag")) document.add_element("ETag", remove_quotes(get_etag(info)));
-  if (const Checksum checksum = load_object_checksum(info);
-      is_requested("Checksum") && checksum.kind != nullptr) {
-    // Here a composite checksum has no part count.
-    document.open_element("Checksum")
-        .add_element(checksum.kind->element, checksum.value.substr(0, checksum.value.find('-')))
-        .add_element("ChecksumType", checksum.get_type())
-        .close_element();
-  }
-  if (is_requested("ObjectParts") && info.part_count > 0) {
-    document.open_element("ObjectParts").add_number("PartsCount", info.part_count).close_element();
-  }
-  if (is_requested("StorageClass")) document.add_element("StorageClass", "STANDARD");
-  if (is_requested("ObjectSize")) document.add_number("ObjectSize", info.size);
-  exchange.add_header("Last-Modified", format_http_time(info.modified_time));
-  exchange.set_xml_body(document.finish_document());
+Task<ObjectInfo> require_object(Exchange& exchange) {
+  check_version_id(exchange.request.query.find_value("versionId"));
+  return stat_object(exchange);
 }
 
 // No object can have tags. The AWS CLI asks for them before a multipart copy.
 Task<> get_object_tagging(Exchange& exchange) {
-  check_version_id(exchange.request.query.find_value("versionId"));
-  co_await stat_object(exchange);
+  co_await require_object(exchange);
   exchange.set_xml_body(XmlWriter("Tagging").open_element("TagSet").finish_document());
 }
 

@@ -13,6 +13,7 @@ using enum Target;
 
 constexpr std::string_view kCopySource = "x-amz-copy-source";
 constexpr std::string_view kReadParameters = "partNumber versionId response-*";
+constexpr std::string_view kAclHeaders = "x-amz-acl x-amz-grant-*";
 constexpr std::string_view kReadHeaders = "if-*";
 
 // The first route that matches is taken, so those with a subresource come first. A route whose
@@ -22,10 +23,12 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GetObjectTagging", "GET", kObject, "tagging", get_object_tagging, kGetRight, "versionId"},
     {"GetObjectAttributes", "GET", kObject, "attributes", get_object_attributes, kGetRight,
      "versionId", "x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"},
+    {"GetObjectAcl", "GET", kObject, "acl", get_object_acl, kGetRight, "versionId"},
     {"ListParts", "GET", kObject, "uploadId", list_parts, kPutRight,
      "max-parts part-number-marker"},
     {"GetObject", "GET", kObject, "", get_object, kGetRight, kReadParameters, kReadHeaders},
     {"HeadObject", "HEAD", kObject, "", get_object, kGetRight, kReadParameters, kReadHeaders},
+    {"PutObjectAcl", "PUT", kObject, "acl", put_acl, kPutRight, "versionId", kAclHeaders},
     {"UploadPartCopy", "PUT", kObject, "uploadId", upload_part_copy, kPutRight, "partNumber",
      "x-amz-copy-source x-amz-copy-source-if-* x-amz-copy-source-range"},
     {"UploadPart", "PUT", kObject, "uploadId", upload_part, kPutRight, "partNumber"},
@@ -55,6 +58,15 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GetBucketPolicy", "GET", kBucket, "policy", get_bucket_policy, kConfigureRight},
     {"GetBucketLifecycle", "GET", kBucket, "lifecycle", get_bucket_lifecycle, kConfigureRight,
      "withUpdatedAt"},
+    {"GetBucketTagging", "GET", kBucket, "tagging", get_bucket_tagging, kConfigureRight},
+    {"GetPublicAccessBlock", "GET", kBucket, "publicAccessBlock", get_public_access_block,
+     kConfigureRight},
+    {"GetBucketOwnershipControls", "GET", kBucket, "ownershipControls", get_ownership_controls,
+     kConfigureRight},
+    {"GetBucketPolicyStatus", "GET", kBucket, "policyStatus", get_bucket_policy_status,
+     kConfigureRight},
+    {"GetBucketAcl", "GET", kBucket, "acl", get_bucket_acl, kAnyRight},
+    {"GetBucketEncryption", "GET", kBucket, "encryption", get_bucket_encryption, kAnyRight},
     {"ListObjects", "GET", kBucket, "", list_objects, kListRight,
      "prefix delimiter encoding-type max-keys marker"},
     {"HeadBucket", "HEAD", kBucket, "", head_bucket, kAnyRight},
@@ -63,11 +75,23 @@ constexpr auto kRoutes = std::to_array<Route>({
      "x-amz-confirm-remove-self-bucket-access"},
     {"PutBucketLifecycle", "PUT", kBucket, "lifecycle", put_bucket_lifecycle, kConfigureRight, "",
      "x-amz-transition-default-minimum-object-size"},
-    {"CreateBucket", "PUT", kBucket, "", create_bucket, kPutRight | kConfigureRight},
+    {"PutBucketTagging", "PUT", kBucket, "tagging", put_bucket_tagging, kConfigureRight},
+    {"PutPublicAccessBlock", "PUT", kBucket, "publicAccessBlock", put_public_access_block,
+     kConfigureRight},
+    {"PutBucketOwnershipControls", "PUT", kBucket, "ownershipControls", put_ownership_controls,
+     kConfigureRight},
+    {"PutBucketAcl", "PUT", kBucket, "acl", put_acl, kConfigureRight, "", kAclHeaders},
+    {"CreateBucket", "PUT", kBucket, "", create_bucket, kPutRight | kConfigureRight, "",
+     kAclHeaders},
     {"DeleteBucketCors", "DELETE", kBucket, "cors", delete_bucket_cors, kConfigureRight},
     {"DeleteBucketPolicy", "DELETE", kBucket, "policy", delete_bucket_policy, kConfigureRight},
     {"DeleteBucketLifecycle", "DELETE", kBucket, "lifecycle", delete_bucket_lifecycle,
      kConfigureRight},
+    {"DeleteBucketTagging", "DELETE", kBucket, "tagging", delete_bucket_tagging, kConfigureRight},
+    {"DeletePublicAccessBlock", "DELETE", kBucket, "publicAccessBlock", delete_public_access_block,
+     kConfigureRight},
+    {"DeleteBucketOwnershipControls", "DELETE", kBucket, "ownershipControls",
+     delete_ownership_controls, kConfigureRight},
     {"DeleteBucket", "DELETE", kBucket, "", delete_bucket, kConfigureRight},
     {"DeleteObjects", "POST", kBucket, "delete", delete_objects, kDeleteRight, "",
      "x-amz-bypass-governance-retention"},
@@ -167,6 +191,7 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
       throw S3Error(kInvalidBucketName, status.message());
     }
   }
+  if (!is_preflight) check_expected_owner(exchange, request.headers);
   if (route->handler == get_object) {
     co_await authorize_read(exchange);
   } else if (!is_preflight && route->handler != post_object) {

@@ -36,6 +36,7 @@ struct SharedState {
   GatewaySettings settings;
   ClientSettings client_settings;
   std::vector<std::string> domains;
+  std::vector<IpRange> trusted_proxies;
   std::atomic<HttpsContext> https;
   MemoryBudget transfer_budget{settings.buffer_bytes};
   // The part of the transfer budget that spooled blocks may take while they are stored.
@@ -119,6 +120,7 @@ class Exchange {
   [[nodiscard]] WallSeconds get_wall_time() const {
     return std::chrono::floor<std::chrono::seconds>(services.runtime.get_wall_time());
   }
+  [[nodiscard]] std::string_view get_remote_address() const { return remote_address_; }
   [[nodiscard]] bool is_encrypted() const { return connection_.is_encrypted(); }
   [[nodiscard]] bool can_report_error() const { return state_ != State::kSendingBody; }
   [[nodiscard]] bool keeps_connection() const { return request.keep_alive; }

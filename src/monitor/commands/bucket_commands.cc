@@ -16,8 +16,8 @@ proto::AdminResult make_bucket_result(BucketId id, Epoch mark_epoch) {
 }
 
 void erase_documents(Draft& draft, BucketId id) {
-  for (const proto::DocumentKind kind :
-       {proto::DOCUMENT_CORS, proto::DOCUMENT_POLICY, proto::DOCUMENT_LIFECYCLE}) {
+  for (int number = 0; number < proto::DocumentKind_ARRAYSIZE; ++number) {
+    const auto kind = static_cast<proto::DocumentKind>(number);
     if (!draft.get_tables().documents.contains({id, kind})) continue;
     proto::BucketDocument erasure;
     erasure.set_bucket_id(to_number(id));

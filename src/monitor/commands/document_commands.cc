@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/test_hooks.h"
+#include "monitor/commands/public_access.h"
 #include "monitor_client/command_kind.h"
 
 namespace picket {
@@ -23,7 +24,7 @@ size_t count_other_bytes(const MonitorTables& tables, const DocumentKey& exclude
 
 std::string describe_public_keys(const proto::BucketDocument& policy) {
   if (policy.public_keys().empty()) return "nothing is public";
-  std::string text = "everyone may read";
+  std::string text = policy.has_fixed_sources() ? "some addresses may read" : "everyone may read";
   for (int index = 0; index < std::min(policy.public_keys_size(), kMaxEventKeyCount); ++index) {
     text += fmt::format(" {:?}", policy.public_keys(index).substr(0, kMaxEventFieldBytes));
   }
@@ -32,20 +33,41 @@ std::string describe_public_keys(const proto::BucketDocument& policy) {
 }
 
 const char* get_kind_name(proto::DocumentKind kind) {
-  if (kind == proto::DOCUMENT_POLICY) return "policy";
-  return kind == proto::DOCUMENT_CORS ? "CORS rules" : "lifecycle rules";
+  static constexpr std::array<const char*, proto::DocumentKind_ARRAYSIZE> kNames{
+      "CORS rules",        "policy", "lifecycle rules", "tags", "public-access block",
+      "ownership controls"};
+  return proto::DocumentKind_IsValid(kind) ? kNames.at(kind) : "document";
+}
+
+// An outdated one could publish or delete objects.
+bool is_suspendable(proto::DocumentKind kind) {
+  return kind == proto::DOCUMENT_POLICY || kind == proto::DOCUMENT_LIFECYCLE;
+}
+
+// Like the deletion of a policy, a public-access block must succeed at the limit. It is small.
+bool exceeds_total_size(const MonitorTables& tables, const proto::BucketDocument& document) {
+  const DocumentKey key(BucketId{document.bucket_id()}, document.kind());
+  const auto stored = tables.documents.find(key);
+  return key.second != proto::DOCUMENT_PUBLIC_ACCESS_BLOCK &&
+         document.text().size() >
+             (stored == tables.documents.end() ? 0 : stored->second.text().size()) &&
+         count_other_bytes(tables, key) + document.text().size() > kMaxTotalDocumentBytes;
 }
 
 std::string describe_change(const proto::DocumentChange& change, const std::string& bucket) {
   const proto::BucketDocument& document = change.document();
+  const bool is_deleted =
+      document.text().empty() != (document.kind() == proto::DOCUMENT_OWNERSHIP_DELETION);
   std::string text = fmt::format(
       "{} the {} of bucket {:?}",
       change.is_import()
           ? "imported"
           : fmt::format("access key {:?} {}", change.access_key_id().substr(0, kMaxEventFieldBytes),
-                        document.text().empty() ? "deleted" : "set"),
+                        is_deleted ? "deleted" : "set"),
       get_kind_name(document.kind()), bucket);
   if (document.kind() == proto::DOCUMENT_POLICY) text += ": " + describe_public_keys(document);
+  if (document.blocks_public_policy()) text += ", with BlockPublicPolicy";
+  if (document.restricts_public_buckets()) text += ", with RestrictPublicBuckets";
   if (change.has_disabled_rules()) {
     text +=
         ", and disabled those that expire the whole bucket, because release 0.2.0 may have "
@@ -79,21 +101,22 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
   const bool is_stored = stored != tables.documents.end();
   if (change.is_import()) {
     if (is_stored && stored->second.text() == document.text()) return proto::AdminResult();
-    document.set_is_suspended(key.second != proto::DOCUMENT_CORS &&
-                              !tables.trusts_document_objects);
+    document.set_is_suspended(is_suspendable(key.second) && !tables.trusts_document_objects);
   } else if (is_stored && stored->second.epoch() > change.known_epoch()) {
     return Status(StatusCode::kConditionFailed, "another change of the document came first");
-  } else if (document.text().size() > (is_stored ? stored->second.text().size() : 0) &&
-             count_other_bytes(tables, key) + document.text().size() > kMaxTotalDocumentBytes) {
-    return Status(StatusCode::kNoSpace,
-                  fmt::format("the policies and rules of all buckets may have {} bytes in total",
-                              kMaxTotalDocumentBytes));
+  } else if (exceeds_total_size(tables, document)) {
+    return Status(
+        StatusCode::kNoSpace,
+        fmt::format("the policies, rules and tags of all buckets may have {} bytes in total",
+                    kMaxTotalDocumentBytes));
   }
+  if (Status status = check_public_access(tables, document); !status.ok()) return status;
   std::string event = describe_change(change, bucket->second.name);
   if (document.is_suspended())
     event += "; suspended, because a client may have written that object";
   document.set_epoch(to_number(view.get_draft().get_next_epoch()));
   view.get_draft().put_document(document);
+  apply_public_access_block(view.get_draft(), key.first);
   view.get_draft().add_event(event);
   return proto::AdminResult();
 }
@@ -136,7 +159,7 @@ void record_document_trust(Draft& draft) {
 std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
   size_t count = 0;
   for (auto& [key, document] : tables.documents) {
-    if (document.text().empty() || key.second == proto::DOCUMENT_CORS) continue;
+    if (document.text().empty() || !is_suspendable(key.second)) continue;
     document.set_is_suspended(true);
     document.set_epoch(to_number(epoch));
     ++count;
@@ -182,7 +205,10 @@ void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
     entry.set_bucket_id(document.bucket_id());
     entry.set_kind(document.kind());
     entry.set_epoch(document.epoch());
-    entry.set_is_suspended(document.is_suspended());
+    entry.set_is_suspended(document.is_suspended() || document.is_blocked());
+    // The block of a suspended policy may be outdated too.
+    entry.set_is_blocked(document.is_blocked() && !document.is_suspended());
+    entry.set_has_varying_transition_size(document.has_varying_transition_size());
     if (document.epoch() > query.known_epoch()) entry.set_text(document.text());
     byte_count += entry.ByteSizeLong();
   }
@@ -192,7 +218,8 @@ void add_public_keys(const MonitorTables& tables, proto::AdminResult& result) {
   if (tables.document_import != proto::IMPORT_FINISHED) return;
   proto::DocumentList& list = *result.mutable_documents();
   for (const auto& [key, document] : tables.documents) {
-    if (document.public_keys().empty() || document.is_suspended()) continue;
+    if (document.public_keys().empty() || document.is_suspended() || document.is_blocked())
+      continue;
     (*list.add_documents() = document).clear_text();
   }
 }

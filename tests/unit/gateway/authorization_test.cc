@@ -49,9 +49,9 @@ TEST(BucketPolicyTest, RefusesEveryStatementThatItDoesNotUnderstand) {
       R"({"Version": "2012-10-17", "Statement": {"Sid": "a", "Effect": "Allow", )"
       R"("Principal": {"AWS": ["*"]}, "Action": ["s3:GetObject"], "Resource": "arn:aws:s3:::b/a/*"}})";
   const BucketPolicy policy = parse_bucket_policy(valid);
-  EXPECT_TRUE(policy.allows_read("b", "a/1"));
-  EXPECT_FALSE(policy.allows_read("b", "a"));
-  EXPECT_FALSE(policy.allows_read("c", "a/1"));
+  EXPECT_TRUE(policy.allows_read("b", "a/1", std::nullopt));
+  EXPECT_FALSE(policy.allows_read("b", "a", std::nullopt));
+  EXPECT_FALSE(policy.allows_read("c", "a/1", std::nullopt));
   const std::vector<std::pair<std::string, std::string>> edits{
       {"Allow", "Deny"},
       {R"("Sid": "a")", R"("Effect": "Deny")"},
@@ -79,6 +79,75 @@ TEST(BucketPolicyTest, RefusesEveryStatementThatItDoesNotUnderstand) {
     const std::string text = boost::replace_first_copy(valid, original, replacement);
     EXPECT_EQ(get_error_code([&] { parse_bucket_policy(text); }), "MalformedPolicy") << text;
   }
+}
+
+BucketPolicy parse_condition(std::string_view condition) {
+  return parse_bucket_policy(fmt::format(
+      R"({{"Statement": {{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", )"
+      R"("Resource": "arn:aws:s3:::b/*", "Condition": {{{}}}}}}})",
+      condition));
+}
+
+BucketPolicy parse_allowed_sources(std::string_view ranges) {
+  return parse_condition(fmt::format(R"("IpAddress": {{"aws:SourceIp": {}}})", ranges));
+}
+
+TEST(BucketPolicyTest, ConditionAllowsOnlyItsAddresses) {
+  const BucketPolicy policy = parse_condition(
+      R"("IpAddress": {"AWS:SourceIP": ["192.0.2.7/25", "198.51.100.1", "2001:db8::/33"]}, )"
+      R"("NotIpAddress": {"aws:SourceIp": "192.0.2.64/31"})");
+  for (const char* source : {"192.0.2.0", "192.0.2.127", "192.0.2.66", "198.51.100.1",
+                             "::ffff:192.0.2.1", "2001:db8:7fff::1"}) {
+    EXPECT_TRUE(policy.allows_read("b", "a", IpAddress::parse(source))) << source;
+  }
+  for (const char* source : {"192.0.2.128", "192.0.2.65", "::ffff:192.0.2.64", "198.51.100.0",
+                             "2001:db8:8000::", "c000:200::", "32.1.13.184", "unknown"}) {
+    EXPECT_FALSE(policy.allows_read("b", "a", IpAddress::parse(source))) << source;
+  }
+  const BucketPolicy exclusion = parse_condition(R"("NotIpAddress": {"aws:SourceIp": "::/0"})");
+  EXPECT_TRUE(exclusion.allows_read("b", "a", IpAddress::parse("192.0.2.1")));
+  EXPECT_FALSE(exclusion.allows_read("b", "a", IpAddress::parse("::1")));
+  EXPECT_FALSE(exclusion.allows_read("b", "a", std::nullopt));
+}
+
+TEST(BucketPolicyTest, RefusesEveryConditionThatItDoesNotUnderstand) {
+  for (const char* ranges : {"[]", "1", R"("")", R"("10.0.0/8")", R"("10.0.0.0/33")", R"("::/129")",
+                             R"("10.0.0.0/")", R"("10.0.0.0/-1")", R"("::ffff:10.0.0.0/8")",
+                             R"("10.0.0.1\u0000")", R"("::1", "aws:sourceip": "::2")"}) {
+    EXPECT_EQ(get_error_code([&] { parse_allowed_sources(ranges); }), "MalformedPolicy") << ranges;
+  }
+  for (const char* condition : {R"("IpAddress": {})", R"("IpAddress": ["::1"])",
+                                R"("IpAddress": {"aws:VpcSourceIp": "::1"})",
+                                R"("IpAddressIfExists": {"aws:SourceIp": "::1"})",
+                                R"("StringLike": {"aws:Referer": "*"})"}) {
+    EXPECT_EQ(get_error_code([&] { parse_condition(condition); }), "MalformedPolicy") << condition;
+  }
+}
+
+TEST(BucketPolicyTest, IsPublicUnlessItAllowsOnlyNarrowRanges) {
+  EXPECT_FALSE(parse_allowed_sources(R"(["10.0.0.0/8", "2001:db8::/32"])").is_public());
+  EXPECT_TRUE(parse_allowed_sources(R"(["10.0.0.0/8", "12.0.0.0/7"])").is_public());
+  EXPECT_TRUE(parse_allowed_sources(R"("2001:db8::/31")").is_public());
+  EXPECT_TRUE(parse_condition(R"("NotIpAddress": {"aws:SourceIp": "::1"})").is_public());
+  EXPECT_TRUE(parse_condition("").is_public());
+}
+
+TEST(SourceAddressTest, OnlyEntriesOfTrustedProxiesCount) {
+  const std::vector<IpRange> proxies = *parse_trusted_proxies("10.0.0.0/24, fe80::1");
+  for (const auto& [peer, forwarded_for, expected] : std::vector<std::array<const char*, 3>>{
+           {"192.0.2.1", "192.0.2.2", "192.0.2.1"},
+           {"10.0.0.1", "192.0.2.2", "192.0.2.2"},
+           {"10.0.0.1", "192.0.2.2, 192.0.2.3", "192.0.2.3"},
+           {"fe80::1%eth0", "forged,2001:db8::1 , 10.0.0.2", "2001:db8::1"},
+           {"10.0.0.1", "10.0.0.2", "10.0.0.2"},
+           {"10.0.0.1", "", "unknown"},
+           {"10.0.0.1", "192.0.2.2,", "unknown"},
+           {"10.0.0.1", "192.0.2.2, hidden", "unknown"}}) {
+    EXPECT_EQ(find_source_address(peer, forwarded_for, proxies), IpAddress::parse(expected))
+        << peer << " " << forwarded_for;
+  }
+  EXPECT_EQ(find_source_address("10.0.0.1", "192.0.2.2", {}), IpAddress::parse("10.0.0.1"));
+  EXPECT_FALSE(parse_trusted_proxies("proxy.example").ok());
 }
 
 TEST(SignatureTest, PresignedUrlIsValidOnlyWithinItsLifetime) {

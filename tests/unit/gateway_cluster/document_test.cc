@@ -187,7 +187,7 @@ TEST_F(DocumentImportTest, PolicyThatOnlyTheEarlierReleaseAcceptsStaysInForce) {
   world.run_for(ConfigurationCache::kLifetime);
   ASSERT_EQ(read_document(), policy);
   EXPECT_TRUE(finish_task(reader->configuration.get_document(bucket_id, proto::DOCUMENT_POLICY))
-                  ->policy.allows_read("photos", "a"));
+                  ->policy.allows_read("photos", "a", std::nullopt));
 }
 
 TEST_F(DocumentImportTest, RulesThatAreTooLargeWithTheirEscapesAreImported) {

@@ -1,0 +1,47 @@
+// IP addresses and their ranges, and the address that a request comes from.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "picket/result.h"
+
+namespace picket::gateway {
+
+struct IpAddress {
+  // An IPv4-mapped IPv6 address is returned as IPv4.
+  static std::optional<IpAddress> parse(std::string_view text);
+
+  __uint128_t bits = 0;  // An IPv4 address has the highest 32.
+  bool is_ipv4 = false;
+
+  bool operator==(const IpAddress&) const = default;
+};
+
+struct IpRange {
+  // Takes an address, with or without "/PREFIX_LENGTH".
+  static std::optional<IpRange> parse(std::string_view text);
+
+  // A range contains only addresses of its own family.
+  [[nodiscard]] bool contains(const IpAddress& other) const;
+
+  IpAddress address;
+  uint32_t prefix_length = 0;
+};
+
+bool is_in_ranges(const IpAddress& address, std::span<const IpRange> ranges);
+
+// Parses the value of gateway_trusted_proxies.
+Result<std::vector<IpRange>> parse_trusted_proxies(std::string_view text);
+
+// Returns `peer_address`, unless that is a trusted proxy. Each of those has appended its own peer
+// to `forwarded_for`, the value of X-Forwarded-For, and a client may have written the entries
+// before. Returns nothing if a proxy's entry is missing or is not an address.
+std::optional<IpAddress> find_source_address(std::string_view peer_address,
+                                             std::string_view forwarded_for,
+                                             std::span<const IpRange> trusted_proxies);
+
+}  // namespace picket::gateway

@@ -1,0 +1,20 @@
+// The steps that the calls on a bucket's documents share. Each throws S3Error.
+#pragma once
+
+#include "gateway/server/exchange.h"
+
+namespace picket::gateway {
+
+// Asks the monitors, so the client's map is current afterwards.
+Task<BucketId> resolve_bucket(Exchange& exchange);
+// Throws `not_found` if the bucket has no document of `kind`.
+Task<DocumentPointer> load_document(Exchange& exchange, proto::DocumentKind kind,
+                                    const ErrorKind& not_found);
+Task<> send_xml_document(Exchange& exchange, proto::DocumentKind kind, const ErrorKind& not_found);
+Task<std::string> receive_text(Exchange& exchange, size_t max_bytes);
+// Empty `text` deletes the document.
+Task<> store_text(Exchange& exchange, proto::DocumentKind kind, const std::string& text,
+                  bool has_varying_transition_size = false);
+Task<> delete_document(Exchange& exchange, proto::DocumentKind kind);
+
+}  // namespace picket::gateway
