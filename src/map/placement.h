@@ -56,7 +56,8 @@ struct ReusableReplica {
 
 struct PlacementOptions {
   std::span<const ReusableReplica> reusable_replicas;
-  // No further replica moves only to spread peers over the racks once this many have.
+  // No further replica moves only to spread peers over the racks once this many have. None does
+  // in a run that replaces lost replicas.
   int64_t max_spread_move_count = kUnlimitedCount;
 };
 

@@ -42,7 +42,8 @@ class ReplicaPlacer : PlacementState {
         while (get_load(node) > quotas_[node].maximum && apply_move(find_move_from(node))) {
         }
       }
-      spread_peers(options.max_spread_move_count);
+      // Swaps would compete with the re-copy.
+      if (!has_lost_replicas_) spread_peers(options.max_spread_move_count);
       if (move_count_ == previous_move_count) break;
     }
     graph_.write_placements(groups_);
@@ -189,12 +190,15 @@ class ReplicaPlacer : PlacementState {
     return best;
   }
 
+  [[nodiscard]] bool is_lost(uint32_t node) const {
+    return node == kVacant || quotas_[node].share <= 0;
+  }
+
   // Returns the slots that are vacant, hold a node that is out, or repeat a domain.
   [[nodiscard]] std::vector<size_t> find_invalid_slots(const Nodes& nodes) const {
     std::vector<size_t> slots;
     for (size_t slot = kReplicaCount; slot-- > 0;) {
-      const uint32_t node = nodes[slot];
-      if (node == kVacant || quotas_[node].share <= 0) slots.push_back(slot);
+      if (is_lost(nodes[slot])) slots.push_back(slot);
     }
     if (!slots.empty()) return slots;
     const auto get_fill = [&](size_t slot) {
@@ -222,7 +226,9 @@ class ReplicaPlacer : PlacementState {
   bool replace_invalid_node(uint32_t copyset) {
     return std::ranges::any_of(find_invalid_slots(get_nodes(copyset)), [&](size_t slot) {
       const std::optional<Move> move = find_replacement(copyset, slot);
-      if (move) receive_budgets_[move->receiver] -= move->count;
+      if (!move) return false;
+      receive_budgets_[move->receiver] -= move->count;
+      has_lost_replicas_ |= is_lost(get_nodes(copyset)[slot]);
       return apply_move(move);
     });
   }
@@ -230,13 +236,12 @@ class ReplicaPlacer : PlacementState {
   // Chooses a receiver for a replica that has to move, even if that exceeds its quota.
   [[nodiscard]] std::optional<Move> find_replacement(uint32_t copyset, size_t slot) const {
     const Nodes nodes = get_nodes(copyset);
-    const bool is_lost = nodes[slot] == kVacant || quotas_[nodes[slot]].share <= 0;
     std::optional<Move> best;
     for (const uint32_t receiver : receivers_) {
       if (!can_replace(nodes, slot, receiver) || get_room(receiver) <= 0) continue;
       const Quota& quota = quotas_[receiver];
       const int64_t load = get_load(receiver);
-      const int64_t budget = is_lost ? receive_budgets_[receiver] : kUnlimitedCount;
+      const int64_t budget = is_lost(nodes[slot]) ? receive_budgets_[receiver] : kUnlimitedCount;
       const int64_t count =
           std::clamp<int64_t>(std::min(quota.maximum - load, budget), 1, get_batch_size(copyset));
       Move move{copyset, slot, receiver, count};
@@ -390,9 +395,8 @@ class ReplicaPlacer : PlacementState {
     const Nodes nodes = get_nodes(move.copyset);
     return move.count > 0 && get_room(move.receiver) >= move.count &&
            can_replace(nodes, move.slot, move.receiver) &&
-           std::ranges::all_of(nodes, [this](uint32_t node) {
-             return node != kVacant && quotas_[node].share > 0 && nodes_[node].can_receive;
-           });
+           std::ranges::all_of(
+               nodes, [this](uint32_t node) { return !is_lost(node) && nodes_[node].can_receive; });
   }
 
   // Returns a move from the receiver of `move` to its donor. The score is that of both moves.
@@ -428,6 +432,7 @@ class ReplicaPlacer : PlacementState {
   std::vector<int64_t> receive_budgets_;  // How many more lost replicas each node should take.
   std::mt19937 random_;                   // With the default seed: placement is a pure function.
   int64_t spread_move_count_ = 0;
+  bool has_lost_replicas_ = false;
 };
 
 }  // namespace

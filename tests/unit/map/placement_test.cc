@@ -101,7 +101,7 @@ class Layout {
     for (uint32_t node = 0; node < nodes.size(); ++node) {
       if (is_lost(node)) next.nodes[node].weight = 0;
     }
-    place_replicas(next.nodes, next.groups, {.max_spread_move_count = 0});
+    place_replicas(next.nodes, next.groups);
     std::vector<double> served_counts(nodes.size());
     std::vector<double> received_counts(nodes.size());
     for (size_t group = 0; group < groups.size(); ++group) {
@@ -129,14 +129,14 @@ class Layout {
     EXPECT_NEAR(get_mean_peer_count(), 32, 4);
   }
 
-  // Also requires that placing again changes nothing.
+  // Also requires that placing again changes nothing, apart from the swaps that a re-copy defers.
   void check_goals() {
     check_racks();
     check_shares(count_replicas());
     check_shares(count_primaries());
     EXPECT_LE(std::ranges::max(count_peers()), kMaxPeerCount);
     const std::vector<GroupPlacement> before = groups;
-    place();
+    place({.max_spread_move_count = 0});
     EXPECT_TRUE(groups == before);
   }
 
@@ -244,7 +244,7 @@ TEST(PlacementTest, EmptiesEveryNodeThatIsOutInOneRun) {
       const auto is_receiver = [](const auto& node) { return node.weight > 0 && node.can_receive; };
       layout.place();
       const std::vector<GroupPlacement> placed = layout.groups;
-      place_replicas(layout.nodes, layout.groups);
+      place_replicas(layout.nodes, layout.groups, {.max_spread_move_count = 0});
       ASSERT_TRUE(layout.groups == placed);
       std::set<uint32_t> racks;
       for (const PlacementNode& node : layout.nodes) {
