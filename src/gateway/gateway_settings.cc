@@ -29,6 +29,9 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
       "The file to which a JSON line is appended for each request. Empty: none.");
   add("spool_directory", spool_directory, any_text,
       "Where uploads and downloads wait while memory is short, in files without a name.");
+  add("trusts_stored_times", trusts_stored_times,
+      "Set it in an upgraded cluster that never ran a release before 0.3.0: If-Modified-Since then "
+      "accepts a later date.");
   add("max_connections", max_connections, 1, 1'000'000,
       "Open S3 connections above which new ones are refused.");
   add("buffer_bytes", buffer_bytes, uint64_t{32} << 20, uint64_t{1} << 40,

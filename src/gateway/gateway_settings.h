@@ -20,6 +20,7 @@ struct GatewaySettings {
   std::string tls_key_file;
   std::string access_log_file;
   std::string spool_directory = "/var/tmp";
+  bool trusts_stored_times = false;
   uint64_t max_connections = 10'000;
   uint64_t buffer_bytes = uint64_t{1} << 30;
   uint64_t read_ahead_bytes = uint64_t{256} << 20;

@@ -2,7 +2,8 @@
 
 import pytest
 
-from s3_harness import MIB, expect_error, make_public_policy, send_unsigned_request
+from s3_harness import (MIB, expect_error, get_status_for_later_date, make_public_policy,
+                        send_unsigned_request)
 
 
 @pytest.fixture
@@ -122,3 +123,7 @@ def test_date_never_validates_a_replaced_object(gateway, path):
         assert gateway.send_request("PUT", path, body).status == 200
         for date in (date, "Fri, 01 Jan 2100 00:00:00 GMT"):
             assert gateway.send_request("GET", path, b"", {"if-modified-since": date}).body == body
+
+
+def test_later_date_validates_an_object(gateway, path):
+    assert get_status_for_later_date(gateway, path) == 304

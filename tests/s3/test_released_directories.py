@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from harness import PICKET, run_picket, wait_until
-from s3_harness import Gateway
+from s3_harness import Gateway, get_status_for_later_date
 from stored_data import (StoredData, Upload, check_access_keys, check_bucket_configuration,
                          has_new_feature_version, send_request)
 from write_archives import (ARCHIVE_DIRECTORY, CLUSTER_OPTIONS, LOSS_CLUSTER_OPTIONS,
@@ -61,6 +61,10 @@ def test_directories_open_whole(start_cluster, release):
     data.add_object(upload.key, upload.complete(gateway), gateway)
     data.store_objects("after", PICKET, gateway)
     data.check_usage()
+    # No release has recorded whether one before 0.3.0 ever stored a time in the cluster.
+    assert gateway.send_request("PUT", "/later").status == 200
+    assert gateway.send_request("PUT", "/later/key").status == 200
+    assert get_status_for_later_date(gateway, "/later/key") == 200
     # What this build has rewritten on disk must open as well.
     cluster.stop()
     cluster.start()
@@ -117,3 +121,11 @@ def test_read_copy_denies_no_loss_that_an_earlier_release_recorded(start_cluster
     cluster.wait_until_active()
     listing = cluster.run_json("read-copy", cluster.get_process("node", 0)["data_dir"], 0)
     assert {item["key"]: item["lost"] for item in listing["objects"]}["second"] is None
+
+
+def test_operator_can_trust_the_times_of_an_upgraded_cluster(start_cluster):
+    cluster = restore_archive(start_cluster, "directories-0.4.0", CLUSTER_OPTIONS)
+    cluster.start(settings={"gateway_trusts_stored_times": "true"})
+    gateway = Gateway.from_cluster(cluster)
+    assert gateway.send_request("PUT", "/stored/key").status == 200
+    assert get_status_for_later_date(gateway, "/stored/key") == 304

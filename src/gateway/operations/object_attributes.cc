@@ -178,9 +178,14 @@ void require_readable_metadata(const Request& request, const Metadata& metadata)
       limit);
 }
 
+DateContext make_date_context(const Exchange& exchange) {
+  return {exchange.get_wall_time(), exchange.client.get_map().has_only_ordered_times ||
+                                        exchange.services.shared.settings.trusts_stored_times};
+}
+
 // The order of RFC 9110, section 13.2.2. A malformed date is ignored.
 Precondition evaluate_preconditions(const FieldList& headers, std::string_view prefix,
-                                    const ObjectInfo& info, WallSeconds now) {
+                                    const ObjectInfo& info, const DateContext& dates) {
   std::optional<bool> is_match;
   std::optional<bool> is_cached;
   std::optional<WallSeconds> unmodified_since;
@@ -202,12 +207,13 @@ Precondition evaluate_preconditions(const FieldList& headers, std::string_view p
                          identifies_version(*unmodified_since))) {
     return Precondition::kFailed;
   }
-  // A later date may be that of an earlier version, to which release 0.2.0 gave its writer's time.
-  // In that doubt, a read gets the object, and a copy is refused.
-  const bool is_copy = !prefix.empty();
+  // A later date may be that of an earlier version if a release before 0.3.0 gave that one its
+  // writer's time. In that doubt, a read gets the object, and a copy is refused.
+  const bool accepts_later_date = dates.has_only_ordered_times || !prefix.empty();
   const bool is_unmodified =
-      modified_since && (identifies_version(*modified_since) ||
-                         (is_copy && time < *modified_since && *modified_since <= now));
+      modified_since &&
+      (identifies_version(*modified_since) ||
+       (accepts_later_date && time < *modified_since && *modified_since <= dates.now));
   return is_cached.value_or(is_unmodified) ? Precondition::kNotModified : Precondition::kHolds;
 }
 

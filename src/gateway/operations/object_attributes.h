@@ -44,9 +44,15 @@ void add_metadata_headers(Exchange& exchange, const Metadata& metadata);
 // Throws S3Error if the request's client gets only some of the entries, because of their number.
 void require_readable_metadata(const Request& request, const Metadata& metadata);
 
+struct DateContext {
+  WallSeconds now;
+  bool has_only_ordered_times = false;  // As in ClusterMap.
+};
+DateContext make_date_context(const Exchange& exchange);
+
 enum class Precondition : uint8_t { kHolds, kNotModified, kFailed };
 // Evaluates If-Match, If-None-Match, If-Modified-Since and If-Unmodified-Since, each with `prefix`.
 Precondition evaluate_preconditions(const FieldList& headers, std::string_view prefix,
-                                    const ObjectInfo& info, WallSeconds now);
+                                    const ObjectInfo& info, const DateContext& dates);
 
 }  // namespace picket::gateway

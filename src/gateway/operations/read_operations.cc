@@ -49,7 +49,7 @@ Task<ObjectInfo> stat_object(Exchange& exchange) {
 bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) {
   const FieldList& headers = exchange.request.headers;
   const Precondition precondition =
-      evaluate_preconditions(headers, "", info, exchange.get_wall_time());
+      evaluate_preconditions(headers, "", info, make_date_context(exchange));
   if (precondition == Precondition::kFailed) {
     throw_s3_error(kPreconditionFailed, "If-Match or If-Unmodified-Since does not hold");
   }
@@ -150,7 +150,7 @@ Task<bool> send_object(Exchange& exchange, ObjectReader& reader, const ReadOptio
   const ByteRange range = reader.get_range();
   const bool needs_buffer = request.method != "HEAD" && !is_chunked(info);
   if (!buffer.try_reserve(needs_buffer ? range.length : 0) &&
-      evaluate_preconditions(request.headers, "", info, exchange.get_wall_time()) ==
+      evaluate_preconditions(request.headers, "", info, make_date_context(exchange)) ==
           Precondition::kHolds) {
     co_return false;
   }

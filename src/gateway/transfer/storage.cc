@@ -160,7 +160,7 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
                    source.get_info().size);
   }
   if (evaluate_preconditions(request.headers, "x-amz-copy-source-", source.get_info(),
-                             exchange.get_wall_time()) != Precondition::kHolds) {
+                             make_date_context(exchange)) != Precondition::kHolds) {
     throw_s3_error(kPreconditionFailed, "a condition on the source does not hold");
   }
   if (is_chunked(source.get_info())) {

@@ -56,6 +56,8 @@ CommandResult BucketCommands::create_bucket(const std::string& name) {
   const BucketId id = *next_id;
   Draft& draft = view_.get_draft();
   ClusterMap& map = draft.edit_bucket(id);
+  // No earlier release can have stored an object without a bucket.
+  if (map.last_bucket_id == BucketId{}) map.has_only_ordered_times = true;
   map.last_bucket_id = id;
   map.buckets[id] = {.name = name, .creation_time = view_.get_runtime().get_wall_time()};
   map.bucket_ids[name] = id;

@@ -38,7 +38,7 @@ class ModifiedTimeTest : public ClusterTest {
     FieldList headers;
     headers.add_field(name, format_http_time(cached.modified_time));
     const auto now = std::chrono::floor<std::chrono::seconds>(get_true_time() + 24h);
-    return evaluate_preconditions(headers, "", current, now);
+    return evaluate_preconditions(headers, "", current, {now, has_only_ordered_times});
   }
 
   // Whether a cache that holds `cached` would get 304 for `current`.
@@ -55,6 +55,8 @@ class ModifiedTimeTest : public ClusterTest {
     EXPECT_EQ(evaluate_date("if-unmodified-since", cached, current), Precondition::kFailed);
     cached = current;
   }
+
+  bool has_only_ordered_times = true;
 };
 
 TEST_F(ModifiedTimeTest, WritersWithWrongClocksHideNoReplacement) {
@@ -84,8 +86,17 @@ TEST_F(ModifiedTimeTest, OnlyASecondVersionInOneSecondLosesItsDateAsAValidator) 
 }
 
 TEST_F(ModifiedTimeTest, FutureTimeThatRelease020StoredHidesNoReplacement) {
+  has_only_ordered_times = false;
   const ObjectInfo cached{.modified_time = get_true_time() + 20min};
   EXPECT_FALSE(is_not_modified(cached, put_object("key")));
+}
+
+TEST_F(ModifiedTimeTest, LaterDateValidatesInANewClusterUnlessItIsInTheFuture) {
+  const ObjectInfo info = put_object("key");
+  has_only_ordered_times = calls->core.get_map().has_only_ordered_times;
+  EXPECT_TRUE(is_not_modified({.modified_time = info.modified_time + 1s}, info));
+  EXPECT_FALSE(is_not_modified({.modified_time = info.modified_time - 1s}, info));
+  EXPECT_FALSE(is_not_modified({.modified_time = info.modified_time + 48h}, info));
 }
 
 TEST_F(ModifiedTimeTest, RecreatedBucketHidesNoReplacement) {
