@@ -2,7 +2,6 @@
 
 import contextlib
 import datetime
-import email.utils
 import hashlib
 import hmac
 import http.client
@@ -18,7 +17,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY, TIMEOUT_S, wait_until
+from harness import REPOSITORY, TIMEOUT_S
 
 FORM_END = b"\r\n--b0undary--\r\n"
 CLIENT_DIRECTORY = REPOSITORY / ".cache/s3-clients"
@@ -215,18 +214,6 @@ def send_unsigned_request(method, url, body=b"", headers=None):
     target = parts.path + (f"?{parts.query}" if parts.query else "")
     request = format_header(method, target, headers) + body
     return Gateway(url, "", "").send_bytes(request, method)
-
-
-def get_status_for_later_date(gateway, path):
-    """Sends If-Modified-Since with a date after Last-Modified that is not in the future."""
-    def find_later_date():
-        headers = gateway.send_request("HEAD", path).headers
-        date, modified = (email.utils.parsedate_to_datetime(headers[name])
-                          for name in ("date", "last-modified"))
-        return date > modified and headers["date"]
-
-    wait_until(find_later_date, "the object is older than a second")
-    return gateway.send_request("GET", path, b"", {"if-modified-since": find_later_date()}).status
 
 
 def encode_form(fields, body, file_name="a.jpg", end=FORM_END):

@@ -2,8 +2,8 @@
 
 import pytest
 
-from s3_harness import (MIB, expect_error, get_status_for_later_date, make_public_policy,
-                        send_unsigned_request)
+from date_conditions import get_status_for_later_date
+from s3_harness import MIB, expect_error, make_public_policy, send_unsigned_request
 
 
 @pytest.fixture

@@ -9,8 +9,9 @@ import subprocess
 
 import pytest
 
+from date_conditions import get_status_for_later_date
 from harness import PICKET, run_picket, wait_until
-from s3_harness import Gateway, get_status_for_later_date
+from s3_harness import Gateway
 from stored_data import (StoredData, Upload, check_access_keys, check_bucket_configuration,
                          has_new_feature_version, send_request)
 from write_archives import (ARCHIVE_DIRECTORY, CLUSTER_OPTIONS, LOSS_CLUSTER_OPTIONS,

@@ -48,7 +48,8 @@ Task<> authorize_read(Exchange& exchange) {
   const std::string_view bucket = request.bucket;
   const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);
   if (!id) refuse_read(exchange, request.bucket, request.key);
-  const DocumentPointer document = co_await configuration.get_document(*id, proto::DOCUMENT_POLICY);
+  const DocumentPointer document =
+      co_await get_request_document(exchange, *id, proto::DOCUMENT_POLICY);
   const std::optional<IpAddress> source = find_source_address(
       exchange.get_remote_address(), request.headers.get_value("x-forwarded-for"),
       exchange.services.shared.trusted_proxies);
@@ -65,6 +66,14 @@ Task<> authorize_read(Exchange& exchange) {
     throw_s3_error(kInvalidRequest, "response- parameters need an access key with the right get");
   }
   exchange.public_bucket_id = id;
+}
+
+Task<DocumentPointer> get_request_document(const Exchange& exchange, BucketId bucket,
+                                           proto::DocumentKind kind) {
+  DocumentPointer document;
+  if (exchange.deferred_check) document = exchange.deferred_check->find_document(bucket, kind);
+  if (!document) document = co_await exchange.services.configuration.get_document(bucket, kind);
+  co_return document;
 }
 
 void check_lookup(const Exchange& exchange, const Status& status, std::string_view bucket,

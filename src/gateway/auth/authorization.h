@@ -15,6 +15,10 @@ void require_rights(const Exchange& exchange, Rights rights, std::string_view bu
 // Requires that each expected owner in `fields` is the one that all buckets have.
 void check_expected_owner(const Exchange& exchange, const FieldList& fields);
 
+// As BucketConfiguration::get_document(), but at once if the request has a deferred check.
+Task<DocumentPointer> get_request_document(const Exchange& exchange, BucketId bucket,
+                                           proto::DocumentKind kind);
+
 // Requires that the access key or the bucket's policy allows reading the request's object.
 Task<> authorize_read(Exchange& exchange);
 

@@ -1,6 +1,7 @@
 // Preflight requests, and the CORS headers of other responses.
 #include <algorithm>
 
+#include "gateway/auth/authorization.h"
 #include "gateway/configuration/bucket_configuration.h"
 #include "gateway/operations/operations.h"
 
@@ -30,7 +31,7 @@ Task<bool> apply_rules(Exchange& exchange, std::string_view method, std::string_
   const std::string_view bucket = exchange.request.bucket;
   const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);
   DocumentPointer document;
-  if (id) document = co_await configuration.get_document(*id, proto::DOCUMENT_CORS);
+  if (id) document = co_await get_request_document(exchange, *id, proto::DOCUMENT_CORS);
   const CorsRules* rules = document ? &document->cors_rules : nullptr;
   // A shared cache must not give a page the response to a request without Origin.
   const bool has_origin = exchange.request.headers.contains("origin");

@@ -124,7 +124,9 @@ Task<> authenticate_request(Exchange& exchange) {
   if (claim.is_presigned && !claim.is_v4) {
     if (const Route* route = match_route(request)) check_v2_url(request, route->parameters);
   }
-  std::shared_ptr<AccessKey> key = co_await exchange.services.cache.find_key(claim.access_key_id);
+  std::shared_ptr<AccessKey> key;
+  if (exchange.deferred_check) key = exchange.deferred_check->find_key(claim.access_key_id);
+  if (!key) key = co_await exchange.services.cache.find_key(claim.access_key_id);
   verify_signature(request, claim, *key);
   exchange.access_key = std::move(key);
   exchange.access_key->check_expiry(exchange.get_wall_time());
@@ -175,7 +177,11 @@ const Route& find_route(const Request& request) {
   return *route;
 }
 
-Task<> handle_request(Exchange& exchange, const Route*& route) {
+namespace {
+
+bool is_read(const Request& request) { return request.method == "GET" || request.method == "HEAD"; }
+
+Task<> run_request(Exchange& exchange, const Route*& route) {
   const Request& request = exchange.request;
   const bool is_preflight = request.method == kPreflightRoute.method;
   const bool is_signed = !is_preflight && has_signature(request);
@@ -197,11 +203,48 @@ Task<> handle_request(Exchange& exchange, const Route*& route) {
   } else if (!is_preflight && route->handler != post_object) {
     check_route_rights(exchange, *route);
   }
-  if (request.method == "DELETE" || (request.method != "GET" && request.method != "HEAD" &&
-                                     !is_preflight && !exchange.has_unread_body())) {
+  if (request.method == "DELETE" ||
+      (!is_read(request) && !is_preflight && !exchange.has_unread_body())) {
     co_await exchange.wait_for_pipelined_requests();
   }
   co_await route->handler(exchange);
+}
+
+// The other reads of buckets depend on the map that the check brings up to date.
+bool can_defer_check(const Request& request) {
+  if (!is_read(request)) return false;
+  if (!request.key.empty()) return true;
+  const Route* route = match_route(request);
+  return route != nullptr && route->rights == kListRight;
+}
+
+// An error waits for the check too: it can show what exists.
+Task<> run_with_deferred_check(Exchange& exchange, const Route*& route) {
+  std::exception_ptr failure;
+  try {
+    co_await run_request(exchange, route);
+  } catch (const S3Error&) {
+    failure = std::current_exception();
+  }
+  if (exchange.deferred_check) co_await exchange.finish_deferred_check();
+  if (failure) std::rethrow_exception(failure);
+}
+
+}  // namespace
+
+// A read of objects runs while its key and documents are verified.
+Task<> handle_request(Exchange& exchange, const Route*& route) {
+  if (can_defer_check(exchange.request))
+    exchange.deferred_check = DeferredCheck::try_start(exchange.services.cache);
+  if (exchange.deferred_check) {
+    try {
+      co_await run_with_deferred_check(exchange, route);
+      co_return;
+    } catch (const DeferredCheckFailure&) {
+      route = nullptr;
+    }
+  }
+  co_await run_request(exchange, route);
 }
 
 }  // namespace picket::gateway

@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "gateway/protocol/xml.h"
 
@@ -145,6 +146,19 @@ void Exchange::require_connected_client() const {
   throw_s3_error(kRequestTimeout, "the client closed its output before the write was committed");
 }
 
+Task<> Exchange::finish_deferred_check() {
+  const std::optional<DeferredCheck> check = std::exchange(deferred_check, std::nullopt);
+  if (!check || check->has_succeeded()) co_return;
+  const bool has_succeeded = co_await check->finish();
+  if (has_succeeded) co_return;
+  access_key.reset();
+  public_bucket_id.reset();
+  error_elements = {};
+  status = 200;
+  for (std::string* text : {&headers_, &common_headers_, &body_}) text->clear();
+  throw DeferredCheckFailure();
+}
+
 void Exchange::add_header(std::string_view name, std::string_view value) {
   append_header(headers_, name, value);
 }
@@ -249,6 +263,7 @@ Task<> Exchange::send_chunk(std::string_view bytes) {
 }
 
 std::string Exchange::format_header(std::optional<uint64_t> content_length) {
+  PICKET_CHECK(!deferred_check);
   // The next request can be found only behind a body that has arrived in full.
   if (get_unread_bytes() <= connection_.get_input().size()) {
     connection_.consume_input(get_unread_bytes());
@@ -269,6 +284,7 @@ std::string Exchange::format_header(std::optional<uint64_t> content_length) {
 }
 
 Task<> Exchange::start_response(uint64_t content_length, std::string_view first_bytes) {
+  if (deferred_check) co_await finish_deferred_check();
   state_ = State::kSendingBody;
   const std::string header = format_header(content_length);
   if (request.method == "HEAD") first_bytes = {};

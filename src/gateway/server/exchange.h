@@ -11,6 +11,7 @@
 #include "client/client_core.h"
 #include "gateway/auth/signature.h"
 #include "gateway/configuration/bucket_configuration.h"
+#include "gateway/configuration/deferred_check.h"
 #include "gateway/gateway_settings.h"
 #include "gateway/protocol/chunk_decoder.h"
 #include "gateway/protocol/s3_error.h"
@@ -58,6 +59,9 @@ struct Services {
   AdmissionGate& admission;
 };
 
+// The outcome of a request is void, because its DeferredCheck has failed.
+struct DeferredCheckFailure {};
+
 class Exchange {
  public:
   Exchange(const Services& thread_services, Connection& connection,
@@ -88,6 +92,10 @@ class Exchange {
   [[nodiscard]] WriteOptions make_write_options() const;
   // For the calls that take no options. Throws S3Error if the client has disconnected.
   void require_connected_client() const;
+
+  // Ends `deferred_check`, if there is one. Throws DeferredCheckFailure after it has reset all that
+  // a handler may have set.
+  Task<> finish_deferred_check();
 
   // Drops a value that is not valid in a header, so that none can split the response.
   void add_header(std::string_view name, std::string_view value);
@@ -131,6 +139,7 @@ class Exchange {
   std::shared_ptr<AccessKey> access_key;        // Null until a signature has been verified.
   std::optional<BucketId> public_bucket_id;     // Set if that bucket's policy allowed the request.
   std::optional<ChunkVerifier> chunk_verifier;  // For a body with signed chunks.
+  std::optional<DeferredCheck> deferred_check;  // While it is set, no response is sent.
   FieldList error_elements;                     // Further elements of an Error document.
   unsigned status = 200;
   uint64_t received_body_bytes = 0;
