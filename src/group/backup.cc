@@ -49,7 +49,7 @@ void Backup::answer_durable_query(const proto::DurableQuery& query) {
 
 void Backup::on_copy_request(const proto::CopyRequest& request) {
   if (replica_.needs_snapshot()) return;
-  const auto sequence = source_.match_or_offer_snapshot(primary_, request.position(), 0, true);
+  const auto sequence = source_.match_position(primary_, {request.position(), 0, true});
   if (sequence) source_.send_entries(primary_, *sequence, replica_.get_log().get_last_sequence());
 }
 

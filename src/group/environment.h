@@ -29,6 +29,8 @@ class Gauges {
   [[nodiscard]] virtual bool is_suspect(NodeId node) const = 0;
   [[nodiscard]] virtual uint64_t get_missing_body_count(GroupId group) const = 0;
   [[nodiscard]] virtual bool has_every_body(GroupId group) const = 0;
+  // The group's archive holds the applied entries after this sequence.
+  [[nodiscard]] virtual std::optional<uint64_t> find_archive_start(GroupId group) const = 0;
   // Whether a body of this size travels ahead of its entry.
   [[nodiscard]] virtual bool is_staged_size(uint64_t size_bytes) const = 0;
   [[nodiscard]] virtual bool can_stage_to(const std::vector<NodeId>& receivers) const = 0;

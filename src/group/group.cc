@@ -117,11 +117,17 @@ void Group::on_lookup(Ticket ticket, const Result<std::optional<Version>>& versi
   if (WriteHandler* writes = find_writes()) writes->on_lookup(ticket, version);
 }
 
+LogSource* Group::find_source() const {
+  if (primary_) return primary_->find_source();
+  return backup_ ? &backup_->get_source() : nullptr;
+}
+
 void Group::on_snapshot_read(Ticket snapshot, const Result<RecordPage>& records) {
-  if (backup_) backup_->get_source().on_snapshot_read(snapshot, records);
-  if (LogSource* source = primary_ ? primary_->find_source() : nullptr) {
-    source->on_snapshot_read(snapshot, records);
-  }
+  if (LogSource* source = find_source()) source->on_snapshot_read(snapshot, records);
+}
+
+void Group::on_archive_read(Ticket ticket, const Result<ArchivePage>& page) {
+  if (LogSource* source = find_source()) source->get_archive().on_archive_read(ticket, page);
 }
 
 LogReceiver* Group::find_receiver() const {

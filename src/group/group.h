@@ -69,6 +69,7 @@ class Group {
     replica_.on_digest(sequence, digest);
   }
   void on_snapshot_read(Ticket snapshot, const Result<RecordPage>& records);
+  void on_archive_read(Ticket ticket, const Result<ArchivePage>& page);
   void on_records_staged(Ticket ticket);
   void on_snapshot_installed();
 
@@ -83,6 +84,7 @@ class Group {
  private:
   void start_interval(const GroupRecord& record);
   [[nodiscard]] ReadPosition list_witnesses(const proto::ReadRequest& request) const;
+  [[nodiscard]] LogSource* find_source() const;
   [[nodiscard]] LogReceiver* find_receiver() const;
   [[nodiscard]] WriteHandler* find_writes() const {
     return primary_ ? primary_->find_writes() : nullptr;

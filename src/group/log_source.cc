@@ -16,31 +16,36 @@ constexpr Duration kTransferIdleTimeout = std::chrono::seconds(15);
 
 LogSource::~LogSource() { close_transfers(); }
 
-std::optional<uint64_t> LogSource::match_or_offer_snapshot(NodeId receiver,
-                                                           const proto::LogPosition& position,
-                                                           uint64_t round, bool is_urgent) {
+std::optional<uint64_t> LogSource::match_position(NodeId receiver, const CatchUpRequest& request) {
   const GroupLog& log = replica_.get_log();
-  const Version last{Epoch{position.last_epoch()}, position.last_sequence()};
-  const Version matched{Epoch{position.matched_epoch()}, position.matched_sequence()};
-  if (!position.needs_snapshot()) {
-    if (log.contains(last)) return last.sequence;
-    if (log.contains(matched)) return matched.sequence;
+  if (!request.position.needs_snapshot()) {
+    for (const Version version :
+         {get_last_version(request.position), get_matched_version(request.position)}) {
+      if (log.contains(version)) return version.sequence;
+    }
   }
+  if (!archive_.start_stream(receiver, request)) offer_snapshot(receiver, request);
+  return std::nullopt;
+}
+
+void LogSource::offer_snapshot(NodeId receiver, const CatchUpRequest& request) {
+  const GroupLog& log = replica_.get_log();
+  const proto::LogPosition& position = request.position;
+  const Version matched = get_matched_version(position);
   if (replica_.has_failed_check()) {
     // No snapshot can show that a divergent log holds this one's base, so an empty append does.
     const uint64_t base = log.get_base_sequence();
-    if (!position.needs_snapshot() && matched.sequence < base && base <= last.sequence) {
+    if (!position.needs_snapshot() && matched.sequence < base && base <= position.last_sequence()) {
       send_entries(receiver, base, base);
     }
-    return std::nullopt;
+    return;
   }
   proto::SnapshotOffer& offer =
       *replica_.add_message(receiver, Delivery::kData).mutable_snapshot_offer();
-  offer.set_round(round);
-  offer.set_is_urgent(is_urgent);
+  offer.set_round(request.round);
+  offer.set_is_urgent(request.is_urgent);
   // Committed entries differ only after an accepted loss, or a fault outside the fault model.
   offer.set_rebuild(matched.sequence >= log.get_base_sequence() && !log.contains(matched));
-  return std::nullopt;
 }
 
 proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequence,
@@ -118,7 +123,6 @@ void LogSource::on_snapshot_read(Ticket snapshot, const Result<RecordPage>& reco
   if (!page_index || !records.ok()) return;
   const std::optional<IndexCheck>& check = records->check;
   if (check) replica_.record_check(*check);
-  // A receiver of feature version 2 would install the last page without a check of its own.
   if (replica_.has_failed_check() && !PICKET_WEAKENED("send_failed_snapshot")) {
     PICKET_COVER("snapshot_withheld");
     return close_transfers();

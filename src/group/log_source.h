@@ -8,20 +8,21 @@
 #include <optional>
 #include <vector>
 
+#include "group/archive_source.h"
 #include "group/replica.h"
 
 namespace picket {
 
 class LogSource {
  public:
-  explicit LogSource(Replica& replica) : replica_(replica) {}
+  explicit LogSource(Replica& replica)
+      : replica_(replica), archive_(replica, std::bind_front(&LogSource::offer_snapshot, this)) {}
   ~LogSource();
 
-  // Returns the sequence after which a replica at `position` needs entries. If the log cannot serve
-  // it, offers a snapshot to `receiver` instead, which is exempt from throttling if `is_urgent`.
-  std::optional<uint64_t> match_or_offer_snapshot(NodeId receiver,
-                                                  const proto::LogPosition& position,
-                                                  uint64_t round, bool is_urgent);
+  // Returns the sequence after which `receiver` needs entries. If memory does not reach back that
+  // far, sends it a page of the archive, or else offers it a snapshot.
+  std::optional<uint64_t> match_position(NodeId receiver, const CatchUpRequest& request);
+  ArchiveSource& get_archive() { return archive_; }
   // Sends one batch of the entries in (previous_sequence, last_sequence], which may be empty, and
   // returns the Append for the caller to complete. With `omits_bodies`, the entries are committed.
   proto::Append& send_entries(NodeId receiver, uint64_t previous_sequence, uint64_t last_sequence,
@@ -42,6 +43,7 @@ class LogSource {
     std::optional<uint64_t> read_page_index;  // Set while that page is read.
   };
 
+  void offer_snapshot(NodeId receiver, const CatchUpRequest& request);
   void close_transfers();
   void close_transfer(NodeId receiver);
   proto::SnapshotPage& add_page(NodeId receiver, const Transfer& transfer, uint64_t page_index);
@@ -49,6 +51,7 @@ class LogSource {
   Replica& replica_;
   Environment& environment_ = replica_.get_environment();
   Output& output_ = replica_.get_output();
+  ArchiveSource archive_;
   std::map<NodeId, Transfer> transfers_;
   std::vector<Buffer> bodies_;
 };

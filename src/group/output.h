@@ -69,6 +69,14 @@ class Output {
   virtual void compute_digest(GroupId group, uint64_t sequence) = 0;
   virtual void accept_scan(GroupId group) = 0;
 
+  // The archive, as in Store.
+
+  virtual void start_archive(GroupId group, Version base,
+                             std::span<const proto::LogEntry> entries) = 0;
+  virtual void stop_archive(GroupId group) = 0;
+  // Answered by Group::on_archive_read(), within the background budget unless `is_urgent`.
+  virtual void read_archive(GroupId group, Ticket ticket, uint64_t sequence, bool is_urgent) = 0;
+
   // Snapshots, as in Store.
 
   virtual void open_snapshot(GroupId group, Ticket snapshot) = 0;

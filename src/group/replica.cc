@@ -21,6 +21,8 @@ constexpr uint64_t kRetainedBytesPerEntry = 512;
 constexpr uint32_t kLeaseFeatureVersion = 4;
 // The default of release 0.4.0, with its drift margin.
 constexpr Duration kLeaseDuration = std::chrono::milliseconds(410);
+// Release 0.4.0 would never remove the rows of an archive.
+constexpr uint32_t kArchiveFeatureVersion = 5;
 
 }  // namespace
 
@@ -145,10 +147,40 @@ void Replica::trim_history(uint64_t replicated_sequence, std::optional<uint64_t>
     const uint64_t oldest_kept = subtract_saturating(applied, retention * kPinnedRetentionFactor);
     sequence = std::min(sequence, std::max(*pinned_sequence, oldest_kept));
   }
+  update_archive(replicated_sequence, sequence);
   log_.trim(sequence);
   if (requests_.size() == 0) return;
   const uint64_t expired_sequence = requests_.expire_records(applied, get_time());
   if (expired_sequence != 0) output_.trim_requests(group_, expired_sequence);
+}
+
+// S12: the archive starts when a member is down, or when memory is about to forget an entry that a
+// replica lacks. `replicated_sequence` is 0 while it is unknown.
+void Replica::update_archive(uint64_t replicated_sequence, uint64_t trim_sequence) {
+  const uint64_t base_sequence = log_.get_base_sequence();
+  const uint64_t applied_sequence = log_.get_applied_sequence();
+  const std::optional<uint64_t> start_sequence = environment_.gauges.find_archive_start(group_);
+  const auto is_down = [this](Member member) {
+    return !environment_.is_up(member) && !environment_.map.is_retired(member);
+  };
+  const bool is_needed =
+      start_sequence
+          ? replicated_sequence < std::max<uint64_t>(base_sequence, 1)
+          : trim_sequence > std::max(replicated_sequence, base_sequence) ||
+                (replicated_sequence == 0 && std::ranges::any_of(get_record().members, is_down));
+  if (!is_needed && !start_sequence) return;
+  const bool is_allowed = environment_.map.feature_version >= kArchiveFeatureVersion &&
+                          !needs_snapshot_ &&
+                          applied_sequence - start_sequence.value_or(base_sequence) <
+                              environment_.settings.log_archive_entries &&
+                          environment_.gauges.get_available_bytes(environment_.self.node) > 0;
+  if (start_sequence && !(is_needed && is_allowed)) return output_.stop_archive(group_);
+  if (start_sequence || !is_allowed) return;
+  std::vector<proto::LogEntry> entries;
+  for (uint64_t sequence = base_sequence + 1; sequence <= applied_sequence; ++sequence) {
+    entries.push_back(log_.get_slot(sequence).entry);
+  }
+  output_.start_archive(group_, log_.get_version_at(base_sequence), entries);
 }
 
 void Replica::fill_position(proto::LogPosition& position, uint64_t matched_sequence) const {

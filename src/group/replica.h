@@ -45,7 +45,7 @@ class Replica {
   void advance_commit(uint64_t sequence);
   void on_durable(Ticket ticket);
   // Forgets old requests, and the entries up to `replicated_sequence` or beyond the retention.
-  // Entries after `pinned_sequence` are retained for longer.
+  // Entries after `pinned_sequence` are retained for longer. Starts and stops the archive.
   void trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence);
   // The log is known to equal that of the position's receiver up to `matched_sequence`.
   void fill_position(proto::LogPosition& position, uint64_t matched_sequence) const;
@@ -100,6 +100,7 @@ class Replica {
 
  private:
   void apply_entries();
+  void update_archive(uint64_t replicated_sequence, uint64_t trim_sequence);
 
   Environment& environment_;
   Output& output_;

@@ -157,7 +157,7 @@ void Replicator::send_new_entries(Follower& follower) {
   const uint64_t limit =
       std::min(omits_bodies ? log.get_commit_sequence() : log.get_last_sequence(),
                window_start + environment_.settings.replication_window_entries);
-  // If the log was trimmed past the follower, the next probe leads to a snapshot.
+  // If the log was trimmed past the follower, the next probe leads to the archive or a snapshot.
   while (sent_sequence < limit && sent_sequence >= log.get_base_sequence()) {
     sent_sequence = send_append(follower, sent_sequence, limit, omits_bodies);
   }
@@ -235,9 +235,9 @@ void Replicator::on_progress(Follower& follower, const proto::Progress& progress
     std::erase_if(follower.sent_bodies,
                   [&](const auto& sent) { return sent.first <= progress.durable_sequence(); });
     follower.is_paused = false;
-    // A follower that is behind the log's base still needs a snapshot.
-    if (follower.sent_sequence.value_or(0) < progress.durable_sequence() &&
-        progress.durable_sequence() >= log.get_base_sequence()) {
+    if (progress.durable_sequence() < log.get_base_sequence()) {
+      source_.get_archive().continue_stream(follower.member.node, progress.durable_sequence());
+    } else if (follower.sent_sequence.value_or(0) < progress.durable_sequence()) {
       follower.sent_sequence = progress.durable_sequence();
     }
     update_commit();
@@ -251,8 +251,8 @@ void Replicator::on_rejection(Follower& follower, const proto::AppendRejected& r
   if (rejection.round() != follower.round) return;
   restart_stream(follower);
   follower.progress.Clear();
-  follower.sent_sequence = source_.match_or_offer_snapshot(
-      follower.member.node, rejection.position(), follower.round, is_needed_for_quorum(follower));
+  follower.sent_sequence = source_.match_position(
+      follower.member.node, {rejection.position(), follower.round, is_needed_for_quorum(follower)});
   // The rejection was an answer, and the next probe repeats the offer of a snapshot.
   if (follower.needs_snapshot()) follower.probe_timer.record_answer(replica_.get_time());
   if (follower.sent_sequence) {

@@ -25,7 +25,8 @@ class Replicator {
     Member member;
     BootId boot_id{};
     uint64_t round = 0;
-    // Everything up to here has been sent. Empty while the follower needs a snapshot.
+    // Everything up to here has been sent. Empty while the follower needs the archive or a
+    // snapshot.
     std::optional<uint64_t> sent_sequence;
     bool is_paused = false;  // After a rejection, until the first batch is acknowledged.
     uint64_t catch_up_sequence = 0;

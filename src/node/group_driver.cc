@@ -99,6 +99,23 @@ void GroupDriver::compute_digest(GroupId group, uint64_t sequence) {
 
 void GroupDriver::accept_scan(GroupId group) { context_.store.accept_scan(group); }
 
+void GroupDriver::start_archive(GroupId group, Version base,
+                                std::span<const proto::LogEntry> entries) {
+  context_.store.start_archive(group, base, entries);
+}
+
+void GroupDriver::stop_archive(GroupId group) { context_.store.stop_archive(group); }
+
+void GroupDriver::read_archive(GroupId group, Ticket ticket, uint64_t sequence, bool is_urgent) {
+  context_.store.read_archive(group, sequence, [=, this](Result<ArchivePage> page) {
+    const uint64_t size_bytes = page.ok() ? page->size_bytes : 0;
+    const auto deliver_page = bind_event(group, [ticket, page = std::move(page)](Group& target) {
+      target.on_archive_read(ticket, page);
+    });
+    is_urgent ? deliver_page() : context_.budget.acquire(size_bytes, deliver_page);
+  });
+}
+
 void GroupDriver::open_snapshot(GroupId group, Ticket snapshot) {
   snapshots_[snapshot] = context_.store.open_snapshot(group);
 }

@@ -38,6 +38,10 @@ class GroupDriver final : public Output, public Gauges {
   void look_up_version(GroupId group, Ticket ticket, const std::string& key) override;
   void compute_digest(GroupId group, uint64_t sequence) override;
   void accept_scan(GroupId group) override;
+  void start_archive(GroupId group, Version base,
+                     std::span<const proto::LogEntry> entries) override;
+  void stop_archive(GroupId group) override;
+  void read_archive(GroupId group, Ticket ticket, uint64_t sequence, bool is_urgent) override;
   void open_snapshot(GroupId group, Ticket snapshot) override;
   void read_snapshot(GroupId group, Ticket snapshot, const std::string& start_after) override;
   void close_snapshot(Ticket snapshot) override;
@@ -61,6 +65,9 @@ class GroupDriver final : public Output, public Gauges {
   [[nodiscard]] bool is_suspect(NodeId node) const override;
   [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override;
   [[nodiscard]] bool has_every_body(GroupId group) const override;
+  [[nodiscard]] std::optional<uint64_t> find_archive_start(GroupId group) const override {
+    return context_.store.find_archive_start(group);
+  }
   [[nodiscard]] bool is_staged_size(uint64_t size_bytes) const override;
   [[nodiscard]] bool can_stage_to(const std::vector<NodeId>& receivers) const override;
   [[nodiscard]] BulkProgress get_bulk_progress(NodeId peer) const override {

@@ -249,6 +249,7 @@ void GroupTable::truncate_log(Group& group, uint64_t sequence) {
 
 void GroupTable::clear_group(Group& group, TableId successor) {
   truncate_log(group, 0);
+  clear_archive(group);
   group.new_requests.Clear();
   for (const RequestRowInfo& row : std::exchange(group.request_rows, {})) {
     writer_.add_change(
@@ -277,6 +278,7 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
     add_request(group.new_requests, entry, get_version(object),
                 entry.type() == proto::ENTRY_CONDITION_FAILED);
   }
+  if (group.row.has_archive_start()) archive_entry(group, group.row.base().epoch(), entry);
   set_version(*group.row.mutable_base(), get_version(object));
   group.row.mutable_base()->set_map_epoch(entry.map_epoch());
   group.row.mutable_base()->set_modified_time_us(entry.modified_time_us());
@@ -460,6 +462,7 @@ void GroupTable::collect_changes(const disk_format::LogTail& tail,
     if (found == groups_.end() || !std::exchange(found->second.is_dirty, false)) continue;
     Group& group = found->second;
     write_requests(group);
+    write_archive_row(group);
     changes.push_back(make_put(make_row_key(RowKind::kGroup, to_number(id)), group.row));
     for (UnappliedEntry& entry : group.entries) {
       if (std::exchange(entry.is_row_current, true)) continue;

@@ -58,6 +58,11 @@ class GroupTable {
   // Returns false unless `entry` is the group's next durable entry.
   bool apply_entry(GroupId id, const proto::LogEntry& entry, const Buffer& body);
   void trim_requests(GroupId id, uint64_t sequence);
+  // As in Store.
+  void start_archive(GroupId id, Version base, std::span<const proto::LogEntry> entries);
+  void stop_archive(GroupId id);
+  [[nodiscard]] std::optional<uint64_t> find_archive_start(TableId table) const;
+  [[nodiscard]] uint64_t get_archive_stop_count() const { return archive_stop_count_; }
   // The group reads as empty from now until its removal is durable.
   void hide_group(GroupId id) { ++removal_counts_[id]; }
   // Records that a read of the body failed, so that it counts as missing. It keeps its location,
@@ -108,6 +113,7 @@ class GroupTable {
     std::deque<UnappliedEntry> entries;
     disk_format::RequestRow new_requests;
     std::deque<RequestRowInfo> request_rows;
+    disk_format::ArchiveRow new_archive_row;
     bool is_dirty = false;
     bool is_damaged = false;  // Found by the replay in progress.
   };
@@ -128,6 +134,9 @@ class GroupTable {
                    BodyLocation location, std::function<void(bool)> done);
   void write_row(TableId table, const RowWrite& write, BodyLocation location, const Buffer& body);
   void write_requests(Group& group);
+  void archive_entry(Group& group, uint64_t previous_epoch, const proto::LogEntry& entry);
+  void write_archive_row(Group& group);
+  void clear_archive(Group& group);
 
   SegmentPool& pool_;
   ObjectCache& cache_;
@@ -140,6 +149,7 @@ class GroupTable {
   std::vector<GroupId> dirty_groups_;
   uint64_t table_change_count_ = 0;
   uint64_t install_count_ = 0;
+  uint64_t archive_stop_count_ = 0;
   bool are_all_groups_damaged_ = false;  // Found by the replay in progress.
 };
 

@@ -23,6 +23,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -126,6 +127,12 @@ struct RecordPage {
   std::optional<IndexCheck> check;  // Of all pages. Set in the last one of a snapshot.
 };
 
+struct ArchivePage {
+  Epoch previous_epoch{};
+  std::vector<proto::LogEntry> entries;  // Gapless. Empty if the archive lacks the first.
+  uint64_t size_bytes = 0;
+};
+
 struct BucketTotals {
   uint64_t object_count = 0;  // Records in KeySpace::kObject.
   uint64_t body_bytes = 0;    // Of the bucket's records in every key space, missing bodies too.
@@ -205,6 +212,18 @@ class Store {
   virtual StorePosition set_needs_snapshot(GroupId group) = 0;
   // Erases all state of the group. It may be used again at once, and is then empty.
   virtual void remove_group(GroupId group) = 0;
+
+  // The archive (S12): applied entries, for a member that lacks them. It survives a restart
+  // together with the applied position, and ends with a snapshot's install.
+
+  // `entries` are all applied entries after `base`. apply() adds the later ones.
+  virtual void start_archive(GroupId group, Version base,
+                             std::span<const proto::LogEntry> entries) = 0;
+  virtual void stop_archive(GroupId group) = 0;
+  // Returns the sequence of that `base`, unless the group has no archive.
+  [[nodiscard]] virtual std::optional<uint64_t> find_archive_start(GroupId group) const = 0;
+  // Reads the first entries after `sequence`.
+  virtual void read_archive(GroupId group, uint64_t sequence, Done<ArchivePage> done) = 0;
 
   // Reads. Each reflects the index at one instant between the call and its callback.
 

@@ -110,6 +110,7 @@ void StoreParts::on_tick() {
   allocator.on_tick();
   groups.age_retained_tables(elapsed_ms,
                              count_milliseconds(context.settings.erase_time) / kRetentionDivisor);
+  archive.on_tick();
   copies.on_tick();
   compactor.on_tick();
   context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });

@@ -5,6 +5,7 @@
 
 #include "store/compaction/compactor.h"
 #include "store/group_table.h"
+#include "store/log_archive.h"
 #include "store/read/cached_object_reader.h"
 #include "store/read/table_scanner.h"
 #include "store/segments/record_sequencer.h"
@@ -37,6 +38,7 @@ struct StoreParts {
   RecordSequencer sequencer;
   IndexWriter writer;
   GroupTable groups;
+  LogArchive archive{context, pool, writer, groups};
   CachedObjectReader reader;
   TableScanner scanner;
   SnapshotManager snapshots;

@@ -24,7 +24,8 @@ SETTINGS = {"client_reclaim_interval_ms": 1000,
             "recovery_floor_bytes": 32 << 20}
 # Each is drawn from the seed. The small values cause snapshots, checkpoints and compaction.
 SETTING_CHOICES = {
-    "log_retention_entries": (32, 4096), "flap_backoff_ms": (0, 0, 10000),
+    "log_retention_entries": (32, 4096), "log_archive_entries": (0, 250000),
+    "flap_backoff_ms": (0, 0, 10000),
     "store_checkpoint_entries": (2000, 200000), "store_burst_garbage_bytes": (0, 536870912),
     "store_cache_bytes": (1 << 20, 64 << 20), "raft_log_file_bytes": (65536, 8388608),
     "client_chunk_bytes": (CHUNK_BYTES, 4 << 20),

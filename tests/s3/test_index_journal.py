@@ -48,7 +48,7 @@ def test_compaction_leaves_the_journal_to_deletes(mount_file_system, start_clust
 @mark_known_issue("a snapshot's rows exceed the journal")
 def test_node_on_a_full_disk_installs_snapshots(mount_file_system, start_cluster):
     cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=1,
-                            settings={"log_retention_entries": 1})
+                            settings={"log_retention_entries": 1, "log_archive_entries": 0})
     directory = move_node(cluster, 0, mount_file_system("ext4", 400))
     cluster.run("bench", "--phase", "preload", "--objects", 10_000, "--size", 100,
                 "--key-prefix", "k" * 900, "--clients", 1, "--concurrency", 32)

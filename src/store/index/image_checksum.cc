@@ -11,7 +11,8 @@ RowKind get_row_kind(std::string_view row_key) { return RowKind{row_key.front()}
 
 bool is_image_row(std::string_view row_key) {
   const RowKind kind = get_row_kind(row_key);
-  return kind != RowKind::kObject && kind != RowKind::kMissing && kind != RowKind::kBucket;
+  return kind != RowKind::kObject && kind != RowKind::kMissing && kind != RowKind::kBucket &&
+         kind != RowKind::kArchive;
 }
 
 }  // namespace

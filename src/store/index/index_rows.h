@@ -21,6 +21,7 @@ using TableId = uint64_t;  // 0: none.
 
 // The first byte of a key. An 8-byte, big-endian owner follows, and then a suffix.
 enum class RowKind : char {
+  kArchive = 'a',        // table, the sequence of its last entry: ArchiveRow
   kBucket = 'b',         // table, bucket id: BucketRow
   kCheckpoint = 'c',     // 0: Checkpoint
   kEntry = 'e',          // group, sequence: EntryRow

@@ -73,6 +73,21 @@ class SegmentStore final : public Store {
     parts_->groups.trim_requests(group, sequence);
   }
 
+  void start_archive(GroupId group, Version base,
+                     std::span<const proto::LogEntry> entries) override {
+    parts_->groups.start_archive(group, base, entries);
+  }
+
+  void stop_archive(GroupId group) override { parts_->groups.stop_archive(group); }
+
+  [[nodiscard]] std::optional<uint64_t> find_archive_start(GroupId group) const override {
+    return parts_->groups.find_archive_start(parts_->groups.find_table(group));
+  }
+
+  void read_archive(GroupId group, uint64_t sequence, Done<ArchivePage> done) override {
+    parts_->archive.read_page(group, sequence, std::move(done));
+  }
+
   StorePosition set_rolled_back(GroupId group, bool rolled_back) override {
     return parts_->sequencer.append_record(
         make_record(rolled_back ? disk_format::RECORD_SET_ROLLED_BACK

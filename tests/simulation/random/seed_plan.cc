@@ -27,6 +27,7 @@ std::vector<SettingChoices> get_server_choices() {
       {"slow_link_floor_ms", {"2", "25"}},
       {"retransmit_timeout_ms", {"30", "200"}},
       {"log_retention_entries", {"1", "8", "64", "4096"}},
+      {"log_archive_entries", {"0", "30", "250000"}},
       {"replication_window_entries", {"2", "16", "2048"}},
       {"replication_window_bytes", {"1", "1000", "8388608"}},
       {"append_batch_entries", {"1", "4", "256"}},

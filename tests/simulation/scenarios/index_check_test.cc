@@ -149,6 +149,7 @@ INSTANTIATE_TEST_SUITE_P(FeatureVersion, CheckedIndexAtVersion, testing::Values(
 TEST_P(CheckedIndexAtVersion, ShortSnapshotIsNotCompleted) {
   options_.node_racks = {0, 1, 2, 3};
   options_.settings["log_retention_entries"] = "2";
+  options_.settings.insert(kNoArchive);
   start_with_objects(options_);
   shorten_scans(*p);
   const size_t& short_snapshot_count = count_messages(
@@ -217,7 +218,7 @@ TEST_F(CheckedIndex, TwoEqualShortScansWaitForTheThirdMember) {
 
 // C cannot scan, because it needs a snapshot.
 TEST_F(CheckedIndex, TwoEqualShortScansAreNotCopiedToTheThirdMember) {
-  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   shorten_scans(*p);
   shorten_scans(*b);
   c->wipe_disk();
@@ -234,7 +235,7 @@ TEST_F(CheckedIndex, TwoEqualShortScansAreNotCopiedToTheThirdMember) {
 
 // A rebuild of P beside C's retired disk would make two damaged members, and block the group.
 TEST_F(CheckedIndex, FailedPrimaryIsRebuiltOnlyAfterALostDiskIsReplaced) {
-  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   shorten_scans(*p);
   c->wipe_disk();
   c->start();
@@ -244,7 +245,7 @@ TEST_F(CheckedIndex, FailedPrimaryIsRebuiltOnlyAfterALostDiskIsReplaced) {
 
 // The backup keeps reporting its old position, since a primary with a failed check offers nothing.
 TEST_F(CheckedIndex, FailedPrimaryHandsOverWhileABackupIsBehindItsLog) {
-  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   shorten_scans(*p);
   c->pause();
   wait_until([&] { return !is_up(*c); });
@@ -376,7 +377,8 @@ TEST_F(CheckedIndex, EveryScrubReportsABodyThatStaysMissing) {
 
 // The full scan of a scrub passes, and so only the earlier failure shows the fault.
 TEST_F(CheckedIndex, ReplicaWithOneShortScanIsRebuilt) {
-  start_with_objects({.node_racks = {0, 1, 2, 3}, .settings = {{"log_retention_entries", "2"}}});
+  start_with_objects(
+      {.node_racks = {0, 1, 2, 3}, .settings = {{"log_retention_entries", "2"}, kNoArchive}});
   shorten_scans(*p);
   change_node(*c, proto::NODE_MARK_OUT);
   ASSERT_TRUE(cluster->get_world().run_until([&] { return count_alerts(*p) == 1; }, 1min));
@@ -402,7 +404,7 @@ TEST_F(CheckedIndex, WrongChecksumsOnEveryMemberOnlyRaiseAnAlert) {
 }
 
 TEST_F(CheckedIndex, WrongChecksumsDoNotStopTheReplacementOfALostDisk) {
-  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   corrupt_every_checksum();
   c->wipe_disk();
   c->start();
@@ -411,7 +413,7 @@ TEST_F(CheckedIndex, WrongChecksumsDoNotStopTheReplacementOfALostDisk) {
 }
 
 TEST_F(CheckedIndex, WrongChecksumsDoNotStopAPrimaryThatNeedsASnapshot) {
-  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   corrupt_every_checksum();
   change_node(*b, proto::NODE_SET_PRIMARY_AFFINITY, 1);
   stop_replication_to(*b);
@@ -427,7 +429,7 @@ TEST_F(CheckedIndex, WrongChecksumsDoNotStopAPrimaryThatNeedsASnapshot) {
 }
 
 TEST_F(CheckedIndex, ScanOfTheOnlyMemberCountsAfterAnAcceptedLoss) {
-  start_with_objects({.settings = {{"log_retention_entries", "2"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   edit_index(*p, [](auto& totals) { totals.set_object_count(totals.object_count() + 1); });
   for (NodeServer* node : {b, c}) node->wipe_disk();
   run_for(15s);
@@ -499,7 +501,7 @@ TEST_F(CheckedIndex, RebuildErasesNoLastBody) {
 
 // Only B has the newest log, and it may send no snapshot.
 TEST_F(CheckedIndex, DivergentLogMatchesTheBaseOfAFailedReplica) {
-  start_with_objects({.settings = {{"log_retention_entries", "1"}}});
+  start_with_objects({.settings = {{"log_retention_entries", "1"}, kNoArchive}});
   c->kill();
   wait_until([&] { return !is_up(*c); });
   values_.merge(put_objects("later", 3));

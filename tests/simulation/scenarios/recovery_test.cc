@@ -7,7 +7,7 @@ namespace {
 using Recovery = Scenario;
 
 TEST_F(Recovery, DelayedSnapshotDoesNotRemoveLaterEntries) {
-  start_cluster({.settings = {{"log_retention_entries", "2"}}});
+  start_cluster({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   stop_replication_to(*c);
   put_objects("key", 10);
   run_for(500ms);
@@ -32,7 +32,7 @@ TEST_F(Recovery, DelayedSnapshotDoesNotRemoveLaterEntries) {
 }
 
 TEST_F(Recovery, SnapshotThatEndsWithinTheLogKeepsTheEntriesAfterIt) {
-  start_cluster({.settings = {{"log_retention_entries", "1"}}});
+  start_cluster({.settings = {{"log_retention_entries", "1"}, kNoArchive}});
   SimulatedClient& writer = add_client({{"client_request_timeout_ms", "50"}});
   change_node(*c, proto::NODE_SET_PRIMARY_AFFINITY, 0);
   wait_until_clean();
@@ -83,7 +83,7 @@ using DeletesWhileDown = ScenarioWith<const char*>;
 INSTANTIATE_TEST_SUITE_P(Retention, DeletesWhileDown, testing::Values("2", "4096"));
 
 TEST_P(DeletesWhileDown, StayDeletedWhenTheReplicaBecomesPrimary) {
-  start_cluster({.settings = {{"log_retention_entries", GetParam()}}});
+  start_cluster({.settings = {{"log_retention_entries", GetParam()}, kNoArchive}});
   const std::map<std::string, Value> values = put_objects("key", 10);
   run_for(1s);
   c->cut_power();
@@ -103,8 +103,9 @@ TEST_P(DeletesWhileDown, StayDeletedWhenTheReplicaBecomesPrimary) {
 }
 
 TEST_F(Recovery, PartialCopyNeitherServesNorCausesDeletions) {
-  start_cluster({.node_racks = {0, 1, 2, 3},
-                 .settings = {{"log_retention_entries", "2"}, {"store_page_bytes", "1"}}});
+  start_cluster(
+      {.node_racks = {0, 1, 2, 3},
+       .settings = {{"log_retention_entries", "2"}, kNoArchive, {"store_page_bytes", "1"}}});
   const std::map<std::string, Value> values = put_objects("key", 20);
   run_for(1s);
   const size_t& page_count = count_messages({.to = d, .kind = GroupMessage::kSnapshotPage});
@@ -134,6 +135,7 @@ INSTANTIATE_TEST_SUITE_P(HasHungDisk, NeededSnapshot, testing::Bool());
 TEST_P(NeededSnapshot, IsNotThrottled) {
   start_cluster({.group_count = 8,
                  .settings = {{"log_retention_entries", "2"},
+                              kNoArchive,
                               {"recovery_mode", "fixed"},
                               {"recovery_rate_bytes", "1000000"},
                               {"recovery_snapshot_cost_bytes", "1000000000"}}});

@@ -48,7 +48,7 @@ TEST_F(Regression, PeeringDoesNotCopyFromASourceThatRebootedWithoutItsIndex) {
 }
 
 TEST_F(Regression, SnapshotWhoseBaseIsInTheLogEndsADivergence) {
-  start_cluster({.settings = {{"log_retention_entries", "1"}}});
+  start_cluster({.settings = {{"log_retention_entries", "1"}, kNoArchive}});
   SimulatedClient& writer = add_client({{"client_request_timeout_ms", "50"}});
   // P stores a second put, which nobody else gets, before it learns that the first is committed.
   hold_messages({.kind = GroupMessage::kProgress});

@@ -24,6 +24,8 @@ using namespace std::chrono_literals;
 using proto::GroupMessage;
 
 inline constexpr GroupId kGroup{0};
+// A member that misses more than log_retention_entries then gets a snapshot.
+inline const SettingValues::value_type kNoArchive{"log_archive_entries", "0"};
 
 // Matches a message if every field that is set does.
 struct MessagePattern {

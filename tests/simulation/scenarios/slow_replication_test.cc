@@ -174,7 +174,7 @@ TEST_F(SlowBackup, IsNotProbedForEntriesThatAreMerelyLate) {
 
 // A page of 64 KiB takes 2.6 s.
 TEST_F(SlowBackup, ReceivesASnapshotOverANarrowLinkWithFewRepeatedPages) {
-  start_cluster({.settings = {{"log_retention_entries", "2"}}});
+  start_cluster({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   move_primary_to(*p);
   c->kill();
   for (int index = 0; index < 375; ++index) {
@@ -194,6 +194,7 @@ class NarrowLinkSnapshot : public Scenario {
   // The link needs 19 s for the index of 1.2 MB. Returns whether C has it within 80 s.
   bool transfer_snapshot(SettingValues settings) {
     settings["log_retention_entries"] = "2";
+    settings.insert(kNoArchive);
     start_cluster({.settings = settings});
     put_objects(std::string(900, 'k'), 1250, 16);
     run_for(3s);

@@ -54,7 +54,7 @@ TEST_F(Writes, DelayedPutDoesNotOvertakeADeleteInTheSameInterval) {
 }
 
 TEST_F(Writes, RetryAtPrimaryFilledFromSnapshotReturnsTheFirstResult) {
-  start_cluster({.settings = {{"log_retention_entries", "2"}}});
+  start_cluster({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   SimulatedClient& writer = add_client({{"client_request_timeout_ms", "30000"}});
   stop_replication_to(*c);
   get_network().block(p->get_host(), writer.get_host());

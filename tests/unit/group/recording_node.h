@@ -74,6 +74,11 @@ class RecordingNode final : public Output, public Gauges {
   void trim_requests(GroupId /*id*/, uint64_t /*sequence*/) override {}
   void compute_digest(GroupId /*id*/, uint64_t /*sequence*/) override {}
   void accept_scan(GroupId /*id*/) override {}
+  void start_archive(GroupId /*id*/, Version /*base*/,
+                     std::span<const proto::LogEntry> /*entries*/) override {}
+  void stop_archive(GroupId /*id*/) override {}
+  void read_archive(GroupId /*id*/, Ticket /*ticket*/, uint64_t /*sequence*/,
+                    bool /*is_urgent*/) override {}
   void open_snapshot(GroupId /*id*/, Ticket /*snapshot*/) override {}
   void close_snapshot(Ticket /*snapshot*/) override {}
   void reset_staging(GroupId /*id*/) override { staged_records_.clear(); }
@@ -91,6 +96,9 @@ class RecordingNode final : public Output, public Gauges {
     return true;
   }
   [[nodiscard]] BulkProgress get_bulk_progress(NodeId /*peer*/) const override { return {}; }
+  [[nodiscard]] std::optional<uint64_t> find_archive_start(GroupId /*id*/) const override {
+    return {};
+  }
   bool admit_snapshot() override { return true; }
 
  private:

@@ -1,0 +1,70 @@
+# Reads in one round trip, without leases
+
+## Problem
+
+Release 0.4.0 stopped trusting clocks. Its primary asked both backups for an echo before each answer, so a read waited twice in series, and
+the cluster served a quarter fewer requests than with leases. Leases remained as an option. They could give a stale answer, made replaces
+wait 400 ms after a failover in both modes, and every new feature would have had to support them. **b3d1e3b is the last commit that has
+leases, key leases and relays.**
+
+Without a clock a read must hear two replicas after it began. That is four packets, and one round trip.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| An echo (0.4.0) | 12.7 packets for each GET at low load. It stays as the fallback. |
+| A witness request for each read, which returns the group's interval | A prototype: 6 packets, and 185,000 to 201,000 requests a second against 151,000 to 176,000 with echoes and 210,000 to 219,000 with leases. |
+| **Any later reply of a backup, with its map epoch** | Chosen. See below. |
+| No query if another request to that backup is in flight | Not built. That request may wait for a disk, and the read with it. A query shares the packet anyway. |
+| Always ask both backups | Not built. It hides a stalled witness completely, for two more packets. It is the first thing to try if hosts that stall show in the tail. |
+
+A node's epoch never decreases, and every reply carries it. So one reply confirms all reads that began before its request, for all groups of
+that node. The client sends at most one query to a node in each loop iteration, and prefers a backup that gets a packet anyway. At
+saturation the witness therefore costs almost nothing, and at low load it is the prototype's request. A backup of release 0.4.0 is a
+witness without knowing it, and the gateway's key check counts the same replies.
+
+The price: a witness whose map is newer than both the primary's and the client's confirms nothing until the client has that map. An echo had
+the same wait at the primary.
+
+## Measured
+
+Six nodes on 12 of 32 idle cores, 4 KiB, 88% reads, 1,024 requests in flight. b3d1e3b and b5719c8 ran alternately, three times for 6 s each.
+The later commit also lacks the bookkeeping of leases, so the gain is not the witness's alone.
+
+| Case | 0.4.0 | With witnesses |
+| --- | --- | --- |
+| Zipf, thousands a second | 294, 294, 308 | 392, 394, 399 |
+| The same, server CPU for each request, µs | 22.0 to 23.0 | 17.5 to 17.8 |
+| Uniform, thousands a second | 275, 280, 291 | 336, 349, 363 |
+| The same, GET p99, ms | 8.5 to 9.0 | 4.9 to 6.5 |
+| The same, PUT p99, ms | 11 to 12 | 24 to 47 |
+| Only writes, thousands a second | 52, 55, 88 | 50, 68, 81 |
+
+Puts got slower in the closed loop, which now sends a quarter more of them to the same disk. That cause was not isolated. At a low rate,
+nodes receive and send 6.7 packets for each request of the usual mix.
+
+## Details that mattered
+
+- The primary states up to which epoch its interval lasted. The reply's own epoch cannot serve, because it is read after the disk.
+- The primary names the witnesses. By the client's map, a backup that is marked down would count, and S15 (b) lets a clone of the primary
+  activate without it.
+- The second backup was first asked after 0.5 ms. In the simulator's jitter that repeated one query in ten, so it is 1 ms.
+- A stale round trip made one batch use both backups. A sample now ends after a second.
+
+## Leases during an upgrade
+
+A fixed wait would have stopped every planned handover of the upgrade for 400 ms. New nodes grant no lease, so only the reports of old
+nodes and a new process's first 400 ms remain (S10). The wait now precedes the activation, which removed the deferred writes.
+
+## Write deadlines
+
+Deadlines were on a clock that peers corrected. Stamps order all writes without it, so deadlines are on the raw clock again. A primary
+that is frozen with its clock, and is not replaced meanwhile, can therefore accept a delayed chunk after its upload was reclaimed. That
+leaks the chunk, and changes no answer.
+
+## Checks
+
+The model has one read, with its two replies in either order. It fails for a witness of any interval, one that compares versions, one
+from before the read, and one during a move. Comparing versions holds with intact disks, and fails only with a rolled-back one. The
+scenarios `Witnesses` add clones, which the model lacks.
