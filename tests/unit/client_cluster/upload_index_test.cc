@@ -69,6 +69,40 @@ TEST_F(UploadIndexTest, WriterThatCrashesAfterAFreezeLeavesNothing) {
   EXPECT_EQ(count_records_after_freeze(/*crashes_before_commit=*/true), 0);
 }
 
+// The chunk's deadline has not passed on the clock of its primary, which the monitors never
+// replace.
+TEST_F(UploadIndexTest, DelayedChunkAtAFrozenPrimaryLeavesNothing) {
+  sim::SimulatedClient& client = cluster.add_client();
+  UploadCalls client_calls = make_calls(client);
+  std::optional<Endpoint> index_primary;
+  std::optional<Endpoint> chunk_primary;
+  cluster.get_network().set_filter([&](const sim::MessageView& message) {
+    const std::string& key = message.envelope.client_request().write().object().key();
+    if (chunk_primary && message.envelope.monitor().has_node_report()) return sim::Verdict::kDrop;
+    if (key.starts_with('u')) index_primary = message.receiver;
+    if (!key.starts_with('p') || message.bodies.empty() || message.receiver == index_primary ||
+        message.sender != client.get_process().get_identity()) {
+      return sim::Verdict::kDeliver;
+    }
+    if (!chunk_primary) chunk_primary = message.receiver;
+    return message.receiver == chunk_primary ? sim::Verdict::kHold : sim::Verdict::kDeliver;
+  });
+  client_calls.core.put(calls->bucket, "video", Buffer::from_string(make_body(20 * kChunkBytes, 1)),
+                        {}, [](const Result<Version>&) {});
+  world.run_for(20ms);
+  ASSERT_TRUE(chunk_primary);
+  client.get_host().cut_power();
+  sim::NodeServer& primary = cluster.get_node(NodeId{static_cast<uint32_t>(chunk_primary->id)});
+  primary.freeze();
+  wait_for_reclaim();
+  primary.resume();
+  world.run_for(6s);
+  cluster.get_network().set_filter({});
+  cluster.get_network().release_held_messages();
+  wait_for_reclaim();
+  EXPECT_EQ(count_internal_records(), 0);
+}
+
 TEST_F(UploadIndexTest, LeaseThatIgnoresClockJumpsIsDetected) {
   test_hooks.weakened_rule = "upload_lease_ignores_clock_jumps";
   EXPECT_GT(count_records_after_freeze(/*crashes_before_commit=*/true), 0);
