@@ -54,8 +54,10 @@ def test_old_v4_header_signature_gets_no_new_lifetime(gateway, path):
     url = gateway.endpoint + path
     for query, changes in [("", {"date": now}), ("", {"x-amz-date": now}),
                            (f"X-Amz-Date={now}", {}), ("X-Amz-Expires=7200", {})]:
+        # In the hour after midnight, the new time no longer matches the credential's date.
+        has_other_date = changes.get("x-amz-date", signer.time)[:8] != signer.time[:8]
         assert send_unsigned_request("DELETE", f"{url}?{query}", b"",
-                                     headers | changes).status == 403
+                                     headers | changes).status == (400 if has_other_date else 403)
     del headers["authorization"]
     query = make_v4_query(signer, 7200, ";".join(sorted(headers)))
     url += f"?{query}&X-Amz-Signature={signer.signature}"
