@@ -4,7 +4,7 @@
 - **How it showed:** One of two groups continued empty. Three of eight chunked objects were still listed, and each get failed
   with exit code 5, while `scrub --wait` exited with 0 and the health was `ok`. Deleting them worked.
 - **Cause:** The manifest and its chunks are in different groups. A scrub compares the replicas of one group, and follows no manifest.
-- **Test:** `test_scrub_reports_an_object_whose_chunks_were_lost` in tests/cluster/test_losses.py.
+- **Test:** `test_scrub_reports_an_object_whose_chunks_were_lost` in tests/cluster/test_losses.py, and tests/s3/test_lost_chunks.py.
 
 ## Options
 
@@ -28,3 +28,6 @@ if the manifest has the same version afterwards.
 `scrub --wait` runs the same check whenever the map records a loss, which also covers `node lost` and rebuilds of the monitors. The map
 never forgets a loss, so no flag can be cleared too early. The price is that every later `scrub --wait` of that cluster scans the index
 once more. The health stays `ok`, because the monitors know nothing about objects; `accept-loss` names the command instead.
+
+With 300,000 small objects in 64 groups on three nodes of one machine, the command took 0.22 to 0.24 s in three runs, at a load
+average of 20 on 32 cores. At that rate 2.5 billion rows take about half an hour. Chunked objects add requests, which were not timed.
