@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "monitor_harness.h"
 
 namespace picket::test {
