@@ -11,6 +11,5 @@
   Every new term restarted the mark-out delays, so no dead node was marked out. Each monitor now does this once in an hour at most.
 - **Tests:** `CombinedFaults.NodeStartsWithoutALinkToTheLeader` and `NodeThatNoLeaderHearsCausesFewHandovers`.
 - **Cost:** One optional field between monitors, which older ones ignore.
-- **Still open:** If each follower lacks the link of some running node, no monitor is better, and the node still waits.
-  `CombinedFaults.KnownIssueNodeStartsWhileEachMonitorLacksALink` shows it. The tester also saw, in one of four runs, a leader keep its
-  role behind links that lose only large packets, because pings pass them.
+- **Replaced:** If each follower lacked the link of some running node, no monitor was better, and the node still waited.
+  [Followers now forward](monitor-forwarding.md), and the handover is deleted with its second test.

@@ -9,3 +9,4 @@
   s hands over to a follower that a majority pings.
 - **Test:** `FailureDetectionTest.ALeaderThatReachesNoNodeYieldsToAMonitorThatDoes`.
 - **Cost:** One small message from each follower every 2 s. The handover comes 7 to 9 s after the partition.
+- **Replaced:** [Followers now forward](monitor-forwarding.md). The test is `ALeaderThatReachesNoNodeHearsThemThroughAFollower`.

@@ -105,8 +105,6 @@ struct ClusterMap {
   uint64_t scrub_id = 0;                          // Increased to request a scrub of every node.
   uint64_t access_key_version = 0;                // Changes whenever the monitors' access keys do.
   uint32_t feature_version = kMinFeatureVersion;  // Every server implements at least this.
-  // Set once the import of the buckets' documents has started. It locks out gateways of 0.2.0.
-  bool refuses_old_gateways = false;
 
   // Each group owns a contiguous range of the hash. Requires that the groups exist.
   [[nodiscard]] GroupId find_group(uint64_t placement_hash) const {

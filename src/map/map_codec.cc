@@ -105,7 +105,6 @@ void encode_globals(const ClusterMap& map, const MapChange& change, proto::MapDe
   output.set_access_key_version(map.access_key_version);
   output.set_has_only_ordered_times(map.has_only_ordered_times);
   output.set_feature_version(map.feature_version);
-  output.set_refuses_old_gateways(map.refuses_old_gateways);
 }
 
 // Fills the fields of `output` that are neither nodes nor groups.
@@ -133,7 +132,6 @@ Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
   output.access_key_version = input.access_key_version();
   output.has_only_ordered_times = input.has_only_ordered_times();
   output.feature_version = std::max(input.feature_version(), kFirstFeatureVersion);
-  output.refuses_old_gateways = input.refuses_old_gateways();
   return {};
 }
 

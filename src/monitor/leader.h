@@ -48,9 +48,6 @@ class Leader {
   [[nodiscard]] uint64_t get_primary_change_count() const {
     return view_.get_primary_change_count();
   }
-  [[nodiscard]] Duration get_minority_duration() const {
-    return failure_detector_.get_minority_duration();
-  }
   const proto::ClusterStatus& get_status();
 
   void on_message(const Endpoint& sender, const proto::MonitorMessage& message,

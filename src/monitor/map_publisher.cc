@@ -1,5 +1,6 @@
 #include "monitor/map_publisher.h"
 
+#include "base/test_hooks.h"
 #include "proto/envelope.pb.h"
 
 namespace picket {
@@ -8,6 +9,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReaderLifetime = 15s;
+// A node pings every monitor at least every 5 s.
+constexpr Duration kNodePingLifetime = 6s;
+constexpr uint32_t kForwardingFeatureVersion = 5;
 // An update that a ping does not reflect after this long is sent again.
 constexpr Duration kUpdateTimeout = 900ms;
 // Further readers get answers to their pings, but nothing in between.
@@ -40,6 +44,7 @@ void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& pin
       ping.address().size() <= kMaxAddressBytes) {
     runtime_.set_address(sender, ping.address());
   }
+  record_ping_time(sender);
   if (readers_.size() < kMaxReaderCount || readers_.contains(sender)) {
     Reader& reader = readers_[sender];
     const Epoch known_epoch{ping.known_epoch()};
@@ -52,6 +57,7 @@ void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& pin
   }
   proto::MonitorMessage message = make_notice();
   message.mutable_notice()->set_problem(log_.explain_missing_leader());
+  message.mutable_notice()->set_can_forward(find_forwarding_target().has_value());
   if (ping.has_wall_time_s()) {
     message.mutable_notice()->set_ping_wall_time_s(ping.wall_time_s());
     message.mutable_notice()->set_wall_time_s(runtime_.get_wall_time().time_since_epoch() / 1s);
@@ -103,14 +109,26 @@ void MapPublisher::send_notice(const Endpoint& receiver) {
   send_monitor_message(runtime_, receiver, make_notice());
 }
 
-MapPublisher::NodeCounts MapPublisher::count_connected_nodes(Duration period) const {
-  const std::vector<NodeRecord>& nodes = maps_.get_map().nodes;
-  NodeCounts counts;
-  for (const auto& [peer, reader] : readers_) {
-    if (peer.role != Role::kNode || runtime_.get_time() - reader.ping_time >= period) continue;
-    ++(peer.id < nodes.size() && nodes[peer.id].up ? counts.up_count : counts.down_count);
+void MapPublisher::record_ping_time(const Endpoint& sender) {
+  if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
+    node_ping_times_[sender.id] = runtime_.get_time();
   }
-  return counts;
+}
+
+uint32_t MapPublisher::count_connected_nodes() const {
+  const TimePoint now = runtime_.get_time();
+  return std::ranges::count_if(node_ping_times_, [now](const auto& entry) {
+    return now - entry.second < kNodePingLifetime;
+  });
+}
+
+std::optional<uint32_t> MapPublisher::find_forwarding_target() const {
+  const std::optional<uint32_t> leader = log_.get_leader();
+  const bool can_forward =
+      leader && *leader != id_ && log_.is_cluster_confirmed() &&
+      log_.get_condition(*leader).feature_version >= kForwardingFeatureVersion &&
+      !PICKET_WEAKENED("no_forwarding_to_leader");
+  return can_forward ? leader : std::nullopt;
 }
 
 void MapPublisher::expire_readers() {

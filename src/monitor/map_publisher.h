@@ -17,10 +17,11 @@ void send_monitor_message(Runtime& runtime, const Endpoint& receiver,
 
 class MapPublisher {
  public:
-  MapPublisher(Runtime& runtime, MapStore& maps, const ReplicatedLog& log)
-      : runtime_(runtime), maps_(maps), log_(log) {}
+  MapPublisher(uint32_t id, Runtime& runtime, MapStore& maps, const ReplicatedLog& log)
+      : id_(id), runtime_(runtime), maps_(maps), log_(log) {}
 
   void on_ping(const Endpoint& sender, const proto::MonitorPing& ping);
+  void record_ping_time(const Endpoint& sender);
   void on_connection_lost(const Endpoint& peer);
 
   void publish_map();
@@ -30,12 +31,10 @@ class MapPublisher {
   void expire_readers();
 
   [[nodiscard]] size_t get_reader_count() const { return readers_.size(); }
-  struct NodeCounts {
-    uint32_t up_count = 0;
-    uint32_t down_count = 0;  // Includes new nodes.
-  };
-  // Counts the nodes that have pinged within `period`, by their state in the map.
-  [[nodiscard]] NodeCounts count_connected_nodes(Duration period) const;
+  // Counts the nodes that have pinged recently, directly or through a follower.
+  [[nodiscard]] uint32_t count_connected_nodes() const;
+  // Returns the leader, if it is another monitor and accepts forwarded messages.
+  [[nodiscard]] std::optional<uint32_t> find_forwarding_target() const;
 
  private:
   struct Reader {
@@ -47,10 +46,12 @@ class MapPublisher {
 
   [[nodiscard]] proto::MonitorMessage make_notice() const;
 
+  uint32_t id_;
   Runtime& runtime_;
   MapStore& maps_;
   const ReplicatedLog& log_;
   std::map<Endpoint, Reader> readers_;
+  std::map<uint64_t, TimePoint> node_ping_times_;
 };
 
 }  // namespace picket

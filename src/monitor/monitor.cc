@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "monitor/commands/command_reply.h"
 #include "monitor/leader.h"
+#include "monitor/message_forwarder.h"
 #include "monitor/recovery/sole_monitor_guard.h"
 #include "monitor/state_growth.h"
 #include "monitor/status/health.h"
@@ -25,10 +26,6 @@ constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kHandoverPollInterval = 20ms;
 constexpr Duration kStopNoticeLifetime = 1s;
 constexpr Duration kMaxStopDelay = 20s;
-// A node pings every monitor at least every 5 s.
-constexpr Duration kNodePingLifetime = 6s;
-// A handover may boot no node, and each new term restarts the delays of all mark-outs.
-constexpr Duration kMinBootHandoverInterval = 1h;
 // A node pings a monitor that has stopped answering every second.
 constexpr Duration kVerifiedSoleWaitTimeout = 3s;
 
@@ -43,7 +40,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
         {options_.id, options_.monitor_addresses, options_.bootstrap, kReservedGrowthBytes}, *this);
     if (!opened.ok()) return opened.status();
     log_ = std::move(*opened);
-    publisher_.emplace(runtime_, state_.get_map_store(), *log_);
+    publisher_.emplace(options_.id, runtime_, state_.get_map_store(), *log_);
     runtime_.set_handler(this);
     health_judge_.emplace(*log_, servers_);
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
@@ -85,6 +82,9 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
                    static_cast<double>(to_number(get_map().epoch)), "");
     sink.add_gauge("monitor_readers", "Nodes and clients in contact with this monitor.",
                    static_cast<double>(publisher_->get_reader_count()), "");
+    sink.add_counter("monitor_forwarded_messages_total",
+                     "Messages of nodes and clients that this monitor has passed on to the leader.",
+                     static_cast<double>(forwarder_.get_forwarded_count()), "");
     if (!leader_) return;
     collect_cluster_metrics(leader_->get_status(), sink);
     sink.add_counter("cluster_primary_changes_total", "Changes of primary in this leader's term.",
@@ -102,7 +102,11 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       runtime_.send(sender, Lane::kControl, reply, {});
     } else if (envelope.has_monitor()) {
       update_cluster_id();
-      on_monitor_message(sender, envelope.monitor(), bodies);
+      if (sender.role == Role::kMonitor) {
+        on_monitor_message(static_cast<uint32_t>(sender.id), envelope.monitor(), bodies);
+      } else {
+        on_caller_message(sender, envelope.monitor(), bodies);
+      }
     }
   }
 
@@ -111,7 +115,11 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     if (peer.role == Role::kMonitor) {
       log_->on_connection_lost(peer, refused);
     } else if (leader_) {
-      leader_->on_connection_lost(peer, refused);
+      // The state of a link that the node does not use says nothing about the node.
+      if (!forwarder_.find_follower(peer)) leader_->on_connection_lost(peer, refused);
+    } else if (const auto leader = publisher_->find_forwarding_target();
+               leader && refused && peer.role == Role::kNode) {
+      forwarder_.forward_refusal(*leader, peer);
     }
   }
 
@@ -165,7 +173,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
         servers_.adopt_gateway_list(state_.get_tables().gateways);
       }
       leader_ = std::make_unique<Leader>(Leader::Context{
-          runtime_, settings_, state_, *log_, *publisher_, servers_, options_.validate_setting,
+          forwarder_, settings_, state_, *log_, *publisher_, servers_, options_.validate_setting,
           options_.find_base_value, [this](proto::ClusterStatus& status) {
             health_judge_->complete_status(get_map().feature_version, status);
           }});
@@ -210,37 +218,83 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     if (options_.on_map) options_.on_map(get_map());
   }
 
-  void on_monitor_message(const Endpoint& sender, const proto::MonitorMessage& message,
+  void on_monitor_message(uint32_t sender, const proto::MonitorMessage& message,
                           std::span<const Buffer> bodies) {
-    if (sender.role == Role::kMonitor) {
-      if (message.has_cluster_status() && log_->get_leader() == sender.id) {
-        leader_status_ = message.cluster_status();
-        status_time_ = runtime_.get_time();
-        servers_.on_leader_status(leader_status_);
-        health_judge_->on_leader_status(leader_status_);
-      } else if (message.has_server_report()) {
-        servers_.on_report(sender, message.server_report());
-      } else if (leader_) {
-        yield_if_isolated(static_cast<uint32_t>(sender.id),
-                          {message.connected_node_count(), message.connected_down_node_count()});
-      }
-    } else if (message.has_ping()) {
-      if (message.ping().has_server()) {
-        const Epoch known_epoch{message.ping().known_epoch()};
-        const bool is_outdated = log_->is_cluster_confirmed() && known_epoch < get_map().epoch;
-        const size_t gateway_count = servers_.get_gateway_count();
-        servers_.on_report(sender, message.ping().server(),
-                           is_outdated ? std::optional(known_epoch) : std::nullopt);
-        if (leader_ && servers_.get_gateway_count() > gateway_count) leader_->store_gateways();
-      }
+    if (message.has_cluster_status()) {
+      if (log_->get_leader() != sender) return;
+      leader_status_ = message.cluster_status();
+      status_time_ = runtime_.get_time();
+      servers_.on_leader_status(leader_status_);
+      health_judge_->on_leader_status(leader_status_);
+    } else if (message.has_server_report()) {
+      servers_.on_report(make_monitor_endpoint(sender), message.server_report());
+    } else if (message.has_forwarded_reply()) {
+      forwarder_.deliver_reply(message.forwarded_reply(), bodies);
+    } else if (!leader_) {
+      return;
+    } else if (message.has_forwarded_request()) {
+      on_forwarded_request(sender, message.forwarded_request(), bodies);
+    } else if (message.connected_node_count() > publisher_->count_connected_nodes()) {
+      leader_->on_unheard_nodes();
+    }
+  }
+
+  void on_caller_message(const Endpoint& sender, const proto::MonitorMessage& message,
+                         std::span<const Buffer> bodies) {
+    if (message.has_map_request()) {
+      return publisher_->send_update(sender, Epoch{message.map_request().known_epoch()});
+    }
+    if (message.has_ping()) {
+      register_server(sender, message.ping());
       if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
         on_node_ping(NodeId{static_cast<uint32_t>(sender.id)}, message.ping());
       }
       publisher_->on_ping(sender, message.ping());
-    } else if (message.has_stop_notice() && sender.role == Role::kNode) {
+      if (!message.ping().forwards_report()) return;
+    } else {
+      forwarder_.clear_node_route(sender);
+      on_request(sender, message, bodies);
+    }
+    if (const std::optional<uint32_t> leader = publisher_->find_forwarding_target()) {
+      forwarder_.forward_message(*leader, sender, message, bodies);
+    }
+  }
+
+  void on_forwarded_request(uint32_t follower, const proto::ForwardedMessage& request,
+                            std::span<const Buffer> bodies) {
+    const std::optional<Endpoint> caller = forwarder_.admit_caller(follower, request);
+    if (!caller) return;
+    const proto::MonitorMessage& message = request.message();
+    if (request.is_refusing()) {
+      if (forwarder_.find_follower(*caller) == follower) leader_->on_connection_lost(*caller, true);
+    } else if (message.has_ping()) {
+      register_server(*caller, message.ping());
+      publisher_->record_ping_time(*caller);
+    } else {
+      PICKET_COVER("monitor_request_forwarded");
+      // Every follower forwards a stop notice, so it shows no route.
+      if (caller->role == Role::kNode && !message.has_stop_notice()) {
+        forwarder_.set_node_route(*caller, follower, request);
+      }
+      on_request(*caller, message, bodies);
+    }
+  }
+
+  void register_server(const Endpoint& sender, const proto::MonitorPing& ping) {
+    if (!ping.has_server()) return;
+    const Epoch known_epoch{ping.known_epoch()};
+    const bool is_outdated = log_->is_cluster_confirmed() && known_epoch < get_map().epoch;
+    const size_t gateway_count = servers_.get_gateway_count();
+    servers_.on_report(sender, ping.server(),
+                       is_outdated ? std::optional(known_epoch) : std::nullopt);
+    if (leader_ && servers_.get_gateway_count() > gateway_count) leader_->store_gateways();
+  }
+
+  // Handles a message that is meant for the leader.
+  void on_request(const Endpoint& sender, const proto::MonitorMessage& message,
+                  std::span<const Buffer> bodies) {
+    if (message.has_stop_notice() && sender.role == Role::kNode) {
       earliest_stop_time_ = runtime_.get_time() + kStopNoticeLifetime;
-    } else if (message.has_map_request()) {
-      publisher_->send_update(sender, Epoch{message.map_request().known_epoch()});
     } else if (message.command_request().request().has_declare_monitors_lost() &&
                (log_->is_cluster_confirmed() || log_->is_unconfirmed_sole_monitor())) {
       declare_monitors_lost(sender, message.command_request());
@@ -253,39 +307,6 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
   }
 
-  // Nodes report to the leader and boot there, so one that they cannot reach replaces no failed
-  // primary, and starts no node. The delays let the follower's counts expire too, if the nodes have
-  // failed.
-  void yield_if_isolated(uint32_t follower, MapPublisher::NodeCounts follower_counts) {
-    const size_t half_count = std::ranges::count_if(get_map().nodes, &NodeRecord::up) / 2;
-    const MapPublisher::NodeCounts own_counts =
-        publisher_->count_connected_nodes(kNodePingLifetime);
-    if (follower_counts.up_count + follower_counts.down_count >
-        own_counts.up_count + own_counts.down_count) {
-      leader_->on_unheard_nodes();
-    }
-    const bool misses_majority = follower_counts.up_count > half_count &&
-                                 own_counts.up_count <= half_count &&
-                                 leader_->get_minority_duration() >= kNodePingLifetime;
-    const TimePoint now = runtime_.get_time();
-    TimePoint& miss_time = boot_miss_times_.try_emplace(follower, now).first->second;
-    if (follower_counts.up_count < own_counts.up_count ||
-        follower_counts.down_count <= own_counts.down_count) {
-      miss_time = now;
-    }
-    const bool misses_boot =
-        now >= next_boot_handover_time_ &&
-        now - std::max(miss_time, leader_change_time_) >= 2 * kNodePingLifetime;
-    if ((!misses_majority && !misses_boot) || log_->get_condition(follower).is_disk_stalled) return;
-    if (misses_boot) {
-      next_boot_handover_time_ =
-          now + std::max(kMinBootHandoverInterval, 2 * settings_.mark_out_delay);
-    }
-    log(LogLevel::kWarning, "monitor {} hears too few nodes, and hands over to monitor {}",
-        options_.id, follower);
-    log_->transfer_leadership_to(follower);
-  }
-
   // Any monitor may refuse the command, and only a leader reports success.
   void declare_monitors_lost(const Endpoint& sender, const proto::CommandRequest& command) {
     const auto& ids = command.request().declare_monitors_lost().ids();
@@ -293,7 +314,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     if (status.ok()) status = log_->declare_lost({ids.begin(), ids.end()});
     if (status.ok() && ids.empty()) status = declare_sole_monitor();
     if (!status.ok()) {
-      send_reply(runtime_, sender, encode_reply(command.command_id(), status));
+      send_reply(forwarder_, sender, encode_reply(command.command_id(), status));
     } else if (leader_) {
       const std::string text = ids.empty()
                                    ? fmt::format("monitor {} leads alone", options_.id)
@@ -302,7 +323,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
                                          "lost, or run `picket monitor "
                                          "remove ID` so that the next reboot does not wait for it",
                                          options_.id, fmt::join(ids, " and "));
-      send_reply(runtime_, sender, encode_reply(command.command_id(), make_message_result(text)));
+      send_reply(forwarder_, sender, encode_reply(command.command_id(), make_message_result(text)));
     }
   }
 
@@ -349,6 +370,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   void run_housekeeping() {
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
     publisher_->expire_readers();
+    forwarder_.expire_routes();
     servers_.sample_load(get_map());
     proto::Envelope envelope;
     if (const std::optional<proto::ServerReport> report = get_server_report()) {
@@ -358,9 +380,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
     if (!leader_) {
       envelope.mutable_monitor()->Clear();
-      const MapPublisher::NodeCounts counts = publisher_->count_connected_nodes(kNodePingLifetime);
-      envelope.mutable_monitor()->set_connected_node_count(counts.up_count);
-      envelope.mutable_monitor()->set_connected_down_node_count(counts.down_count);
+      envelope.mutable_monitor()->set_connected_node_count(publisher_->count_connected_nodes());
       if (const std::optional<uint32_t> leader = log_->get_leader()) {
         runtime_.send(make_monitor_endpoint(*leader), Lane::kBackground, envelope, {});
       }
@@ -401,13 +421,11 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   SoleMonitorGuard sole_guard_{state_};
   std::unique_ptr<ReplicatedLog> log_;
   std::optional<MapPublisher> publisher_;
-  ServerRegistry servers_{runtime_};
+  MessageForwarder forwarder_{runtime_, state_.get_map_store()};
+  ServerRegistry servers_{forwarder_};
   std::optional<HealthJudge> health_judge_;
   std::unique_ptr<Leader> leader_;
   TimePoint leader_change_time_;
-  // By follower: since when more down nodes have pinged it than this leader, and no fewer up ones.
-  std::map<uint32_t, TimePoint> boot_miss_times_;
-  TimePoint next_boot_handover_time_ = TimePoint::min();
   TimePoint earliest_stop_time_;
   proto::ClusterStatus leader_status_;
   std::optional<TimePoint> status_time_;

@@ -8,10 +8,8 @@
 
 namespace picket {
 
-// From this feature version on, the monitors store the documents that configure buckets.
-inline constexpr uint32_t kDocumentFeatureVersion = 3;
-// Release 0.2.0 stored them in this bucket, where lifecycle rules also keep their progress. No
-// access key reaches it.
+// Release 0.2.0 stored the buckets' documents in this bucket, where lifecycle rules also keep their
+// progress. No access key reaches it.
 inline constexpr std::string_view kConfigurationBucket = "picket.gateway";
 
 // A backup is no larger than a snapshot of the monitors' log, which has this limit too.

@@ -134,8 +134,9 @@ class MonitorClientImpl final : public MonitorClient {
   };
 
   void send_with_bodies(const proto::MonitorMessage& message, std::span<const Buffer> bodies) {
-    const std::optional<uint32_t> leader = tracker_.get_leader();
-    if (!leader) return;
+    const std::optional<uint32_t> route = tracker_.get_route();
+    if (!route) return;
+    tracker_.test_route();
     proto::Envelope envelope;
     *envelope.mutable_monitor() = message;
     if (message.has_boot_request()) envelope.mutable_monitor()->set_boot_token(boot_token_);
@@ -144,7 +145,7 @@ class MonitorClientImpl final : public MonitorClient {
       report.set_host(boot_request_->host());
       report.set_configured_weight(boot_request_->weight());
     }
-    runtime_.send(make_monitor_endpoint(*leader), Lane::kControl, envelope, bodies);
+    runtime_.send(make_monitor_endpoint(*route), Lane::kControl, envelope, bodies);
   }
 
   void on_leader_change() {
@@ -193,7 +194,7 @@ class MonitorClientImpl final : public MonitorClient {
   // Alternates between a server that is known to hold the map and a monitor.
   void fetch_map(unsigned attempt) {
     const Endpoint monitor =
-        make_monitor_endpoint(tracker_.get_leader().value_or(tracker_.get_map_source()));
+        make_monitor_endpoint(tracker_.get_route().value_or(tracker_.get_map_source()));
     proto::Envelope envelope;
     envelope.mutable_monitor()->mutable_map_request()->set_known_epoch(to_number(get_map().epoch));
     runtime_.send(attempt % 2 == 0 ? fetch_source_.value_or(monitor) : monitor, Lane::kControl,
@@ -208,7 +209,7 @@ class MonitorClientImpl final : public MonitorClient {
   void send_command(uint64_t id, Command& command) {
     if (command.message.command_request().request().has_declare_monitors_lost()) {
       send_to_all_monitors(command.message);
-    } else if (!command.reply && tracker_.get_leader()) {
+    } else if (!command.reply && tracker_.get_route()) {
       command.message.mutable_command_request()->set_known_epoch(to_number(get_map().epoch));
       if (command.message.command_request().request().has_list_access_keys()) {
         if (auto report = get_server_report()) {

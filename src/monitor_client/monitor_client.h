@@ -22,7 +22,7 @@ class MonitorClient {
     std::vector<std::string> monitor_addresses;  // Indexed by monitor id.
     // Runs after get_map() has advanced, before any other event.
     std::function<void(const MapChange&)> on_map;
-    // Runs when messages for the leader may have been lost: a new leader, or a new connection.
+    // Runs when messages for the leader may have been lost: a new leader, route or connection.
     std::function<void()> on_leader_change;
   };
 
@@ -35,7 +35,7 @@ class MonitorClient {
   // requested from the monitors and from `source`. Cheap enough to call for every message.
   virtual void note_epoch(Epoch epoch, const Endpoint& source) = 0;
 
-  // Sends once, to the monitor that is believed to lead.
+  // Sends once, to the monitor that is believed to lead, if need be through a follower.
   virtual void send_to_leader(const proto::MonitorMessage& message) = 0;
   virtual void send_to_all_monitors(const proto::MonitorMessage& message) = 0;
   // Retries until the leader answers or `timeout` passes. A command is applied at most once. When

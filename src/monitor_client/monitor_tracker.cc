@@ -17,6 +17,8 @@ constexpr Duration kIdlePingInterval = 5s;
 constexpr Duration kMinSearchInterval = 50ms;
 constexpr Duration kMaxSearchInterval = 500ms;
 constexpr Duration kPingTimeout = 900ms;
+// A link that loses large packets answers pings again after each new connection.
+constexpr Duration kForwardingHoldTime = 10s;
 // Terms restart when the monitors are rebuilt, so a high term must not be believed forever.
 constexpr Duration kNoticeLifetime = 7s;
 
@@ -60,6 +62,21 @@ bool MonitorTracker::has_recent_notice(const Link& link) const {
   return link.notice_time && runtime_.get_time() - *link.notice_time < kNoticeLifetime;
 }
 
+bool MonitorTracker::is_responsive(const Link& link) const {
+  return !link.lost_connection &&
+         (!link.unanswered_since || runtime_.get_time() - *link.unanswered_since < kPingTimeout);
+}
+
+void MonitorTracker::test_route() {
+  const auto found = links_.find(get_route().value_or(map_source_));
+  if (found == links_.end()) return;
+  Link& link = found->second;
+  const TimePoint time = link.ping_time + kMapSourcePingInterval;
+  if (time >= link.next_ping_time) return;
+  link.next_ping_time = time;
+  schedule_pings(0s);
+}
+
 // A monitor that has heard a majority of its cluster knows more than one that is cut off.
 std::string MonitorTracker::get_problem() const {
   std::string problem;
@@ -86,7 +103,11 @@ void MonitorTracker::on_boot_request(const proto::BootRequest& request) {
 void MonitorTracker::on_notice(uint32_t monitor, const proto::MonitorNotice& notice) {
   Link& link = links_[monitor];
   const bool was_lost = std::exchange(link.lost_connection, false);
-  link.unanswered_since.reset();
+  // Any other notice does not show that the monitor hears this process.
+  if (notice.monitors_size() > 0 || !notice.has_leader()) {
+    link.unanswered_since.reset();
+    link.can_forward = notice.can_forward();
+  }
   link.notice_time = runtime_.get_time();
   link.leader = notice.has_leader() ? std::optional(notice.leader()) : std::nullopt;
   link.term = notice.term();
@@ -99,7 +120,7 @@ void MonitorTracker::on_notice(uint32_t monitor, const proto::MonitorNotice& not
     replace_map_source();
     schedule_pings(0s);
   }
-  update_leader(was_lost && leader_ == monitor);
+  update_leader(was_lost && get_route() == monitor);
   if (leader_ == monitor && notice.monitors_size() > 0) update_monitors(notice);
 }
 
@@ -162,6 +183,7 @@ void MonitorTracker::send_due_pings() {
   }
   const std::optional<TimePoint> unanswered_since = links_.at(map_source_).unanswered_since;
   if (unanswered_since && now - *unanswered_since >= kPingTimeout) replace_map_source();
+  const bool has_new_route = update_forwarder();
 
   const bool is_searching = !leader_ || map_.epoch == Epoch{};
   TimePoint next_time = TimePoint::max();
@@ -172,9 +194,10 @@ void MonitorTracker::send_due_pings() {
       ping.set_known_epoch(to_number(map_.epoch));
       const bool has_map = map_.epoch != Epoch{};
       ping.set_cluster_id(has_map ? map_.cluster_id : stored_cluster_id_);
-      if (!has_map) ping.set_stored_epoch(stored_epoch_);
+      ping.set_stored_epoch(stored_epoch_);
       ping.set_monitor_count(links_.size());
       ping.set_subscribe(id == map_source_);
+      ping.set_forwards_report(id == forwarder_);
       ping.set_address(own_address_);
       ping.set_feature_version(kFeatureVersion);
       if (auto report = get_server_report()) {
@@ -184,10 +207,11 @@ void MonitorTracker::send_due_pings() {
       runtime_.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
       // A revocation can wait for the epoch in a gateway's report.
       const bool is_gateway = ping.server().kind() == proto::ServerReport::KIND_GATEWAY;
-      const bool is_urgent =
-          id == map_source_ || is_gateway || link.unanswered_since || link.lost_connection;
+      const bool is_urgent = id == map_source_ || id == forwarder_ || is_gateway ||
+                             link.unanswered_since || link.lost_connection;
       const Duration interval = is_urgent ? kMapSourcePingInterval : kIdlePingInterval;
       link.next_ping_time = now + (is_searching ? search_interval_ : interval);
+      link.ping_time = now;
       link.unanswered_since = link.unanswered_since.value_or(now);
     }
     next_time = std::min(next_time, link.next_ping_time);
@@ -195,6 +219,7 @@ void MonitorTracker::send_due_pings() {
   search_interval_ =
       is_searching ? std::min(2 * search_interval_, kMaxSearchInterval) : kMinSearchInterval;
   schedule_pings(next_time - now);
+  if (has_new_route) on_leader_change_();
 }
 
 void MonitorTracker::update_leader(bool may_have_lost_messages) {
@@ -205,18 +230,44 @@ void MonitorTracker::update_leader(bool may_have_lost_messages) {
   }
   const std::optional<uint32_t> leader = newest != nullptr ? newest->leader : std::nullopt;
   const uint64_t term = newest != nullptr ? newest->term : 0;
-  if (leader == leader_ && term == leader_term_ && !may_have_lost_messages) return;
+  const bool is_new_leader = leader != leader_ || term != leader_term_;
+  if (is_new_leader) forwarder_.reset();
   leader_ = leader;
   leader_term_ = term;
-  if (leader_) on_leader_change_();
+  const bool has_new_route = update_forwarder();
+  if (leader_ && (is_new_leader || has_new_route || may_have_lost_messages)) on_leader_change_();
+}
+
+bool MonitorTracker::update_forwarder() {
+  const auto can_forward = [this](const Link& link) {
+    return link.can_forward && link.leader == leader_ && link.term == leader_term_ &&
+           has_recent_notice(link) && is_responsive(link);
+  };
+  const auto leader = leader_ ? links_.find(*leader_) : links_.end();
+  const auto forwarder = forwarder_ ? links_.find(*forwarder_) : links_.end();
+  const bool has_forwarder = forwarder != links_.end() && can_forward(forwarder->second);
+  const TimePoint now = runtime_.get_time();
+  if (leader != links_.end() && is_responsive(leader->second)) {
+    if (has_forwarder && now < direct_route_time_) return false;
+    return std::exchange(forwarder_, std::nullopt).has_value() && !has_forwarder;
+  }
+  direct_route_time_ = now + kForwardingHoldTime;
+  if (has_forwarder) return false;
+  std::vector<uint32_t> candidates;
+  for (const auto& [id, link] : links_) {
+    if (id != leader_ && can_forward(link)) candidates.push_back(id);
+  }
+  forwarder_.reset();
+  if (candidates.empty()) return false;
+  forwarder_ = candidates[runtime_.get_random() % candidates.size()];
+  return true;
 }
 
 void MonitorTracker::replace_map_source() {
   const TimePoint now = runtime_.get_time();
   std::vector<uint32_t> responsive;
   for (const auto& [id, link] : links_) {
-    const bool is_late = link.unanswered_since && now - *link.unanswered_since >= kPingTimeout;
-    if (!is_late && !link.lost_connection && !link.withholds_map) responsive.push_back(id);
+    if (is_responsive(link) && !link.withholds_map) responsive.push_back(id);
   }
   if (!responsive.empty()) {
     map_source_ = responsive[runtime_.get_random() % responsive.size()];

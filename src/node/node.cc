@@ -173,13 +173,12 @@ class NodeProcess final : public Node {
   void advance_boot() {
     std::optional<BootResult> result = boot_->advance();
     if (!result) return;
-    // Only monitors of release 0.2.0 grant such a boot, while servers of 0.1.0 may still run.
+    // Only the monitors of an unsupported release grant such a boot.
     if (const uint32_t version = monitors_->get_map().feature_version;
         version < kMinFeatureVersion) {
-      return runtime_.stop(fmt::format(
-          "the cluster has feature version {}, and this build needs {}: finish the upgrade to "
-          "release 0.2.0 first",
-          version, kMinFeatureVersion));
+      return runtime_.stop(
+          fmt::format("the cluster has feature version {}, and this build needs {}: {}", version,
+                      kMinFeatureVersion, kUpgradeInstructions));
     }
     boot_.reset();
     incarnation_ = result->boot.incarnation;

@@ -100,6 +100,7 @@ void send_final_report(EventLoop& loop, const proto::ServerReport& report) {
   proto::Envelope envelope;
   proto::MonitorPing& ping = *envelope.mutable_monitor()->mutable_ping();
   ping.set_feature_version(kFeatureVersion);
+  ping.set_forwards_report(true);
   *ping.mutable_server() = report;
   // Only the monitors that exist have a connection.
   for (uint32_t id = 0; id <= kMaxMonitorId; ++id) {

@@ -182,8 +182,8 @@ class Gateway:
         return result.stdout
 
 
-def start_small_cluster(start_cluster, **settings):
-    cluster = start_cluster(nodes=3, monitors=1, settings=settings)
+def start_small_cluster(start_cluster, monitors=1, **settings):
+    cluster = start_cluster(nodes=3, monitors=monitors, settings=settings)
     gateway = Gateway.from_cluster(cluster)
     assert gateway.send_request("PUT", "/bucket").status == 200
     return cluster, gateway

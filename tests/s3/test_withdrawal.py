@@ -62,7 +62,7 @@ def test_local_up_restores_no_revoked_key(start_cluster):
 
 
 def test_revocation_waits_for_a_gateway_that_is_cut_off_with_most_nodes(start_cluster):
-    cluster, gateway = start_small_cluster(start_cluster)
+    cluster, gateway = start_small_cluster(start_cluster, monitors=3)
     for node in (0, 1):
         cluster.inject_fault("pause", f"node:{node}")
     cluster.inject_fault("pause", "gateway:0")
@@ -75,7 +75,7 @@ def test_revocation_waits_for_a_gateway_that_is_cut_off_with_most_nodes(start_cl
 
 
 def test_revocation_waits_for_each_of_two_equal_gateways(start_cluster):
-    cluster, gateway = start_small_cluster(start_cluster)
+    cluster, gateway = start_small_cluster(start_cluster, monitors=3)
     with start_clone(cluster) as first_clone:
         first_clone.send_signal(signal.SIGSTOP)
         with start_clone(cluster):
@@ -89,7 +89,8 @@ def test_revocation_waits_for_each_of_two_equal_gateways(start_cluster):
 
 @pytest.mark.parametrize("is_busy", [False, True])
 def test_revocation_does_not_wait_for_a_gateway_process_that_has_shut_down(start_cluster, is_busy):
-    cluster, gateway = start_small_cluster(start_cluster, gateway_shutdown_timeout_ms=100)
+    cluster, gateway = start_small_cluster(start_cluster, monitors=3,
+                                           gateway_shutdown_timeout_ms=100)
     with start_clone(cluster) as first_clone, contextlib.ExitStack() as stack:
         # The main thread publishes each epoch, and needs its connection for the stop report.
         epoch = get_clone_field(cluster, "min_map_epoch")
@@ -110,12 +111,21 @@ def test_revocation_does_not_wait_for_a_gateway_process_that_has_shut_down(start
         wait_for_revocation(cluster, gateway.access_key)
 
 
-def test_key_listing_is_not_taken_for_an_old_gateway(start_cluster):
-    cluster, gateway = start_small_cluster(start_cluster)
-    assert gateway.send_request("DELETE", "/bucket?cors").status == 204
-    credential = cluster.directory / "config/gateway.credential"
-    listing = cluster.run("access-key", "list", "--set", f"credential_file={credential}")
-    assert gateway.access_key.encode() in listing.stdout
+def test_gateway_without_a_link_to_the_leader_follows_changes_of_keys(start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster, monitors=3)
+    leader = cluster.get_status()["monitor_leader"]
+    cluster.inject_fault("partition", f"monitor:{leader}", peers="gateway:0")
+    cluster.inject_fault("restart", "gateway:0")
+    key = cluster.run_json("access-key", "create", "--read", "*")
+    reader = dataclasses.replace(gateway, access_key=key["access_key"], secret_key=key["secret_key"])
+    wait_until(lambda: reader.send_request("GET", "/bucket").status == 200, "the new key works")
+    # Without these nodes, the revocation needs the epoch in the gateway's reports.
+    for node in (0, 1):
+        cluster.inject_fault("pause", f"node:{node}")
+    cluster.run("access-key", "revoke", reader.access_key, expected_code=None)
+    wait_for_revocation(cluster, reader.access_key)
+    time.sleep(REVOCATION_BOUND_S)
+    assert reader.send_request("GET", "/").status in (403, 503)
 
 
 def test_gateways_with_equal_names_are_known_after_a_restart(start_cluster):

@@ -89,7 +89,8 @@ void ServerRegistry::on_report(const Endpoint& sender, const proto::ServerReport
     if (previous == gateways_.end()) {
       // Another monitor may know this process by another source address.
       previous = std::ranges::find_if(gateways_, [&](const auto& other) {
-        return other.second.is_adopted && other.first.name == key.name &&
+        return (other.second.is_adopted || report.process_token() != 0) &&
+               other.first.name == key.name &&
                other.second.report.process_token() == report.process_token();
       });
     }

@@ -211,6 +211,7 @@ void end_faults(Cluster& cluster, const ConvergenceOptions& options) {
   log(LogLevel::kInfo, "*** all faults end");
   Network& network = cluster.get_network();
   network.heal();
+  network.partition({options.cut_off_monitor}, options.cut_off_hosts);
   network.conditions = {};
   network.set_filter({});
   network.release_held_messages();

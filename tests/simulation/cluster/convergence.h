@@ -13,6 +13,9 @@ struct ConvergenceOptions {
   Duration timeout = std::chrono::minutes(3);
   bool scrub = false;                 // Needed to find damage that no read has met.
   std::set<Endpoint> absent_servers;  // These stay off.
+  // This monitor stays without a link to any of `cut_off_hosts`.
+  Host* cut_off_monitor = nullptr;
+  std::vector<Host*> cut_off_hosts;
 };
 
 // Heals the network and the disks, and starts or resumes every process.

@@ -112,6 +112,20 @@ ConvergenceOptions FaultInjector::stop() {
   cluster_.on_new_epoch = nullptr;
   cluster_.on_message = nullptr;
   cluster_.get_network().set_filter({});
+  // The recovery must not need the link between the leader and any node or client.
+  MonitorServer* const leader = cluster_.find_leader();
+  if (leader != nullptr && random_.draw_bool(0.3)) {
+    convergence_.cut_off_monitor = &leader->get_host();
+    const std::vector<Host*> monitors = get_monitor_hosts();
+    const double probability = random_.draw_choice({0.3, 1.0});
+    for (Host* host : cluster_.get_hosts()) {
+      if (std::ranges::count(monitors, host) == 0 && random_.draw_bool(probability)) {
+        log(LogLevel::kInfo, "*** {} stays cut off from {}", host->get_address(),
+            leader->get_name());
+        convergence_.cut_off_hosts.push_back(host);
+      }
+    }
+  }
   return convergence_;
 }
 

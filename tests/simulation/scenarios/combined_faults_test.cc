@@ -111,37 +111,19 @@ TEST_F(CombinedFaults, NodeStartsWithoutALinkToTheLeader) {
   run_for(30s);
   ASSERT_EQ(cluster->find_leader(), leader);
   b->start();
-  ASSERT_TRUE(cluster->wait_until([&] { return is_up(*b); }, 25s));
-  const MonitorServer* const successor = cluster->find_leader();
-  EXPECT_FALSE(cluster->wait_until([&] { return cluster->find_leader() != successor; }, 1min));
+  ASSERT_TRUE(cluster->wait_until([&] { return is_up(*b); }, 3s));
+  EXPECT_FALSE(
+      cluster->wait_until([&] { return cluster->find_leader() != leader || !is_up(*b); }, 1min));
 }
 
-// As a link that loses large packets does, because the boot request blocks the pings behind it.
-TEST_F(CombinedFaults, NodeThatNoLeaderHearsCausesFewHandovers) {
-  b->kill();
-  wait_until([&] { return !is_up(*b); });
-  get_network().set_filter([&](const MessageView& message) {
-    const MonitorServer* leader = cluster->find_leader();
-    const bool is_lost = message.sender == make_endpoint(b->get_id()) &&
-                         (leader == nullptr || message.receiver == leader->get_endpoint());
-    return is_lost ? Verdict::kDrop : Verdict::kDeliver;
-  });
-  b->start();
-  run_for(2min);
-  const MonitorServer* const leader = cluster->find_leader();
-  EXPECT_FALSE(cluster->wait_until([&] { return cluster->find_leader() != leader; }, 11min, 1s));
-  get_network().set_filter({});
-}
-
-TEST_F(CombinedFaults, KnownIssueNodeStartsWhileEachMonitorLacksALink) {
+TEST_F(CombinedFaults, NodeStartsWhileEachMonitorLacksALink) {
   const MonitorServer* const leader = cluster->find_leader();
   for (MonitorServer& monitor : cluster->get_monitors())
     cut_link(&monitor == leader ? *b : *c, monitor);
   b->kill();
   wait_until([&] { return !is_up(*b); });
   b->start();
-  const bool has_booted = cluster->wait_until([&] { return is_up(*b); }, 1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_booted), "has_booted");
+  EXPECT_TRUE(cluster->wait_until([&] { return is_up(*b); }, 3s));
 }
 
 // After each boot, P accuses nobody for first_contact_timeout.

@@ -285,7 +285,7 @@ TEST_F(FailureDetectionTest, APrimaryThatNeedsEveryReplyYieldsToAMemberThatReach
   EXPECT_EQ(get_max_primary_change_count(), 1);
 }
 
-TEST_F(FailureDetectionTest, ALeaderThatReachesNoNodeYieldsToAMonitorThatDoes) {
+TEST_F(FailureDetectionTest, ALeaderThatReachesNoNodeHearsThemThroughAFollower) {
   start_cluster(make_racks(3, 2), 12);
   const uint32_t connected_id = *find_leader() == 2 ? 1 : 2;
   for (const auto& [id, host] : monitor_hosts) {
@@ -293,9 +293,9 @@ TEST_F(FailureDetectionTest, ALeaderThatReachesNoNodeYieldsToAMonitorThatDoes) {
     for (ScriptedNode& node : nodes) world.get_network().partition({host}, {&node.host});
   }
   nodes[0].host.cut_power();
-  EXPECT_TRUE(wait_until([&] { return count_primaries(0) == 0; }, 12s));
+  EXPECT_TRUE(wait_until([&] { return count_primaries(0) == 0; }, 3s));
   world.run_for(30s);
-  EXPECT_EQ(find_leader(), connected_id);
+  EXPECT_NE(find_leader(), connected_id);
   EXPECT_EQ(count_up_nodes(), 5);
 }
 

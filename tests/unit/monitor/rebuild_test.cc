@@ -28,6 +28,16 @@ class RebuildTest : public CommandTest {
     world.run_for(10s);
   }
 
+  void replace_monitors_with_unreachable_leader() {
+    for (ScriptedNode& node : nodes) node.host.get_process()->pause();
+    replace_monitors();
+    for (ScriptedNode& node : nodes) {
+      world.get_network().block(node.host, *monitor_hosts.at(*find_leader()));
+      node.host.get_process()->resume();
+    }
+    world.run_for(5s);
+  }
+
   Status rebuild(const std::string& backup, bool force = false) {
     proto::AdminRequest request;
     request.mutable_rebuild()->set_backup(backup);
@@ -663,14 +673,18 @@ TEST_F(RebuildTest, ANewLeaderCollectsTheNodesContactsBeforeAForcedRebuild) {
 
 TEST_F(RebuildTest, ALeaderThatHearsFewerNodesThanAFollowerRefusesAForcedRebuild) {
   const std::string backup = get_backup();
-  for (ScriptedNode& node : nodes) node.host.get_process()->pause();
-  replace_monitors();
-  for (ScriptedNode& node : nodes) {
-    world.get_network().block(node.host, *monitor_hosts.at(*find_leader()));
-    node.host.get_process()->resume();
-  }
-  world.run_for(5s);
+  test_hooks.weakened_rule = "no_forwarding_to_leader";
+  replace_monitors_with_unreachable_leader();
   EXPECT_EQ(rebuild(backup, /*force=*/true).code(), StatusCode::kUnavailable);
+}
+
+TEST_F(RebuildTest, GetsTheMapOfTheNodesThroughAFollower) {
+  const std::string backup = get_backup();
+  ASSERT_TRUE(create_bucket("photos").ok());
+  world.run_for(1s);
+  replace_monitors_with_unreachable_leader();
+  ASSERT_TRUE(rebuild(backup).ok());
+  EXPECT_TRUE(monitors.at(*find_leader())->get_map().bucket_ids.contains("photos"));
 }
 
 TEST_F(RebuildTest, AForcedRebuildWaitsForTheMapOfAReportingNode) {
