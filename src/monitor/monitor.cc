@@ -26,8 +26,6 @@ constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kHandoverPollInterval = 20ms;
 constexpr Duration kStopNoticeLifetime = 1s;
 constexpr Duration kMaxStopDelay = 20s;
-// A node pings a monitor that has stopped answering every second.
-constexpr Duration kVerifiedSoleWaitTimeout = 3s;
 
 class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
  public:
@@ -44,12 +42,8 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     runtime_.set_handler(this);
     health_judge_.emplace(*log_, servers_);
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
-    if (log_->is_verified() && log_->is_unconfirmed_sole_monitor()) {
-      runtime_.start_timer(kVerifiedSoleWaitTimeout, [this] {
-        sole_guard_.on_declaration();
-        update_sole_wait();
-      });
-    }
+    sole_guard_.emplace(state_, *log_);
+    runtime_.defer([this] { update_sole_wait(); });
     return {};
   }
 
@@ -190,16 +184,15 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
 
   void update_sole_wait() {
     if (!log_->is_unconfirmed_sole_monitor()) return;
-    log_->set_sole_wait_reason(sole_guard_.explain_wait(log_->count_uncommitted_entries()));
+    log_->set_sole_wait_reason(sole_guard_->explain_wait());
   }
 
-  // A sole monitor leads after kVerifiedSoleWaitTimeout without a ping. Its next start waits.
+  // A node of the minority may have an epoch that was never confirmed. The next start then waits.
   void on_node_ping(NodeId node, const proto::MonitorPing& ping) {
-    sole_guard_.on_ping(node, ping);
+    sole_guard_->on_ping(node, ping);
     update_sole_wait();
     if (!leader_ || log_->get_monitors().size() != 1) return;
-    const std::string reason =
-        sole_guard_.explain_outdated_log(node, log_->count_uncommitted_entries());
+    const std::string reason = sole_guard_->explain_outdated_log(node, get_map());
     if (!reason.empty()) runtime_.stop(reason);
   }
 
@@ -331,7 +324,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     if (!log_->is_unconfirmed_sole_monitor() && (!leader_ || log_->get_monitors().size() > 1)) {
       return {StatusCode::kInvalidArgument, "ID is required, because there are several monitors"};
     }
-    sole_guard_.on_declaration();
+    sole_guard_->on_declaration();
     update_sole_wait();
     return {};
   }
@@ -418,8 +411,8 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   const MonitorSettings& settings_;
   Options options_;
   MonitorState state_;
-  SoleMonitorGuard sole_guard_{state_};
   std::unique_ptr<ReplicatedLog> log_;
+  std::optional<SoleMonitorGuard> sole_guard_;
   std::optional<MapPublisher> publisher_;
   MessageForwarder forwarder_{runtime_, state_.get_map_store()};
   ServerRegistry servers_{forwarder_};

@@ -162,12 +162,10 @@ uint64_t RaftCore::get_confirmed_sequence() const {
 }
 
 bool RaftCore::can_succeed(uint32_t id) const {
-  return leading_.successor.value_or(id) == id && is_voter(log_.get_configuration(), id) &&
-         is_responsive(id);
+  return is_voter(log_.get_configuration(), id) && is_responsive(id);
 }
 
-void RaftCore::transfer_leadership(std::optional<uint32_t> successor) {
-  leading_.successor = successor;
+void RaftCore::transfer_leadership() {
   const bool has_successor = std::ranges::any_of(
       leading_.followers, [&](const auto& follower) { return can_succeed(follower.first); });
   if (has_successor) {

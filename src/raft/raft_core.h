@@ -76,7 +76,7 @@ class RaftCore {
   Result<uint64_t> change_monitor(uint32_t id, const std::string& address);
   // Returns the value that get_confirmed_sequence() must reach.
   uint64_t request_confirmation();
-  void transfer_leadership(std::optional<uint32_t> successor = {});
+  void transfer_leadership();
 
   std::vector<OutgoingMessage> take_messages();
   [[nodiscard]] TimePoint get_timer_deadline() const;
@@ -165,7 +165,6 @@ class RaftCore {
     uint64_t first_index = 0;
     TimePoint start_time;
     std::optional<TimePoint> transfer_deadline;
-    std::optional<uint32_t> successor;  // Unset if any follower may take over.
   };
 
   // raft_core.cc

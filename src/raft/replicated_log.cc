@@ -33,6 +33,18 @@ raft::MonitorIds get_listed_ids(const ReplicatedLog::Options& options) {
   return ids;
 }
 
+// Returns the command that `entry` completes. `partial_command` holds its earlier fragments.
+std::optional<std::string> assemble_command(const proto::RaftEntry& entry,
+                                            std::string& partial_command) {
+  partial_command += entry.command();
+  if (entry.is_continued()) {
+    return std::nullopt;
+  }
+  // A term starts with a no-op, which discards the fragments of an incomplete command.
+  std::string command = std::exchange(partial_command, {});
+  return entry.has_command() ? std::optional(std::move(command)) : std::nullopt;
+}
+
 class RaftLog final : public ReplicatedLog {
  public:
   RaftLog(Runtime& runtime, Disk& disk, const RaftSettings& settings, Options options,
@@ -94,8 +106,17 @@ class RaftLog final : public ReplicatedLog {
   void set_sole_wait_reason(std::string reason) override {
     core_.set_sole_wait_reason(std::move(reason));
   }
-  [[nodiscard]] uint64_t count_uncommitted_entries() const override {
-    return core_.get_log().get_last_index() - core_.get_commit_index();
+  [[nodiscard]] std::vector<std::string> list_unapplied_commands() const override {
+    const raft::EntryLog& entries = core_.get_log();
+    std::vector<std::string> commands;
+    std::string partial_command;
+    for (uint64_t index = std::max(applied_index_, entries.get_base_index()) + 1;
+         index <= entries.get_last_index(); ++index) {
+      if (auto command = assemble_command(entries.get_entry(index), partial_command)) {
+        commands.push_back(*std::move(command));
+      }
+    }
+    return commands;
   }
   [[nodiscard]] uint32_t get_min_feature_version() const override {
     return core_.get_min_feature_version();
@@ -133,12 +154,6 @@ class RaftLog final : public ReplicatedLog {
   void transfer_leadership() override {
     if (begin_request()) {
       core_.transfer_leadership();
-    }
-  }
-
-  void transfer_leadership_to(uint32_t id) override {
-    if (begin_request()) {
-      core_.transfer_leadership(id);
     }
   }
 
@@ -249,15 +264,12 @@ class RaftLog final : public ReplicatedLog {
     }
     while (scanned_index_ < core_.get_commit_index()) {
       const proto::RaftEntry& entry = entries.get_entry(++scanned_index_);
-      partial_command_ += entry.command();
-      if (entry.is_continued()) {
-        continue;
+      const std::optional<std::string> command = assemble_command(entry, partial_command_);
+      if (!entry.is_continued()) {
+        applied_index_ = scanned_index_;
       }
-      // A term starts with a no-op, which discards the fragments of an incomplete command.
-      const std::string command = std::exchange(partial_command_, {});
-      applied_index_ = scanned_index_;
-      if (entry.has_command()) {
-        state_machine_.apply_command(command);
+      if (command) {
+        state_machine_.apply_command(*command);
       }
     }
     return {};

@@ -109,7 +109,8 @@ class ReplicatedLog {
   [[nodiscard]] virtual bool is_unconfirmed_sole_monitor() const = 0;
   // Such a monitor does not elect itself while `reason` is not empty.
   virtual void set_sole_wait_reason(std::string reason) = 0;
-  [[nodiscard]] virtual uint64_t count_uncommitted_entries() const = 0;
+  // The commands at the end of the log that the state machine has not received, in order.
+  [[nodiscard]] virtual std::vector<std::string> list_unapplied_commands() const = 0;
   // The lowest feature version of all monitors, learners included.
   [[nodiscard]] virtual uint32_t get_min_feature_version() const = 0;
   // Ignores monitors with a lower feature version from now on, so they neither vote nor lead.
@@ -126,8 +127,6 @@ class ReplicatedLog {
                               std::function<void(Status)> done) = 0;
   // Hands leadership to an up-to-date follower, if this monitor leads.
   virtual void transfer_leadership() = 0;
-  // The same, but only to monitor `id`.
-  virtual void transfer_leadership_to(uint32_t id) = 0;
 
   virtual void on_message(const Endpoint& sender, const proto::RaftMessage& message,
                           std::span<const Buffer> bodies) = 0;

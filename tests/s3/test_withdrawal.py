@@ -117,7 +117,8 @@ def test_gateway_without_a_link_to_the_leader_follows_changes_of_keys(start_clus
     cluster.inject_fault("partition", f"monitor:{leader}", peers="gateway:0")
     cluster.inject_fault("restart", "gateway:0")
     key = cluster.run_json("access-key", "create", "--read", "*")
-    reader = dataclasses.replace(gateway, access_key=key["access_key"], secret_key=key["secret_key"])
+    reader = dataclasses.replace(gateway, access_key=key["access_key"],
+                                 secret_key=key["secret_key"])
     wait_until(lambda: reader.send_request("GET", "/bucket").status == 200, "the new key works")
     # Without these nodes, the revocation needs the epoch in the gateway's reports.
     for node in (0, 1):

@@ -1,30 +1,31 @@
-// S16 for a log with a single member. No other monitor can tell that its host was restored from an
-// old image, whose configuration file may be as old. So after a reboot, the nodes must confirm that
-// they know neither another monitor nor a newer map. A verified one may have run on another
-// directory meanwhile, so it listens to them too, for a limited time.
+// S16 for a log with a single member. No other monitor can tell that it has started on an old disk,
+// or on a directory that it had left, and its configuration file may be as old. So a majority of
+// the nodes must first confirm that they know neither another monitor nor a newer map.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "monitor/monitor_state.h"
 #include "proto/monitor.pb.h"
+#include "raft/replicated_log.h"
 
 namespace picket {
 
 class SoleMonitorGuard {
  public:
-  explicit SoleMonitorGuard(const MonitorState& state) : state_(state) {}
+  SoleMonitorGuard(const MonitorState& state, const ReplicatedLog& log)
+      : state_(state), log_(log) {}
 
   void on_ping(NodeId node, const proto::MonitorPing& ping);
-  // An operator, or the marker of a verified monitor, shows that no other monitor exists.
+  // An operator vouches that no other monitor exists, and that the log is the newest.
   void on_declaration() { has_declaration_ = true; }
-  // Returns why this monitor must not lead, with the remedy, or an empty string. Each of the log's
-  // last `uncommitted_count` entries may issue an epoch that the state lacks.
-  [[nodiscard]] std::string explain_wait(uint64_t uncommitted_count) const;
-  // The same, if the last ping of `node` shows that the log is outdated.
-  [[nodiscard]] std::string explain_outdated_log(NodeId node, uint64_t uncommitted_count) const;
+  // Returns why this monitor must not lead, with the remedy, or an empty string.
+  [[nodiscard]] std::string explain_wait();
+  // The same, if the last ping of `node` shows that the log behind `map` is outdated.
+  [[nodiscard]] std::string explain_outdated_log(NodeId node, const ClusterMap& map) const;
 
  private:
   struct NodeView {
@@ -33,7 +34,12 @@ class SoleMonitorGuard {
     uint32_t monitor_count = 0;
   };
 
+  // Returns the state after the log's last entry, which an election would commit.
+  const MonitorState& get_last_state();
+
   const MonitorState& state_;
+  const ReplicatedLog& log_;
+  std::optional<MonitorState> last_state_;
   std::map<NodeId, NodeView> views_;
   bool has_declaration_ = false;
 };

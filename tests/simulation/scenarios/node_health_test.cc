@@ -1,4 +1,6 @@
 // Which nodes lose their primary roles: faulty ones, and not those with load or a shortage of CPU.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace picket::sim {
@@ -118,6 +120,20 @@ TEST_F(FaultyNode, PrimaryBehindAnMtuBlackHoleIsReplaced) {
   drop_messages({.from = p, .condition = is_bulk});
   drop_messages({.to = p, .condition = is_bulk});
   EXPECT_TRUE(repeat_large_put());
+}
+
+// A client before 0.4.0 requests no link test.
+TEST_F(FaultyNode, KnownIssueMtuBlackHoleOfAPrimaryIsNotDetectedForAnOldClient) {
+  start_cluster();
+  put_object("photo", kPhotoBytes);
+  drop_messages({.from = p, .condition = is_bulk});
+  drop_messages({.to = p, .condition = is_bulk});
+  drop_messages({.to = p, .condition = [](const MessageView& message) {
+                   return message.sender.role == Role::kClient &&
+                          message.envelope.probe_request().tests_large_packets();
+                 }});
+  const bool is_stored = repeat_large_put();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
 }
 
 // The first put is logged before the demotion, so neither backup is caught up then.

@@ -35,6 +35,36 @@ class SoleMonitorTest : public CommandTest {
     return wait_until([this] { return monitors.at(0)->is_leader(); }, timeout);
   }
 
+  // Every host loses its power right after a reply, and the monitor's disk lacks only that change.
+  bool leads_without_last_change() {
+    const sim::DiskImage image = get_host().get_disk().get_image();
+    EXPECT_TRUE(create_bucket("photos").ok());
+    reboot_all_hosts(image);
+    return leads_within(1min);
+  }
+
+  // Only `outdated_nodes` miss a change, and only they reach the monitor after its return.
+  bool leads_on_previous_directory(const std::set<size_t>& outdated_nodes) {
+    get_host().kill_process();
+    const sim::DiskImage image = get_host().get_disk().get_image();
+    const std::span<char> marker = get_host().get_disk().get_marker();
+    const std::vector<char> previous_marker(marker.begin(), marker.end());
+    start_monitor(0);
+    EXPECT_TRUE(leads_within(3s));
+    for (const size_t index : outdated_nodes)
+      world.get_network().block(get_host(), nodes[index].host);
+    EXPECT_TRUE(create_bucket("photos").ok());
+    get_host().kill_process();
+    world.get_network().heal();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (!outdated_nodes.contains(index)) world.get_network().isolate(nodes[index].host);
+    }
+    get_host().get_disk().restore_image(image);
+    std::ranges::copy(previous_marker, get_host().get_disk().get_marker().begin());
+    start_monitor(0);
+    return leads_within(1min);
+  }
+
   Status declare_others_lost() {
     proto::AdminRequest request;
     request.mutable_declare_monitors_lost();
@@ -58,14 +88,14 @@ TEST_F(SoleMonitorTest, LeadsAfterARebootThatFollowsANewMap) {
   EXPECT_TRUE(leads_within(3s));
 }
 
-TEST_F(SoleMonitorTest, WaitsForTheNodesOfTwoHostsOrADeclaration) {
-  for (size_t index = 1; index < nodes.size(); ++index) nodes[index].host.cut_power();
+TEST_F(SoleMonitorTest, WaitsForAMajorityOfTheNodesOrADeclaration) {
+  for (size_t index = 3; index < nodes.size(); ++index) nodes[index].host.cut_power();
   reboot_monitor();
   EXPECT_FALSE(leads_within(1min));
   EXPECT_THAT(create_bucket("photos").message(), HasSubstr("`picket monitor lost`"));
-  nodes[1].start();
+  nodes[3].start();
   EXPECT_TRUE(leads_within(3s));
-  nodes[1].host.cut_power();
+  nodes[3].host.cut_power();
   reboot_monitor();
   EXPECT_FALSE(leads_within(1min));
   EXPECT_TRUE(declare_others_lost().ok());
@@ -124,44 +154,35 @@ TEST_F(SoleMonitorTest, DoesNotLeadWithALogThatLacksAnEpochOnARestartedNodesDisk
   EXPECT_THAT(declare_others_lost().message(), HasSubstr("`picket monitor rebuild`"));
 }
 
-// No node has stored the epochs of these changes, as after a crash right after them.
+// No node has stored the epoch of this change, as after a crash right after it.
 TEST_F(SoleMonitorTest, KnownIssueLeadsWithAnOldDiskIfEveryNodeRestartsToo) {
+  const bool is_leader = leads_without_last_change();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadOnAPreviousDirectoryWithNodesThatMissedAChange) {
+  EXPECT_FALSE(leads_on_previous_directory({0, 1, 2}));
+  EXPECT_THAT(create_bucket("logs").message(), HasSubstr("waits for 4 of its 6 nodes"));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadOnAPreviousDirectoryWithoutAnyNode) {
+  EXPECT_FALSE(leads_on_previous_directory({}));
+}
+
+TEST_F(SoleMonitorTest, DetectsALeaderWithoutAMajorityOfTheNodes) {
+  test_hooks.weakened_rule = "sole_monitor_without_majority";
+  EXPECT_TRUE(leads_on_previous_directory({0, 1, 2}));
+}
+
+TEST_F(SoleMonitorTest, DoesNotCountNodesWithEmptyDisks) {
   const sim::DiskImage image = get_host().get_disk().get_image();
-  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
+  ASSERT_TRUE(create_bucket("photos").ok());
+  for (ScriptedNode& node : nodes) {
+    node.boot_request.clear_cluster_id();
+    node.boot_request.clear_last_map_epoch();
+  }
   reboot_all_hosts(image);
-  const bool is_leader = leads_within(1min);
-  ASSERT_FALSE(monitors.at(0)->get_map().bucket_ids.contains("avatars"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
-}
-
-TEST_F(SoleMonitorTest, KnownIssueLeadsOnAPreviousDirectoryUntilANodePings) {
-  get_host().kill_process();
-  const sim::DiskImage image = get_host().get_disk().get_image();
-  const std::span<char> marker = get_host().get_disk().get_marker();
-  const std::vector<char> previous_marker(marker.begin(), marker.end());
-  start_monitor(0);
-  for (const char* name : {"photos", "videos", "avatars"}) ASSERT_TRUE(create_bucket(name).ok());
-  world.run_for(1s);
-  for (ScriptedNode& node : nodes) node.host.get_process()->pause();
-  get_host().kill_process();
-  get_host().get_disk().restore_image(image);
-  std::ranges::copy(previous_marker, get_host().get_disk().get_marker().begin());
-  start_monitor(0);
-  world.run_for(5s);
-  const bool is_leader = monitors.at(0)->is_leader();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
-  for (ScriptedNode& node : nodes) node.host.get_process()->resume();
-  world.run_for(2s);
-  ASSERT_EQ(get_host().get_process(), nullptr);
-  start_monitor(0);
   EXPECT_FALSE(leads_within(1min));
-}
-
-TEST_F(SoleMonitorTest, LeadsWithoutAnyNodeAfterAProcessCrash) {
-  for (ScriptedNode& node : nodes) node.host.cut_power();
-  get_host().kill_process();
-  start_monitor(0);
-  EXPECT_TRUE(leads_within(4s));
 }
 
 TEST_F(SoleMonitorTest, HostImageFromBeforeTheOtherMonitorsWaitsForThem) {
