@@ -51,42 +51,43 @@ class ReplicaPlacer : PlacementState {
   }
 
  private:
-  // A node below its quota takes back all that it holds. Any other only cancels its moves.
+  // A node below its quota takes back all that it holds. Any other only cancels its moves. Each
+  // return can make room for another.
   void reuse_replicas(std::span<const ReusableReplica> replicas) {
-    std::vector<bool> is_underfilled(nodes_.size());
-    for (const uint32_t node : receivers_) {
-      is_underfilled[node] = get_load(node) < quotas_[node].minimum;
-    }
-    // The groups of a batch stay in one copyset. Those that are being copied now come first.
-    std::map<std::tuple<NodeId, uint32_t, uint32_t>, std::vector<uint32_t>> batches;
-    for (const ReusableReplica& replica : replicas) {
+    std::vector<ReusableReplica> candidates;
+    std::ranges::copy_if(replicas, std::back_inserter(candidates), [&](const auto& replica) {
       const uint32_t node = to_number(replica.node);
-      const uint32_t group = to_number(replica.group);
-      if (is_underfilled[node] ||
-          (replica.is_member && std::ranges::binary_search(receivers_, node))) {
-        batches[{replica.replacement, node, graph_.get_copyset_of(group)}].push_back(group);
-      }
-    }
-    for (auto& [key, groups] : batches) {
-      const auto [replacement, receiver, old_copyset] = key;
-      std::ranges::sort(groups);
-      // Another node may have taken some of them back.
-      while (!groups.empty()) {
-        const uint32_t copyset = graph_.get_copyset_of(groups.front());
-        const auto rest = std::ranges::stable_partition(
-            groups, [&](uint32_t group) { return graph_.get_copyset_of(group) == copyset; });
-        const std::span<const uint32_t> batch(groups.begin(), rest.begin());
-        graph_.select_groups(batch);
-        apply_move(find_return({copyset, 0, receiver, std::ssize(batch)}, to_number(replacement),
-                               is_underfilled[receiver]));
-        groups.erase(groups.begin(), rest.begin());
-      }
+      return std::ranges::binary_search(receivers_, node) &&
+             (replica.is_member || get_load(node) < quotas_[node].minimum);
+    });
+    for (int round = 0; round < kMaxRoundCount && return_replicas(candidates); ++round) {
     }
   }
 
+  bool return_replicas(std::span<const ReusableReplica> replicas) {
+    const size_t previous_move_count = move_count_;
+    // The groups of a batch stay in one copyset. Those with a known replacement come first.
+    std::map<std::tuple<NodeId, NodeId, uint32_t>, std::vector<uint32_t>> batches;
+    for (const auto& [group, node, replacement, is_member] : replicas) {
+      const uint32_t index = to_number(group);
+      batches[{replacement, node, graph_.get_copyset_of(index)}].push_back(index);
+    }
+    for (auto& [key, groups] : batches) {
+      const auto [replacement, receiver, copyset] = key;
+      // Another node may have taken some of them back.
+      std::erase_if(groups,
+                    [&](uint32_t group) { return graph_.get_copyset_of(group) != copyset; });
+      std::ranges::sort(groups);
+      const std::optional<Move> move = find_return(
+          {copyset, 0, to_number(receiver), std::ssize(groups)}, to_number(replacement));
+      if (move) graph_.select_groups(groups);
+      apply_move(move);
+    }
+    return move_count_ != previous_move_count;
+  }
+
   // Chooses the slot for `proposal`, and lowers its count so that both nodes keep their quotas.
-  [[nodiscard]] std::optional<Move> find_return(const Move& proposal, uint32_t replacement,
-                                                bool is_underfilled) const {
+  [[nodiscard]] std::optional<Move> find_return(const Move& proposal, uint32_t replacement) const {
     const Nodes nodes = get_nodes(proposal.copyset);
     const uint32_t receiver = proposal.receiver;
     const std::vector<size_t> invalid_slots = find_invalid_slots(nodes);
@@ -98,18 +99,12 @@ class ReplicaPlacer : PlacementState {
       move.slot = slot;
       move.count = std::min(move.count, quotas_[receiver].maximum - get_load(receiver));
       if (std::ranges::count(invalid_slots, slot) != 0) {
-        move.score = 2000;
-      } else if (donor == replacement) {
         move.score = 1000;
-      } else if (replacement != kVacant || !nodes_[donor].can_receive) {
-        continue;
-      }
-      if (move.score < 2000) {
+      } else if (replacement == kVacant ? nodes_[donor].can_receive : donor == replacement) {
         move.count = std::min(move.count, get_load(donor) - quotas_[donor].minimum);
-        // A move that still improves the balance continues.
-        const double gap = get_excess(donor) - get_excess(receiver);
-        if (!is_underfilled) move.count = std::min(move.count, static_cast<int64_t>(gap / 2));
-        move.score += get_excess(donor);
+        move.score = get_excess(donor);
+      } else {
+        continue;
       }
       if (move.count <= 0) continue;
       move.score += static_cast<double>(4 * move.count - get_spread_cost(nodes, move)) -

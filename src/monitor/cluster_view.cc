@@ -260,6 +260,9 @@ void ClusterView::accept_idle_replicas(const proto::NodeReport& report) {
   for (const proto::ReplicaPosition& replica : report.idle_replicas()) {
     if (replica.group() < groups_.size()) node.idle_replicas[GroupId{replica.group()}] = replica;
   }
+  if (node.idle_replicas_epoch >= node.up_epoch && std::exchange(node.is_returning, false)) {
+    request_placement(false);
+  }
   persist_kept_copies(draft_, NodeId{report.node()}, node);
 }
 

@@ -238,7 +238,8 @@ void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& rep
     if (view_.accept_report(report)) schedule_step(kBatchDelay);
     if (!report.has_groups() || !view_.has_node(report.node())) return;
     proto::MonitorMessage reply;
-    *reply.mutable_replica_release() = resolve_stray_replicas(view_, NodeId{report.node()});
+    *reply.mutable_replica_release() =
+        resolve_stray_replicas(view_, planner_, NodeId{report.node()});
     if (!reply.replica_release().groups().empty()) {
       send_monitor_message(runtime_, sender, std::move(reply));
     }

@@ -15,6 +15,14 @@ using namespace std::chrono_literals;
 // A joint interval needs more replicas than `members` does, so one that stalls is aborted.
 constexpr Duration kJointTimeout = 10s;
 
+// A learner that reports no missing body, and is not complete, has not applied its log yet.
+bool lacks_fewer_bodies(const ClusterView& view, GroupId group, Member learner, Member member) {
+  const ReplicaObservation* first = view.find_replica(group, learner);
+  const ReplicaObservation* second = view.find_replica(group, member);
+  return first != nullptr && second != nullptr && first->missing_body_count != 0 &&
+         first->missing_body_count < second->missing_body_count;
+}
+
 }  // namespace
 
 void MembershipPolicy::update_group(GroupId group) {
@@ -27,10 +35,6 @@ void MembershipPolicy::update_group(GroupId group) {
   } else if (!record.former_members.empty()) {
     clear_former_members(group);
   }
-}
-
-bool MembershipPolicy::is_target(GroupId group, NodeId node) const {
-  return std::ranges::count(planner_.get_target(group).nodes, node) > 0;
 }
 
 void MembershipPolicy::update_joint_interval(GroupId group) {
@@ -53,14 +57,15 @@ void MembershipPolicy::drop_obsolete_learners(GroupId group) {
   GroupRecord record = view_.get_map().get_group(group);
   const bool has_quorum = view_.has_available_majority(record.members);
   for (const Member& learner : std::exchange(record.learners, {})) {
-    const bool is_obsolete = (planner_.is_plan_current() && !is_target(group, learner.node)) ||
-                             view_.has_kept_copy(group, learner.node) ||
-                             view_.has_hung_disk(learner.node);
-    if (has_quorum && view_.is_available(learner) && !is_obsolete) {
-      record.learners.push_back(learner);
-    } else {
+    if (!has_quorum || !view_.is_available(learner) || view_.has_kept_copy(group, learner.node) ||
+        view_.has_hung_disk(learner.node)) {
       add_former_member(view_.get_map(), learner, record);
       view_.request_placement(false);
+    } else if (planner_.is_plan_current() && !planner_.is_target(group, learner.node)) {
+      PICKET_COVER("move_cancelled");
+      add_former_member(view_.get_map(), learner, record);
+    } else {
+      record.learners.push_back(learner);
     }
   }
   view_.update_group(group, std::move(record));
@@ -71,13 +76,13 @@ std::optional<Member> MembershipPolicy::choose_leaving_member(GroupId group, Mem
   const GroupRecord& record = map.get_group(group);
   const auto get_priority = [&](Member member) {
     return std::tuple(member.node == learner.node, !view_.is_available(member),
-                      map.get_node(member.node).rack == map.get_node(learner.node).rack,
+                      count_shared_domains(map.get_node(member.node), map.get_node(learner.node)),
                       member.node != record.primary);
   };
   std::optional<Member> leaving;
   for (const Member& member : record.members) {
     // A retired member whose node is still a target waits for its own next incarnation.
-    if (is_target(group, member.node) && member.node != learner.node) continue;
+    if (planner_.is_target(group, member.node) && member.node != learner.node) continue;
     if (!leaving || get_priority(member) > get_priority(*leaving)) leaving = member;
   }
   return leaving;
@@ -95,13 +100,18 @@ void MembershipPolicy::promote_learners(GroupId group) {
     }
     const std::optional<Member> leaving = choose_leaving_member(group, learner);
     if (next.size() > record.members.size() || !leaving) continue;
-    // A planned move waits for the bodies; the replacement of a lost member does not.
-    if (view_.is_available(*leaving) && !view_.is_complete(group, learner)) continue;
+    // A planned move waits for the bodies; the replacement of a lost member does not. Nor does a
+    // disk that has returned, because its replacement would go on copying in the meantime.
+    if (view_.is_available(*leaving) && !view_.is_complete(group, learner) &&
+        !lacks_fewer_bodies(view_, group, learner, *leaving)) {
+      continue;
+    }
     if (leaving->node == record.primary) {
       primaries_.hand_over(group);
       return;
     }
     std::ranges::replace(next, *leaving, learner);
+    view_.get_node(leaving->node).replacements[group] = learner.node;
     break;
   }
   if (std::ranges::equal(next, record.members) || !view_.has_available_majority(next)) return;
@@ -116,7 +126,7 @@ void MembershipPolicy::clear_former_members(GroupId group) {
   GroupRecord record = view_.get_map().get_group(group);
   // A node that is about to be a learner again keeps what it has.
   std::erase_if(record.former_members, [&](Member member) {
-    return !planner_.has_targets() || !view_.is_available(member) || !is_target(group, member.node);
+    return !view_.is_available(member) || !planner_.is_target(group, member.node);
   });
   view_.update_group(group, std::move(record));
 }
@@ -166,7 +176,13 @@ void MembershipPolicy::start_moves() {
         record.members, [&](Member member) { return view_.is_complete(group, member); });
     groups_by_copy_count[copy_count].push_back(group);
   }
-  for (const std::vector<GroupId>& groups : groups_by_copy_count) {
+  for (std::vector<GroupId>& groups : groups_by_copy_count) {
+    // A return to a former member copies little, and the next plan may need none of the others.
+    std::ranges::stable_partition(groups, [&](GroupId group) {
+      return std::ranges::any_of(
+          view_.get_map().get_group(group).former_members,
+          [&](Member member) { return planner_.is_target(group, member.node); });
+    });
     for (const GroupId group : groups) {
       GroupRecord record = view_.get_map().get_group(group);
       for (const Member& learner : find_new_learners(group)) add_learner(learner, record);

@@ -31,7 +31,6 @@ class MembershipPolicy {
   void promote_learners(GroupId group);
   [[nodiscard]] std::optional<Member> choose_leaving_member(GroupId group, Member learner) const;
   void clear_former_members(GroupId group);
-  [[nodiscard]] bool is_target(GroupId group, NodeId node) const;
   [[nodiscard]] bool has_free_slot(GroupId group, NodeId receiver) const;
   // Returns the target nodes that could become learners now.
   [[nodiscard]] boost::container::static_vector<Member, kReplicaCount> find_new_learners(

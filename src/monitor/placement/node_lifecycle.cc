@@ -29,7 +29,10 @@ void set_up(ClusterView& view, NodeId id) {
   node.transition_time = view.get_time();
   node.backoff_end_time = view.get_time() + view.get_backoff(id);
   view.mark_groups_dirty(id);
-  if (view.get_draft().get_details(id).out_reason() == proto::OUT_DOWN) mark_node_in(view, id);
+  if (view.get_draft().get_details(id).out_reason() == proto::OUT_DOWN) {
+    node.is_returning = true;
+    mark_node_in(view, id);
+  }
 }
 
 void persist_store_position(ClusterView& view, NodeId id) {

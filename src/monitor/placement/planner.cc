@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "monitor/placement/reusable_replicas.h"
+
 namespace picket {
 namespace {
 
@@ -34,7 +36,8 @@ void Planner::update_plan() {
   const auto can_receive = [this](NodeId id) { return view_.can_receive_replicas(id); };
   if (!job_ && std::ranges::any_of(excluded_nodes_, can_receive)) view_.request_placement(false);
   // initial_node_count may change without a request.
-  if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty())) {
+  if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty()) &&
+      !awaits_replica_list(view_)) {
     start_job(false);
   }
   if (is_spread_due()) start_job(true);
@@ -129,13 +132,12 @@ GroupPlacement Planner::get_expected_placement(GroupId group) const {
     for (const Member& learner : record.learners) add_node(learner.node);
     if (!record.learners.empty()) {
       for (const Member& member : members) {
-        const bool stays =
-            has_targets()
-                ? std::ranges::count(get_target(group).nodes, member.node) > 0
-                : map.get_node(member.node).in &&
-                      std::ranges::none_of(record.learners, [&](Member learner) {
-                        return map.get_node(learner.node).rack == map.get_node(member.node).rack;
-                      });
+        const auto shares_domain = [&](Member learner) {
+          return count_shared_domains(map.get_node(learner.node), map.get_node(member.node)) > 0;
+        };
+        const bool stays = has_targets() ? is_target(group, member.node)
+                                         : map.get_node(member.node).in &&
+                                               std::ranges::none_of(record.learners, shares_domain);
         if (stays) add_node(member.node);
       }
     }
@@ -167,6 +169,7 @@ void Planner::start_job(bool spreads_peers) {
   for (uint32_t group = 0; group < map.groups.size(); ++group) {
     job->groups.push_back(get_expected_placement(GroupId{group}));
   }
+  job->reusable_replicas = list_reusable_replicas(view_, job->groups);
   if (map.groups.empty()) {
     for (const NodeId id : excluded_nodes_) job->nodes[to_number(id)].weight = 0;
     const size_t default_count = receiver_count * kDefaultReplicasPerNode / kReplicaCount;
@@ -181,7 +184,7 @@ void Planner::start_job(bool spreads_peers) {
       Runtime::kUnorderedQueue,
       [job] {
         job->spread_move_count = place_replicas(
-            job->nodes, job->groups, {.max_spread_move_count = job->max_spread_move_count});
+            job->nodes, job->groups, {job->reusable_replicas, job->max_spread_move_count});
         place_primaries(job->nodes, job->groups);
       },
       [job] { job->is_done = true; });

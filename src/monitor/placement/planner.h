@@ -31,6 +31,9 @@ class Planner {
   [[nodiscard]] const GroupPlacement& get_target(GroupId group) const {
     return targets_[to_number(group)];
   }
+  [[nodiscard]] bool is_target(GroupId group, NodeId node) const {
+    return has_targets() && std::ranges::count(get_target(group).nodes, node) != 0;
+  }
   // Drops the groups that have all of their targets as members, and returns the rest.
   const std::vector<GroupId>& get_misplaced_groups();
   // A node with a kept copy of `group` cannot hold a replica of it (S17). This replaces such a
@@ -41,6 +44,7 @@ class Planner {
   struct Job {
     std::vector<PlacementNode> nodes;
     std::vector<GroupPlacement> groups;
+    std::vector<ReusableReplica> reusable_replicas;
     bool changes_capacity = false;
     int64_t max_spread_move_count = 0;
     int64_t spread_move_count = 0;

@@ -29,20 +29,29 @@ bool has_three_complete_members(const ClusterView& view, GroupId group) {
                              [&](Member member) { return view.is_complete(group, member); });
 }
 
-proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, NodeId node) {
+proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,
+                                             NodeId node) {
   const ClusterMap& map = view.get_map();
   const Member member{node, map.get_node(node).incarnation};
   proto::ReplicaRelease release;
   release.set_boot_id(to_number(map.get_node(node).boot_id));
+  // The next plan may give the node its strays back.
+  const bool awaits_plan = view.get_draft().get_details(node).out_reason() == proto::OUT_DOWN ||
+                           view.get_node(node).is_returning ||
+                           (map.get_node(node).in && !planner.is_plan_current());
   for (const auto& [group, replica] : view.get_node(node).idle_replicas) {
     const GroupRecord& record = map.get_group(group);
     if (contains_node(list_holders(record), node)) continue;
-    if (has_three_complete_members(view, group) || PICKET_WEAKENED("erase_needed_stray")) {
+    const bool is_target = planner.is_target(group, node);
+    if ((has_three_complete_members(view, group) && !is_target && !awaits_plan) ||
+        PICKET_WEAKENED("erase_needed_stray")) {
+      view.get_node(node).replacements.erase(group);
       proto::ReplicaRelease::Group& released = *release.add_groups();
       released.set_group(to_number(group));
       released.set_interval_epoch(to_number(record.interval_epoch));
     } else if (get_version(replica) != Version{} && view.is_available(member) &&
-               has_missing_bodies(view, group) && can_add_former_member(view, record)) {
+               (is_target || has_missing_bodies(view, group)) &&
+               can_add_former_member(view, record)) {
       PICKET_COVER("stray_became_former_member");
       GroupRecord next = record;
       add_former_member(map, member, next);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "monitor/cluster_view.h"
+#include "monitor/placement/planner.h"
 #include "proto/monitor.pb.h"
 
 namespace picket {
@@ -13,7 +14,9 @@ namespace picket {
 bool has_three_complete_members(const ClusterView& view, GroupId group);
 
 // Returns the strays that `node` has reported and may erase. A stray of a group whose members lack
-// bodies becomes a former member again, so that members and clients ask it for them.
-proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, NodeId node);
+// bodies becomes a former member again, so that members and clients ask it for them. So does a
+// stray that the plan gives back to its node.
+proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,
+                                             NodeId node);
 
 }  // namespace picket

@@ -1,0 +1,20 @@
+// Finds the replicas that a placement can use again in place of copying their groups.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "map/placement.h"
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+// Returns the members that a move is replacing, the former members and the strays, on nodes that
+// are in and not in `placements`. S17: a kept copy is never among them.
+std::vector<ReusableReplica> list_reusable_replicas(const ClusterView& view,
+                                                    std::span<const GroupPlacement> placements);
+
+// Whether a node that has just returned from its mark-out is about to report its replicas.
+bool awaits_replica_list(const ClusterView& view);
+
+}  // namespace picket
