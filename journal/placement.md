@@ -80,6 +80,42 @@ The worst case is a limit that falls just below three copysets: the 14th rack to
 The limit is never below one copyset above the mean. So the ratio is 1.77 with 25 racks and 3.3 with 100 (0.4.0: 4.6 and 13.2).
 There the busiest source serves half of one or two copysets, which is no more than after the loss of one or two disks.
 
+## A disk that returns
+
+A rack that returned after its mark-out got arbitrary groups, and erased its own. The plan now starts by giving each node the
+replicas that it still holds: as a member that a move is replacing, as a former member, or as a stray.
+
+A prototype only put the former member back into the plan. It copied nothing in an idle cluster, and 1.23 times the rack's bytes
+under many writes. I guessed that writes made a second member look incomplete, which turned the prototype off. That was wrong: it
+applied to all 611 candidates. The cause is the rule that a planned move waits for every body. A disk that has missed no write
+is complete at once. One that has missed writes holds its 8 slots while it fetches them. Meanwhile its other groups miss
+further writes, and its replacements go on copying whole groups that they are about to give up. A learner now takes over as soon as it lacks
+fewer bodies than the member that leaves.
+
+The figures are fractions of the rack's bytes, copied after its return. The cluster had 30 processes in 15 racks and 40,000 objects of 4 KiB.
+Recovery was throttled until 20 s after the return. Each row is one run.
+
+| Writes a second | Missed in 30 s | Prototype: by the rack, by others | Now: by the rack, by others |
+| --- | --- | --- | --- |
+| 0 | 0 | | 0.00 in all |
+| 300 | 0.23 | 0.57, 1.66 | 0.27, 0.00 |
+| 1,000 | 0.75 | 1.77, 2.02 | 0.91, 0.53 (before the last two fixes below) |
+
+| Attempt | What went wrong |
+| --- | --- |
+| Choosing the member to displace by load and peers | After a finished re-copy it was often an original member. 5,149 of 7,956 replicas ended elsewhere than before, and 1,663 swaps followed. The leader now remembers who replaced whom. |
+| One pass over the candidates | The first node of a rack returns to a share that is too large, and gets other groups. Those moves then blocked its own: 0.15 copied in an idle simulation, and 0 with repeated passes. |
+| A new plan after each cancelled move | Each plan started and cancelled a few more moves, about 60 plans in all. |
+
+## Weights and the 85% limit
+
+The limit guarded a drain and a mark-out, and no other cause of moves. It is now an input of the plan, as a largest replica count
+for each node, and is checked again when each move starts. The count is never below what the node holds. Shedding above 85% was
+rejected: a file that another program writes for a minute would start moves, and so would an upgrade.
+
+Weights are computed at boots, not continuously, and only for nodes that joined or changed their disk at feature version 5.
+Weights in terabytes were rejected, because a new node would get 16 times the share of nodes that have weight 1.
+
 ## Primaries
 
 Balancing primaries is a flow problem, solved by shortest chains of handovers. The preferred primary

@@ -104,6 +104,8 @@ void add_node_commands(Command& node, Session& session) {
   builder.add_change(node, "remove", "Forget drained and stopped nodes", proto::NODE_REMOVE);
   builder.add_value_change(node, "weight", "Set the nodes' share of the data",
                            proto::NODE_SET_WEIGHT, "The weight, relative to other nodes");
+  builder.add_change(node, "auto-weight", "Let the nodes' share follow their capacity",
+                     proto::NODE_SET_CAPACITY_WEIGHT);
 }
 
 void add_maintenance_commands(Command& program, Session& session) {

@@ -157,8 +157,8 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
     node.values.insert({{"advertise_address", node.server.address},
                         {"data_dir", data_dir},
                         {"host", host.name},
-                        {"rack", fmt::to_string(*rack)},
-                        {"weight", fmt::to_string(host.node_weights[disk])}});
+                        {"rack", fmt::to_string(*rack)}});
+    if (!host.node_weights.empty()) node.values["weight"] = fmt::to_string(host.node_weights[disk]);
     node.server.rack = rack;
     uint64_t& recorded_rack = state.host_racks.try_emplace(host.name, *rack).first->second;
     if (recorded_rack != *rack) node.server.previous_rack = std::exchange(recorded_rack, *rack);

@@ -21,7 +21,7 @@ struct HostKeys {
   std::string names;
   std::string address;
   std::string rack;
-  std::string weight = "1";
+  std::string weight;
   std::string roles = "node";
   std::string data_dirs = "/var/lib/picket/node-0";
   std::string monitor_data_dir = "/var/lib/picket/monitor";
@@ -72,9 +72,10 @@ SettingValues read_settings(const toml::table& table, const std::string& path) {
   return settings;
 }
 
-// `text` has one weight for all `count` directories, or one for each.
+// `text` has one weight for all `count` directories, or one for each. It may be empty.
 std::vector<double> parse_weights(const std::string& text, size_t count) {
   std::vector<double> weights;
+  if (text.empty()) return weights;
   for (const std::string& item : split_list(text)) {
     SettingRegistry registry;
     registry.add("weight", weights.emplace_back(1), 0.01, 1000.0, "");

@@ -19,7 +19,7 @@ struct InventoryHost {
   bool is_monitor = false;
   bool is_gateway = false;
   std::vector<std::string> node_data_dirs;  // One node for each.
-  std::vector<double> node_weights;         // As long as `node_data_dirs`.
+  std::vector<double> node_weights;         // As long as `node_data_dirs`, or empty.
   std::string monitor_data_dir;
   uint64_t base_port = 0;
   uint64_t gateway_port = 0;

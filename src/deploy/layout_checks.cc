@@ -95,7 +95,8 @@ void add_node_warnings(const Inventory& inventory, std::vector<std::string>& war
   std::map<std::string, double> rack_weights;
   double total_weight = 0;
   for (const InventoryHost& host : inventory.hosts) {
-    for (const double weight : host.node_weights) {
+    for (size_t disk = 0; disk < host.node_data_dirs.size(); ++disk) {
+      const double weight = host.node_weights.empty() ? 1 : host.node_weights[disk];
       rack_weights[host.rack] += weight;
       total_weight += weight;
     }

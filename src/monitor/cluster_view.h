@@ -61,7 +61,7 @@ struct NodeObservation {
 
   std::map<GroupId, proto::ReplicaPosition> idle_replicas;
   Epoch idle_replicas_epoch{};  // Of the map under which they were listed.
-  bool is_returning = false;    // It has not listed them since it came up after its mark-out.
+  bool is_returning = false;    // It has not listed them since its mark-out or change of disk.
   std::map<GroupId, NodeId> replacements;  // The node that took each of its replicas in this term.
   // When a process whose boot must wait first asked for it, and its nonce.
   std::optional<std::pair<TimePoint, uint64_t>> contest;

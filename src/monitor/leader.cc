@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/placement/node_attributes.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/stray_replicas.h"
 
@@ -235,6 +236,7 @@ void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& rep
                               kUpgradeInstructions));
   } else if (view_.get_draft().get_latest_epoch() != Epoch{}) {
     withdrawals_.on_node_report(report);
+    apply_reported_attributes(view_, report);
     if (view_.accept_report(report)) schedule_step(kBatchDelay);
     if (!report.has_groups() || !view_.has_node(report.node())) return;
     proto::MonitorMessage reply;

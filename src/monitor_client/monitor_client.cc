@@ -144,6 +144,7 @@ class MonitorClientImpl final : public MonitorClient {
       proto::NodeReport& report = *envelope.mutable_monitor()->mutable_node_report();
       report.set_host(boot_request_->host());
       report.set_configured_weight(boot_request_->weight());
+      *report.mutable_attributes() = boot_request_->attributes();
     }
     runtime_.send(make_monitor_endpoint(*route), Lane::kControl, envelope, bodies);
   }

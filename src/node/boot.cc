@@ -43,7 +43,11 @@ void Boot::send_request() {
   request.set_address(identity_.address);
   request.set_host(identity_.host);
   request.set_rack(identity_.rack);
-  request.set_weight(identity_.weight);
+  request.set_weight(identity_.weight.value_or(1));
+  proto::NodeAttributes& attributes = *request.mutable_attributes();
+  attributes.set_has_default_weight(!identity_.weight);
+  attributes.set_capacity_bytes(store_.get_disk_report().capacity_bytes());
+  attributes.set_file_system_id(identity_.file_system_id);
   request.set_cluster_id(recovered_.boot.cluster_id);
   request.set_incarnation(recovered_.boot.incarnation);
   request.set_feature_version(kFeatureVersion);

@@ -1,9 +1,12 @@
 // Runs a Node, its store and its reclaimer on the real network and disk.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <climits>
+#include <system_error>
 
+#include "base/checksum.h"
 #include "config/status_error.h"
 #include "node/node.h"
 #include "server/guarded_start.h"
@@ -22,6 +25,15 @@ std::string get_host_name() {
   return name.data();
 }
 
+// This uses the system's host name, because `host` may be set to anything.
+uint64_t get_file_system_id(const std::string& directory) {
+  struct stat info{};
+  if (stat(directory.c_str(), &info) != 0) {
+    throw std::system_error(errno, std::generic_category(), directory);
+  }
+  return compute_checksum(fmt::format("{}/{}", get_host_name(), info.st_dev));
+}
+
 NodeIdentity make_identity(const ServerConfig& config, const ServerProcess& process) {
   const std::string& address =
       config.advertise_address.empty() ? config.listen_address : config.advertise_address;
@@ -35,7 +47,7 @@ NodeIdentity make_identity(const ServerConfig& config, const ServerProcess& proc
           .address = address,
           .host = config.host.empty() ? get_host_name() : config.host,
           .rack = static_cast<uint32_t>(config.rack),
-          .weight = config.weight,
+          .weight = config.weight == 0 ? std::nullopt : std::optional(config.weight),
           .monitor_addresses = process.get_monitor_addresses()};
 }
 
@@ -44,11 +56,13 @@ NodeIdentity make_identity(const ServerConfig& config, const ServerProcess& proc
 void run_node(ServerConfig& config) {
   config.require_keys({"id", "listen_address", "data_dir"});
   const ServerProcess process(config, CredentialRole::kNode);
-  const NodeIdentity identity = make_identity(config, process);
+  NodeIdentity identity = make_identity(config, process);
   const auto loop = process.create_loop(config.listen_address);
   DiskSettings disk_settings = config.disk;
   disk_settings.marker_owner = fmt::format("node-{}", config.id);
   const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, disk_settings));
+  if (config.store.capacity_bytes == 0)
+    identity.file_system_id = get_file_system_id(config.data_dir);
   std::unique_ptr<Store> store;
   std::unique_ptr<Node> node;
   std::optional<ReclaimerSupervisor> reclaimer;

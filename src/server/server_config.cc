@@ -41,8 +41,10 @@ ServerConfig::ServerConfig() {
       .is_tunable = false;
   add_text("host", host, "The name of the node's machine. Empty: the system's host name.");
   registry_.add("rack", rack, 0, kMaxServerId, "The node's failure domain.").is_tunable = false;
-  registry_.add("weight", weight, 0.01, 1000.0, "A new node's share of the data, such as its TB.")
-      .is_tunable = false;
+  auto& weight_setting = registry_.add("weight", weight, 0.01, 1000.0,
+                                       "The node's share of the data. Unset: it follows the capacity.");
+  weight_setting.is_tunable = false;
+  weight_setting.format = [this] { return weight == 0 ? "" : fmt::to_string(weight); };
   registry_.add("log_level", log_level, {"debug", "info", "warning", "error"},
                 "The least severe messages that are logged.");
   connection.register_settings(registry_);

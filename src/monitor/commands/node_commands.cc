@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "monitor/commands/admin_commands.h"
+#include "monitor/placement/node_attributes.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
@@ -73,6 +74,8 @@ Status validate_change(const ClusterView& view, const proto::NodeChange& change,
       if (change.value() == 0) return check_departure();
       return validate_range("a weight other than 0", change.value(), kMinNodeWeight,
                             kMaxNodeWeight);
+    case proto::NODE_SET_CAPACITY_WEIGHT:
+      return check_capacities_known(view, nodes);
     case proto::NODE_SET_PRIMARY_AFFINITY:
       return validate_range("primary affinity", change.value(), 0, kMaxPrimaryAffinity);
     case proto::NODE_START_MAINTENANCE:
@@ -119,8 +122,11 @@ std::string apply_change(ClusterView& view, const proto::NodeChange& change, Nod
       return "was removed";
     case proto::NODE_SET_WEIGHT:
       draft.edit_node(id).weight = change.value();
+      draft.edit_details(id).set_weight_source(proto::WEIGHT_OPERATOR);
       view.request_placement(true);
       return fmt::format("has weight {}", change.value());
+    case proto::NODE_SET_CAPACITY_WEIGHT:
+      return fmt::format("has weight {}, which follows its capacity", view.get_map().get_node(id).weight);
     case proto::NODE_SET_PRIMARY_AFFINITY:
       draft.edit_details(id).set_primary_affinity(change.value());
       view.request_placement(false);
@@ -172,6 +178,7 @@ CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change) {
   if (!nodes.ok()) return nodes.status();
   if (Status status = validate_change(view, change, *nodes); !status.ok()) return status;
   if (change.action() == proto::NODE_DECLARE_LOST) return declare_nodes_lost(view, *nodes);
+  if (change.action() == proto::NODE_SET_CAPACITY_WEIGHT) set_capacity_weights(view, *nodes);
   for (const NodeId id : *nodes) {
     const std::string event = apply_change(view, change, id);
     if (!event.empty()) view.get_draft().add_event(fmt::format("node {} {}", to_number(id), event));

@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "monitor/placement/membership_change.h"
+#include "monitor/placement/spare_capacity.h"
 #include "monitor/placement/stray_replicas.h"
 
 namespace picket {
@@ -149,7 +150,7 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
       continue;
     const Member member{node, map.get_node(node).incarnation};
     const bool has_room = record.learners.size() + learners.size() < kReplicaCount;
-    if (has_room && view_.is_available(member) && view_.is_heard(node) &&
+    if (has_room && view_.is_available(member) && view_.has_recent_report(node) &&
         !view_.has_hung_disk(node) && !contains_member(record.members, member) &&
         !contains_node(record.learners, node)) {
       learners.push_back(member);
@@ -176,6 +177,7 @@ void MembershipPolicy::start_moves() {
         record.members, [&](Member member) { return view_.is_complete(group, member); });
     groups_by_copy_count[copy_count].push_back(group);
   }
+  std::optional<ReceiveSpace> space;
   for (std::vector<GroupId>& groups : groups_by_copy_count) {
     // A return to a former member copies little, and the next plan may need none of the others.
     std::ranges::stable_partition(groups, [&](GroupId group) {
@@ -185,7 +187,15 @@ void MembershipPolicy::start_moves() {
     });
     for (const GroupId group : groups) {
       GroupRecord record = view_.get_map().get_group(group);
-      for (const Member& learner : find_new_learners(group)) add_learner(learner, record);
+      for (const Member& learner : find_new_learners(group)) {
+        if (!space) space.emplace(view_);
+        // The plan refills a replaced disk beyond the limit only if no other node has the space.
+        if (space->reserve_replica(group, learner.node) || contains_node(record.members, learner.node)) {
+          add_learner(learner, record);
+        } else {
+          planner_.note_lack_of_space();
+        }
+      }
       view_.update_group(group, std::move(record));
     }
   }

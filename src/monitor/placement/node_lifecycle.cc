@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "monitor/placement/node_attributes.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
 
@@ -185,6 +186,7 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
       (is_configuration_known && details.configured_weight() != request.weight())) {
     record.weight = request.weight();
   }
+  apply_boot_attributes(view, request, old.incarnation == 0, !has_same_disk);
   if (!has_same_disk || record.rack != old.rack || record.weight != old.weight ||
       details.host() != request.host()) {
     view.request_placement(true);
@@ -216,6 +218,7 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
   record.in |= old.incarnation == 0;
   if (!has_same_disk && details.out_reason() == proto::OUT_SLOW) mark_node_in(view, id);
   set_up(view, id);
+  view.get_node(id).is_returning |= !has_same_disk && old.incarnation != 0;
   for (const GroupId group : view.get_node(id).groups) {
     const GroupRecord& current = view.get_map().get_group(group);
     if (current.primary == id && !PICKET_WEAKENED("keep_interval_across_boot")) {

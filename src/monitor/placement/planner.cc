@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include "monitor/placement/reusable_replicas.h"
+#include "monitor/placement/spare_capacity.h"
 
 namespace picket {
 namespace {
 
 constexpr size_t kDefaultReplicasPerNode = 200;
+constexpr Duration kSpaceCheckInterval = std::chrono::seconds(2);
 constexpr uint32_t kSpreadFeatureVersion = 5;
 // One plan moves about one replica in this many only to spread peers.
 constexpr size_t kSpreadMoveDivisor = 500;
@@ -35,12 +37,50 @@ void Planner::update_plan() {
   // A node that fails and returns between two plans needs no new one.
   const auto can_receive = [this](NodeId id) { return view_.can_receive_replicas(id); };
   if (!job_ && std::ranges::any_of(excluded_nodes_, can_receive)) view_.request_placement(false);
+  if (is_plan_current() && has_space_changed()) view_.request_placement(false);
   // initial_node_count may change without a request.
   if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty()) &&
       !awaits_replica_list(view_)) {
     start_job(false);
   }
   if (is_spread_due()) start_job(true);
+}
+
+bool Planner::has_space_changed() {
+  if (view_.get_time() < space_check_time_) return false;
+  space_check_time_ = view_.get_time() + kSpaceCheckInterval;
+  if (std::exchange(lacks_space_, false)) return true;
+  if (limited_nodes_.empty() || !misplaced_groups_.empty()) return false;
+  const ReceiveSpace space(view_);
+  return std::ranges::any_of(limited_nodes_,
+                             [&](NodeId id) { return space.count_free_replicas(id) > 0; });
+}
+
+// A node keeps what it holds, however full it is.
+void Planner::limit_replica_counts(Job& job) const {
+  const ClusterMap& map = view_.get_map();
+  ReceiveSpace space(view_);
+  std::vector<int64_t> counts(job.nodes.size());
+  for (uint32_t group = 0; group < job.groups.size(); ++group) {
+    for (const NodeId id : job.groups[group].nodes) {
+      if (id == kNoNode) continue;
+      const GroupRecord& record = map.get_group(GroupId{group});
+      const Member member{id, map.get_node(id).incarnation};
+      const bool is_held = contains_member(record.members, member) ||
+                           contains_member(record.next_members, member) ||
+                           contains_member(record.learners, member);
+      if (is_held || space.reserve_replica(GroupId{group}, id)) ++counts[to_number(id)];
+    }
+  }
+  std::erase_if(job.reusable_replicas, [&](const ReusableReplica& replica) {
+    const bool fits = replica.is_member || space.reserve_replica(replica.group, replica.node);
+    if (fits) ++counts[to_number(replica.node)];
+    return !fits;
+  });
+  for (const NodeId id : view_.get_node_ids()) {
+    job.nodes[to_number(id)].max_replica_count =
+        std::min(counts[to_number(id)] + space.count_free_replicas(id), kUnlimitedCount);
+  }
 }
 
 bool Planner::is_spread_due() {
@@ -89,6 +129,7 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
         !contains_node(replicas, id),
         static_cast<double>(view_.get_node(id).groups.size()) / map.get_node(id).weight);
   };
+  ReceiveSpace space(view_);
   std::optional<NodeId> best;
   for (const NodeId id : view_.get_node_ids()) {
     const NodeRecord& record = map.get_node(id);
@@ -96,7 +137,8 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
       return other != kNoNode && other != replaced_node && map.get_node(other).rack == record.rack;
     });
     if (!view_.can_receive_replicas(id) || !record.in || record.weight == 0 || shares_rack ||
-        view_.has_kept_copy(group, id)) {
+        view_.has_kept_copy(group, id) ||
+        (!contains_node(replicas, id) && !space.reserve_replica(group, id))) {
       continue;
     }
     if (!best || get_cost(id) < get_cost(*best)) best = id;
@@ -170,6 +212,7 @@ void Planner::start_job(bool spreads_peers) {
     job->groups.push_back(get_expected_placement(GroupId{group}));
   }
   job->reusable_replicas = list_reusable_replicas(view_, job->groups);
+  if (!map.groups.empty()) limit_replica_counts(*job);
   if (map.groups.empty()) {
     for (const NodeId id : excluded_nodes_) job->nodes[to_number(id)].weight = 0;
     const size_t default_count = receiver_count * kDefaultReplicasPerNode / kReplicaCount;
@@ -207,6 +250,18 @@ void Planner::adopt_job(Job& job) {
   is_spread_ = job.max_spread_move_count > 0 && job.spread_move_count == 0;
   const std::vector<GroupPlacement> old_targets = std::exchange(targets_, std::move(job.groups));
   misplaced_groups_.clear();
+  std::vector<int64_t> counts(job.nodes.size());
+  for (const GroupPlacement& target : targets_) {
+    for (const NodeId id : target.nodes) {
+      if (id != kNoNode) ++counts[to_number(id)];
+    }
+  }
+  limited_nodes_.clear();
+  for (uint32_t id = 0; id < counts.size(); ++id) {
+    if (job.nodes[id].weight > 0 && job.nodes[id].can_receive && counts[id] >= job.nodes[id].max_replica_count) {
+      limited_nodes_.push_back(NodeId{id});
+    }
+  }
   for (uint32_t index = 0; index < targets_.size(); ++index) {
     const GroupId group{index};
     avoid_kept_copies(group);

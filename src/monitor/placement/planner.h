@@ -34,6 +34,8 @@ class Planner {
   [[nodiscard]] bool is_target(GroupId group, NodeId node) const {
     return has_targets() && std::ranges::count(get_target(group).nodes, node) != 0;
   }
+  // A move does not fit on its receiver, so the next plan should choose another.
+  void note_lack_of_space() { lacks_space_ = true; }
   // Drops the groups that have all of their targets as members, and returns the rest.
   const std::vector<GroupId>& get_misplaced_groups();
   // A node with a kept copy of `group` cannot hold a replica of it (S17). This replaces such a
@@ -55,6 +57,8 @@ class Planner {
   [[nodiscard]] GroupPlacement get_expected_placement(GroupId group) const;
   [[nodiscard]] std::optional<NodeId> find_substitute(GroupId group, NodeId replaced_node) const;
   [[nodiscard]] bool is_spread_due();
+  [[nodiscard]] bool has_space_changed();
+  void limit_replica_counts(Job& job) const;
   void start_job(bool spreads_peers);
   void adopt_job(Job& job);
 
@@ -63,6 +67,10 @@ class Planner {
   std::vector<GroupPlacement> targets_;
   std::vector<GroupId> misplaced_groups_;
   std::vector<NodeId> excluded_nodes_;  // Those that could receive nothing in the last job.
+  // The nodes whose targets are limited by their space.
+  std::vector<NodeId> limited_nodes_;
+  bool lacks_space_ = false;
+  TimePoint space_check_time_;
   bool is_spread_ = false;              // The last job tried to spread peers, and found no move.
   TimePoint busy_time_ = view_.get_time();  // The start of the current spread_interval.
 };

@@ -14,7 +14,8 @@ namespace picket {
 std::vector<ReusableReplica> list_reusable_replicas(const ClusterView& view,
                                                     std::span<const GroupPlacement> placements);
 
-// Whether a node that has just returned from its mark-out is about to report its replicas.
+// Whether a node that has just returned from its mark-out, or with another disk, is about to
+// report its replicas and its space.
 bool awaits_replica_list(const ClusterView& view);
 
 }  // namespace picket

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+
+#include "monitor/placement/node_attributes.h"
 #include "monitor/placement/planner.h"
 
 namespace picket {
 namespace {
 
-constexpr double kMaxFillAfterMarkOut = 0.85;
+constexpr double kMaxFill = 0.85;
 
 // Returns the bytes that grow with the node's replicas.
 double get_data_bytes(const proto::DiskReport& disk) {
@@ -46,7 +49,66 @@ double get_non_live_bytes(const proto::DiskReport& disk) {
                   0.0);
 }
 
+// The nodes of one file system each get an equal part of its free space.
+double get_usable_bytes(const proto::DiskReport& disk, double user_count) {
+  return get_data_bytes(disk) + static_cast<double>(disk.garbage_bytes()) +
+         static_cast<double>(disk.free_bytes()) / user_count;
+}
+
 }  // namespace
+
+ReceiveSpace::ReceiveSpace(const ClusterView& view)
+    : view_(view),
+      replica_bytes_(estimate_replica_bytes(view)),
+      free_bytes_(view.get_map().nodes.size(), std::numeric_limits<double>::infinity()) {
+  double data_bytes = 0;
+  double body_count = 0;
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeObservation& node = view.get_node(id);
+    data_bytes += get_data_bytes(node.disk);
+    body_count += static_cast<double>(node.disk.object_count() -
+                                      std::min(node.disk.object_count(), node.missing_body_count));
+  }
+  body_bytes_ = data_bytes / std::max(body_count, 1.0);
+  const std::vector<double> user_counts = count_file_system_users(view);
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeObservation& node = view.get_node(id);
+    if (node.disk.capacity_bytes() == 0) continue;
+    // A node counts the missing bodies of a group once it has the index.
+    double incoming_bytes = static_cast<double>(node.missing_body_count) * body_bytes_;
+    for (const uint32_t group : node.uncounted_groups) {
+      if (group >= view.get_map().groups.size()) continue;
+      incoming_bytes += estimate_lacking_bytes(GroupId{group}, id);
+    }
+    for (const GroupId group : node.unreported_learner_epochs | std::views::keys) {
+      incoming_bytes += estimate_lacking_bytes(group, id);
+    }
+    free_bytes_[to_number(id)] = kMaxFill * get_usable_bytes(node.disk, user_counts[to_number(id)]) -
+                                 get_data_bytes(node.disk) - incoming_bytes;
+  }
+}
+
+double ReceiveSpace::estimate_lacking_bytes(GroupId group, NodeId node) const {
+  const proto::ReplicaPosition* replica = view_.find_idle_replica(group, node);
+  if (replica == nullptr || replica->sequence() == 0) return replica_bytes_;
+  const uint64_t last_sequence = view_.get_group(group).last_sequence;
+  const uint64_t missed_count = last_sequence - std::min(last_sequence, replica->sequence());
+  return std::min(replica_bytes_,
+                  static_cast<double>(replica->missing_body_count() + missed_count) * body_bytes_);
+}
+
+bool ReceiveSpace::reserve_replica(GroupId group, NodeId node) {
+  const double bytes = estimate_lacking_bytes(group, node);
+  if (bytes > std::max(free_bytes_[to_number(node)], 0.0)) return false;
+  free_bytes_[to_number(node)] -= bytes;
+  return true;
+}
+
+int64_t ReceiveSpace::count_free_replicas(NodeId node) const {
+  const double count = free_bytes_[to_number(node)] / replica_bytes_;
+  return replica_bytes_ == 0 ? kUnlimitedCount
+                             : static_cast<int64_t>(std::clamp<double>(count, 0, kUnlimitedCount));
+}
 
 bool has_space_for_share(const ClusterView& view, NodeId node) {
   std::vector<PlacementNode> nodes = list_placement_nodes(view);
@@ -55,7 +117,7 @@ bool has_space_for_share(const ClusterView& view, NodeId node) {
   const proto::DiskReport& disk = view.get_node(node).disk;
   const double data_bytes = std::max(get_data_bytes(disk), share * estimate_replica_bytes(view));
   return get_non_live_bytes(disk) + data_bytes <
-         kMaxFillAfterMarkOut * static_cast<double>(disk.capacity_bytes());
+         kMaxFill * static_cast<double>(disk.capacity_bytes());
 }
 
 Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving,
@@ -89,6 +151,9 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
   // The receivers that are up also get the gain of those that are down. If all are down, each gets
   // its own when it returns.
   const double gain_factor = up_gain > 0 ? total_gain / up_gain : 1;
+  const std::vector<double> user_counts = count_file_system_users(view);
+  Status first_refusal;
+  double spare_bytes = 0;
   for (uint32_t node = 0; node < nodes.size(); ++node) {
     if (get_gain(node) == 0 || (!map.nodes[node].up && up_gain > 0)) continue;
     if (!view.get_node(NodeId{node}).has_reported) {
@@ -98,20 +163,22 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
     }
     const proto::DiskReport& disk = view.get_node(NodeId{node}).disk;
     if (disk.capacity_bytes() == 0) continue;
+    const double gained_bytes = get_gain(node) * gain_factor * replica_bytes;
     const double expected_bytes = std::max(get_data_bytes(disk), old_shares[node] * replica_bytes) +
-                                  get_gain(node) * gain_factor * replica_bytes +
+                                  gained_bytes +
                                   (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
-    const double usable_bytes =
-        usage == SpaceUsage::kAllBytes
-            ? static_cast<double>(disk.capacity_bytes())
-            : get_data_bytes(disk) + static_cast<double>(disk.free_bytes() + disk.garbage_bytes());
+    const double usable_bytes = usage == SpaceUsage::kAllBytes
+                                    ? static_cast<double>(disk.capacity_bytes())
+                                    : get_usable_bytes(disk, user_counts[node]);
+    spare_bytes += std::max(kMaxFill * usable_bytes - expected_bytes, -gained_bytes);
     const double fill = expected_bytes / std::max(usable_bytes, 1.0);
-    if (fill <= kMaxFillAfterMarkOut) continue;
-    return {StatusCode::kNoSpace,
-            fmt::format("node {} would be {:.0f}% full, and the limit is {:.0f}%", node, 100 * fill,
-                        100 * kMaxFillAfterMarkOut)};
+    if (fill <= kMaxFill || !first_refusal.ok()) continue;
+    first_refusal = {StatusCode::kNoSpace,
+                     fmt::format("node {} would be {:.0f}% full, and the limit is {:.0f}%", node,
+                                 100 * fill, 100 * kMaxFill)};
   }
-  return {};
+  // The planner gives the other receivers what one has no space for.
+  return usage == SpaceUsage::kLiveBytes && spare_bytes > 0 ? Status() : first_refusal;
 }
 
 }  // namespace picket

@@ -1,4 +1,4 @@
-// Estimates how full each node would be after others have been marked out.
+// Estimates how full each node would be after its moves, or after others have been marked out.
 #pragma once
 
 #include <span>
@@ -10,6 +10,27 @@ namespace picket {
 enum class SpaceUsage : uint8_t {
   kLiveBytes,  // With the index, as a fraction of the space that reserves and other files leave.
   kAllBytes,   // With the store's garbage and reserves, and the files of other programs.
+};
+
+// The bytes that each node can still receive before it is 85% full. All groups are taken to have
+// the same size.
+class ReceiveSpace {
+ public:
+  explicit ReceiveSpace(const ClusterView& view);
+
+  // Subtracts the bytes that `node` lacks of `group`. Returns false, and subtracts nothing, if they
+  // do not fit.
+  bool reserve_replica(GroupId group, NodeId node);
+  // Returns how many further replicas fit on `node`.
+  [[nodiscard]] int64_t count_free_replicas(NodeId node) const;
+
+ private:
+  [[nodiscard]] double estimate_lacking_bytes(GroupId group, NodeId node) const;
+
+  const ClusterView& view_;
+  double replica_bytes_;
+  double body_bytes_ = 0;
+  std::vector<double> free_bytes_;  // Infinite for a node whose capacity is unknown.
 };
 
 // Fails, with the cause, if the nodes that would receive the replicas of `leaving` lack the space.

@@ -3,14 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace picket {
 namespace {
 
 void add_space(proto::ClusterStatus& status) {
   proto::SpaceStatus& space = *status.mutable_space();
+  std::set<uint64_t> file_systems;
   for (const proto::NodeStatus& node : status.nodes()) {
     if (!node.up() || !node.in()) continue;
+    if (node.file_system_id() != 0 && !file_systems.insert(node.file_system_id()).second) continue;
     space.set_capacity_bytes(space.capacity_bytes() + node.disk().capacity_bytes());
     space.set_free_bytes(space.free_bytes() + node.disk().free_bytes());
   }

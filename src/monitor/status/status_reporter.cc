@@ -156,6 +156,7 @@ proto::ClusterStatus describe_map(const ClusterMap& map, const MonitorTables& ta
     proto::NodeStatus& node = *status.add_nodes();
     node.set_id(id);
     node.set_rack(record.rack);
+    node.set_file_system_id(details.attributes().file_system_id());
     node.set_address(record.address);
     node.set_host(details.host());
     node.set_up(record.up);

@@ -426,13 +426,18 @@ TEST_F(SpareCapacityTest, IndexOfTheReceivedReplicasCounts) {
 }
 
 // The disks of nodes 3 and 6 are one file system. It has room for either's half of node 0's data.
-TEST_F(SpareCapacityTest, KnownIssueCountsASharedFileSystemsFreeSpaceForEachNode) {
+TEST_F(SpareCapacityTest, NodesOfOneFileSystemDivideItsFreeSpace) {
   start_cluster(make_racks(3, 3), 90);
   for (const uint32_t id : {3, 6}) nodes[id].report_template.mutable_disk()->set_free_bytes(290);
   fill_disks(10);
   ASSERT_GE(10 * count_memberships(0), 290);
-  const bool is_drained = change_node(0, proto::NODE_DRAIN).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_drained), "is_drained");
+  for (const uint32_t id : {3, 6}) {
+    nodes[id].boot_request.mutable_attributes()->set_file_system_id(7);
+    nodes[id].host.kill_process();
+    nodes[id].start();
+  }
+  world.run_for(2s);
+  EXPECT_EQ(change_node(0, proto::NODE_DRAIN).code(), StatusCode::kNoSpace);
 }
 
 TEST_F(SpareCapacityTest, DownReceiverIsCheckedAgainstItsLastReport) {
