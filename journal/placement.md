@@ -116,6 +116,18 @@ rejected: a file that another program writes for a minute would start moves, and
 Weights are computed at boots, not continuously, and only for nodes that joined or changed their disk at feature version 5.
 Weights in terabytes were rejected, because a new node would get 16 times the share of nodes that have weight 1.
 
+## Zones
+
+A zone is optional, not 0 by default. With a default, a cluster that gets its zones rack by rack would have three as soon as two racks
+were labelled, and each of those racks would be given a replica of every group. Adding three zones to 600 nodes moves 31,740 replicas; about
+31,600 share a zone.
+
+The 12 hours apply only if fewer than three zones are left. With four zones the data has a separate place, and a zone of one host would
+otherwise wait 12 hours for every failure.
+
+A silent zone's racks were found one after another: 300 ms and 5 epochs, in simulations of 30 and of 150 nodes. Probing the whole zone after
+stalls in two of its racks gives 200 ms and 4 epochs. A zone with over a third of the nodes also counted as "no outlier", which turns fast handovers off.
+
 ## Primaries
 
 Balancing primaries is a flow problem, solved by shortest chains of handovers. The preferred primary

@@ -64,12 +64,18 @@ proto::NodeSelector parse_node_targets(const std::vector<std::string>& targets) 
   proto::NodeSelector selector;
   for (const std::string& target : targets) {
     const bool is_rack = target.starts_with("rack:");
-    const bool has_prefix = is_rack || target.starts_with("node:");
+    const bool is_zone = target.starts_with("zone:");
+    const bool has_prefix = is_rack || is_zone || target.starts_with("node:");
     const auto id = parse_unsigned<uint32_t>(target.substr(has_prefix ? target.find(':') + 1 : 0));
     if (!id) {
-      throw_error(StatusCode::kInvalidArgument, "expected node:N or rack:N, not {:?}", target);
+      throw_error(StatusCode::kInvalidArgument, "expected node:N, rack:N or zone:N, not {:?}",
+                  target);
     }
-    (is_rack ? selector.mutable_racks() : selector.mutable_nodes())->Add(*id);
+    if (is_zone) {
+      selector.add_zones(*id);
+    } else {
+      (is_rack ? selector.mutable_racks() : selector.mutable_nodes())->Add(*id);
+    }
   }
   return selector;
 }

@@ -27,7 +27,7 @@ Version parse_version(const std::string& text);
 // As in HTTP: FIRST-LAST (inclusive), FIRST- or -LENGTH. Also OFFSET+LENGTH.
 ReadOptions parse_range(const std::string& text);
 
-// Each is node:N, rack:N, or N for node:N.
+// Each is node:N, rack:N, zone:N, or N for node:N.
 proto::NodeSelector parse_node_targets(const std::vector<std::string>& targets);
 
 }  // namespace picket

@@ -6,7 +6,7 @@
 
 namespace picket {
 
-inline constexpr const char* kTargetHelp = "node:N or rack:N";
+inline constexpr const char* kTargetHelp = "node:N, rack:N or zone:N";
 inline constexpr const char* kTimeoutHelp = "Seconds that --wait may take (default: no limit)";
 
 // bucket, put, get, stat, delete, list, locate

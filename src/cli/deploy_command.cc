@@ -17,6 +17,7 @@ void run_deploy(const DeployArguments& arguments) {
   const Inventory inventory = load_inventory(arguments.inventory_path);
   Json servers = Json::array();
   Json racks = Json::object();
+  Json zones = Json::object();
   size_t new_count = 0;
   std::vector<std::string> warnings = list_layout_warnings(inventory);
   for (const DeployedServer& server : write_deployment(inventory, arguments.output_directory)) {
@@ -33,13 +34,20 @@ void run_deploy(const DeployArguments& arguments) {
           "host {} has moved from rack:{} to rack {}: copy its files and restart its nodes",
           server.host, *server.previous_rack, server.rack_name));
     }
+    if (server.zone && server.zone_name != fmt::to_string(*server.zone)) {
+      zones[server.zone_name] = *server.zone;
+    }
     if (server.rack && server.rack_name != fmt::to_string(*server.rack)) {
       racks[server.rack_name] = *server.rack;
     }
   }
   for (const std::string& warning : warnings) fmt::print(stderr, "warning: {}\n", warning);
   if (arguments.is_json) {
-    return print_json({{"servers", servers}, {"racks", racks}, {"warnings", warnings}});
+    return print_json(
+        {{"servers", servers}, {"racks", racks}, {"zones", zones}, {"warnings", warnings}});
+  }
+  for (const auto& [name, number] : zones.items()) {
+    fmt::print("Zone {} is zone:{} in commands and in the status.\n", name, number.dump());
   }
   for (const auto& [name, number] : racks.items()) {
     fmt::print("Rack {} is rack:{} in commands and in the status.\n", name, number.dump());

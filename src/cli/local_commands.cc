@@ -69,6 +69,7 @@ void add_local_commands(Command& program) {
   add_command("up", "Create, restart or grow a cluster, and wait until it serves", run_up)
       .add("--nodes", shape.node_count, "The number of storage nodes (default: 6)")
       .add("--racks", shape.rack_count, "Node N is in rack N modulo this (default: 3)")
+      .add("--zones", shape.zone_count, "Rack N is in zone N modulo this (default: no zones)")
       .add("--monitors", shape.monitor_count, "The number of monitors (default: 3)")
       .add("--gateways", shape.gateway_count, "The number of S3 gateways (default: 1)")
       .add("--groups", shape.group_count, "The number of groups (default: 200 replicas a node)")
@@ -79,7 +80,7 @@ void add_local_commands(Command& program) {
   add_command("fault", "Inject a fault, or end one", run_fault)
       .add("ACTION", arguments->action, "See below")
       .add("TARGET", arguments->target,
-           "node:N, rack:N, monitor:N, monitor:leader, gateway:N or all")
+           "node:N, rack:N, zone:N, monitor:N, monitor:leader, gateway:N or all")
       .add("--param", arguments->assignments, "KEY=VALUE: a parameter of the action")
       .set_footer("Actions [parameters]:\n" + describe_fault_actions());
 }

@@ -19,8 +19,10 @@ struct NodeArguments {
 
 void wait_until_empty(Session& session, const proto::NodeSelector& selector, double timeout_s) {
   const auto holds_replicas = [&](const proto::NodeStatus& node) {
-    return node.replica_count() > 0 && (std::ranges::count(selector.nodes(), node.id()) > 0 ||
-                                        std::ranges::count(selector.racks(), node.rack()) > 0);
+    return node.replica_count() > 0 &&
+           (std::ranges::count(selector.nodes(), node.id()) > 0 ||
+            std::ranges::count(selector.racks(), node.rack()) > 0 ||
+            (node.has_zone() && std::ranges::count(selector.zones(), node.zone()) > 0));
   };
   proto::AdminRequest query;
   query.mutable_get_status();
@@ -77,7 +79,7 @@ class NodeCommandBuilder {
     if (action == proto::NODE_MARK_OUT || action == proto::NODE_DRAIN ||
         action == proto::NODE_SET_WEIGHT) {
       command.add("--force", arguments->ignores_separation,
-                  "Proceed although copies of a group will then share a rack or a host");
+                  "Proceed although copies of a group will then share a zone, a rack or a host");
     }
     command.set_action(session_.bind_action(
         [action](Session& session, const auto& values) { change_nodes(session, values, action); },

@@ -90,6 +90,14 @@ void print_nodes(const proto::ClusterStatus& status) {
                                 node.slow() ? ", slow" : "",
                                 node.in_maintenance() ? ", in maintenance" : "")});
   }
+  if (std::ranges::any_of(status.nodes(), &proto::NodeStatus::has_zone)) {
+    rows[0].insert(rows[0].begin() + 1, "ZONE");
+    for (int index = 0; index < status.nodes_size(); ++index) {
+      const proto::NodeStatus& node = status.nodes(index);
+      rows[index + 1].insert(rows[index + 1].begin() + 1,
+                             node.has_zone() ? fmt::to_string(node.zone()) : "-");
+    }
+  }
   fmt::print("\n");
   print_table(rows);
 }

@@ -9,8 +9,8 @@
 #include "config/status_error.h"
 #include "config/toml_table.h"
 #include "deploy/cluster_secrets.h"
+#include "deploy/domain_numbers.h"
 #include "deploy/layout_checks.h"
-#include "deploy/rack_numbers.h"
 #include "server/server_config.h"
 
 namespace picket {
@@ -33,14 +33,16 @@ struct DeploymentState {
   std::map<std::string, std::vector<std::string>> servers;  // By role.
   // By host. The index of a directory selects the node's port and the name of its file.
   std::map<std::string, std::vector<std::string>> data_dirs;
-  RackNumbers rack_numbers;  // Of the named racks.
-  RackNumbers host_racks;    // Of each host that has had a node.
+  DomainNumbers rack_numbers;  // Of the named racks.
+  DomainNumbers host_racks;    // Of each host that has had a node.
+  DomainNumbers zone_numbers;
+  DomainNumbers host_zones;
   // By host: the names in its certificate, if they go beyond the host's own.
   std::map<std::string, std::vector<std::string>> certificate_domains;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(DeploymentState, format_version, initial_node_count,
                                               servers, data_dirs, rack_numbers, host_racks,
-                                              certificate_domains)
+                                              zone_numbers, host_zones, certificate_domains)
 };
 
 struct PlannedServer {
@@ -126,6 +128,7 @@ PlannedServer plan_server(DeploymentState& state, const InventoryHost& host,
       .status_address =
           fmt::format("{}:{}", host.status_host, host.base_port + port_offset + kStatusPortOffset),
       .rack_name = host.rack,
+      .zone_name = host.zone,
       .is_new = id >= known_count};
   return {server,
           credential_role,
@@ -145,7 +148,7 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
   }
   for (size_t disk = 0; disk < host.node_data_dirs.size(); ++disk) {
     const std::string& data_dir = host.node_data_dirs[disk];
-    const std::optional<uint64_t> rack = find_rack_number(state.rack_numbers, host.rack);
+    const std::optional<uint64_t> rack = find_domain_number(state.rack_numbers, host.rack);
     PICKET_CHECK(rack.has_value());
     const size_t index = assign_data_dir_index(state.data_dirs[host.name], data_dir);
     if (index >= kMaxDataDirCount) {
@@ -160,6 +163,10 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
                         {"rack", fmt::to_string(*rack)}});
     if (!host.node_weights.empty()) node.values["weight"] = fmt::to_string(host.node_weights[disk]);
     node.server.rack = rack;
+    if (const auto zone = find_domain_number(state.zone_numbers, host.zone)) {
+      node.values["zone"] = fmt::to_string(*zone);
+      node.server.zone = state.host_zones[host.name] = *zone;
+    }
     uint64_t& recorded_rack = state.host_racks.try_emplace(host.name, *rack).first->second;
     if (recorded_rack != *rack) node.server.previous_rack = std::exchange(recorded_rack, *rack);
     plan.push_back(std::move(node));
@@ -268,6 +275,7 @@ void write_prometheus_targets(const fs::path& path, const std::vector<DeployedSe
                          {"server_id", fmt::to_string(server.id)},
                          {"host", server.host},
                          {"rack", server.rack_name}}}});
+    if (!server.zone_name.empty()) targets.back()["labels"]["zone"] = server.zone_name;
   }
   throw_if_failed(write_small_file(path, targets.dump(2) + "\n", kPublicFileMode));
 }
@@ -316,7 +324,8 @@ std::vector<DeployedServer> write_deployment(const Inventory& inventory,
   const bool is_new = state.servers.empty();
   check_host_spellings(state, inventory);
   import_host_racks(state, output / "hosts");
-  number_racks(state.rack_numbers, state.host_racks, inventory);
+  number_domains(kRackKey, state.rack_numbers, state.host_racks, inventory);
+  number_domains(kZoneKey, state.zone_numbers, state.host_zones, inventory);
   std::vector<PlannedServer> plan;
   for (const InventoryHost& host : inventory.hosts) plan_host(state, host, plan);
   const SettingValues shared = plan_cluster(state, inventory, plan);

@@ -4,7 +4,7 @@
 //   OUTPUT/client/       client.toml for applications
 //   OUTPUT/admin/        client.toml with an administrator's credential
 //   OUTPUT/secrets/      the cluster secret and the certificate authority, which no host needs
-//   OUTPUT/state.json    the id of each server and the number of each named rack
+//   OUTPUT/state.json    the id of each server and the number of each named rack and zone
 //   OUTPUT/prometheus-targets.json
 //
 // A later run keeps the secrets, certificates and ids, and never gives an id to a second server.
@@ -26,7 +26,9 @@ struct DeployedServer {
   std::string config_name;
   std::string address;
   std::string status_address;
-  std::string rack_name;                  // As in the inventory.
+  std::string rack_name;  // As in the inventory.
+  std::string zone_name;
+  std::optional<uint64_t> zone;
   std::optional<uint64_t> rack;           // Only of a node.
   std::optional<uint64_t> previous_rack;  // Only of the first node of a host that has moved.
   bool is_new = false;

@@ -21,6 +21,7 @@ struct HostKeys {
   std::string names;
   std::string address;
   std::string rack;
+  std::string zone;
   std::string weight;
   std::string roles = "node";
   std::string data_dirs = "/var/lib/picket/node-0";
@@ -36,6 +37,7 @@ void read_host_keys(const toml::table& table, const std::string& path, HostKeys&
   registry.add("names", keys.names, {}, "");
   registry.add("address", keys.address, {}, "");
   registry.add("rack", keys.rack, {}, "");
+  registry.add("zone", keys.zone, {}, "");
   registry.add("weight", keys.weight, {}, "");
   registry.add("roles", keys.roles, {}, "");
   registry.add("data_dirs", keys.data_dirs, {}, "");
@@ -90,15 +92,15 @@ std::vector<double> parse_weights(const std::string& text, size_t count) {
   return weights;
 }
 
-// Returns a number in its shortest form, so that "07" and 7 are one rack.
-std::string parse_rack(const std::string& text) {
-  static const std::regex kRackName("([A-Za-z][A-Za-z0-9_.-]{0,62})?");
+// Returns a number in its shortest form, so that "07" and 7 are one rack or zone.
+std::string parse_domain(std::string_view key, const std::string& text) {
+  static const std::regex kDomainName("([A-Za-z][A-Za-z0-9_.-]{0,62})?");
   if (const auto number = parse_unsigned<uint16_t>(text)) return fmt::to_string(*number);
-  if (text.size() <= kMaxHostNameBytes && std::regex_match(text, kRackName)) return text;
+  if (text.size() <= kMaxHostNameBytes && std::regex_match(text, kDomainName)) return text;
   throw_error(StatusCode::kInvalidArgument,
-              "rack must be a number up to {}, or a name of up to 63 letters, digits, '_', '.' and "
+              "{} must be a number up to {}, or a name of up to 63 letters, digits, '_', '.' and "
               "'-' that starts with a letter, not {:?}",
-              kMaxServerId, text);
+              key, kMaxServerId, text);
 }
 
 void check_bind_host(std::string_view key, const std::string& host) {
@@ -111,7 +113,8 @@ void check_bind_host(std::string_view key, const std::string& host) {
 InventoryHost make_host(const HostKeys& keys) {
   check_bind_host("status_host", keys.status_host);
   if (!keys.listen_host.empty()) check_bind_host("listen_host", keys.listen_host);
-  InventoryHost host{.rack = parse_rack(keys.rack),
+  InventoryHost host{.rack = parse_domain("rack", keys.rack),
+                     .zone = parse_domain("zone", keys.zone),
                      .monitor_data_dir = keys.monitor_data_dir,
                      .base_port = keys.base_port,
                      .gateway_port = keys.gateway_port,
@@ -144,21 +147,22 @@ InventoryHost make_host(const HostKeys& keys) {
   return host;
 }
 
-// Two spellings of one rack would be two failure domains, each with its own copy.
-void check_rack_spelling(const std::string& rack, const Inventory& inventory) {
+// Two spellings of one rack or zone would be two failure domains, each with its own copy.
+void check_spelling(const DomainKey& key, const InventoryHost& host, const Inventory& inventory) {
+  const std::string& name = host.*key.field;
   for (const InventoryHost& other : inventory.hosts) {
-    if (other.rack == rack || !boost::iequals(other.rack, rack)) continue;
+    if (other.*key.field == name || !boost::iequals(other.*key.field, name)) continue;
     throw_error(StatusCode::kInvalidArgument,
-                "rack {:?} and rack {:?} of host {} differ only in case: use one spelling for one "
-                "rack, and different names for two",
-                rack, other.rack, other.name);
+                "{0} {1:?} and {0} {2:?} of host {3} differ only in case: use one spelling for one "
+                "{0}, and different names for two",
+                key.name, name, other.*key.field, other.name);
   }
 }
 
 void add_hosts(const HostKeys& keys, std::set<std::string>& names, Inventory& inventory) {
   static const std::regex kHostName("[A-Za-z0-9_][A-Za-z0-9_.-]*");
   InventoryHost host = make_host(keys);
-  check_rack_spelling(host.rack, inventory);
+  for (const DomainKey& key : {kRackKey, kZoneKey}) check_spelling(key, host, inventory);
   const size_t previous_count = names.size();
   for (const std::string& pattern : split_list(keys.names)) {
     for (const std::string& name : expand_host_pattern(pattern)) {

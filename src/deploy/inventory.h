@@ -16,6 +16,7 @@ struct InventoryHost {
   std::string name;
   std::string address;  // Without a port.
   std::string rack;     // A number or a name. Empty on a host without nodes, if it was not given.
+  std::string zone;     // A number or a name, or empty.
   bool is_monitor = false;
   bool is_gateway = false;
   std::vector<std::string> node_data_dirs;  // One node for each.
@@ -26,6 +27,14 @@ struct InventoryHost {
   std::string listen_host;
   std::string status_host;
 };
+
+// A key of a host that names a failure domain.
+struct DomainKey {
+  std::string_view name;
+  std::string InventoryHost::* field;
+};
+inline constexpr DomainKey kRackKey{"rack", &InventoryHost::rack};
+inline constexpr DomainKey kZoneKey{"zone", &InventoryHost::zone};
 
 struct Inventory {
   std::vector<InventoryHost> hosts;

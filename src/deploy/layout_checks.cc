@@ -91,29 +91,74 @@ void check_servers(std::span<const DeployedServer> servers) {
   }
 }
 
+std::set<std::string> list_node_zones(const Inventory& inventory) {
+  std::set<std::string> zones;
+  for (const InventoryHost& host : inventory.hosts) {
+    if (!host.node_data_dirs.empty() && !host.zone.empty()) zones.insert(host.zone);
+  }
+  return zones;
+}
+
+void check_zones(const Inventory& inventory) {
+  const size_t zone_count = list_node_zones(inventory).size();
+  if (zone_count == 0) return;
+  std::map<std::string, const InventoryHost*> rack_hosts;
+  std::map<std::string, size_t> monitor_counts;
+  for (const InventoryHost& host : inventory.hosts) {
+    if (host.node_data_dirs.empty() && !(host.is_monitor && zone_count >= kReplicaCount)) continue;
+    if (host.zone.empty()) {
+      throw_error(StatusCode::kInvalidArgument,
+                  "host {} needs the key zone, because other hosts have it", host.name);
+    }
+    if (host.is_monitor) ++monitor_counts[host.zone];
+    if (host.rack.empty()) continue;
+    const InventoryHost& other = *rack_hosts.try_emplace(host.rack, &host).first->second;
+    if (other.zone == host.zone) continue;
+    throw_error(StatusCode::kInvalidArgument,
+                "rack {} is in zone {} on host {}, and in zone {} on host {}: give each zone's "
+                "racks their own names",
+                host.rack, other.zone, other.name, host.zone, host.name);
+  }
+  const size_t monitor_count = std::ranges::count_if(inventory.hosts, &InventoryHost::is_monitor);
+  for (const auto& [zone, count] : monitor_counts) {
+    if (zone_count < kReplicaCount || 2 * count < monitor_count) continue;
+    throw_error(StatusCode::kInvalidArgument,
+                "zone {} has {} of {} monitors, so its loss would stop failover: put fewer than "
+                "half of them in each zone",
+                zone, count, monitor_count);
+  }
+}
+
 void add_node_warnings(const Inventory& inventory, std::vector<std::string>& warnings) {
-  std::map<std::string, double> rack_weights;
+  const size_t zone_count = list_node_zones(inventory).size();
+  if (zone_count > 0 && zone_count < kReplicaCount) {
+    warnings.push_back(fmt::format(
+        "the nodes are in {} of the 3 zones that are needed to survive the loss of a zone",
+        zone_count));
+  }
+  const DomainKey key = zone_count >= kReplicaCount ? kZoneKey : kRackKey;
+  std::map<std::string, double> domain_weights;
   double total_weight = 0;
   for (const InventoryHost& host : inventory.hosts) {
     for (size_t disk = 0; disk < host.node_data_dirs.size(); ++disk) {
       const double weight = host.node_weights.empty() ? 1 : host.node_weights[disk];
-      rack_weights[host.rack] += weight;
+      domain_weights[host.*key.field] += weight;
       total_weight += weight;
     }
   }
-  if (rack_weights.size() < kReplicaCount) {
+  if (domain_weights.size() < kReplicaCount) {
     warnings.push_back(fmt::format(
         "the nodes are in {} of the 3 racks that are needed to survive the loss of a rack",
-        rack_weights.size()));
+        domain_weights.size()));
     return;
   }
-  constexpr double kMaxRackShare = 0.4;
-  for (const auto& [rack, weight] : rack_weights) {
-    if (weight <= kMaxRackShare * total_weight) continue;
+  constexpr double kMaxDomainShare = 0.4;
+  for (const auto& [domain, weight] : domain_weights) {
+    if (weight <= kMaxDomainShare * total_weight) continue;
     warnings.push_back(fmt::format(
-        "rack {} has {:.0f}% of the weight but holds at most a third of the data, so the other "
-        "racks fill first",
-        rack, 100 * weight / total_weight));
+        "{0} {1} has {2:.0f}% of the weight but holds at most a third of the data, so the other "
+        "{0}s fill first",
+        key.name, domain, 100 * weight / total_weight));
   }
 }
 
@@ -157,6 +202,7 @@ void add_directory_warning(const Inventory& inventory, std::vector<std::string>&
 void check_layout(const Inventory& inventory, std::span<const DeployedServer> servers) {
   for (const InventoryHost& host : inventory.hosts) check_data_dirs(host);
   check_addresses(inventory);
+  check_zones(inventory);
   check_servers(servers);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "http/load_plots.h"
@@ -186,6 +187,25 @@ std::string render_recovery(const proto::RecoveryStatus& recovery) {
                                                        : "unknown")}});
 }
 
+std::string render_zones(const proto::ClusterStatus& status) {
+  std::map<uint32_t, Nodes> zones;
+  for (const proto::NodeStatus& node : status.nodes()) {
+    if (node.has_zone()) zones[node.zone()].push_back(&node);
+  }
+  std::string rows;
+  for (const auto& [zone, members] : zones) {
+    std::set<uint32_t> racks;
+    for (const proto::NodeStatus* node : members) racks.insert(node->rack());
+    const auto up_count = std::ranges::count_if(members, &proto::NodeStatus::up);
+    rows += render_row(
+        {fmt::to_string(zone),
+         status.is_from_map() ? "unknown" : fmt::format("{}/{}", up_count, members.size()),
+         fmt::to_string(fmt::join(racks, ", "))});
+  }
+  return rows.empty() ? ""
+                      : "<h2>Zones</h2>" + render_table("zones", {"Zone", "Up", "Racks"}, rows);
+}
+
 std::string render_racks(const proto::ClusterStatus& status) {
   std::map<uint32_t, Nodes> racks;
   for (const proto::NodeStatus& node : status.nodes()) racks[node.rack()].push_back(&node);
@@ -292,6 +312,7 @@ std::string render_status_page(const proto::ClusterStatus& status) {
                             has_reports ? render_recovery(status.recovery()) : "",
                             has_reports ? render_space(status.space()) : "",
                             render_load_plots(status),
+                            render_zones(status),
                             render_racks(status),
                             render_monitors(status),
                             render_gateways(status),

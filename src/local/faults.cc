@@ -301,15 +301,20 @@ ServerSelection select_targets(LocalCluster& cluster, const Action& action,
                                          ? select_leader(cluster, action)
                                          : parse_unsigned<uint32_t>(target.substr(separator + 1));
   const bool is_rack = kind == "rack";
-  if (!id || (!is_rack && kind != kNodeRole && kind != kMonitorRole && kind != kGatewayRole)) {
-    throw_error(StatusCode::kInvalidArgument,
-                "TARGET must be node:N, rack:N, monitor:N, monitor:leader, gateway:N or all, not "
-                "{:?}",
-                target);
+  const bool is_zone = kind == "zone";
+  if (!id ||
+      (!is_rack && !is_zone && kind != kNodeRole && kind != kMonitorRole && kind != kGatewayRole)) {
+    throw_error(
+        StatusCode::kInvalidArgument,
+        "TARGET must be node:N, rack:N, zone:N, monitor:N, monitor:leader, gateway:N or all, not "
+        "{:?}",
+        target);
   }
-  ServerSelection selection = cluster.select_servers(is_rack ? kNodeRole : kind);
-  std::erase_if(selection,
-                [&](auto* server) { return (is_rack ? server->rack : server->id) != id; });
+  ServerSelection selection = cluster.select_servers(is_rack || is_zone ? kNodeRole : kind);
+  std::erase_if(selection, [&](auto* server) {
+    if (is_zone) return cluster.get_zone(*server) != id;
+    return (is_rack ? server->rack : server->id) != id;
+  });
   if (selection.empty()) throw_error(StatusCode::kNotFound, "the cluster has no {} {}", kind, *id);
   return selection;
 }

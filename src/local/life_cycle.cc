@@ -87,6 +87,13 @@ void add_servers(LocalCluster& cluster, const char* role, uint32_t count) {
   }
 }
 
+void check_zone_count(const ClusterShape& shape, uint32_t rack_count) {
+  if (!shape.zone_count || (*shape.zone_count >= 1 && *shape.zone_count <= rack_count)) return;
+  throw_error(StatusCode::kInvalidArgument,
+              "--zones must be from 1 to the number of racks ({}), not {}", rack_count,
+              *shape.zone_count);
+}
+
 void create_cluster(LocalCluster& cluster, const ClusterShape& shape) {
   const fs::path data_directory = cluster.get_directory() / "data";
   if (fs::exists(data_directory) && !fs::is_empty(data_directory)) {
@@ -98,7 +105,10 @@ void create_cluster(LocalCluster& cluster, const ClusterShape& shape) {
   const uint32_t gateway_count = shape.gateway_count.value_or(kDefaultGatewayCount);
   cluster.base_port = shape.base_port ? *shape.base_port : find_free_base_port(gateway_count);
   cluster.first_ip_address = choose_address_block(cluster.base_port);
-  cluster.rack_count = shape.rack_count.value_or(kDefaultRackCount);
+  cluster.rack_count =
+      shape.rack_count.value_or(std::max(kDefaultRackCount, shape.zone_count.value_or(0)));
+  check_zone_count(shape, cluster.rack_count);
+  cluster.zone_count = shape.zone_count.value_or(0);
   cluster.settings = {{"initial_node_count", fmt::to_string(node_count)}};
   if (shape.group_count) cluster.settings["group_count"] = fmt::to_string(*shape.group_count);
   for (const auto& [key, value] : shape.settings) cluster.settings[key] = value;
@@ -129,10 +139,13 @@ void update_cluster(LocalCluster& cluster, const ClusterShape& shape) {
                 "--base-port cannot change: the cluster in {} was created with {}",
                 cluster.get_directory().string(), cluster.base_port);
   }
-  if (settings != cluster.settings) {
+  check_zone_count(shape, shape.rack_count.value_or(cluster.rack_count));
+  const uint32_t zone_count = shape.zone_count.value_or(cluster.zone_count);
+  if (settings != cluster.settings || zone_count != cluster.zone_count) {
     cluster.stop_servers(cluster.select_servers(), StopMode::kImmediate);
   }
   cluster.settings = settings;
+  cluster.zone_count = zone_count;
   cluster.rack_count = shape.rack_count.value_or(cluster.rack_count);
   add_servers(cluster, kMonitorRole, shape.monitor_count.value_or(0));
   add_servers(cluster, kNodeRole, shape.node_count.value_or(0));
@@ -157,6 +170,7 @@ SettingValues make_server_settings(const LocalCluster& cluster, const LocalServe
   if (server.role != kGatewayRole) values["data_dir"] = cluster.get_data_dir(server);
   if (server.role == kNodeRole) {
     values["rack"] = fmt::to_string(server.rack);
+    if (const auto zone = cluster.get_zone(server)) values["zone"] = fmt::to_string(*zone);
     values["host"] = server.get_name();
   }
   return values;

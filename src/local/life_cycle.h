@@ -13,6 +13,7 @@ namespace picket {
 struct ClusterShape {
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> rack_count;
+  std::optional<uint32_t> zone_count;
   std::optional<uint32_t> monitor_count;
   std::optional<uint32_t> gateway_count;
   std::optional<uint32_t> group_count;

@@ -70,6 +70,7 @@ void LocalCluster::load() {
   record.at("first_ip_address").get_to(first_ip_address);
   record.at("base_port").get_to(base_port);
   record.at("rack_count").get_to(rack_count);
+  zone_count = record.value("zone_count", 0U);
   record.at("settings").get_to(settings);
   record.at("s3").at("access_key").get_to(access_key);
   record.at("s3").at("secret_key").get_to(secret_key);
@@ -105,6 +106,7 @@ void LocalCluster::save() const {
     processes.push_back({{"role", server.role},
                          {"id", server.id},
                          {"rack", server.role == kNodeRole ? Json(server.rack) : Json()},
+                         {"zone", get_zone(server) ? Json(get_zone(server).value_or(0)) : Json()},
                          {"pid", server.process.pid == 0 ? Json() : Json(server.process.pid)},
                          {"running", is_running(server.process)},
                          {"data_dir", get_data_dir(server)},
@@ -127,6 +129,7 @@ void LocalCluster::save() const {
               {"first_ip_address", first_ip_address},
               {"base_port", base_port},
               {"rack_count", rack_count},
+              {"zone_count", zone_count},
               {"settings", settings},
               {"partitions", Json::array()}};
   for (const Partition& partition : partitions) {
@@ -262,6 +265,11 @@ std::unique_ptr<ThreadedClient> LocalCluster::connect(std::chrono::seconds timeo
                                 {"client_warm_connections", "false"}};
   return get_or_throw(
       ThreadedClient::start({get_client_config_path(), overrides}, /*wait_for_map=*/false));
+}
+
+std::optional<uint32_t> LocalCluster::get_zone(const LocalServer& server) const {
+  if (server.role != kNodeRole || zone_count == 0) return std::nullopt;
+  return server.rack % zone_count;
 }
 
 }  // namespace picket

@@ -63,6 +63,7 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path get_client_config_path() const;
   [[nodiscard]] std::filesystem::path get_config_path(const LocalServer& server) const;
   [[nodiscard]] std::filesystem::path get_log_path(const LocalServer& server) const;
+  [[nodiscard]] std::optional<uint32_t> get_zone(const LocalServer& server) const;
   [[nodiscard]] std::filesystem::path get_data_dir(const LocalServer& server) const;
   [[nodiscard]] std::filesystem::path get_fault_path(const LocalServer& server) const;
   [[nodiscard]] std::string get_ip_address(const LocalServer& server) const;
@@ -86,6 +87,7 @@ class LocalCluster {
   uint32_t first_ip_address = 0;  // In host byte order.
   uint32_t base_port = 0;
   uint32_t rack_count = 0;
+  uint32_t zone_count = 0;  // 0: the nodes have no zone.
   SettingValues settings;
   std::string access_key;
   std::string secret_key;

@@ -35,7 +35,7 @@ struct PlacementNode {
   bool can_receive = true;  // False while it is down: it keeps its replicas and gets no more.
   double primary_affinity = 1;
   std::optional<uint32_t> zone = std::nullopt;  // Ignored unless every node with weight has one.
-  int64_t max_replica_count = kUnlimitedCount;  // It receives no replica beyond this count.
+  int64_t max_replica_count = kUnlimitedCount;  // Beyond this count it only fills vacancies.
 };
 
 struct GroupPlacement {

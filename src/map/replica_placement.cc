@@ -233,7 +233,9 @@ class ReplicaPlacer : PlacementState {
     const Nodes nodes = get_nodes(copyset);
     std::optional<Move> best;
     for (const uint32_t receiver : receivers_) {
-      if (!can_replace(nodes, slot, receiver) || get_room(receiver) <= 0) continue;
+      // A group with a vacancy may be unable to write, so it gets a node that has no room, too.
+      const bool has_room = get_room(receiver) > 0;
+      if (!can_replace(nodes, slot, receiver) || (!has_room && nodes[slot] != kVacant)) continue;
       const Quota& quota = quotas_[receiver];
       const int64_t load = get_load(receiver);
       const int64_t budget = is_lost(nodes[slot]) ? receive_budgets_[receiver] : kUnlimitedCount;
@@ -246,7 +248,7 @@ class ReplicaPlacer : PlacementState {
           (change.cost + 0.2 + kSpreadWeight * static_cast<double>(get_spread_cost(nodes, move))) /
           static_cast<double>(count);
       move.score = (gain > 0 ? 1 : 0) - (budget < count ? 20 : 0) - (gain < 0 ? 100 : 0) -
-                   (change.exceeds_limit ? 1000 : 0) - cost -
+                   (change.exceeds_limit ? 1000 : 0) - (has_room ? 0 : 10000) - cost -
                    4 * quota.get_fill(static_cast<double>(load));
       keep_better(best, move);
     }

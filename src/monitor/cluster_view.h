@@ -75,7 +75,8 @@ struct NodeObservation {
   uint32_t handover_count = 0;  // Of such backoffs that have recently ended.
   TimePoint hold_end_time;      // It stays down until then, unless a group needs it.
   TimePoint maintenance_end_time;
-  Epoch up_epoch{};  // Reports made before this map say nothing of the node's replicas.
+  TimePoint zone_failure_time;  // When it was last down with most of its zone.
+  Epoch up_epoch{};             // Reports made before this map say nothing of the node's replicas.
 
   std::vector<GroupId> groups;  // Those that name it in any list.
   uint32_t primary_count = 0;

@@ -1,6 +1,7 @@
 // The monitors' settings. register_settings() describes each one.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -36,6 +37,7 @@ struct MonitorSettings : FailoverTimings {
 
   // journal/placement.md.
   Duration mark_out_delay = std::chrono::minutes(10);
+  Duration zone_mark_out_delay = std::chrono::hours(12);
   // Ends a wait for a member that never returns without an operator, but loses acknowledged writes
   // if a disk was rolled back unnoticed, so it is off. Set it where nobody can run `picket node
   // lost`. See journal/damaged-members.md.
@@ -46,6 +48,10 @@ struct MonitorSettings : FailoverTimings {
 
   Duration store_position_interval = std::chrono::seconds(5);
   Duration bucket_mark_timeout = std::chrono::seconds(5);
+
+  [[nodiscard]] Duration get_zone_mark_out_delay() const {
+    return std::max(zone_mark_out_delay, mark_out_delay);
+  }
 
   // Also registers `raft` and the timings.
   void register_settings(SettingRegistry& registry);

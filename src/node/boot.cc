@@ -45,6 +45,7 @@ void Boot::send_request() {
   request.set_rack(identity_.rack);
   request.set_weight(identity_.weight.value_or(1));
   proto::NodeAttributes& attributes = *request.mutable_attributes();
+  if (identity_.zone) attributes.set_zone(*identity_.zone);
   attributes.set_has_default_weight(!identity_.weight);
   attributes.set_capacity_bytes(store_.get_disk_report().capacity_bytes());
   attributes.set_file_system_id(identity_.file_system_id);

@@ -20,8 +20,9 @@ struct NodeIdentity {
   std::string address;  // As others reach it.
   std::string host;
   uint32_t rack = 0;
+  std::optional<uint32_t> zone = std::nullopt;
   std::optional<double> weight = std::nullopt;  // Without one, it follows the capacity.
-  uint64_t file_system_id = 0;  // See NodeAttributes.
+  uint64_t file_system_id = 0;                  // See NodeAttributes.
   std::vector<std::string> monitor_addresses;
 };
 

@@ -47,6 +47,8 @@ NodeIdentity make_identity(const ServerConfig& config, const ServerProcess& proc
           .address = address,
           .host = config.host.empty() ? get_host_name() : config.host,
           .rack = static_cast<uint32_t>(config.rack),
+          .zone = config.zone == ServerConfig::kUnsetId ? std::nullopt
+                                                        : std::optional<uint32_t>(config.zone),
           .weight = config.weight == 0 ? std::nullopt : std::optional(config.weight),
           .monitor_addresses = process.get_monitor_addresses()};
 }

@@ -15,7 +15,8 @@ namespace {
 constexpr std::array kIdentityKeys{
     "id",       "listen_address",  "advertise_address", "data_dir",
     "host",     "source_address",  "disk_marker_file",  "rack",
-    "monitors", "credential_file", "status_address",    "fault_injection_file"};
+    "monitors", "credential_file", "status_address",    "fault_injection_file",
+    "zone"};
 
 }  // namespace
 
@@ -41,8 +42,13 @@ ServerConfig::ServerConfig() {
       .is_tunable = false;
   add_text("host", host, "The name of the node's machine. Empty: the system's host name.");
   registry_.add("rack", rack, 0, kMaxServerId, "The node's failure domain.").is_tunable = false;
-  auto& weight_setting = registry_.add("weight", weight, 0.01, 1000.0,
-                                       "The node's share of the data. Unset: it follows the capacity.");
+  auto& zone_setting =
+      registry_.add("zone", zone, 0, kMaxServerId, "The failure domain above the node's rack.");
+  zone_setting.is_tunable = false;
+  zone_setting.format = [this] { return zone == kUnsetId ? "" : fmt::to_string(zone); };
+  auto& weight_setting =
+      registry_.add("weight", weight, 0.01, 1000.0,
+                    "The node's share of the data. Unset: it follows the capacity.");
   weight_setting.is_tunable = false;
   weight_setting.format = [this] { return weight == 0 ? "" : fmt::to_string(weight); };
   registry_.add("log_level", log_level, {"debug", "info", "warning", "error"},

@@ -58,6 +58,7 @@ class ServerConfig {
   std::string data_dir;
   std::string host;
   uint64_t rack = 0;
+  uint64_t zone = kUnsetId;
   double weight = 0;  // 0 if unset.
   std::string log_level = "info";
   // Off if empty. It lets whoever can write the file slow the disk and drop messages, so only test

@@ -57,6 +57,23 @@ def test_later_runs_keep_ids_and_secrets(tmp_path):
     assert not (tmp_path / "output/hosts/rack0-01.example/node-0.toml").exists()
 
 
+def format_zone(zone, rack, roles="['monitor', 'node']"):
+    return f"[[hosts]]\nnames = 'host-{rack}'\nzone = '{zone}'\nrack = {rack}\nroles = {roles}\n"
+
+
+ZONES = format_zone("west", 0) + format_zone("east", 1) + format_zone("north", 2)
+
+
+def test_named_zones_keep_their_numbers_and_no_weight_is_the_default(tmp_path):
+    result = deploy(tmp_path, ZONES)
+    assert (json.loads(result.stdout)["zones"], result.stderr) == (
+        {"west": 0, "east": 1, "north": 2}, "")
+    result = deploy(tmp_path, format_zone("south", 3, "'node'") + ZONES.replace("east", "coast"))
+    assert json.loads(result.stdout)["zones"] == {"south": 3, "west": 0, "coast": 1, "north": 2}
+    config = read_config(tmp_path, "host-1/node-0.toml")
+    assert config["zone"] == 1 and "weight" not in config
+
+
 def test_rack_keeps_its_number_when_its_case_changes(tmp_path):
     for name in ("north", "North"):
         inventory = CLUSTER + f"[[hosts]]\nnames = 'a'\nrack = '{name}'\n"
@@ -215,6 +232,8 @@ def test_prometheus_targets_are_reachable_addresses(tmp_path):
     (CLUSTER, "the nodes are in 1 of the 3 racks"),
     (CLUSTER + format_rack(1, 1) + format_rack(2, 1), "rack 0 has 60% of the weight"),
     (MONITORS + "rack = 0\n" + format_rack(0, 3), "rack 0 has 5 of 5 monitors"),
+    (ZONES.replace("north", "east"), "the nodes are in 2 of the 3 zones"),
+    (ZONES + format_zone("east", 3, "'node'"), "zone east has 50% of the weight"),
     ("data_dirs = '/home/data'\n" + CLUSTER, 'cannot write to "/home/data"'),
 ])
 def test_weak_layouts_get_a_warning(tmp_path, inventory, warning):
@@ -244,6 +263,12 @@ def test_lost_secrets_are_not_replaced_silently(tmp_path):
      'inventory.toml:4: rack "North" and rack "north" of host a differ only in case'),
     (MONITORS + MONITORS.replace("monitor{", "Monitor{"), "host Monitor0 is listed twice"),
     ("weight = [1, 2]\n" + CLUSTER, "a list as long as data_dirs (1)"),
+    (ZONES + format_rack(3, 1), "host rack3-01.example needs the key zone"),
+    (ZONES + MONITORS, "host monitor0 needs the key zone"),
+    (ZONES + format_zone("east", 3), "zone east has 2 of 4 monitors"),
+    (ZONES + format_rack(0, 1) + "zone = 'east'", "rack 0 is in zone west on host host-0, and in"),
+    (ZONES + format_zone("East", 3), 'zone "East" and zone "east" of host host-1 differ'),
+    (ZONES + format_zone("a b", 3), "zone must be a number up to 65535, or a name"),
     ("weight = 0\n" + CLUSTER, "weight must be"),
     ("data_dirs = ['/srv/a', '/srv/a/']\n" + CLUSTER, "each server needs its own directory"),
     ("data_dirs = '/var/lib/picket'\nroles = ['monitor', 'node']\n" + format_rack(0, 3),

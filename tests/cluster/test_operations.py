@@ -78,6 +78,8 @@ def test_primary_affinity_and_weight(cluster):
     cluster.run("node", "weight", "node:1", 3)
     cluster.wait_for_status(lambda status: status["nodes"][4]["replica_count"] <= 32 // 3,
                             "node 4 has passed replicas to node 1")
+    cluster.run("node", "auto-weight", "node:1")
+    assert [node["weight"] for node in cluster.get_status()["nodes"]] == [1] * 6
 
 
 def test_unsafe_node_commands_are_refused(start_cluster):

@@ -17,7 +17,7 @@ SECTIONS = [
       "gateway_threads"]),
     ("Identity and addresses",
      "[`picket deploy`](deployment.md) writes these from the inventory.",
-     ["id", "rack", "host", "weight", "data_dir", "listen_address", "advertise_address",
+     ["id", "zone", "rack", "host", "weight", "data_dir", "listen_address", "advertise_address",
       "status_address", "monitors", "initial_node_count", "credential_file", "tls_ca_file",
       "tls_certificate_file", "tls_key_file"]),
     ("Advanced settings",

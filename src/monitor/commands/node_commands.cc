@@ -126,7 +126,8 @@ std::string apply_change(ClusterView& view, const proto::NodeChange& change, Nod
       view.request_placement(true);
       return fmt::format("has weight {}", change.value());
     case proto::NODE_SET_CAPACITY_WEIGHT:
-      return fmt::format("has weight {}, which follows its capacity", view.get_map().get_node(id).weight);
+      return fmt::format("has weight {}, which follows its capacity",
+                         view.get_map().get_node(id).weight);
     case proto::NODE_SET_PRIMARY_AFFINITY:
       draft.edit_details(id).set_primary_affinity(change.value());
       view.request_placement(false);
@@ -154,16 +155,22 @@ Result<std::vector<NodeId>> select_nodes(const ClusterView& view,
     }
     nodes.insert(NodeId{node});
   }
-  for (const uint32_t rack : std::set(selector.racks().begin(), selector.racks().end())) {
-    bool has_node = false;
-    for (const NodeId id : view.get_node_ids()) {
-      if (view.get_map().get_node(id).rack != rack) continue;
-      nodes.insert(id);
-      has_node = true;
+  const auto add_domains = [&](std::string_view kind, const auto& numbers, auto field) -> Status {
+    for (const uint32_t number : std::set(numbers.begin(), numbers.end())) {
+      auto ids = view.get_node_ids() | std::views::filter([&](NodeId id) {
+                   return view.get_map().get_node(id).*field == number;
+                 });
+      if (ids.empty())
+        return {StatusCode::kNotFound, fmt::format("{} {} has no node", kind, number)};
+      for (const NodeId id : ids) nodes.insert(id);
     }
-    if (!has_node) return Status(StatusCode::kNotFound, fmt::format("rack {} has no node", rack));
-  }
-  if (nodes.empty()) return Status(StatusCode::kInvalidArgument, "no node or rack was named");
+    return {};
+  };
+  if (Status status = add_domains("rack", selector.racks(), &NodeRecord::rack); !status.ok())
+    return status;
+  if (Status status = add_domains("zone", selector.zones(), &NodeRecord::zone); !status.ok())
+    return status;
+  if (nodes.empty()) return Status(StatusCode::kInvalidArgument, "no node, rack or zone was named");
   return std::vector(nodes.begin(), nodes.end());
 }
 

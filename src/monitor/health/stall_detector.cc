@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "monitor/placement/zones.h"
 #include "proto/envelope.pb.h"
 
 namespace picket {
@@ -15,8 +16,8 @@ using namespace std::chrono_literals;
 
 // The peers that are asked to probe a node are in this many racks, which leaves one to spare.
 constexpr size_t kProbingRackCount = 3;
-// If more nodes than this share, and than the largest rack, stall at once, none is an outlier. Nor
-// is a single node while this share has handed over already.
+// If more nodes than this share, and than the largest rack or zone, stall at once, none is an
+// outlier. Nor is a single node while this share has handed over already.
 constexpr size_t kOutlierShareDivisor = 3;
 // A stall is a rack's if this many of its nodes, and this share, have stalled.
 constexpr size_t kMinSharedStallCount = 3;
@@ -114,7 +115,9 @@ bool StallDetector::update_nodes() {
     node_count += rack.node_count;
     largest_rack_size = std::max(largest_rack_size, rack.node_count);
   }
-  const size_t max_outlier_count = std::max(largest_rack_size, node_count / kOutlierShareDivisor);
+  const size_t max_outlier_count =
+      std::max({largest_rack_size, Zones(view_.get_map()).get_max_node_count(),
+                node_count / kOutlierShareDivisor});
   if (stalled_nodes.size() > max_outlier_count) {
     PICKET_COVER("stalled_nodes_are_no_outliers");
     return false;
@@ -146,7 +149,20 @@ bool StallDetector::update_nodes() {
                     to_number(id), node.stall_reporters.size()));
     probe_rack(rack_id);
   }
+  if (has_begun) probe_zones(stalled_nodes);
   return has_begun;
+}
+
+// Stalls in two racks of a zone suggest that all of it has failed.
+void StallDetector::probe_zones(std::span<const NodeId> stalled_nodes) {
+  std::map<std::optional<uint32_t>, std::set<uint32_t>> stalled_racks;
+  for (const NodeId id : stalled_nodes) {
+    const NodeRecord& record = view_.get_map().get_node(id);
+    stalled_racks[record.zone].insert(record.rack);
+  }
+  for (const NodeRecord& record : view_.get_map().nodes) {
+    if (record.zone && stalled_racks[record.zone].size() >= 2) probe_rack(record.rack);
+  }
 }
 
 // Under light traffic, the other nodes of a failed rack would be found one by one, each at the cost

@@ -35,6 +35,7 @@ class StallDetector {
   // Also updates `racks_`.
   std::vector<NodeId> find_stalled_nodes();
   [[nodiscard]] Duration compute_min_silence(NodeId node) const;
+  void probe_zones(std::span<const NodeId> stalled_nodes);
   void probe_rack(uint32_t rack);
 
   ClusterView& view_;

@@ -20,7 +20,7 @@ void add_former_member(const ClusterMap& map, Member member, GroupRecord& record
 }
 
 void add_learner(Member member, GroupRecord& record) {
-  std::erase(record.former_members, member);
+  if (std::erase(record.former_members, member) != 0) PICKET_COVER("former_member_returned");
   record.learners.push_back(member);
 }
 

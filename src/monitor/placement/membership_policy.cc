@@ -189,8 +189,9 @@ void MembershipPolicy::start_moves() {
       GroupRecord record = view_.get_map().get_group(group);
       for (const Member& learner : find_new_learners(group)) {
         if (!space) space.emplace(view_);
-        // The plan refills a replaced disk beyond the limit only if no other node has the space.
-        if (space->reserve_replica(group, learner.node) || contains_node(record.members, learner.node)) {
+        // The plan restores a third copy beyond the limit only if no other node has the space.
+        if (space->reserve_replica(group, learner.node) || record.members.size() < kReplicaCount ||
+            contains_node(record.members, learner.node)) {
           add_learner(learner, record);
         } else {
           planner_.note_lack_of_space();

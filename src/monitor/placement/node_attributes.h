@@ -13,7 +13,8 @@ void apply_reported_attributes(ClusterView& view, const proto::NodeReport& repor
 
 // Fails unless set_capacity_weights() knows the capacity of each of `nodes`.
 Status check_capacities_known(const ClusterView& view, std::span<const NodeId> nodes);
-// Gives `nodes` their capacity times the other nodes' weight per byte, now and after each change.
+// Gives `nodes` their capacity times the cluster's median weight per byte, now and after each
+// change.
 void set_capacity_weights(ClusterView& view, std::span<const NodeId> nodes);
 
 // Returns the number of nodes that share each node's file system, indexed by NodeId. At least 1.

@@ -8,6 +8,7 @@
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
+#include "monitor/placement/zones.h"
 
 namespace picket {
 namespace {
@@ -94,6 +95,7 @@ void update_previous_boot(proto::NodeDetails& details, BootId old_boot_id, BootI
 void mark_out_failed_nodes(ClusterView& view) {
   const Duration delay = view.get_settings().mark_out_delay;
   if (delay == 0s) return;
+  const Zones zones(view.get_map());
   std::vector<NodeId> failed;
   bool is_due = false;
   size_t node_count = 0;
@@ -104,10 +106,16 @@ void mark_out_failed_nodes(ClusterView& view) {
     ++node_count;
     up_count += record.up ? 1 : 0;
     if (record.up || view.is_in_maintenance(id)) continue;
+    NodeObservation& node = view.get_node(id);
+    TimePoint due_time = std::max(node.transition_time, node.zone_failure_time) + delay;
+    if (zones.withholds_mark_out(id)) {
+      PICKET_COVER("zone_failure_delays_mark_out");
+      node.zone_failure_time = view.get_time();
+      due_time = node.transition_time + view.get_settings().get_zone_mark_out_delay();
+    }
+    if (view.get_time() >= due_time) failed.push_back(id);
     // The nodes of a rack go down within moments of each other, and should move in one plan.
-    const Duration down_time = view.get_time() - view.get_node(id).transition_time;
-    if (down_time >= delay) failed.push_back(id);
-    is_due |= down_time >= delay + std::min<Duration>(delay / 10, 1s);
+    is_due |= view.get_time() >= due_time + std::min<Duration>(delay / 10, 1s);
   }
   if (!is_due) return;
   if (2 * up_count <= node_count || !check_spare_capacity(view, failed).ok()) {
@@ -115,7 +123,10 @@ void mark_out_failed_nodes(ClusterView& view) {
     return;
   }
   for (const NodeId id : failed) {
-    mark_node_out(view, id, proto::OUT_DOWN, fmt::format("it has been down for {} s", delay / 1s));
+    const Duration duration =
+        zones.withholds_mark_out(id) ? view.get_settings().get_zone_mark_out_delay() : delay;
+    mark_node_out(view, id, proto::OUT_DOWN,
+                  fmt::format("it has been down for {} s", duration / 1s));
   }
 }
 
@@ -252,7 +263,12 @@ Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
                               "{}: upgrade it",
                               required_version, request.feature_version()));
   }
-  if (!view.has_node(request.node())) return true;
+  if (!view.has_node(request.node())) {
+    if (request.attributes().has_zone() || !Zones(view.get_map()).are_in_force()) return true;
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("the cluster separates copies by zone: set `zone` for node {}",
+                              request.node()));
+  }
   const NodeId id{request.node()};
   const NodeRecord& record = view.get_map().get_node(id);
   const std::string& host = view.get_draft().get_details(id).host();

@@ -4,6 +4,7 @@
 
 #include "monitor/placement/reusable_replicas.h"
 #include "monitor/placement/spare_capacity.h"
+#include "monitor/placement/zones.h"
 
 namespace picket {
 namespace {
@@ -27,7 +28,8 @@ std::vector<PlacementNode> list_placement_nodes(const ClusterView& view) {
         .rack = record.rack,
         .host = details.host(),
         .can_receive = map.groups.empty() ? record.up : view.can_receive_replicas(id),
-        .primary_affinity = details.has_primary_affinity() ? details.primary_affinity() : 1};
+        .primary_affinity = details.has_primary_affinity() ? details.primary_affinity() : 1,
+        .zone = record.zone};
   }
   return nodes;
 }
@@ -130,13 +132,16 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
         static_cast<double>(view_.get_node(id).groups.size()) / map.get_node(id).weight);
   };
   ReceiveSpace space(view_);
+  const bool has_zones = Zones(map).are_in_force();
   std::optional<NodeId> best;
   for (const NodeId id : view_.get_node_ids()) {
     const NodeRecord& record = map.get_node(id);
-    const bool shares_rack = std::ranges::any_of(get_target(group).nodes, [&](NodeId other) {
-      return other != kNoNode && other != replaced_node && map.get_node(other).rack == record.rack;
+    const bool shares_domain = std::ranges::any_of(get_target(group).nodes, [&](NodeId other) {
+      return other != kNoNode && other != replaced_node &&
+             (has_zones ? map.get_node(other).zone == record.zone
+                        : map.get_node(other).rack == record.rack);
     });
-    if (!view_.can_receive_replicas(id) || !record.in || record.weight == 0 || shares_rack ||
+    if (!view_.can_receive_replicas(id) || !record.in || record.weight == 0 || shares_domain ||
         view_.has_kept_copy(group, id) ||
         (!contains_node(replicas, id) && !space.reserve_replica(group, id))) {
       continue;
@@ -258,7 +263,8 @@ void Planner::adopt_job(Job& job) {
   }
   limited_nodes_.clear();
   for (uint32_t id = 0; id < counts.size(); ++id) {
-    if (job.nodes[id].weight > 0 && job.nodes[id].can_receive && counts[id] >= job.nodes[id].max_replica_count) {
+    if (job.nodes[id].weight > 0 && job.nodes[id].can_receive &&
+        counts[id] >= job.nodes[id].max_replica_count) {
       limited_nodes_.push_back(NodeId{id});
     }
   }

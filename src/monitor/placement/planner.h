@@ -39,7 +39,7 @@ class Planner {
   // Drops the groups that have all of their targets as members, and returns the rest.
   const std::vector<GroupId>& get_misplaced_groups();
   // A node with a kept copy of `group` cannot hold a replica of it (S17). This replaces such a
-  // target with a node in a rack that the other two targets are not in, if there is one.
+  // target with a node in a zone or rack that the other two targets are not in, if there is one.
   void avoid_kept_copies(GroupId group);
 
  private:
@@ -71,7 +71,7 @@ class Planner {
   std::vector<NodeId> limited_nodes_;
   bool lacks_space_ = false;
   TimePoint space_check_time_;
-  bool is_spread_ = false;              // The last job tried to spread peers, and found no move.
+  bool is_spread_ = false;  // The last job tried to spread peers, and found no move.
   TimePoint busy_time_ = view_.get_time();  // The start of the current spread_interval.
 };
 

@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "monitor/placement/zones.h"
 
 namespace picket {
 namespace {
 
 struct DomainCounts {
+  size_t zone_count = 0;
   size_t rack_count = 0;
   size_t host_count = 0;
 };
@@ -18,14 +20,17 @@ struct DomainCounts {
 // Counts the domains of the nodes that match, up to kReplicaCount.
 template <class Predicate>
 DomainCounts count_domains(const ClusterView& view, const Predicate& matches) {
+  std::set<uint32_t> zones;
   std::set<uint32_t> racks;
   std::set<std::string_view> hosts;
   for (const NodeId id : view.get_node_ids()) {
     if (!matches(id)) continue;
+    if (const auto zone = view.get_map().get_node(id).zone) zones.insert(*zone);
     racks.insert(view.get_map().get_node(id).rack);
     hosts.insert(view.get_draft().get_details(id).host());
   }
-  return {std::min<size_t>(racks.size(), kReplicaCount),
+  return {std::min<size_t>(zones.size(), kReplicaCount),
+          std::min<size_t>(racks.size(), kReplicaCount),
           std::min<size_t>(hosts.size(), kReplicaCount)};
 }
 
@@ -35,22 +40,30 @@ Status compare_domains(const ClusterView& view, std::span<const NodeId> leaving,
   const DomainCounts before = count_domains(view, holds_data);
   const DomainCounts after = count_domains(
       view, [&](NodeId id) { return holds_data(id) && std::ranges::count(leaving, id) == 0; });
-  const bool loses_rack = after.rack_count < before.rack_count;
-  if ((!loses_rack && after.host_count == before.host_count) ||
-      PICKET_WEAKENED("drain_without_separation")) {
-    return {};
+  if (PICKET_WEAKENED("drain_without_separation")) return {};
+  const auto make_error = [](std::string_view kind, size_t count) {
+    return Status(
+        StatusCode::kConditionFailed,
+        fmt::format(
+            "only {1} {0}s would be left for three copies, so one {0}'s failure could "
+            "stop a group or lose its data: add a {0} or start its nodes first, or pass --force",
+            kind, count));
+  };
+  if (after.zone_count < before.zone_count && Zones(view.get_map()).are_in_force()) {
+    return make_error("zone", after.zone_count);
   }
-  return {StatusCode::kConditionFailed,
-          fmt::format(
-              "only {1} {0}s would be left for three copies, so one {0}'s failure could "
-              "stop a group or lose its data: add a {0} or start its nodes first, or pass --force",
-              loses_rack ? "rack" : "host", loses_rack ? after.rack_count : after.host_count)};
+  if (after.rack_count < before.rack_count) return make_error("rack", after.rack_count);
+  return after.host_count < before.host_count ? make_error("host", after.host_count) : Status();
 }
 
 }  // namespace
 
 FailureDomains::FailureDomains(const ClusterView& view) : view_(view) {
   const DomainCounts counts = count_domains(view, [](NodeId) { return true; });
+  has_zones_ = counts.zone_count == kReplicaCount &&
+               std::ranges::all_of(view.get_node_ids(), [&](NodeId id) {
+                 return view.get_map().get_node(id).zone || !view.get_map().get_node(id).in;
+               });
   has_racks_ = counts.rack_count > 1;
   has_hosts_ = counts.host_count > 1;
 }
@@ -64,6 +77,10 @@ std::string FailureDomains::find_shared_domain(const GroupRecord& record) const 
     const Member member = record.members[first];
     for (size_t second = 0; second < first; ++second) {
       const Member other = record.members[second];
+      const std::optional<uint32_t> zone = view_.get_map().get_node(member.node).zone;
+      if (has_zones_ && zone && zone == view_.get_map().get_node(other.node).zone) {
+        return fmt::format("zone {}", *zone);
+      }
       if (has_racks_ && get_rack(member) == get_rack(other)) {
         return fmt::format("rack {}", get_rack(member));
       }

@@ -7,6 +7,7 @@
 #include "base/median.h"
 #include "monitor/health/failure_detector.h"
 #include "monitor/placement/separation.h"
+#include "monitor/placement/zones.h"
 #include "monitor/recovery/loss_commands.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
@@ -40,7 +41,11 @@ void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
   const auto add = [&](std::string_view state, const auto& matches) {
     add_node_problem(view, state, matches, status);
   };
-  add("down", [&](NodeId id) { return !map.get_node(id).up && map.get_node(id).in; });
+  const Zones zones(map);
+  zones.add_problems(view.get_settings(), status);
+  add("down", [&](NodeId id) {
+    return !map.get_node(id).up && map.get_node(id).in && !zones.is_in_failed_zone(id);
+  });
   add("down and out", [&](NodeId id) { return !map.get_node(id).up && !map.get_node(id).in; });
   add("not reporting to the monitor leader", [&](NodeId id) {
     return map.get_node(id).up && view.get_silence(id) >= 2 * view.get_settings().report_timeout;
@@ -156,6 +161,7 @@ proto::ClusterStatus describe_map(const ClusterMap& map, const MonitorTables& ta
     proto::NodeStatus& node = *status.add_nodes();
     node.set_id(id);
     node.set_rack(record.rack);
+    if (record.zone) node.set_zone(*record.zone);
     node.set_file_system_id(details.attributes().file_system_id());
     node.set_address(record.address);
     node.set_host(details.host());

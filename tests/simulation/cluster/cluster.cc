@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 Cluster::Cluster(const ClusterOptions& options)
     : world_(std::make_unique<World>(options.seed)),
       transcript_(*world_, options.transcript_level) {
+  context_.zone_count = options.zone_count;
   Settings& settings = context_.settings;
   settings.monitor.group_count = options.group_count;
   settings.monitor.initial_node_count = options.node_racks.size();

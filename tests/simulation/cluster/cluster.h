@@ -31,6 +31,7 @@ struct ClusterOptions {
   uint64_t seed = 1;
   uint32_t monitor_count = 3;
   std::vector<uint32_t> node_racks = {0, 1, 2};  // The rack of each initial node.
+  uint32_t zone_count = 0;  // Rack n is in zone n % zone_count. 0: no node has a zone.
   uint64_t group_count = 1;
   SettingValues settings;
   TranscriptLevel transcript_level = get_default_transcript_level();

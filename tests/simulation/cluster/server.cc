@@ -209,14 +209,15 @@ Status NodeServer::start_program(Process& process) {
     return store.status();
   }
   store_ = &process.adopt(std::move(*store));
-  node_ = &process.adopt(
-      Node::start(process, *store_, get_disk().get_marker(), context.settings.node,
-                  {.id = id_,
-                   .address = get_name(),
-                   .host = get_name(),
-                   .rack = rack_,
-                   .monitor_addresses = context.monitor_addresses},
-                  [&context](const ClusterMap& map) { context.on_map(Role::kNode, map); }));
+  node_ = &process.adopt(Node::start(
+      process, *store_, get_disk().get_marker(), context.settings.node,
+      {.id = id_,
+       .address = get_name(),
+       .host = get_name(),
+       .rack = rack_,
+       .zone = context.zone_count == 0 ? std::nullopt : std::optional(rack_ % context.zone_count),
+       .monitor_addresses = context.monitor_addresses},
+      [&context](const ClusterMap& map) { context.on_map(Role::kNode, map); }));
   return {};
 }
 

@@ -19,6 +19,7 @@ struct ServerContext {
   Settings settings;
   std::vector<std::string> monitor_addresses;
   std::function<void(Role, const ClusterMap&)> on_map;
+  uint32_t zone_count = 0;  // See ClusterOptions.
 };
 
 // All that a server keeps on its disk.

@@ -137,6 +137,11 @@ SeedPlan draw_seed_plan(uint64_t seed) {
       plan.upgrade_delay = random.draw_duration({0s, plan.duration});
     }
   }
+  if (random.draw_bool(0.3) && std::ranges::max(plan.cluster.node_racks) >= 2) {
+    plan.cluster.zone_count = random.draw_choice<uint32_t>({3, 3, 4});
+    plan.cluster.settings["zone_mark_out_delay_ms"] = random.draw_choice({"0", "4000", "10000"});
+  }
+  plan.cluster.settings["spread_interval_ms"] = random.draw_choice({"500", "600000"});
   // Equal bodies share one token, so P1's check cannot tell which of their puts a read returned.
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
   return plan;

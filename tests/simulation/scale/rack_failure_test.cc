@@ -1,5 +1,6 @@
-// T3 and T4: a rack goes silent, returns and flaps. The simulation has no CPU cost, so these tests
-// check counts, bounds and protocol delays, but not latency percentiles.
+// T3, T4 and T8: a rack goes silent, returns and flaps, and a zone goes silent. The simulation has
+// no CPU cost, so these tests check counts, bounds and protocol delays, but not latency
+// percentiles.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -18,6 +19,7 @@ struct Scale {
   uint64_t group_count = 0;
   // Detection follows traffic, and a node of the full scale gets only two requests a second here.
   Duration failover_limit{};
+  uint32_t zone_count = 0;  // If set, zone 0 fails in place of rack 0.
 };
 
 constexpr uint32_t kRackCount = 15;
@@ -27,21 +29,34 @@ constexpr size_t kMaxPeerCount = 64;
 
 class RackFailure : public testing::TestWithParam<Scale> {
  protected:
+  static uint32_t get_failed_rack_count() {
+    return GetParam().zone_count == 0 ? 1 : kRackCount / GetParam().zone_count;
+  }
+
   void SetUp() override {
     ClusterOptions options{.monitor_count = 5,
                            .node_racks = {},
+                           .zone_count = GetParam().zone_count,
                            .group_count = GetParam().group_count,
                            .check_node_maps = false};
-    for (uint32_t node = 0; node < kRackCount * GetParam().nodes_per_rack; ++node) {
-      options.node_racks.push_back(node / GetParam().nodes_per_rack);
+    if (GetParam().zone_count != 0) options.settings["mark_out_delay_ms"] = "3000";
+    for (uint32_t rack_index = 0; rack_index < kRackCount; ++rack_index) {
+      // The racks of a zone are adjacent.
+      const uint32_t number = GetParam().zone_count == 0
+                                  ? rack_index
+                                  : rack_index % get_failed_rack_count() * GetParam().zone_count +
+                                        rack_index / get_failed_rack_count();
+      options.node_racks.insert(options.node_racks.end(), GetParam().nodes_per_rack, number);
     }
+    // The zone that fails then has more than a third of the nodes.
+    if (GetParam().zone_count != 0) options.node_racks.pop_back();
     cluster.emplace(options);
     ASSERT_TRUE(cluster->start().ok());
     client = &cluster->add_client();
     ASSERT_TRUE(client->put("first").is_ok());
     cluster->get_world().run_for(cluster->get_settings().monitor.start_grace);
     ASSERT_TRUE(cluster->wait_until_clean());
-    for (uint32_t node = 0; node < GetParam().nodes_per_rack; ++node) {
+    for (uint32_t node = 0; node < get_failed_rack_count() * GetParam().nodes_per_rack; ++node) {
       rack.push_back(&cluster->get_nodes()[node]);
     }
     cluster->on_new_epoch = [this](const ClusterMap& map) { count_changes(map); };
@@ -108,16 +123,16 @@ class RackFailure : public testing::TestWithParam<Scale> {
 
   // A failover delays requests for 3 s at most, so no queue may hold more than that much load.
   void check_queues() {
-    constexpr size_t kMaxDelayedCount = 3s / kOperationInterval;
+    const size_t max_count = 3s / kOperationInterval * get_failed_rack_count() / kRackCount;
     for (const NodeServer& node : cluster->get_nodes()) {
       max_held_requests = std::max(max_held_requests, node.get_metric("node_held_requests"));
       max_write_queue_bytes =
           std::max(max_write_queue_bytes, node.get_metric("node_write_queue_bytes"));
     }
     max_client_calls = std::max(max_client_calls, client->get_pending_count());
-    ASSERT_LE(max_client_calls, kMaxDelayedCount / kRackCount);
-    ASSERT_LE(max_held_requests, kMaxDelayedCount / kRackCount);
-    ASSERT_LE(max_write_queue_bytes, kMaxDelayedCount / kRackCount * PutOptions().size);
+    ASSERT_LE(max_client_calls, max_count);
+    ASSERT_LE(max_held_requests, max_count);
+    ASSERT_LE(max_write_queue_bytes, max_count * PutOptions().size);
   }
 
   void run_for(Duration duration) {
@@ -151,7 +166,7 @@ class RackFailure : public testing::TestWithParam<Scale> {
     fmt::print("silent: all groups active after {} ms; {} epochs; {} changes of primary\n",
                elapsed / 1ms, epoch_count, std::ranges::count(change_counts, 1));
     EXPECT_LE(elapsed, limit);
-    EXPECT_LE(epoch_count, 5);
+    EXPECT_LE(epoch_count, GetParam().zone_count == 0 ? 5 : 8);
     EXPECT_EQ(std::ranges::max(change_counts), 1);
     EXPECT_EQ(change_counts, failover_counts);
   }
@@ -172,6 +187,24 @@ class RackFailure : public testing::TestWithParam<Scale> {
 
 INSTANTIATE_TEST_SUITE_P(Small, RackFailure, testing::Values(Scale{2, 2000, 250ms}));
 INSTANTIATE_TEST_SUITE_P(Full, RackFailure, testing::Values(Scale{40, 40'000, 1500ms}));
+
+class ZoneFailure : public RackFailure {};
+INSTANTIATE_TEST_SUITE_P(Small, ZoneFailure, testing::Values(Scale{2, 2000, 250ms, 3}));
+INSTANTIATE_TEST_SUITE_P(Full, ZoneFailure, testing::Values(Scale{40, 40'000, 1500ms, 3}));
+
+TEST_P(ZoneFailure, ZoneGoesSilentAndNothingIsRecopied) {
+  const std::vector<GroupRecord> groups = cluster->get_map().groups;
+  expect_failover_within(GetParam().failover_limit);
+  set_rack_silent(false);
+  EXPECT_TRUE(cluster->wait_until_clean());
+  EXPECT_TRUE(std::ranges::equal(cluster->get_map().groups, groups, {}, &GroupRecord::members,
+                                 &GroupRecord::members));
+}
+
+TEST_P(ZoneFailure, ZoneWithTheMonitorLeaderGoesSilent) {
+  cluster->get_network().isolate(cluster->find_leader()->get_host());
+  expect_failover_within(GetParam().failover_limit + 200ms);
+}
 
 TEST_P(RackFailure, RackGoesSilentAndReturns) {
   expect_failover_within(GetParam().failover_limit);

@@ -454,6 +454,9 @@ TEST(PlacementTest, GivesNoNodeMoreThanItsMaximumCount) {
   layout.place();
   EXPECT_EQ(layout.count_replicas()[3], 110);
   EXPECT_EQ(layout.count_replicas()[6], 190);
+  layout.groups.push_back({.nodes = {NodeId{1}, NodeId{2}, kNoNode}});
+  layout.place();
+  EXPECT_EQ(layout.count_replicas()[3], 111);
   layout.check_racks();
 }
 

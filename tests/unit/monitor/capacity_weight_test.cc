@@ -25,11 +25,13 @@ class CapacityWeightTest : public Harness {
     return node;
   }
 
-  void start_disks(const std::vector<uint64_t>& replica_capacities, uint64_t group_count) {
+  void start_disks(const std::vector<uint64_t>& replica_capacities, uint64_t group_count,
+                   uint64_t file_system_id = 0) {
     settings.group_count = group_count;
     settings.initial_node_count = replica_capacities.size();
     start_monitors();
-    for (const uint64_t capacity : replica_capacities) add_disk(nodes.size() % 3, capacity).start();
+    for (const uint64_t capacity : replica_capacities)
+      add_disk(nodes.size() % 3, capacity, file_system_id).start();
     ASSERT_TRUE(wait_until_clean());
   }
 
@@ -47,7 +49,8 @@ class CapacityWeightTest : public Harness {
 
   void replace_disk(uint32_t id, uint64_t replica_capacity) {
     nodes[id].boot_request.set_incarnation(0);
-    nodes[id].boot_request.mutable_attributes()->set_capacity_bytes(replica_capacity * kReplicaBytes);
+    nodes[id].boot_request.mutable_attributes()->set_capacity_bytes(replica_capacity *
+                                                                    kReplicaBytes);
     restart_node(id);
   }
 
@@ -79,6 +82,14 @@ TEST_F(CapacityWeightTest, NodesOfOneFileSystemDivideItsCapacity) {
   EXPECT_EQ(get_status().space().capacity_bytes(), 4000 * kReplicaBytes);
 }
 
+TEST_F(CapacityWeightTest, AnotherNodeOnTheOnlyFileSystemChangesNoWeight) {
+  start_disks({1000, 1000, 1000, 1000}, 30, 7);
+  ASSERT_TRUE(change_node(0, proto::NODE_SET_WEIGHT, 3).ok());
+  add_disk(0, 1000, 7).start();
+  wait_until_settled();
+  for (uint32_t id = 1; id < 5; ++id) EXPECT_EQ(map.nodes[id].weight, 1);
+}
+
 TEST_F(CapacityWeightTest, WeightsThatOperatorsHaveSetStay) {
   start_disks({1000, 1000, 1000, 1000, 1000, 1000}, 30);
   ASSERT_TRUE(change_node(0, proto::NODE_SET_WEIGHT, 1).ok());
@@ -105,7 +116,8 @@ TEST_F(CapacityWeightTest, AnUpgradeMovesNothing) {
   }
   ASSERT_EQ(map.feature_version, kFeatureVersion);
   restart_node(3);
-  EXPECT_TRUE(std::ranges::equal(map.groups, groups, {}, &GroupRecord::members, &GroupRecord::members));
+  EXPECT_TRUE(
+      std::ranges::equal(map.groups, groups, {}, &GroupRecord::members, &GroupRecord::members));
   replace_disk(4, 8000);
   EXPECT_GE(map.nodes[4].weight, 8);
 }
