@@ -114,6 +114,8 @@ for each node, and is checked again when each move starts. The count is never be
 rejected: a file that another program writes for a minute would start moves, and so would an upgrade.
 
 Weights are computed at boots, not continuously, and only for nodes that joined or changed their disk at feature version 5.
+The first version took the capacity from the store, which assumes 1 GiB until its first query returns. On real processes, one node
+of 15 got a weight of 0.004. The server now reads the size before the store opens.
 Weights in terabytes were rejected, because a new node would get 16 times the share of nodes that have weight 1.
 
 ## Zones

@@ -47,7 +47,7 @@ void Boot::send_request() {
   proto::NodeAttributes& attributes = *request.mutable_attributes();
   if (identity_.zone) attributes.set_zone(*identity_.zone);
   attributes.set_has_default_weight(!identity_.weight);
-  attributes.set_capacity_bytes(store_.get_disk_report().capacity_bytes());
+  attributes.set_capacity_bytes(identity_.capacity_bytes);
   attributes.set_file_system_id(identity_.file_system_id);
   request.set_cluster_id(recovered_.boot.cluster_id);
   request.set_incarnation(recovered_.boot.incarnation);

@@ -22,7 +22,8 @@ struct NodeIdentity {
   uint32_t rack = 0;
   std::optional<uint32_t> zone = std::nullopt;
   std::optional<double> weight = std::nullopt;  // Without one, it follows the capacity.
-  uint64_t file_system_id = 0;                  // See NodeAttributes.
+  uint64_t capacity_bytes = 0;
+  uint64_t file_system_id = 0;  // See NodeAttributes.
   std::vector<std::string> monitor_addresses;
 };
 

@@ -2,8 +2,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
+#include <filesystem>
 #include <system_error>
 
 #include "base/checksum.h"
@@ -63,8 +65,13 @@ void run_node(ServerConfig& config) {
   DiskSettings disk_settings = config.disk;
   disk_settings.marker_owner = fmt::format("node-{}", config.id);
   const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, disk_settings));
-  if (config.store.capacity_bytes == 0)
+  // The store learns its capacity only after it has opened, which may be after the boot request.
+  identity.capacity_bytes = std::filesystem::space(config.data_dir).capacity;
+  if (config.store.capacity_bytes == 0) {
     identity.file_system_id = get_file_system_id(config.data_dir);
+  } else {
+    identity.capacity_bytes = std::min(identity.capacity_bytes, config.store.capacity_bytes);
+  }
   std::unique_ptr<Store> store;
   std::unique_ptr<Node> node;
   std::optional<ReclaimerSupervisor> reclaimer;

@@ -15,6 +15,7 @@ def test_zones_are_added_to_a_cluster_and_one_of_them_fails(start_cluster):
     status = cluster.wait_for_status(
         lambda status: status["health"] == "ok", "the copies are in three zones")
     assert [node["zone"] for node in status["nodes"]] == [0, 1, 2, 0, 1, 2]
+    assert [node["weight"] for node in status["nodes"]] == [1] * 6
     assert status["groups"]["unseparated"] == 0
     cluster.run("ok-to-stop", "zone:0", "zone:1", expected_code=EXIT_CONDITION_FAILED)
     cluster.run("ok-to-stop", "zone:3", expected_code=EXIT_NOT_FOUND)

@@ -216,6 +216,7 @@ Status NodeServer::start_program(Process& process) {
        .host = get_name(),
        .rack = rack_,
        .zone = context.zone_count == 0 ? std::nullopt : std::optional(rack_ % context.zone_count),
+       .capacity_bytes = get_disk().conditions.capacity_bytes,
        .monitor_addresses = context.monitor_addresses},
       [&context](const ClusterMap& map) { context.on_map(Role::kNode, map); }));
   return {};
