@@ -40,7 +40,7 @@ def test_manual_lists_every_setting_as_the_program_describes_it():
     (("stat", "photos"), "BUCKET/KEY"),
     (("stat", "photos/key"), "PICKET_CONFIG"),
     (("node",), "--config"),
-    (("ok-to-stop", "host:1"), "node:N or rack:N"),
+    (("ok-to-stop", "host:1"), "node:N, rack:N or zone:N"),
     (("accept-loss", "010"), "the writes to group 10 "),
     (("group", "0x10"), "expected an integer from 0"),
     (("maintenance", "start", "node:0", "--duration", "nan"), "expected a number from 0"),
