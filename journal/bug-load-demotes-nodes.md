@@ -24,3 +24,5 @@ misses its limit of roles in three seeds, before and after this fix.
 demotions in 120 capacity seeds, from four to two, and left the miss of latency in seed 34. But a node's usual load is frozen while it has a
 queue, so a faulty link can then stay excused for as long as the load lasts. A node on a link of 5 Mbit/s kept its roles in 10 of 40 seeds,
 not 8. `tests/cluster/test_corrupt_index.py` therefore still raises `slow_link_floor_ms` (K49).
+
+Surges were fixed later, and that test has its default floor again: see [link-delays.md](link-delays.md).

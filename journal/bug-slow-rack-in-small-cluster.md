@@ -15,3 +15,5 @@ Found by a tester (a model).
 - **Still open:** At 2.5 puts a second, detection can take longer than 20 s. Both nodes were demoted by then in 16 of those 40 seeds (4 before),
   and with puts of 300 KB in 2 of 20: `KnownIssues.ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted`. In two of the test's three
   seeds, the second node still had its primaries after 2 minutes.
+
+The open part was fixed later: see [link-delays.md](link-delays.md). The test is now `FaultyRack.NarrowLinksDemoteExactlyItsNodes`.

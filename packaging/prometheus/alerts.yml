@@ -48,11 +48,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes are down. `picket events` says why."
       - alert: PicketNodesSlow
-        expr: max(picket_cluster_nodes{state="slow"}) > 0
+        expr: >-
+          max(picket_cluster_nodes{state="slow"}) > 0
+          or max(picket_cluster_nodes{state="slow_not_demoted"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} nodes are demoted as slow. `picket events` says why."
+          summary: "{{ $value }} nodes are slow. `picket status` says why."
       - alert: PicketMonitorsUnreachable
         expr: max(picket_cluster_unreachable_monitors) > 0
         for: 5m

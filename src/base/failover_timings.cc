@@ -13,10 +13,11 @@ void FailoverTimings::register_timings(SettingRegistry& registry) {
   own.add("slow_link_floor_ms", slow_link_floor, 1, kMinuteMs,
           "A round trip between nodes below this is never evidence of a slow node.");
   own.add("heartbeat_interval_ms", heartbeat_interval, 10, kMinuteMs,
-          "How often a node sends each peer a heartbeat.");
+          "How often a node sends a heartbeat to a peer whose own is overdue. Other peers get one "
+          "after twice this time without a message.");
   own.add("peer_timeout_ms", peer_timeout, 50, 10 * kMinuteMs,
           "How long a peer may be silent before a node reports it as failed. At least 2 heartbeat "
-          "intervals.");
+          "intervals. A peer without an unanswered probe gets one interval more.");
   own.add("first_contact_timeout_ms", first_contact_timeout, 50, 10 * kMinuteMs,
           "How long a node waits for a peer's first message before it reports the peer as failed.");
   own.add(

@@ -76,19 +76,33 @@ std::string describe_recovery(const proto::RecoveryStatus& recovery) {
                          : "no estimate of the time left yet");
 }
 
+std::string describe_condition(const proto::NodeStatus& node) {
+  if (node.up() && node.silence_s() > 0) return fmt::format(", silent for {} s", node.silence_s());
+  if (node.slow()) return ", slow";
+  return node.slow_reason().empty() ? "" : ", slow but not demoted";
+}
+
+void print_slow_reasons(const proto::ClusterStatus& status) {
+  const char* heading = "\nSlow nodes:\n";
+  for (const proto::NodeStatus& node : status.nodes()) {
+    if (!node.up() || node.slow_reason().empty()) continue;
+    fmt::print("{}  node {}: {}\n", std::exchange(heading, ""), node.id(),
+               escape_text(node.slow_reason()));
+  }
+}
+
 void print_nodes(const proto::ClusterStatus& status) {
   std::vector<TableRow> rows{{"NODE", "RACK", "HOST", "ADDRESS", "WEIGHT", "REPLICAS", "PRIMARY",
                               "USED", "FREE", "VERSION", "STATE"}};
   for (const proto::NodeStatus& node : status.nodes()) {
-    rows.push_back({fmt::to_string(node.id()), fmt::to_string(node.rack()),
-                    escape_text(node.host()), escape_text(node.address()),
-                    fmt::to_string(node.weight()), fmt::to_string(node.replica_count()),
-                    fmt::to_string(node.primary_count()), format_bytes(node.disk().live_bytes()),
-                    node.up() ? format_bytes(node.disk().free_bytes()) : "-",
-                    describe_version(node.version()),
-                    fmt::format("{}, {}{}{}", node.up() ? "up" : "down", node.in() ? "in" : "out",
-                                node.slow() ? ", slow" : "",
-                                node.in_maintenance() ? ", in maintenance" : "")});
+    rows.push_back(
+        {fmt::to_string(node.id()), fmt::to_string(node.rack()), escape_text(node.host()),
+         escape_text(node.address()), fmt::to_string(node.weight()),
+         fmt::to_string(node.replica_count()), fmt::to_string(node.primary_count()),
+         format_bytes(node.disk().live_bytes()),
+         node.up() ? format_bytes(node.disk().free_bytes()) : "-", describe_version(node.version()),
+         fmt::format("{}, {}{}{}", node.up() ? "up" : "down", node.in() ? "in" : "out",
+                     describe_condition(node), node.in_maintenance() ? ", in maintenance" : "")});
   }
   if (std::ranges::any_of(status.nodes(), &proto::NodeStatus::has_zone)) {
     rows[0].insert(rows[0].begin() + 1, "ZONE");
@@ -136,6 +150,7 @@ void print_status(const proto::ClusterStatus& status) {
        {"Versions:", describe_versions(status)}});
   if (!status.problems().empty()) fmt::print("\nProblems:\n");
   for (const std::string& problem : status.problems()) fmt::print("  {}\n", problem);
+  print_slow_reasons(status);
 }
 
 void show_status(Session& session, const StatusArguments& arguments) {

@@ -94,7 +94,16 @@ State get_node_state(const proto::NodeStatus& node, bool is_from_map) {
   if (!node.in()) return {"inactive", node.up() ? "out" : "down, out"};
   if (node.in_maintenance()) return {"inactive", node.up() ? "maintenance" : "down, maintenance"};
   if (!node.up()) return {"error", "down"};
-  return node.slow() ? State{"warning", "slow"} : State{"ok", "up"};
+  if (node.silence_s() > 0) return {"warning", "silent"};
+  if (node.slow()) return {"warning", "slow"};
+  return node.slow_reason().empty() ? State{"ok", "up"} : State{"warning", "slow, not demoted"};
+}
+
+// Empty for a healthy node.
+std::string get_reason(const proto::NodeStatus& node) {
+  if (!node.up()) return node.down_reason();
+  if (node.silence_s() == 0) return node.slow_reason();
+  return fmt::format("it has not reported to the monitor leader for {} s", node.silence_s());
 }
 
 std::string render_badge(std::string_view style, std::string_view text) {
@@ -230,11 +239,11 @@ std::string render_racks(const proto::ClusterStatus& status) {
 std::string render_unhealthy_nodes(const proto::ClusterStatus& status) {
   std::string rows;
   for (const proto::NodeStatus& node : status.nodes()) {
-    if (node.up() && !node.slow()) continue;
+    if (node.up() && !node.slow() && get_reason(node).empty()) continue;
     const State state = get_node_state(node, status.is_from_map());
     rows += render_row({fmt::to_string(node.id()), render_badge(state.style, state.name),
                         fmt::to_string(node.rack()), escape_html(node.host()),
-                        escape_html(node.up() ? node.slow_reason() : node.down_reason())});
+                        escape_html(get_reason(node))});
   }
   if (rows.empty()) return {};
   return "<h2>Nodes that are down or slow</h2>" +

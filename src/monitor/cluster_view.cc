@@ -166,11 +166,16 @@ bool ClusterView::accept_peer_reports(const proto::NodeReport& report) {
     if (suspect.was_heard()) node.heard_suspects.push_back(peer);
   }
   sort_unique(node.heard_suspects);
-  node.late_peers.clear();
-  for (const proto::LatePeer& peer : report.late_peers()) {
-    if (!is_other_node(peer.node())) continue;
-    node.late_peers[NodeId{peer.node()}] = std::chrono::milliseconds(peer.round_trip_ms());
-  }
+  const auto convert_delays = [&](const auto& peers) {
+    std::map<NodeId, Duration> delays;
+    for (const proto::LatePeer& peer : peers) {
+      if (!is_other_node(peer.node())) continue;
+      delays[NodeId{peer.node()}] = std::chrono::milliseconds(peer.round_trip_ms());
+    }
+    return delays;
+  };
+  node.late_peers = convert_delays(report.late_peers());
+  node.body_waits = convert_delays(report.body_waits());
   std::vector<NodeId> stalled_peers;
   for (const proto::Suspect& peer : report.stalled_peers() | std::views::filter(is_current)) {
     stalled_peers.push_back(NodeId{peer.node()});
@@ -282,6 +287,7 @@ void ClusterView::reset_node(NodeId id) {
     }
   }
   node.late_peers.clear();
+  node.body_waits.clear();
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
   node.uncounted_groups.clear();

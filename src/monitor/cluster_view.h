@@ -46,6 +46,7 @@ struct NodeObservation {
   std::vector<NodeId> hung_peers;         // Sorted.
   std::vector<NodeId> hang_reporters;     // The nodes that list this one among their hung_peers.
   std::map<NodeId, Duration> late_peers;  // With their round-trip times.
+  std::map<NodeId, Duration> body_waits;  // Of its large bodies, by their receiver.
 
   std::optional<TimePoint> full_time;  // Since when it has lacked the space for missing bodies.
   std::optional<TimePoint> has_space_time;  // While it is out as full: since when its share fits.
@@ -57,7 +58,8 @@ struct NodeObservation {
   std::optional<TimePoint> stall_time;  // Since when no stall_reporter has heard from it.
   bool is_handing_over = false;         // It has stalled for long enough.
   bool has_room = true;                 // Its messages do not wait in a queue.
-  bool is_demotion_withheld = false;    // It is slow, but the cap on demotions is reached.
+  std::string slow_reason;              // Empty unless it is slow, whether or not it is demoted.
+  TimePoint slow_reason_time;           // When an outlier last had the cause in `slow_reason`.
 
   std::map<GroupId, proto::ReplicaPosition> idle_replicas;
   Epoch idle_replicas_epoch{};  // Of the map under which they were listed.
@@ -238,8 +240,8 @@ class ClusterView {
   void grow_nodes();
   // One of a node's lists of peers, with the inverse list that each of those peers has.
   struct Relation {
-    std::vector<NodeId> NodeObservation::* peers;
-    std::vector<NodeId> NodeObservation::* reporters;
+    std::vector<NodeId> NodeObservation::*peers;
+    std::vector<NodeId> NodeObservation::*reporters;
   };
   static constexpr Relation kSuspicion{&NodeObservation::suspects, &NodeObservation::accusers};
   static constexpr Relation kStall{&NodeObservation::stalled_peers,

@@ -37,7 +37,7 @@ class BootedNode {
     // Probes follow from a delay, so they must not explain it.
     if (request.operation_case() != proto::ClientRequest::OPERATION_NOT_SET ||
         request.is_witness_query()) {
-      delays_.count_message(bodies);
+      delays_.count_request(bodies, context_.runtime.get_time());
     }
     request_router_.on_request(client, request, bodies);
   }
@@ -95,7 +95,7 @@ class BootedNode {
   RequestForwarder forwarder_;
 
   const TimePoint start_time_ = context_.runtime.get_time();
-  uint64_t tick_count_ = 0;
+  uint64_t report_index_ = 0;
   TimePoint tick_due_time_;
   uint64_t report_sequence_ = 0;
   TimePoint group_report_time_;

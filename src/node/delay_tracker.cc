@@ -14,232 +14,261 @@ using std::chrono::microseconds;
 // A round trip is late if it is this many times the longest one of the median peer.
 constexpr int kLateRatio = 3;
 // The clocks' drift would distort the sample of an older echo.
-constexpr Duration kMaxEchoAge = 500ms;
+constexpr Duration kMaxEchoAge = 1s;
 constexpr size_t kRecentSenderCount = 3;
-// In each window, so that the base follows a longer path within minutes.
-constexpr Duration kBaseRoundTripIncrease = 50us;
 // Samples by time, so that the messages that one stall has held back count once.
 constexpr Duration kSampleInterval = 10ms;
+constexpr size_t kMinSampleCount = 4;
+// A queue's length varies. The samples are constant if their median is this close to their minimum.
+constexpr Duration kMaxConstantSpread = 1500us;
 constexpr uint64_t kBytesPerMessage = uint64_t{16} << 10;
 // A body that is still unacknowledged then was lost, or has been reported for long enough.
 constexpr Duration kMaxBodyAge = 2s;
+// The most that the time between two messages of its receiver adds to a body's wait.
+constexpr Duration kMaxWaitStep = DelayTracker::kBodyProbeInterval * 3 / 2;
 constexpr Duration kPeakLifetime = 1s;
+// Shorter waits cannot raise the leader's default limit.
+constexpr Duration kMinReportedWait = 20ms;
+constexpr size_t kMaxReportedWaitCount = 8;
 constexpr Duration kNormalTimerLateness = 2ms;
 constexpr Duration kMinLoadPeriod = 100ms;
+// Heartbeats are too far apart to show a sudden queue in time. So a rise of the request rate by
+// this ratio counts as one, until they can.
+constexpr double kSurgeRatio = 2;
+constexpr uint32_t kMinSurgeBaseRate = 300;
+constexpr Duration kSurgePeriod = 40ms;
+constexpr Duration kSurgeLifetime = 500ms;
 // Both are below the delays on which the leader acts, so it knows by then which nodes share one.
 constexpr Duration kUrgentQueueDelay = 15ms;
-constexpr Duration kUrgentBacklog = 50ms;
+constexpr Duration kUrgentWait = 50ms;
 
 // Such a message is slow by its size or by design.
 bool is_transfer(const proto::PeerMessage& message, std::span<const Buffer> bodies) {
-  return select_lane(bodies) == Lane::kBulk ||
+  return message.staged_body_id() != 0 || select_lane(bodies) == Lane::kBulk ||
          std::ranges::any_of(message.messages(), [](const proto::GroupMessage& item) {
            return item.has_body_reply() || item.has_snapshot_page();
          });
 }
 
 uint32_t compute_rate(uint64_t count, Duration period) {
-  return static_cast<uint32_t>(static_cast<double>(count) * (1.0s / period));
+  return static_cast<uint32_t>(static_cast<double>(count) *
+                               (1.0s / std::max(period, kMinLoadPeriod)));
+}
+
+uint32_t convert_to_microseconds(Duration duration) {
+  return std::min<Duration>(duration, 1min) / 1us;
 }
 
 }  // namespace
 
 void DelayTracker::count_message(std::span<const Buffer> bodies) {
-  ++window_.load;
-  for (const Buffer& body : bodies) window_.load += body.size() / kBytesPerMessage;
+  ++windows_[0].load;
+  for (const Buffer& body : bodies) windows_[0].load += body.size() / kBytesPerMessage;
+}
+
+void DelayTracker::count_request(std::span<const Buffer> bodies, TimePoint now) {
+  count_message(bodies);
+  ++surge_request_count_;
+  if (now - surge_period_start_time_ < kSurgePeriod) return;
+  const double rate = std::exchange(surge_request_count_, 0) *
+                      (1.0s / (now - std::exchange(surge_period_start_time_, now)));
+  if (rate < kSurgeRatio * std::max(last_messages_per_s_, kMinSurgeBaseRate)) return;
+  surge_end_time_ = now + kSurgeLifetime;
+  is_surge_ = true;
+  if (on_change_) on_change_();
+}
+
+bool DelayTracker::has_new_queue() const {
+  return is_surge_ || get_queue_delay() >= kUrgentQueueDelay;
 }
 
 void DelayTracker::on_body_sent(NodeId receiver, uint64_t body_id, uint64_t size_bytes,
                                 TimePoint now) {
-  transfers_[receiver].sent_bodies.emplace_back(body_id, now);
-  window_.sent_bytes += size_bytes;
-  body_time_ = now;
-}
-
-void DelayTracker::await_test_body(std::span<const NodeId> senders, TimePoint due_time) {
-  test_waits_.clear();
-  for (const NodeId sender : senders) test_waits_.emplace(sender, 0s);
-  test_due_time_ = due_time;
-}
-
-// As for sent bodies, a silent peer counts for nothing, and one peer does not suffice.
-Duration DelayTracker::measure_inbound_backlog(TimePoint now) {
-  if (now > test_due_time_ + kMaxBodyAge) end_inbound_test();
-  if (test_waits_.size() < 2) return {};
-  std::vector<Duration> waits;
-  waits.reserve(test_waits_.size());
-  for (const auto& [sender, wait] : test_waits_) waits.push_back(wait);
-  std::ranges::sort(waits, std::greater());
-  return waits[1];
-}
-
-bool DelayTracker::has_recent_bodies(TimePoint now) const {
-  return now < body_time_ + kPeakLifetime;
-}
-
-// A stall that delays several timers counts once.
-void DelayTracker::on_timer(TimePoint due_time, TimePoint now) {
-  const TimePoint start_time =
-      std::max(due_time + kNormalTimerLateness, std::exchange(timer_time_, now));
-  window_.stall_duration += std::max(now - start_time, Duration());
-}
-
-// A wait can span several windows, and shows in the backlog for kPeakLifetime and two windows more.
-Duration DelayTracker::get_stall_duration() const {
-  Duration longest = window_.stall_duration + stall_durations_[0] + stall_durations_[1];
-  for (size_t index = 2; index < stall_durations_.size(); ++index) {
-    longest = std::max(longest, stall_durations_[index - 1] + stall_durations_[index]);
+  Link& link = links_[receiver];
+  if (link.bodies.empty()) {
+    link.heard_time = now;
+    link.excused_running_time = {};
   }
-  return std::min<Duration>(longest, 1min);
+  link.bodies.push_back({body_id, now, link.running_time});
+  windows_[0].load += size_bytes / kBytesPerMessage;
+  if (on_change_) on_change_();
+}
+
+void DelayTracker::excuse_body(NodeId receiver, Duration allowance) {
+  Link& link = links_[receiver];
+  if (link.bodies.size() == 1) link.excused_running_time = link.running_time + allowance;
+}
+
+void DelayTracker::on_reply(NodeId sender, TimePoint now) {
+  if (const auto link = links_.find(sender); link != links_.end()) update_wait(link->second, now);
+}
+
+void DelayTracker::update_wait(Link& link, TimePoint now) {
+  if (link.bodies.empty()) return;
+  link.running_time += std::min(now - std::exchange(link.heard_time, now), kMaxWaitStep);
+  const Duration wait = link.running_time -
+                        std::max(link.bodies.front().start_running_time, link.excused_running_time);
+  longest_wait_ = std::max(longest_wait_, wait);
+  if (wait < link.peak_wait && now - link.peak_time <= kPeakLifetime) return;
+  link.peak_wait = wait;
+  link.peak_time = now;
 }
 
 void DelayTracker::on_peer_message(NodeId sender, const proto::PeerMessage& message,
                                    std::span<const Buffer> bodies, TimePoint now) {
-  update_sent_bodies(sender, message.received_body_id(), now);
-  if (select_lane(bodies) == Lane::kBulk) end_inbound_test();
-  if (const auto wait = test_waits_.find(sender); wait != test_waits_.end()) {
-    wait->second = now - test_due_time_;
+  Link& link = links_[sender];
+  // The bodies for the sender's previous process are lost.
+  if (const BootId boot_id{message.boot_id()}; boot_id > link.boot_id) link = {.boot_id = boot_id};
+  update_wait(link, now);
+  // The bulk lane keeps its order, so an acknowledgement covers the lower ids too.
+  while (!link.bodies.empty() && link.bodies.front().id <= message.received_body_id()) {
+    link.bodies.pop_front();
   }
   const Duration echo_age = microseconds(message.echo_age_us());
-  const TimePoint stamp{Duration(message.echo_stamp_ns())};
+  const TimePoint timestamp{Duration(message.echo_stamp_ns())};
   if (!message.has_echo_age_us() || BootId{message.echo_boot_id()} != boot_id_ ||
-      echo_age > kMaxEchoAge || stamp > now || stamp < now - 1min) {
+      echo_age > kMaxEchoAge || timestamp > now || timestamp < now - 1min ||
+      is_transfer(message, bodies)) {
     return;
   }
-  const Duration time = std::max(now - stamp - echo_age, Duration());
-  if (message.staged_body_id() != 0) {
-    std::optional<Duration>& wait = transfers_[sender].tick_wait;
-    wait = std::max(wait.value_or(0s), time);
-    body_time_ = now;
+  add_round_trip(sender, link, std::max(now - timestamp - echo_age, Duration()), now);
+}
+
+void DelayTracker::add_round_trip(NodeId sender, Link& link, Duration round_trip, TimePoint now) {
+  // It can be negative, so that a base that was raised too far shows as variation.
+  const Duration excess =
+      link.base_round_trip == Duration::max() ? 0s : round_trip - link.base_round_trip;
+  link.base_round_trip = std::min(link.base_round_trip, round_trip);
+  link.min_round_trip = std::min(link.min_round_trip, round_trip);
+  link.max_round_trip = std::max(link.max_round_trip.value_or(0s), round_trip);
+  std::erase_if(recent_excesses_, [sender](const auto& item) { return item.second == sender; });
+  if (recent_excesses_.size() == kRecentSenderCount) {
+    recent_excesses_.erase(recent_excesses_.begin());
   }
-  if (is_transfer(message, bodies)) return;
-  Duration& longest_time = longest_round_trips_[sender];
-  longest_time = std::max(longest_time, time);
-  base_round_trip_ = std::min(base_round_trip_, time);
-  std::erase_if(recent_round_trips_, [sender](const auto& item) { return item.second == sender; });
-  if (recent_round_trips_.size() == kRecentSenderCount)
-    recent_round_trips_.erase(recent_round_trips_.begin());
-  recent_round_trips_.emplace_back(time, sender);
-  if (now < next_sample_time_) return;
+  recent_excesses_.emplace_back(excess, sender);
+  if (now < next_sample_time_ || recent_excesses_.size() < 2) return;
   next_sample_time_ = now + kSampleInterval;
-  window_.queue_delays.push_back(get_queue_delay());
+  excess_samples_.push_back(std::ranges::min(recent_excesses_).first);
 }
 
 Duration DelayTracker::get_queue_delay() const {
-  if (recent_round_trips_.size() < 2) return {};
-  return std::max(std::ranges::min(recent_round_trips_).first, base_round_trip_) - base_round_trip_;
+  if (recent_excesses_.size() < 2) return {};
+  return std::max(std::ranges::min(recent_excesses_).first, Duration());
 }
 
-// A wait is measured when its receiver is heard, so a silent one counts for nothing. The bulk lane
-// keeps its order, so an acknowledgement covers the lower ids too.
-void DelayTracker::update_sent_bodies(NodeId receiver, uint64_t received_body_id, TimePoint now) {
-  const auto found = transfers_.find(receiver);
-  if (found == transfers_.end() || found->second.sent_bodies.empty()) return;
-  auto& [bodies, tick_wait, peak_wait, peak_time] = found->second;
-  body_time_ = now;
-  tick_wait =
-      std::max(tick_wait.value_or(0s), now - std::max(bodies.front().second, excused_time_));
-  while (!bodies.empty() && bodies.front().first <= received_body_id) bodies.pop_front();
+Duration DelayTracker::get_base_round_trip(NodeId peer) const {
+  const auto link = links_.find(peer);
+  const bool is_known = link != links_.end() && link->second.base_round_trip != Duration::max();
+  return is_known ? link->second.base_round_trip : 0s;
 }
 
-// What a third of the active peers, and at least two, have recently waited. A stall of this host
-// delays all of them once, so the wait must show in this tick, and half of it in an earlier one.
-Duration DelayTracker::measure_link_backlog(TimePoint now) {
-  std::vector<Duration> waits;
-  Duration tick_wait{};
-  Duration earlier_wait{};
-  for (auto& [node, peer] : transfers_) {
-    std::erase_if(peer.sent_bodies,
-                  [now](const auto& body) { return now - body.second > kMaxBodyAge; });
-    const bool has_peak = now - peer.peak_time <= kPeakLifetime;
-    if (has_peak) earlier_wait = std::max(earlier_wait, peer.peak_wait);
-    const std::optional<Duration> wait = std::exchange(peer.tick_wait, std::nullopt);
-    if (wait && (!has_peak || *wait >= peer.peak_wait)) {
-      peer.peak_wait = *wait;
-      peer.peak_time = now;
+bool DelayTracker::has_unacknowledged_bodies() const {
+  return std::ranges::any_of(links_, [](const auto& item) { return !item.second.bodies.empty(); });
+}
+
+std::vector<NodeId> DelayTracker::list_silent_receivers(TimePoint now) const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, link] : links_) {
+    if (!link.bodies.empty() && now - link.heard_time >= kBodyProbeInterval / 2) {
+      nodes.push_back(node);
     }
-    tick_wait = std::max(tick_wait, wait.value_or(0s));
-    if (wait || has_peak) waits.push_back(peer.peak_wait);
   }
-  if (waits.size() < 2) return {};
-  std::ranges::sort(waits, std::greater());
-  return std::min({waits[std::max<size_t>(waits.size() / 3, 2) - 1], tick_wait, 2 * earlier_wait,
-                   find_second_rack_wait(now)});
+  return nodes;
 }
 
-// Waits for the peers of only one rack are that rack's, if another rack has exchanged bodies with
-// this node in the same period. Returns Duration::max() if none has.
-Duration DelayTracker::find_second_rack_wait(TimePoint now) {
-  std::vector<std::pair<Duration, uint32_t>> waits;
-  for (const auto& [node, peer] : transfers_) {
-    if (now - peer.peak_time > kMaxBodyAge + kPeakLifetime) continue;
-    waits.emplace_back(peer.peak_wait, racks_[node]);
-  }
-  std::ranges::sort(waits, std::greater());
-  for (const auto& [wait, rack] : waits) {
-    if (rack != waits.front().second) return wait;
-  }
-  return Duration::max();
-}
-
-void DelayTracker::on_tick(bool has_long_write_queue, TimePoint now) {
+void DelayTracker::on_tick(Duration tick_delay, bool has_long_write_queue, TimePoint now) {
+  is_surge_ = now < surge_end_time_;
+  Window& window = windows_[0];
+  window.stall_duration += std::max(tick_delay - kNormalTimerLateness, Duration());
   long_queue_time_ = has_long_write_queue ? std::min(long_queue_time_, now) : TimePoint::max();
-  window_.backlog = std::max({window_.backlog, measure_link_backlog(now),
-                              measure_inbound_backlog(now), now - std::min(long_queue_time_, now)});
+  window.backlog = std::max(window.backlog, now - std::min(long_queue_time_, now));
+  longest_wait_ = std::max(longest_wait_, window.backlog);
+  for (auto& [node, link] : links_) {
+    std::erase_if(link.bodies,
+                  [now](const SentBody& body) { return now - body.send_time > kMaxBodyAge; });
+  }
+}
+
+void DelayTracker::end_window(Duration floor, TimePoint now) {
+  last_messages_per_s_ =
+      compute_rate(windows_[0].load, now - std::exchange(window_start_time_, now));
+  std::shift_right(windows_.begin(), windows_.end(), 1);
+  windows_[0] = {};
+  if (excess_samples_.size() >= kMinSampleCount) evaluate_queue_delay();
+  evaluate_round_trips(floor);
+}
+
+void DelayTracker::evaluate_queue_delay() {
+  const Duration min_excess = std::ranges::min(excess_samples_);
+  const Duration median_excess = compute_median(std::exchange(excess_samples_, {}));
+  const bool is_constant = median_excess - min_excess <= kMaxConstantSpread;
+  queue_delay_ = is_constant ? 0s : std::max(median_excess, Duration());
+  if (is_constant) recent_excesses_.clear();
+  min_round_trip_ = Duration::max();
+  for (auto& [node, link] : links_) {
+    const Duration round_trip = std::exchange(link.min_round_trip, Duration::max());
+    min_round_trip_ = std::min(min_round_trip_, round_trip);
+    if (is_constant && round_trip != Duration::max()) link.base_round_trip = round_trip;
+  }
 }
 
 // A node that is slow itself sees every peer as slow, and so reports none.
-void DelayTracker::end_window(Duration floor, TimePoint now) {
-  const Window window = std::exchange(window_, {});
-  const Duration period = now - std::exchange(window_start_time_, now);
-  last_window_.set_messages_per_s(compute_rate(window.load, std::max(period, kMinLoadPeriod)));
-  last_window_.set_queue_delay_us(compute_median(window.queue_delays) / 1us);
-  last_window_.set_backlog_us(window.backlog / 1us);
-  last_window_.set_sent_kib_per_s(
-      compute_rate(window.sent_bytes >> 10U, std::max(period, kMinLoadPeriod)));
-  std::shift_right(stall_durations_.begin(), stall_durations_.end(), 1);
-  stall_durations_[0] = window.stall_duration;
+void DelayTracker::evaluate_round_trips(Duration floor) {
   late_peers_.clear();
-  if (longest_round_trips_.empty()) return;
-  base_round_trip_ += kBaseRoundTripIncrease;
-  std::vector<Duration> times;
-  times.reserve(longest_round_trips_.size());
-  for (const auto& [node, time] : longest_round_trips_) times.push_back(time);
-  const Duration limit = std::max(floor, compute_median(std::move(times)) * kLateRatio);
-  for (const auto& [node, time] : longest_round_trips_) {
-    if (time > limit) late_peers_.emplace_back(node, time);
+  std::vector<Duration> round_trips;
+  for (auto& [node, link] : links_) {
+    if (const auto round_trip = std::exchange(link.max_round_trip, std::nullopt)) {
+      late_peers_.emplace_back(node, round_trips.emplace_back(*round_trip));
+    }
   }
-  std::ranges::sort(late_peers_);
-  longest_round_trips_.clear();
+  if (round_trips.empty()) queue_delay_ = min_round_trip_ = {};
+  const Duration limit = std::max(floor, compute_median(std::move(round_trips)) * kLateRatio);
+  std::erase_if(late_peers_, [limit](const auto& item) { return item.second <= limit; });
 }
 
 bool DelayTracker::needs_report() const {
-  const auto has_doubled = [](Duration duration, uint32_t reported_us) {
-    return duration >= std::max<Duration>(kUrgentBacklog, 2 * microseconds(reported_us));
-  };
-  return (!reported_.has_new_queue() && get_queue_delay() >= kUrgentQueueDelay) ||
-         has_doubled(window_.backlog, reported_.backlog_us()) ||
-         (has_recent_bodies(timer_time_) &&
-          has_doubled(get_stall_duration(), reported_.loop_stall_us()));
+  return (!has_reported_queue_ && has_new_queue()) ||
+         longest_wait_ >= std::max(kUrgentWait, reported_wait_ * 3 / 2);
+}
+
+void DelayTracker::add_body_waits(proto::NodeReport& report, TimePoint now) {
+  std::vector<std::pair<Duration, NodeId>> waits;
+  for (const auto& [node, link] : links_) {
+    if (link.peak_wait >= kMinReportedWait && now - link.peak_time <= kPeakLifetime) {
+      waits.emplace_back(link.peak_wait, node);
+    }
+  }
+  std::ranges::sort(waits, std::greater());
+  waits.resize(std::min(waits.size(), kMaxReportedWaitCount));
+  for (const auto& [wait, node] : waits) {
+    proto::LatePeer& peer = *report.add_body_waits();
+    peer.set_node(to_number(node));
+    peer.set_round_trip_ms(wait / 1ms);
+    reported_wait_ = std::max(reported_wait_, wait);
+  }
 }
 
 // The load and the backlog are those of the last window, unless the current one's are higher.
 void DelayTracker::fill_report(proto::NodeReport& report, TimePoint now) {
-  const Duration period = std::max(now - window_start_time_, kMinLoadPeriod);
-  reported_.set_messages_per_s(
-      std::max(last_window_.messages_per_s(), compute_rate(window_.load, period)));
-  reported_.set_queue_delay_us(last_window_.queue_delay_us());
-  reported_.set_has_new_queue(get_queue_delay() >= kUrgentQueueDelay);
-  reported_.set_backlog_us(std::max<int64_t>(last_window_.backlog_us(), window_.backlog / 1us));
-  reported_.set_loop_stall_us(get_stall_duration() / 1us);
-  reported_.set_sent_kib_per_s(
-      std::max(last_window_.sent_kib_per_s(), compute_rate(window_.sent_bytes >> 10U, period)));
-  *report.mutable_load() = reported_;
-  for (const auto& [node, time] : late_peers_) {
+  proto::LoadReport& load = *report.mutable_load();
+  has_reported_queue_ = has_new_queue();
+  reported_wait_ = std::max(windows_[0].backlog, windows_[1].backlog);
+  longest_wait_ = {};
+  Duration stall_duration{};
+  for (const Window& window : windows_) stall_duration += window.stall_duration;
+  load.set_messages_per_s(
+      std::max(last_messages_per_s_, compute_rate(windows_[0].load, now - window_start_time_)));
+  load.set_queue_delay_us(convert_to_microseconds(queue_delay_));
+  load.set_has_new_queue(has_reported_queue_);
+  load.set_min_round_trip_us(convert_to_microseconds(min_round_trip_));
+  load.set_backlog_us(convert_to_microseconds(reported_wait_));
+  load.set_loop_stall_us(convert_to_microseconds(stall_duration));
+  for (const auto& [node, round_trip] : late_peers_) {
     proto::LatePeer& peer = *report.add_late_peers();
     peer.set_node(to_number(node));
-    peer.set_round_trip_ms(time / 1ms);
+    peer.set_round_trip_ms(round_trip / 1ms);
   }
+  add_body_waits(report, now);
 }
 
 }  // namespace picket

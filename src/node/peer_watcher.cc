@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -22,19 +21,36 @@ constexpr Duration kHedgeWindow = 100ms;
 constexpr Duration kMinProbeGap = 200ms;
 // A timer that is late by this fraction of the heartbeat interval causes no extra heartbeat.
 constexpr int kTimerJitterDivisor = 40;
-// Two copies exceed the burst of a link that is policed to 10 Mbit/s. The backlog counts from
+// Two copies exceed the burst of a link that is policed to 10 Mbit/s. The wait counts from
 // kTestAllowance later, so that a link of 50 Mbit/s passes.
 constexpr size_t kTestBodyBytes = size_t{1} << 20;
 constexpr Duration kTestAllowance = 300ms;
 // Two of the smallest large bodies pass a link of 1 Mbit/s within the allowance.
 constexpr Duration kPacketTestAllowance = 1s;
 constexpr Duration kMinPacketTestInterval = 5s;
-// The first answer passes the test, so a few peers with faulty links cannot fail it.
-constexpr size_t kMaxTestSenderCount = 8;
-constexpr uint32_t kInboundTestFeatureVersion = 4;
-constexpr Duration kStallTimerInterval = 10ms;
+// Release 0.4.0 expects a message in every heartbeat interval.
+constexpr uint32_t kLongHeartbeatGapFeatureVersion = 5;
+// The control lane's connection stays in use although other lanes' messages replace heartbeats.
+constexpr Duration kMaxControlLaneIdleTime = 5s;
+// One peer may have a faulty link itself.
+constexpr size_t kTestPeerCount = 2;
 
 }  // namespace
+
+PeerWatcher::PeerWatcher(Runtime& runtime, const NodeSettings& settings, const ClusterMap& map,
+                         PeerOutbox& outbox, DelayTracker& delays,
+                         std::function<void()> send_report)
+    : runtime_(runtime),
+      timings_(settings.timings),
+      map_(map),
+      outbox_(outbox),
+      delays_(delays),
+      send_report_(std::move(send_report)) {
+  delays_.set_change_callback([this] {
+    if (delays_.needs_report()) schedule_report();
+    schedule_body_probes();
+  });
+}
 
 PeerWatcher::Peer* PeerWatcher::find_peer(NodeId node) {
   const auto found = peers_.find(node);
@@ -50,7 +66,6 @@ void PeerWatcher::set_peers(const std::set<NodeId>& nodes) {
   const auto is_removed = [&](const auto& item) { return !nodes.contains(item.first); };
   peers_.erase(std::remove_if(peers_.begin(), peers_.end(), is_removed), peers_.end());
   for (const NodeId node : nodes) {
-    delays_.set_rack(node, map_.get_node(node).rack);
     Peer& peer = peers_[node];
     const BootId boot_id = map_.get_node(node).boot_id;
     if (peer.boot_id != boot_id) peer = {boot_id, runtime_.get_time(), peer.was_ever_heard};
@@ -58,7 +73,8 @@ void PeerWatcher::set_peers(const std::set<NodeId>& nodes) {
 }
 
 std::vector<NodeId> PeerWatcher::list_responsive_peers() const {
-  const TimePoint oldest_time = runtime_.get_time() - 2 * timings_.heartbeat_interval;
+  const TimePoint oldest_time =
+      runtime_.get_time() - timings_.heartbeat_interval - get_heartbeat_gap();
   std::vector<NodeId> nodes;
   nodes.reserve(peers_.size());
   for (const auto& [node, peer] : peers_) {
@@ -93,6 +109,7 @@ void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, T
 }
 
 void PeerWatcher::on_reply(NodeId sender) {
+  delays_.on_reply(sender, runtime_.get_time());
   if (Peer* peer = find_peer(sender)) end_probe(*peer);
 }
 
@@ -114,48 +131,52 @@ void PeerWatcher::on_hedged_read(NodeId primary) {
 
 void PeerWatcher::on_probe_request(const proto::ProbeRequest& request) {
   for (const uint32_t node : request.nodes()) send_probe(NodeId{node});
-  if (!request.tests_bandwidth()) return;
-  send_test_body(kTestBodyBytes, kTestAllowance);
-  request_test_bodies();
+  if (request.tests_bandwidth()) test_link(kTestBodyBytes, kTestAllowance);
 }
 
-// The bodies of writes, if there are any, show a backlog by themselves.
 void PeerWatcher::test_large_packets() {
-  const TimePoint now = runtime_.get_time();
-  if (delays_.has_recent_bodies(now) || now < next_packet_test_time_) return;
-  next_packet_test_time_ = now + kMinPacketTestInterval;
-  send_test_body(kMinBulkBodyBytes, kPacketTestAllowance);
-  request_test_bodies();
+  if (runtime_.get_time() < next_packet_test_time_) return;
+  next_packet_test_time_ = runtime_.get_time() + kMinPacketTestInterval;
+  test_link(kMinBulkBodyBytes, kPacketTestAllowance);
 }
 
-void PeerWatcher::request_test_bodies() {
-  const std::vector<NodeId> senders = list_responsive_peers();
-  if (senders.size() < 2 || map_.feature_version < kInboundTestFeatureVersion) return;
+void PeerWatcher::on_link_test(NodeId sender, const proto::ProbeRequest& message) {
+  if (message.requests_test_body() && is_peer(sender)) {
+    send_test_body({sender}, kMinBulkBodyBytes, kPacketTestAllowance);
+  }
+}
+
+// The leader needs late links to two racks, if there are as many.
+void PeerWatcher::test_link(size_t size_bytes, Duration allowance) {
+  std::vector<NodeId> peers = list_responsive_peers();
+  if (peers.size() < kTestPeerCount) return;
+  std::swap(peers[0], peers[runtime_.get_random() % peers.size()]);
+  const auto other = std::ranges::find_if(
+      peers, [&](NodeId node) { return map_.get_node(node).rack != map_.get_node(peers[0]).rack; });
+  if (other != peers.end()) peers[1] = *other;
+  peers.resize(kTestPeerCount);
+  PICKET_COVER("bandwidth_tested");
+  send_test_body(peers, size_bytes, allowance);
   proto::Envelope request;
   request.mutable_probe_request()->set_requests_test_body(true);
-  const size_t sender_count = std::min(senders.size(), kMaxTestSenderCount);
-  std::vector<NodeId> asked_senders;
-  for (size_t index = 0; index < sender_count; ++index) {
-    asked_senders.push_back(senders[index * senders.size() / sender_count]);
-    runtime_.send(make_endpoint(asked_senders.back()), Lane::kData, request, {});
-  }
-  delays_.await_test_body(asked_senders, runtime_.get_time() + kPacketTestAllowance);
+  for (const NodeId node : peers) runtime_.send(make_endpoint(node), Lane::kData, request, {});
 }
 
-// The answer is not staged, so that its loss is no backlog of this node.
-void PeerWatcher::on_link_test(NodeId sender, const proto::ProbeRequest& message) {
-  if (message.has_test_body()) delays_.end_inbound_test();
-  if (!message.requests_test_body()) return;
-  proto::Envelope reply;
-  reply.mutable_probe_request()->set_has_test_body(true);
-  const Buffer body = Buffer::from_string(std::string(kMinBulkBodyBytes, '\0'));
-  runtime_.send(make_endpoint(sender), Lane::kBulk, reply, {&body, 1});
+// No message names the body, so its receivers acknowledge it and then discard it.
+void PeerWatcher::send_test_body(const std::vector<NodeId>& receivers, size_t size_bytes,
+                                 Duration allowance) {
+  const Buffer body = Buffer::from_string(std::string(size_bytes, '\0'));
+  outbox_.get_stager().stage_body(body, runtime_.get_random(), receivers, [](const Buffer&) {});
+  for (const NodeId node : receivers) delays_.excuse_body(node, allowance);
 }
 
 void PeerWatcher::send_probe(NodeId node) {
   if (!start_probe_timeout(node)) return;
   ++probe_count_;
-  // A request without an operation.
+  send_empty_request(node);
+}
+
+void PeerWatcher::send_empty_request(NodeId node) {
   proto::Envelope envelope;
   envelope.mutable_client_request();
   runtime_.send(make_endpoint(node), Lane::kData, envelope, {});
@@ -175,8 +196,12 @@ bool PeerWatcher::start_probe_timeout(NodeId node) {
 void PeerWatcher::schedule_probe_check(NodeId node, int check_count) {
   const Duration interval = timings_.probe_timeout / kChecksPerProbeTimeout;
   peers_.at(node).probe_timer = runtime_.start_timer(interval, [=, this] {
-    const Duration extension =
-        PICKET_WEAKENED("fixed_probe_timeout") ? 0s : kQueueDelayFactor * delays_.get_queue_delay();
+    // A peer that is much further away than the nearest one has a faulty link.
+    const Duration distance = std::min(delays_.get_base_round_trip(node),
+                                       delays_.get_min_round_trip() + timings_.slow_link_floor);
+    const Duration extension = PICKET_WEAKENED("fixed_probe_timeout")
+                                   ? 0s
+                                   : distance + kQueueDelayFactor * delays_.get_queue_delay();
     if (check_count < kChecksPerProbeTimeout + extension / interval) {
       return schedule_probe_check(node, check_count + 1);
     }
@@ -192,40 +217,43 @@ void PeerWatcher::end_probe(Peer& peer) {
   set_flag(peer.is_stalled, false);
 }
 
-// No message names the body, so its receivers acknowledge it and then discard it.
-void PeerWatcher::send_test_body(size_t size_bytes, Duration allowance) {
-  std::vector<NodeId> receivers = list_responsive_peers();
-  if (receivers.size() < 2) return;
-  const size_t first_index = runtime_.get_random() % (receivers.size() - 1);
-  receivers = {receivers[first_index], receivers[first_index + 1]};
-  PICKET_COVER("bandwidth_tested");
-  const Buffer body = Buffer::from_string(std::string(size_bytes, '\0'));
-  outbox_.get_stager().stage_body(body, compute_checksum(body.view()), receivers,
-                                  [](const Buffer&) {});
-  delays_.excuse_bodies_until(runtime_.get_time() + allowance);
+Duration PeerWatcher::get_heartbeat_gap() const {
+  return timings_.heartbeat_interval *
+         (map_.feature_version < kLongHeartbeatGapFeatureVersion ? 1 : 2);
 }
 
 void PeerWatcher::send_heartbeats(Duration period) {
+  const TimePoint now = runtime_.get_time();
   const Duration interval = timings_.heartbeat_interval;
-  const Duration max_gap = interval - period + interval / kTimerJitterDivisor;
-  for (const auto& [node, peer] : peers_) outbox_.send_heartbeat(node, max_gap, interval);
+  const Duration gap = get_heartbeat_gap();
+  const Duration max_gap = gap - period + interval / kTimerJitterDivisor;
+  for (auto& [node, peer] : peers_) {
+    if (gap == interval) {
+      outbox_.send_heartbeat(node, max_gap, interval);
+    } else if (now - peer.heard_time <= gap + interval / kTimerJitterDivisor) {
+      outbox_.send_heartbeat(node, max_gap, kMaxControlLaneIdleTime);
+    } else if (now - peer.echo_request_time >= max_gap - interval) {
+      // Its messages may wait on the data lane. The echo uses the control lane.
+      peer.echo_request_time = now;
+      outbox_.send_stamp(node, /*reply_requested=*/true);
+    }
+  }
 }
 
-// The ticks alone would miss most of the stalls that delay a large body.
-void PeerWatcher::schedule_stall_timer() {
-  const TimePoint now = runtime_.get_time();
-  has_stall_timer_ = delays_.has_recent_bodies(now);
-  if (!has_stall_timer_) return;
-  runtime_.start_timer(kStallTimerInterval, [this, now] {
-    delays_.on_timer(now + kStallTimerInterval, runtime_.get_time());
-    schedule_stall_timer();
+void PeerWatcher::schedule_body_probes() {
+  if (std::exchange(has_body_timer_, true)) return;
+  runtime_.start_timer(DelayTracker::kBodyProbeInterval, [this] {
+    has_body_timer_ = false;
+    for (const NodeId node : delays_.list_silent_receivers(runtime_.get_time())) {
+      if (!is_suspect(node)) send_empty_request(node);
+    }
+    if (delays_.needs_report()) schedule_report();
+    if (delays_.has_unacknowledged_bodies()) schedule_body_probes();
   });
 }
 
 void PeerWatcher::check_timeouts(Duration tick_delay) {
   const TimePoint now = runtime_.get_time();
-  delays_.on_timer(now - tick_delay, now);
-  if (!has_stall_timer_) schedule_stall_timer();
   const bool has_stalled = tick_delay > timings_.heartbeat_interval;
   if (has_stalled) PICKET_COVER("node_loop_stalled");
   const Duration timeout =
@@ -233,7 +261,12 @@ void PeerWatcher::check_timeouts(Duration tick_delay) {
       std::min(kQueueDelayFactor * delays_.get_queue_delay(), timings_.get_peer_timeout());
   for (auto& [node, peer] : peers_) {
     if (has_stalled) peer.heard_time = now;
-    if (now - peer.heard_time >
+    // The timeout starts one heartbeat interval before the peer owed a message: its heartbeat, or
+    // the answer to a probe.
+    const TimePoint due_time = std::clamp(peer.probe_time.value_or(TimePoint::max()),
+                                          peer.heard_time + timings_.heartbeat_interval,
+                                          peer.heard_time + get_heartbeat_gap());
+    if (now - due_time + timings_.heartbeat_interval >
         (peer.was_ever_heard ? timeout : std::max(timeout, timings_.first_contact_timeout))) {
       set_flag(peer.is_suspect, true);
     }

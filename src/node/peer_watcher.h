@@ -24,18 +24,12 @@ class PeerWatcher {
  public:
   // `send_report` runs, in a later event, when the leader must learn of a change at once.
   PeerWatcher(Runtime& runtime, const NodeSettings& settings, const ClusterMap& map,
-              PeerOutbox& outbox, DelayTracker& delays, std::function<void()> send_report)
-      : runtime_(runtime),
-        timings_(settings.timings),
-        map_(map),
-        outbox_(outbox),
-        delays_(delays),
-        send_report_(std::move(send_report)) {}
+              PeerOutbox& outbox, DelayTracker& delays, std::function<void()> send_report);
 
   // Call after every new map.
   void set_peers(const std::set<NodeId>& nodes);
   [[nodiscard]] bool is_peer(NodeId node) const { return peers_.contains(node); }
-  // The peers that are up and were heard within two heartbeats, in the order of their ids.
+  // The peers that are up and have missed no heartbeat, in the order of their ids.
   [[nodiscard]] std::vector<NodeId> list_responsive_peers() const;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const;
   [[nodiscard]] bool is_suspect(NodeId node) const;
@@ -50,9 +44,9 @@ class PeerWatcher {
   // This node has forwarded a client's probe to `node`, which serves as its own.
   void on_forwarded_probe(NodeId node) { start_probe_timeout(node); }
   void on_probe_request(const proto::ProbeRequest& request);
-  // A client's large body is overdue. If no large packet passes, this node reports a backlog.
+  // A client's large body is overdue. If no large packet passes, the test bodies wait.
   void test_large_packets();
-  // A peer's request for a test body, or its answer to this node's.
+  // A peer's request for a test body.
   void on_link_test(NodeId sender, const proto::ProbeRequest& message);
 
   // Sends those that would be overdue at the next call, which comes after `period`.
@@ -74,9 +68,12 @@ class PeerWatcher {
     std::optional<TimePoint> probe_time;  // Of a probe that no message has followed.
     TimePoint next_probe_time;
     TimerId probe_timer{};
+    TimePoint echo_request_time;
   };
 
   Peer* find_peer(NodeId node);
+  // The longest time between two messages to a peer that is not overdue.
+  [[nodiscard]] Duration get_heartbeat_gap() const;
   void set_flag(bool& flag, bool value);
   void schedule_report();
   // Does nothing if `node` is no running peer, or has an unanswered probe.
@@ -84,10 +81,13 @@ class PeerWatcher {
   bool start_probe_timeout(NodeId node);
   void schedule_probe_check(NodeId node, int check_count);
   void end_probe(Peer& peer);
-  // Its wait counts as a backlog after `allowance`.
-  void send_test_body(size_t size_bytes, Duration allowance);
-  void request_test_bodies();
-  void schedule_stall_timer();
+  // A request without an operation, which the receiver answers at once.
+  void send_empty_request(NodeId node);
+  // Sends `size_bytes` to two peers, and requests a small staged body from both.
+  void test_link(size_t size_bytes, Duration allowance);
+  // The body's wait counts after `allowance`.
+  void send_test_body(const std::vector<NodeId>& receivers, size_t size_bytes, Duration allowance);
+  void schedule_body_probes();
 
   Runtime& runtime_;
   const FailoverTimings& timings_;
@@ -99,7 +99,7 @@ class PeerWatcher {
   TimePoint next_single_probe_time_;
   TimePoint next_packet_test_time_ = TimePoint::min();
   bool is_report_due_ = false;
-  bool has_stall_timer_ = false;
+  bool has_body_timer_ = false;
   uint64_t probe_count_ = 0;
 };
 

@@ -34,8 +34,7 @@ def list_keys(cluster):
 @pytest.fixture
 def corrupt_cluster(start_cluster, tmp_path):
     # The preload saturates the only primary, which must keep its role on a slow machine too.
-    cluster = start_cluster(nodes=4, racks=4, groups=1, gateways=0,
-                            settings={"slow_link_floor_ms": 60_000})
+    cluster = start_cluster(nodes=4, racks=4, groups=1, gateways=0)
     primary = get_group_record(cluster)["primary"]
     cluster.run("primary-affinity", f"node:{primary}", 100)
     (tmp_path / "trace.csv").write_text(f"time_us,op,key,size\n0,head,{KEYS[0]},0\n")

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <set>
 
 #include "base/median.h"
 #include "base/test_hooks.h"
+#include "monitor/health/link_delays.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/spare_capacity.h"
 #include "proto/envelope.pb.h"
@@ -34,25 +34,25 @@ constexpr CountingRule kBacklogRule{0ms, 400ms, 1s, {1, 1}};
 struct SignalType {
   const char* description;
   const CountingRule& rule;
-  Duration MonitorSettings::* floor;
+  Duration MonitorSettings::*floor;
   double floor_factor = 1;
 };
-// A busy host stalls for 30 ms many times in a row, and then shows neither signal of its messages.
-const std::array<SignalType, 8> kSignalTypes{{
+const std::array<SignalType, 9> kSignalTypes{{
     {"its slowest sync took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
     {"its median sync took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
     {"its slowest read took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
     {"its median read took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
-    {"round trips to several peers took", kMessageRule, &MonitorSettings::slow_link_floor, 3},
-    {"round trips to most peers took", kMessageRule, &MonitorSettings::slow_link_floor},
+    {"its large writes waited for its disk for", kBacklogRule,
+     &MonitorSettings::slow_disk_tail_floor},
+    {"large bodies waited on its link for", kBacklogRule, &MonitorSettings::slow_disk_tail_floor},
+    // A busy host stalls for 30 ms many times in a row.
+    {"its link delayed some messages by", kMessageRule, &MonitorSettings::slow_link_floor, 3},
+    {"its link delays every message by", kQueueRule, &MonitorSettings::slow_link_floor},
     {"its messages were queued for", kQueueRule, &MonitorSettings::slow_link_floor, 0.2},
-    {"its large writes waited for", kBacklogRule, &MonitorSettings::slow_disk_tail_floor},
 }};
 
 // The median of fewer operations varies like a maximum, so only the limit for maxima applies.
 constexpr uint32_t kMinMedianOperationCount = 16;
-// One reporter never suffices, because it may be the cause.
-constexpr size_t kMinReporterCount = 2;
 // An operation that was in flight during a pause or a partition lasted as long as that did.
 constexpr Duration kIgnoredTimeAfterSilence = 2s;
 constexpr Duration kPeakPeriod = 1s;
@@ -74,48 +74,41 @@ constexpr Duration kMaxQueueDelay = 8ms;
 constexpr double kHighBusyRatio = 1.2;
 constexpr double kLowBusyRatio = 1.05;
 constexpr Duration kUsualLoadPeriod = 1s;
-// A queue draws probes, which displace the requests that caused it. So a node with this many times
-// the median load stays busy until it has room, or for this long.
-constexpr double kSurgeRatio = 1.5;
-constexpr Duration kSurgeMemory = 10s;
-// A link that cannot send this much is slow whatever the other nodes send.
-constexpr uint32_t kMinBusyKibPerSecond = 4096;
+// A node is hot with this many times the median node's load.
+constexpr double kHotRatio = 1.5;
+// The same for a single report, whose load varies by a quarter with large bodies.
+constexpr double kSuddenHotRatio = 2;
+// A surge of the whole cluster explains the queue of a node that carries this share of the median.
+constexpr double kMinSurgeLoadShare = 0.5;
+// A saturated node's load no longer rises, so a surge explains the queue that it started until that
+// has been gone for kUsualLoadPeriod, or for this long.
+constexpr Duration kSurgeMemory = 30s;
+// Less than this explains no delay, whatever the other nodes' load. It equals 4 MiB/s of bodies.
+constexpr double kMinBusyLoad = 256;
 
 // A slow node stays so for this long after its last outlier, whatever flap_backoff is.
 constexpr Duration kMinDemotionTime = 2s;
 constexpr Duration kBandwidthTestTime = 1500ms;
-constexpr Duration kWithheldDemotionLifetime = 10s;
+// A node that is not demoted counts as slow for this long after its last outlier.
+constexpr Duration kFindingLifetime = 10s;
+// Another cause replaces a node's reason once that has had no outlier for this long.
+constexpr Duration kMinReasonLifetime = 2s;
+constexpr Duration kMaxSlowDiskGap = 2min;
 constexpr uint32_t kMaxMarkInCount = 3;
 
-// The delay that `share` of a node's peers report, of which only the late ones are in `delays`.
-Duration find_reported_delay(std::vector<Duration>& delays, uint32_t peer_count, double share) {
-  const size_t count =
-      std::max(kMinReporterCount, static_cast<size_t>(std::ceil(share * peer_count)));
-  if (delays.size() < count) return {};
-  std::ranges::sort(delays, std::greater());
-  return delays[count - 1];
+double get_weight(const ClusterView& view, NodeId id) {
+  const double weight = view.get_map().get_node(id).weight;
+  return weight > 0 ? weight : 1;
 }
 
-// A backlog is a wait for a third of the peers, so it includes their loops' stalls and the node's
-// own.
-Duration compute_stall_duration(const ClusterView& view, NodeId id) {
-  std::set<NodeId> peers;
-  std::vector<Duration> stalls;
-  for (const GroupId group : view.get_node(id).groups) {
-    for (const Member& member : view.get_map().get_group(group).members) {
-      if (member.node != id && view.has_recent_report(member.node) &&
-          peers.insert(member.node).second) {
-        stalls.emplace_back(microseconds(view.get_node(member.node).load.loop_stall_us()));
-      }
-    }
-  }
-  return microseconds(view.get_node(id).load.loop_stall_us()) +
-         find_reported_delay(stalls, stalls.size(), 1.0 / 3);
+void store_reason(ClusterView& view, NodeId id) {
+  const std::string& reason = view.get_node(id).slow_reason;
+  view.get_draft().edit_details(id).set_slow_reason(reason);
+  view.get_draft().add_event(fmt::format("node {} is slow: {}", to_number(id), reason));
 }
 
 double get_load(const ClusterView& view, NodeId id) {
-  const double weight = view.get_map().get_node(id).weight;
-  return view.get_node(id).load.messages_per_s() / (weight > 0 ? weight : 1);
+  return view.get_node(id).load.messages_per_s() / get_weight(view, id);
 }
 
 }  // namespace
@@ -123,9 +116,11 @@ double get_load(const ClusterView& view, NodeId id) {
 void HealthEvaluator::update_nodes() {
   histories_.resize(view_.get_map().nodes.size());
   reporting_nodes_.clear();
+  zones_.clear();
   for (const NodeId id : view_.get_node_ids()) {
     if (view_.has_recent_report(id)) {
       reporting_nodes_.push_back(id);
+      if (const auto zone = view_.get_map().get_node(id).zone) zones_[*zone].push_back(id);
     } else {
       histories_[to_number(id)].silent_time = view_.get_time();
     }
@@ -138,10 +133,7 @@ void HealthEvaluator::update_nodes() {
     }
   }
   update_loads();
-  const bool starts_period = view_.get_time() >= period_end_time_;
-  if (starts_period) period_end_time_ = view_.get_time() + kPeakPeriod;
-  update_send_rates(starts_period);
-  measure_delays(starts_period);
+  measure_delays();
   for (uint8_t signal = 0; signal < kSignalCount; ++signal) judge_signal(Signal{signal});
 }
 
@@ -150,87 +142,85 @@ void HealthEvaluator::update_loads() {
   const double weight =
       std::min(1.0, 1.0 * (now - std::exchange(update_time_, now)) / kUsualLoadPeriod);
   std::vector<double> loads;
+  std::vector<double> average_loads;
   for (const NodeId id : reporting_nodes_) {
     NodeObservation& node = view_.get_node(id);
+    History& history = histories_[to_number(id)];
+    const double load = loads.emplace_back(get_load(view_, id));
     node.has_room = microseconds(node.load.queue_delay_us()) < kMaxQueueDelay;
-    const Duration backlog = microseconds(node.load.backlog_us());
-    if (!node.has_room || backlog >= view_.get_settings().slow_disk_tail_floor) continue;
-    double& usual_load = histories_[to_number(id)].usual_load;
-    usual_load += (loads.emplace_back(get_load(view_, id)) - usual_load) * weight;
+    if (node.has_room) history.usual_load += (load - history.usual_load) * weight;
+    average_loads.push_back(history.average_load += (load - history.average_load) * weight);
   }
   const double median_load = compute_median(std::move(loads));
+  const double median_average = compute_median(std::move(average_loads));
+  const bool is_surge =
+      median_load > kHighBusyRatio * median_average && !PICKET_WEAKENED("demote_in_surge");
   for (const NodeId id : reporting_nodes_) {
+    const NodeObservation& node = view_.get_node(id);
     History& history = histories_[to_number(id)];
-    const auto [low_load, high_load] = std::minmax(median_load, history.usual_load);
     const double load = get_load(view_, id);
-    const NodeObservation& node = view_.get_node(id);
-    if (node.has_room && !node.load.has_new_queue()) {
-      history.surge_end_time = {};
-    } else if (load > kSurgeRatio * median_load) {
-      history.surge_end_time = now + kSurgeMemory;
+    const bool is_loaded =
+        std::max(load, history.average_load) * get_weight(view_, id) >= kMinBusyLoad &&
+        !PICKET_WEAKENED("demote_busy_node");
+    history.is_hot = is_loaded && (history.average_load > kHotRatio * median_average ||
+                                   load > kSuddenHotRatio * median_average);
+    if (!node.has_room || node.load.has_new_queue() ||
+        microseconds(node.load.loop_stall_us()) >= view_.get_settings().slow_link_floor) {
+      history.queue_time = now;
+      if (history.is_hot || (is_loaded && is_surge && load >= kMinSurgeLoadShare * median_load)) {
+        history.surge_end_time = now + kSurgeMemory;
+      }
     }
-    history.is_busy = (now < history.surge_end_time ||
-                       load > std::max(kHighBusyRatio * low_load, kLowBusyRatio * high_load)) &&
-                      !PICKET_WEAKENED("demote_busy_node");
+    const auto [low_load, high_load] = std::minmax(median_average, history.usual_load);
+    if (now - history.queue_time > kUsualLoadPeriod) history.surge_end_time = {};
+    history.is_busy =
+        now < history.surge_end_time ||
+        (is_loaded && load > std::max(kHighBusyRatio * low_load, kLowBusyRatio * high_load));
   }
 }
 
-// A primary sends each body twice, so it can fill its link with no more messages than its backups
-// get.
-void HealthEvaluator::update_send_rates(bool starts_period) {
-  std::vector<uint32_t> rates;
-  rates.reserve(reporting_nodes_.size());
-  for (const NodeId id : reporting_nodes_) {
-    auto& peaks = histories_[to_number(id)].peak_sent_kib_per_s;
-    if (starts_period) peaks = {0, peaks[0]};
-    peaks[0] = std::max(peaks[0], view_.get_node(id).load.sent_kib_per_s());
-    rates.push_back(std::ranges::max(peaks));
-  }
-  const double busy_rate =
-      std::max<double>(kMinBusyKibPerSecond, kSurgeRatio * compute_median(std::move(rates)));
-  for (const NodeId id : reporting_nodes_) {
-    History& history = histories_[to_number(id)];
-    // During a backoff, the bodies may be those of the bandwidth test.
-    history.is_busy |= std::ranges::max(history.peak_sent_kib_per_s) > busy_rate &&
-                       !view_.get_node(id).is_backing_off && !PICKET_WEAKENED("demote_busy_node");
-  }
-}
-
-void HealthEvaluator::measure_delays(bool starts_period) {
+void HealthEvaluator::measure_delays() {
   const TimePoint now = view_.get_time();
-  std::vector<std::vector<Duration>> round_trips(histories_.size());
-  for (const NodeId reporter : reporting_nodes_) {
-    for (const auto& [id, time] : view_.get_node(reporter).late_peers) {
-      round_trips[to_number(id)].push_back(time);
-    }
-  }
+  const bool starts_period = now >= period_end_time_;
+  if (starts_period) period_end_time_ = now + kPeakPeriod;
+  const std::vector<LinkDelays> links = attribute_link_delays(view_, reporting_nodes_);
   for (const NodeId id : reporting_nodes_) {
     const NodeObservation& node = view_.get_node(id);
-    const std::array<Duration, kSignalCount> delays{
-        microseconds(node.disk.sync_max_us()),
-        microseconds(node.disk.sync_median_us()),
-        microseconds(node.disk.read_max_us()),
-        microseconds(node.disk.read_median_us()),
-        find_reported_delay(round_trips[to_number(id)], node.peer_count, 0.15),
-        find_reported_delay(round_trips[to_number(id)], node.peer_count, 2.0 / 3),
-        microseconds(node.load.queue_delay_us()),
-        microseconds(PICKET_WEAKENED("ignore_backlog") ? 0 : node.load.backlog_us())};
+    const LinkDelays& link = links[to_number(id)];
+    const std::array<Duration, kSignalCount> delays{microseconds(node.disk.sync_max_us()),
+                                                    microseconds(node.disk.sync_median_us()),
+                                                    microseconds(node.disk.read_max_us()),
+                                                    microseconds(node.disk.read_median_us()),
+                                                    microseconds(node.load.backlog_us()),
+                                                    link.body_wait,
+                                                    link.late_round_trip,
+                                                    microseconds(node.load.min_round_trip_us()),
+                                                    microseconds(node.load.queue_delay_us())};
     History& history = histories_[to_number(id)];
-    const bool is_ignored =
-        history.silent_time && now - *history.silent_time < kIgnoredTimeAfterSilence;
+    auto& signals = history.signals;
+    if (history.silent_time && now - *history.silent_time < kIgnoredTimeAfterSilence) {
+      for (SignalHistory& signal : signals) signal.delay = signal.peaks[0] = signal.peaks[1] = 0s;
+      continue;
+    }
     for (size_t index = 0; index < kSignalCount; ++index) {
-      SignalHistory& signal = history.signals[index];
-      signal.delay = is_ignored ? 0s : delays[index];
+      SignalHistory& signal = signals[index];
+      signal.delay = delays[index];
       if (starts_period) signal.peaks = {0s, signal.peaks[0]};
       signal.peaks[0] = std::max(signal.peaks[0], signal.delay);
     }
     // What is no evidence against this node still sets the limit of the others, through the peaks.
-    auto& signals = history.signals;
     if (node.disk.sync_count() < kMinMedianOperationCount) signals[kMedianSync].delay = 0s;
     if (node.disk.read_count() < kMinMedianOperationCount) signals[kMedianRead].delay = 0s;
-    Duration& backlog = signals[kBacklog].delay;
-    if (backlog >= view_.get_settings().slow_disk_tail_floor) {
-      backlog -= std::min(backlog, compute_stall_duration(view_, id));
+    signals[kWriteQueue].delay -= microseconds(node.load.loop_stall_us());
+    signals[kBodyWait].delay = PICKET_WEAKENED("ignore_backlog") ? 0s : link.own_body_wait;
+    // The load of a node in its backoff may be that of the bandwidth test.
+    if (history.is_hot && !node.is_backing_off) {
+      signals[kWriteQueue].delay = signals[kBodyWait].delay = 0s;
+    }
+    if (history.is_busy) {
+      for (const Signal signal : {kLateRoundTrip, kMinRoundTrip, kQueueDelay}) {
+        signals[signal].delay = 0s;
+      }
     }
   }
 }
@@ -238,7 +228,6 @@ void HealthEvaluator::measure_delays(bool starts_period) {
 // Each node counts with its recent peak, so a stall that hits most of them at about the same time
 // makes none of them an outlier.
 Duration HealthEvaluator::compute_limit(Signal signal, const std::vector<NodeId>& nodes) const {
-  if (nodes.size() < kReplicaCount) return Duration::max();
   std::vector<Duration> peaks;
   peaks.reserve(nodes.size());
   for (const NodeId id : nodes) {
@@ -262,12 +251,21 @@ std::vector<NodeId> HealthEvaluator::list_comparable_nodes(NodeId id) const {
 }
 
 void HealthEvaluator::judge_signal(Signal signal) {
-  const bool is_disk = signal < kLatestMessages;
-  const Duration common_limit = compute_limit(signal, reporting_nodes_);
+  const bool is_disk = signal < kWriteQueue;
+  const Duration common_limit = reporting_nodes_.size() < kReplicaCount
+                                    ? Duration::max()
+                                    : compute_limit(signal, reporting_nodes_);
+  // What the other nodes of its zone share is the zone's distance, or its link to the others.
+  std::vector<Duration> limits(histories_.size(), common_limit);
+  for (const auto& [zone, nodes] : zones_) {
+    if (signal < kBodyWait || nodes.size() < 2) continue;
+    const Duration limit = std::max(common_limit, compute_limit(signal, nodes));
+    for (const NodeId id : nodes) limits[to_number(id)] = limit;
+  }
   std::vector<std::pair<NodeId, Duration>> outliers;
   std::array<size_t, kSeverityCount> affected_counts{};
   for (const NodeId id : reporting_nodes_) {
-    Duration limit = common_limit;
+    Duration limit = limits[to_number(id)];
     // Load slows any disk, so idle ones are no measure. It explains no hang.
     if (const Duration delay = histories_[to_number(id)].signals[signal].delay;
         is_disk && delay >= limit && delay < kHangThreshold) {
@@ -284,13 +282,12 @@ void HealthEvaluator::judge_signal(Signal signal) {
     const History& history = histories_[to_number(id)];
     const Duration delay = history.signals[signal].delay;
     const bool is_severe = (is_disk && delay >= kHangThreshold) ||
-                           (signal == kBacklog && history.is_tested) ||
+                           (signal == kBodyWait && history.is_tested) ||
                            is_repeated(id, signal, kSevere, affected_counts[kSevere]);
     const bool is_frequent = is_severe || is_repeated(id, signal, kMild, affected_counts[kMild]);
     if (!is_frequent && (signal != kSlowestSync || !has_sparse_late_syncs(id))) continue;
-    demote_node(id, is_severe ? kSevere : kMild,
-                fmt::format("{} {} ms, and the limit set by its peers is {} ms",
-                            kSignalTypes[signal].description, delay / 1ms, limit / 1ms));
+    record_finding(id, explain_outlier(id, signal, limit));
+    demote_node(id, is_severe ? kSevere : kMild);
     if (is_disk && is_frequent) drain_node(id);
   }
 }
@@ -298,8 +295,8 @@ void HealthEvaluator::judge_signal(Signal signal) {
 bool HealthEvaluator::record_outlier(NodeId id, Signal signal, Duration limit) {
   const TimePoint now = view_.get_time();
   SignalHistory& history = histories_[to_number(id)].signals[signal];
-  const bool is_disk = signal < kLatestMessages;
-  if (history.delay < limit || (!is_disk && histories_[to_number(id)].is_busy)) {
+  const bool is_disk = signal < kWriteQueue;
+  if (history.delay < limit) {
     history.excess_time.reset();
     return false;
   }
@@ -350,13 +347,60 @@ bool HealthEvaluator::has_sparse_late_syncs(NodeId id) const {
   return 2 * std::ranges::count(nodes, size_t{0}, count_late_syncs) > std::ssize(nodes);
 }
 
+// A stall, a queue and a link's delay all lengthen round trips, so the node's report decides.
+HealthEvaluator::Finding HealthEvaluator::explain_outlier(NodeId id, Signal signal,
+                                                          Duration limit) const {
+  const Duration delay = histories_[to_number(id)].signals[signal].delay;
+  const auto make_finding = [&](Cause cause, const char* description) {
+    return Finding{cause, fmt::format("{} {} ms, and the limit set by its peers is {} ms",
+                                      description, delay / 1ms, limit / 1ms)};
+  };
+  const char* description = kSignalTypes[signal].description;
+  if (signal < kBodyWait) return make_finding(Cause::kDisk, description);
+  if (signal == kBodyWait) return make_finding(Cause::kLink, description);
+  const proto::LoadReport& load = view_.get_node(id).load;
+  const auto explains_delay = [&](uint32_t duration_us) {
+    return 2 * microseconds(duration_us) >= delay;
+  };
+  // A process that stalls for most of the time has no short round trip either.
+  const bool is_distant = explains_delay(load.min_round_trip_us()) &&
+                          load.min_round_trip_us() >= 2 * load.queue_delay_us() &&
+                          load.min_round_trip_us() >= load.loop_stall_us() / 2;
+  if (is_distant) return make_finding(Cause::kLink, "its link delays every message by");
+  if (explains_delay(load.loop_stall_us())) {
+    return make_finding(Cause::kStall, "stalls of its process delayed its messages by");
+  }
+  return explains_delay(load.queue_delay_us())
+             ? make_finding(Cause::kQueue, kSignalTypes[kQueueDelay].description)
+             : make_finding(Cause::kLink, description);
+}
+
+// A reason lasts while its cause does, so two faults do not replace each other's in every step.
+void HealthEvaluator::record_finding(NodeId id, Finding finding) {
+  NodeObservation& node = view_.get_node(id);
+  History& history = histories_[to_number(id)];
+  const TimePoint now = history.confirmed_time = view_.get_time();
+  const bool is_new = finding.cause != history.cause;
+  if (is_new && history.cause != Cause::kNone && now - node.slow_reason_time < kMinReasonLifetime) {
+    return;
+  }
+  history.cause = finding.cause;
+  node.slow_reason = std::move(finding.reason);
+  node.slow_reason_time = now;
+  if (is_new && view_.get_map().get_node(id).slow) store_reason(view_, id);
+}
+
+void HealthEvaluator::forget_finding(NodeId id) {
+  view_.get_node(id).slow_reason.clear();
+  histories_[to_number(id)].cause = Cause::kNone;
+  histories_[to_number(id)].slow_disk_times.reset();
+}
+
 // Half of the slots are kept for severe outliers. A node that is down has no roles in any case, so
 // it takes no slot. A hung disk needs none, because its node would refuse puts as a primary.
-void HealthEvaluator::demote_node(NodeId id, Severity severity, const std::string& reason) {
+void HealthEvaluator::demote_node(NodeId id, Severity severity) {
   const MonitorSettings& settings = view_.get_settings();
   if (!settings.demote_slow_disks) return;
-  History& history = histories_[to_number(id)];
-  history.confirmed_time = view_.get_time();
   if (!view_.get_map().get_node(id).slow) {
     size_t node_count = 0;
     size_t slow_count = 0;
@@ -368,26 +412,26 @@ void HealthEvaluator::demote_node(NodeId id, Severity severity, const std::strin
         2, static_cast<size_t>(settings.slow_disk_max_fraction * static_cast<double>(node_count)));
     const bool is_withheld = slow_count >= (severity == kSevere ? slot_count : slot_count / 2) &&
                              !view_.has_hung_disk(id);
-    view_.get_node(id).is_demotion_withheld = is_withheld;
     if (is_withheld && !view_.get_node(id).is_backing_off) return;
     if (!is_withheld) {
       PICKET_COVER("slow_node_demoted");
       view_.get_draft().edit_node(id).slow = true;
-      view_.get_draft().edit_details(id).set_slow_reason(reason);
-      view_.get_draft().add_event(fmt::format("node {} is slow: {}", to_number(id), reason));
+      store_reason(view_, id);
       view_.mark_groups_dirty(id);
     }
   }
-  history.is_tested = false;
+  histories_[to_number(id)].is_tested = false;
   view_.begin_backoff(id);
 }
 
 void HealthEvaluator::drain_node(NodeId id) {
   const Duration delay = view_.get_settings().slow_disk_drain_delay;
-  const std::optional<TimePoint>& slow_time = histories_[to_number(id)].slow_time;
-  if (delay > 0s && slow_time && view_.get_time() - *slow_time >= delay &&
-      view_.get_map().get_node(id).in && !view_.is_in_maintenance(id) &&
-      check_spare_capacity(view_, {&id, 1}).ok()) {
+  if (!view_.get_map().get_node(id).slow) return;
+  const TimePoint now = view_.get_time();
+  auto& times = histories_[to_number(id)].slow_disk_times;
+  times = {times && now - times->second <= kMaxSlowDiskGap ? times->first : now, now};
+  if (delay > 0s && now - times->first >= delay && view_.get_map().get_node(id).in &&
+      !view_.is_in_maintenance(id) && check_spare_capacity(view_, {&id, 1}).ok()) {
     mark_node_out(view_, id, proto::OUT_SLOW,
                   fmt::format("its disk has been slow for {} s", delay / 1s));
   }
@@ -399,7 +443,7 @@ void HealthEvaluator::mark_in_if_due(NodeId id) {
   const NodeRecord& record = view_.get_map().get_node(id);
   History& history = histories_[to_number(id)];
   if (view_.get_draft().get_details(id).out_reason() != proto::OUT_SLOW || !record.up ||
-      record.slow || view_.get_node(id).is_demotion_withheld) {
+      record.slow || !view_.get_node(id).slow_reason.empty()) {
     history.recovered_time.reset();
     return;
   }
@@ -418,8 +462,7 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
   const NodeRecord& record = view_.get_map().get_node(id);
   NodeObservation& node = view_.get_node(id);
   History& history = histories_[to_number(id)];
-  history.slow_time = record.slow ? history.slow_time.value_or(now) : std::optional<TimePoint>();
-  if (now - history.confirmed_time >= kWithheldDemotionLifetime) node.is_demotion_withheld = false;
+  if (!record.slow && now - history.confirmed_time >= kFindingLifetime) forget_finding(id);
   // An earlier leader demoted it.
   if (record.slow && !node.is_backing_off) view_.begin_backoff(id);
   // The handover was part of this failure, which has its own backoff.
@@ -439,6 +482,7 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
   history.is_tested = false;
   view_.end_backoff(id);
   if (!record.slow) return;
+  forget_finding(id);
   view_.get_draft().edit_node(id).slow = false;
   view_.get_draft().add_event(fmt::format("node {} is no longer slow", to_number(id)));
 }

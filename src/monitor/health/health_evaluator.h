@@ -1,14 +1,15 @@
 // Decides which nodes are slow, whatever the cause, and when a node's primary roles may return.
 //
 // Each signal is a delay that is attributed to one node, and all take the same test: the delay is
-// far above the median node's, more often than chance explains. A node whose messages are late
-// because it has more load than before, and than the others, is busy and not slow: the load would
-// move with its roles. See journal/health-model.md.
+// far above the median node's, more often than chance explains. Load excuses a node's delays,
+// because it would move with its roles, and so does the distance of its zone. See
+// journal/health-model.md.
 #pragma once
 
 #include <array>
-#include <deque>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "monitor/cluster_view.h"
@@ -28,14 +29,20 @@ class HealthEvaluator {
     kMedianSync,
     kSlowestRead,
     kMedianRead,
-    kLatestMessages,  // What 15% of the node's peers report.
-    kMostMessages,    // What two thirds of them report.
+    kWriteQueue,
+    kBodyWait,
+    kLateRoundTrip,
+    kMinRoundTrip,
     kQueueDelay,
-    kBacklog,
     kSignalCount
   };
   // An outlier is severe at twice its limit.
   enum Severity : uint8_t { kMild, kSevere, kSeverityCount };
+  enum class Cause : uint8_t { kNone, kDisk, kLink, kStall, kQueue };
+  struct Finding {
+    Cause cause{};
+    std::string reason;
+  };
 
   struct SignalHistory {
     Duration delay{};
@@ -46,22 +53,25 @@ class HealthEvaluator {
   };
   struct History {
     std::array<SignalHistory, kSignalCount> signals;
-    double usual_load = 0;  // Its average while the node had room.
-    TimePoint surge_end_time;
-    std::array<uint32_t, 2> peak_sent_kib_per_s{};  // Of the current period and the one before.
-    bool is_busy = false;                  // It has more load than usual, and than the others.
+    double average_load = 0;
+    double usual_load = 0;                 // Its average while the node had room.
+    TimePoint queue_time;                  // When it last had a queue or a stall.
+    TimePoint surge_end_time;              // Until then, a rise of load explains its queue.
+    bool is_hot = false;                   // It has far more load than the median node.
+    bool is_busy = false;                  // Load explains why its messages are late.
     std::optional<TimePoint> silent_time;  // When the node was last down or not heard.
-    std::optional<TimePoint> slow_time;    // Since when it has been marked slow.
+    Cause cause = Cause::kNone;            // Of NodeObservation::slow_reason.
     TimePoint confirmed_time;              // When an outlier last called for its demotion.
-    bool is_tested = false;                // Its bandwidth, at the end of this backoff.
+    // The first and the last outlier of its disk since its demotion, without a long gap.
+    std::optional<std::pair<TimePoint, TimePoint>> slow_disk_times;
+    bool is_tested = false;  // Its bandwidth, at the end of this backoff.
     // Since when a node that is out for its slow disk has been up and not slow.
     std::optional<TimePoint> recovered_time;
     uint32_t mark_in_count = 0;  // By this leader.
   };
 
   void update_loads();
-  void update_send_rates(bool starts_period);
-  void measure_delays(bool starts_period);
+  void measure_delays();
   void judge_signal(Signal signal);
   [[nodiscard]] Duration compute_limit(Signal signal, const std::vector<NodeId>& nodes) const;
   // The nodes with at least half of the load of `node`, or else the three with the most load.
@@ -73,7 +83,10 @@ class HealthEvaluator {
                                  size_t affected_count) const;
   // The same for the late syncs of a disk under light load, which are far apart.
   [[nodiscard]] bool has_sparse_late_syncs(NodeId node) const;
-  void demote_node(NodeId node, Severity severity, const std::string& reason);
+  [[nodiscard]] Finding explain_outlier(NodeId node, Signal signal, Duration limit) const;
+  void record_finding(NodeId node, Finding finding);
+  void forget_finding(NodeId node);
+  void demote_node(NodeId node, Severity severity);
   void drain_node(NodeId node);
   void mark_in_if_due(NodeId node);
   void end_backoff_if_due(NodeId node);
@@ -81,6 +94,7 @@ class HealthEvaluator {
   ClusterView& view_;
   std::vector<History> histories_;
   std::vector<NodeId> reporting_nodes_;
+  std::map<uint32_t, std::vector<NodeId>> zones_;  // Of the reporting nodes.
   TimePoint update_time_;
   TimePoint period_end_time_;
 };

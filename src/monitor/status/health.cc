@@ -98,6 +98,11 @@ void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sin
   add_nodes(R"(state="down")", [](const auto& node) { return !node.up(); });
   add_nodes(R"(state="out")", [](const auto& node) { return !node.in(); });
   add_nodes(R"(state="slow")", [](const auto& node) { return node.slow(); });
+  add_nodes(R"(state="slow_not_demoted")", [](const auto& node) {
+    return node.up() && !node.slow() && !node.slow_reason().empty();
+  });
+  add_nodes(R"(state="silent")",
+            [](const auto& node) { return node.up() && node.silence_s() > 0; });
   add_nodes(R"(state="failed")", [](const auto& node) { return node.has_failed_recently(); });
   const proto::GroupCounts& groups = status.groups();
   const auto add_groups = [&](std::string_view label, uint32_t count) {

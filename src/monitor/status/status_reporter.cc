@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kMaxExampleCount = 3;
 constexpr size_t kMaxListedNodeCount = 20;
 constexpr double kRateTimeConstantS = 5;
+constexpr Duration kOldReasonAge = std::chrono::seconds(5);
 constexpr double kNearlyFullFraction = 0.9;
 
 // Adds "node 3 is <state>" or "nodes 3, 4 are <state>" for the nodes that match.
@@ -36,6 +37,52 @@ void add_node_problem(const ClusterView& view, std::string_view state, const Pre
   }
 }
 
+bool is_silent(const ClusterView& view, NodeId id) {
+  return view.get_time() - view.get_node(id).heard_time >= 2 * view.get_settings().report_timeout;
+}
+
+bool has_only_silent_members(const ClusterView& view, GroupId group) {
+  return std::ranges::all_of(view.get_map().get_group(group).members,
+                             [&](Member member) { return is_silent(view, member.node); });
+}
+
+// Only a peer's report marks a node down in the map, so the last nodes to fail stay up there.
+bool is_down(const ClusterView& view, NodeId id) {
+  return !view.get_map().get_node(id).up ||
+         (is_silent(view, id) && std::ranges::all_of(view.get_node(id).groups, [&](GroupId group) {
+            return has_only_silent_members(view, group);
+          }));
+}
+
+// Replaces what the map and the node's last report say, where that is out of date.
+void add_condition(const ClusterView& view, proto::NodeStatus& node) {
+  const NodeId id{node.id()};
+  const NodeObservation& observation = view.get_node(id);
+  if (is_silent(view, id)) {
+    node.set_silence_s(
+        std::chrono::ceil<std::chrono::seconds>(view.get_time() - observation.heard_time).count());
+    if (node.up() && is_down(view, id)) {
+      node.set_up(false);
+      node.set_down_reason("neither it nor any of its peers reports to the monitor leader");
+    }
+  }
+  if (!node.up() || node.silence_s() > 0) {
+    proto::DiskReport& disk = *node.mutable_disk();
+    disk.clear_sync_count();
+    disk.clear_sync_median_us();
+    disk.clear_sync_max_us();
+    disk.clear_read_count();
+    disk.clear_read_median_us();
+    disk.clear_read_max_us();
+  }
+  if (observation.slow_reason.empty()) return;
+  if (!node.slow()) node.set_slow_reason(observation.slow_reason);
+  if (const Duration age = view.get_time() - observation.slow_reason_time; age >= kOldReasonAge) {
+    node.set_slow_reason(fmt::format("it has not been slow for {} s; before that, {}",
+                                     age / std::chrono::seconds(1), node.slow_reason()));
+  }
+}
+
 void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
   const ClusterMap& map = view.get_map();
   const auto add = [&](std::string_view state, const auto& matches) {
@@ -44,14 +91,18 @@ void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
   const Zones zones(map);
   zones.add_problems(view.get_settings(), status);
   add("down", [&](NodeId id) {
-    return !map.get_node(id).up && map.get_node(id).in && !zones.is_in_failed_zone(id);
+    return is_down(view, id) && map.get_node(id).in && !zones.is_in_failed_zone(id);
   });
-  add("down and out", [&](NodeId id) { return !map.get_node(id).up && !map.get_node(id).in; });
-  add("not reporting to the monitor leader", [&](NodeId id) {
-    return map.get_node(id).up && view.get_silence(id) >= 2 * view.get_settings().report_timeout;
-  });
-  add("slow, but not demoted, because too many nodes already are",
-      [&](NodeId id) { return map.get_node(id).up && view.get_node(id).is_demotion_withheld; });
+  add("down and out", [&](NodeId id) { return is_down(view, id) && !map.get_node(id).in; });
+  add("not reporting to the monitor leader",
+      [&](NodeId id) { return is_silent(view, id) && !is_down(view, id); });
+  add(view.get_settings().demote_slow_disks
+          ? "slow, but not demoted, because too many nodes already are"
+          : "slow, but not demoted, because demote_slow_disks is off",
+      [&](NodeId id) {
+        return !is_down(view, id) && !map.get_node(id).slow &&
+               !view.get_node(id).slow_reason.empty();
+      });
   add("demoted as slow", [&](NodeId id) { return map.get_node(id).slow && map.get_node(id).in; });
   add("out because of a slow disk",
       [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_SLOW; });
@@ -208,6 +259,7 @@ void StatusReporter::sample_progress() {
 
 bool StatusReporter::is_blocked(GroupId group) const {
   return !view_.has_available_majority(view_.get_map().get_group(group).members) ||
+         has_only_silent_members(view_, group) ||
          (to_number(group) < active_times_.size() &&
           sample_time_ - active_times_[to_number(group)] >= kBlockedDelay);
 }
@@ -284,6 +336,7 @@ void StatusReporter::add_nodes(proto::ClusterStatus& status) const {
     node.set_replica_count(observation.groups.size());
     *node.mutable_disk() = observation.disk;
     node.set_missing_body_count(observation.missing_body_count);
+    add_condition(view_, node);
   }
   add_node_problems(view_, status);
 }

@@ -127,6 +127,7 @@ class Probing : public Scenario {
     std::string key = "key";
     while (&cluster->get_primary(cluster->find_group(key)) != &node) {
       key += "-";
+      ASSERT_LT(key.size(), 1000) << "the node has lost its primary roles";
     }
     node.pause();
     for (const Duration end_time = get_time() + duration; get_time() < end_time;) {

@@ -26,25 +26,6 @@ TEST_F(KnownIssues, DeletePassesABodyThatTwoMembersCannotStore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
 }
 
-// Under this light load, only one of the two is demoted.
-TEST_F(KnownIssues, ExactlyTheNodesOfARackBehindNarrowLinksAreDemoted) {
-  start_cluster({.node_racks = {0, 0, 1, 1, 2, 2}, .group_count = 16});
-  run_for(30s);
-  const std::vector<NodeId> rack_nodes{NodeId{0}, NodeId{1}};
-  for (const NodeId id : rack_nodes) {
-    get_network().set_link_conditions(cluster->get_node(id).get_host(), {.bytes_per_s = 625'000});
-  }
-  for (int index = 0; index < 50; ++index) {
-    client->start_put(std::to_string(index), {.size = 300'000});
-    run_for(400ms);
-  }
-  std::vector<NodeId> slow_nodes;
-  for (NodeServer& node : cluster->get_nodes()) {
-    if (cluster->get_map().get_node(node.get_id()).slow) slow_nodes.push_back(node.get_id());
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow_nodes, rack_nodes), "slow_nodes");
-}
-
 using HeavyPuts = Scenario;
 
 // A closed loop of 16 puts saturates the links throughout.

@@ -250,6 +250,23 @@ TEST_F(SlowLinkTest, DemotesALateNodeOnlyIfItsLoadDoesNotExplainTheDelay) {
   EXPECT_FALSE(map.nodes[1].slow);
 }
 
+class SurgeTest : public PeerReportTest, public testing::WithParamInterface<bool> {};
+
+// The parameter is whether the rule is weakened.
+INSTANTIATE_TEST_SUITE_P(Rule, SurgeTest, testing::Bool());
+
+TEST_P(SurgeTest, ExplainsTheQueueOfAWeakerHostButNotOfOneThatCarriesLittle) {
+  test_hooks.weakened_rule = GetParam() ? "demote_in_surge" : "";
+  start_loaded_cluster();
+  for (uint32_t node = 0; node < nodes.size(); ++node) set_load(node, 1600);
+  world.run_for(400ms);
+  set_load(1, 1000, 100ms);
+  set_load(3, 300, 100ms);
+  world.run_for(20s);
+  EXPECT_EQ(map.nodes[1].slow, GetParam());
+  EXPECT_TRUE(map.nodes[3].slow);
+}
+
 class RoomTest : public PeerReportTest, public testing::WithParamInterface<bool> {};
 
 // The parameter is whether the rule is weakened.

@@ -33,17 +33,6 @@ class RoundTrips : public testing::Test {
     return report;
   }
 
-  // Runs four ticks, each after `before_tick`, and returns the window's backlog in milliseconds.
-  uint32_t measure_backlog_ms(const std::function<void()>& before_tick,
-                              bool has_long_queue = false) {
-    for (int tick = 0; tick < 4; ++tick) {
-      now_ += 100ms;
-      before_tick();
-      tracker_.on_tick(has_long_queue, now_);
-    }
-    return end_window().load().backlog_us() / 1000;
-  }
-
   // Ends the window, and returns each late peer's round trip in milliseconds.
   std::map<uint32_t, uint32_t> list_late_peers() {
     const proto::NodeReport report = end_window();
@@ -86,80 +75,82 @@ TEST_F(RoundTrips, IgnoresTransfersAndEchoesThatMeasureNothing) {
   EXPECT_THAT(list_late_peers(), testing::IsEmpty());
 }
 
-TEST_F(RoundTrips, QueueDelayIsWhatSeveralPeersShareAboveTheBase) {
-  for (uint32_t peer = 1; peer < 4; ++peer) receive(peer, make_message(10ms));
+TEST_F(RoundTrips, QueueDelayIsWhatSeveralPeersShareAboveTheirBases) {
+  for (uint32_t peer = 1; peer < 4; ++peer) receive(peer, make_message(peer * 10ms));
   for (int repeat = 0; repeat < 5; ++repeat) receive(1, make_message(100ms));
-  receive(2, make_message(90ms));
+  receive(2, make_message(100ms));
   EXPECT_EQ(tracker_.get_queue_delay(), 0ms);
   EXPECT_FALSE(tracker_.needs_report());
-  receive(3, make_message(110ms));
+  receive(3, make_message(120ms));
   EXPECT_EQ(tracker_.get_queue_delay(), 80ms);
   EXPECT_TRUE(tracker_.needs_report());
   const proto::LoadReport load = end_window().load();
   EXPECT_TRUE(load.has_new_queue());
   EXPECT_EQ(load.queue_delay_us(), 0);
   EXPECT_FALSE(tracker_.needs_report());
-  for (uint32_t index = 0; index < 9; ++index) {
-    now_ += 40ms;
-    receive(1 + index % 3, make_message(index < 3 ? 500ms : 30ms));
+}
+
+TEST_F(RoundTrips, VaryingDelayIsAQueueAndConstantDelayIsDistance) {
+  const auto measure_window = [this](Duration round_trip, Duration step) {
+    for (uint32_t index = 0; index < 12; ++index) {
+      now_ += 30ms;
+      receive(1 + index % 3, make_message(round_trip + index * step));
+    }
+    return end_window().load();
+  };
+  measure_window(1ms, 0ms);
+  for (int window = 0; window < 3; ++window) {
+    EXPECT_GT(measure_window(40ms, 2ms).queue_delay_us(), 39'000);
   }
-  EXPECT_NEAR(end_window().load().queue_delay_us(), 20'000, 100);
+  const proto::LoadReport load = measure_window(40ms, 0ms);
+  EXPECT_EQ(load.queue_delay_us(), 0);
+  EXPECT_FALSE(load.has_new_queue());
+  EXPECT_EQ(load.min_round_trip_us(), 40'000);
+}
+
+class BodyWaits : public RoundTrips {
+ protected:
+  void SetUp() override { tracker_.on_body_sent(NodeId{1}, 1, kMinBulkBodyBytes, now_); }
+
+  // Returns the reported wait after `count` replies that are `gap` apart.
+  uint32_t measure_wait_ms(int count, Duration gap) {
+    for (int index = 0; index < count; ++index) tracker_.on_reply(NodeId{1}, now_ += gap);
+    const proto::NodeReport report = end_window();
+    return report.body_waits().empty() ? 0 : report.body_waits(0).round_trip_ms();
+  }
+};
+
+TEST_F(BodyWaits, LastUntilTheAcknowledgementAndAreReportedForASecond) {
+  EXPECT_EQ(measure_wait_ms(10, 20ms), 200);
+  proto::PeerMessage message;
+  message.set_received_body_id(1);
+  receive(1, message);
+  EXPECT_FALSE(tracker_.has_unacknowledged_bodies());
+  EXPECT_EQ(measure_wait_ms(40, 20ms), 200);
+  EXPECT_EQ(measure_wait_ms(20, 20ms), 0);
+}
+
+TEST_F(BodyWaits, OmitStalls) { EXPECT_EQ(measure_wait_ms(1, 500ms), 30); }
+
+TEST_F(BodyWaits, OmitTheAllowanceOfATestBody) {
+  tracker_.excuse_body(NodeId{1}, 300ms);
+  EXPECT_EQ(measure_wait_ms(20, 20ms), 100);
 }
 
 using Backlog = RoundTrips;
 
-TEST_F(Backlog, IsTheWaitOfBodiesForTwoRunningReceivers) {
-  for (const uint32_t node : {1, 2})
-    tracker_.on_body_sent(NodeId{node}, 1, kMinBulkBodyBytes, now_);
-  proto::PeerMessage message = make_message(1ms);
-  EXPECT_EQ(measure_backlog_ms([&] { receive(1, message); }), 0);
-  const auto hear_both = [&] {
-    receive(1, message);
-    receive(2, message);
-  };
-  EXPECT_EQ(measure_backlog_ms(hear_both), 800);
-  message.set_received_body_id(1);
-  hear_both();
-  tracker_.on_tick(false, now_);
-  end_window();
-  EXPECT_EQ(measure_backlog_ms(hear_both), 0);
-}
-
-class ReceivedBodies : public RoundTrips {
- protected:
-  // One body from each of `sender_count` senders, of which `late_count` take 200 ms.
-  void receive_bodies(uint32_t sender_count, uint32_t late_count) {
-    for (uint32_t sender = 0; sender < sender_count; ++sender) {
-      proto::PeerMessage message = make_message(sender < late_count ? 200ms : 5ms);
-      message.set_staged_body_id(1);
-      receive(sender, message, {Buffer::copy_from(std::string(kMinBulkBodyBytes, 'x'))});
-    }
-  }
-};
-
-TEST_F(ReceivedBodies, AreABacklogIfAThirdOfTheirSendersAreLate) {
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(4, 1); }), 5);
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(4, 2); }), 200);
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(12, 3); }), 5);
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(12, 4); }), 200);
-}
-
-TEST_F(ReceivedBodies, AreNoBacklogAfterOneStall) {
-  int tick = 0;
-  EXPECT_EQ(measure_backlog_ms([&] { receive_bodies(4, ++tick == 2 ? 4 : 0); }), 10);
+TEST_F(Backlog, IsHowLongTheWriteQueueHasBeenLong) {
+  for (int tick = 0; tick < 4; ++tick) tracker_.on_tick(0ms, true, now_ += 100ms);
+  EXPECT_EQ(end_window().load().backlog_us(), 300'000);
 }
 
 TEST_F(Backlog, IsNotReportedForLongerThanTheStallThatCausedIt) {
-  tracker_.on_timer(now_ - 202ms, now_);
-  tracker_.on_timer(now_ - 150ms, now_);
-  for (int window = 0; window < 6; ++window)
-    EXPECT_EQ(end_window().load().loop_stall_us(), 200'000);
-  EXPECT_EQ(end_window().load().loop_stall_us(), 0);
-}
-
-TEST_F(Backlog, IsHowLongTheWriteQueueHasBeenLong) {
-  EXPECT_EQ(measure_backlog_ms([] {}), 0);
-  EXPECT_EQ(measure_backlog_ms([] {}, true), 300);
+  tracker_.on_tick(0ms, true, now_);
+  tracker_.on_tick(202ms, true, now_ += 302ms);
+  EXPECT_EQ(end_window().load().backlog_us(), 302'000);
+  const proto::LoadReport load = end_window().load();
+  EXPECT_EQ(load.backlog_us(), 0);
+  EXPECT_EQ(load.loop_stall_us(), 200'000);
 }
 
 }  // namespace
