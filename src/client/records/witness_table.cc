@@ -115,9 +115,14 @@ void WitnessTable::schedule_query(const BackupNodes& candidates) {
 // A node that gets a message in this iteration anyway costs no further packet.
 NodeId WitnessTable::choose_witness(const BackupNodes& candidates, TimePoint now) {
   const auto get_rank = [&](NodeId node, NodeId other) {
+    const Duration other_delay = estimate_delay(other, now);
+    const uint64_t other_tag = get_state(other).answered_tag;
     const State& state = get_state(node);
-    return std::tuple(estimate_delay(node, now) <= 2 * estimate_delay(other, now) + kDelayTolerance,
-                      state.query_tag > batch_start_tag_, state.sent_tag > batch_start_tag_);
+    // The other node has answered a later query, so this one may have stalled.
+    const bool is_overtaken = state.timed_tag != 0 && other_tag > state.timed_tag;
+    const Duration max_delay = (is_overtaken ? 1 : 2) * other_delay + kDelayTolerance;
+    return std::tuple(estimate_delay(node, now) <= max_delay, state.query_tag > batch_start_tag_,
+                      state.sent_tag > batch_start_tag_);
   };
   const NodeId first = candidates.front();
   const NodeId second = candidates.back();
