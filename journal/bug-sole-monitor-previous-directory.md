@@ -11,6 +11,5 @@
 - **Cost:** A single monitor's restart takes up to 3 s longer. It still leads if no node reaches it in that time.
 - **Second fix:** A tester (a model) cut it off for 5 s. It then kept leading, although the nodes showed a newer epoch. It now exits at such
   a ping, and its next start waits.
-- **Still open:** Until that ping, it cannot tell this from a crash of its process while no node runs, after which it must lead.
-  `SoleMonitorTest.KnownIssueLeadsOnAPreviousDirectoryUntilANodePings`, which also checks the exit,
-  is the expected failure.
+- **Third fix:** Until that ping, it could not tell this from a crash of its process while no node runs. It now
+  [waits for a majority of the nodes](single-monitor.md) in both cases, without a timeout.

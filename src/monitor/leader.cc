@@ -95,6 +95,7 @@ void Leader::run_step() {
   view_.advance_time();
   release_waiters();
   withdrawals_.send_due_replies(context_.servers);
+  epoch_replicator_.send_due_messages();
   const FailoverTimings& timings = context_.settings;
   const Duration step_interval = timings.get_leader_step_interval();
   const bool has_crashed_primary = failure_detector_.update_nodes();
@@ -209,6 +210,8 @@ void Leader::on_message(const Endpoint& sender, const proto::MonitorMessage& mes
     on_boot_request(sender, message.boot_request(), message.boot_token());
   } else if (message.has_node_report() && message.node_report().node() == sender.id) {
     on_node_report(sender, message.node_report());
+  } else if (message.has_synced_epoch()) {
+    epoch_replicator_.on_synced_epoch(sender.id, Epoch{message.synced_epoch()});
   } else if (message.has_stop_record()) {
     on_stop_record(sender, message.stop_record());
   } else if (message.has_map_update() && view_.get_draft().get_latest_epoch() == Epoch{}) {

@@ -17,6 +17,7 @@
 #include "monitor/health/stall_detector.h"
 #include "monitor/map_publisher.h"
 #include "monitor/placement/membership_policy.h"
+#include "monitor/recovery/epoch_replicator.h"
 #include "monitor/recovery/rebuilder.h"
 #include "monitor/status/server_registry.h"
 #include "monitor/status/status_reporter.h"
@@ -113,6 +114,7 @@ class Leader {
   CommandFence command_fence_{proposer_id_};
   BucketCommands buckets_{view_};
   Withdrawals withdrawals_{view_};
+  EpochReplicator epoch_replicator_{view_, context_.log};
   StatusReporter status_reporter_{view_, planner_};
   BackupTransfers backup_transfers_{view_};
   Rebuilder rebuilder_{view_};

@@ -113,6 +113,8 @@ class MonitorClientImpl final : public MonitorClient {
       tracker_.on_notice(sender.id, message.notice());
     } else if (message.has_boot_challenge()) {
       on_boot_challenge(message.boot_challenge());
+    } else if (message.has_epoch_sync_request() && options_.sync_map_epoch) {
+      options_.sync_map_epoch([this, epoch = get_map().epoch] { send_synced_epoch(epoch); });
     } else if (message.has_command_reply()) {
       on_command_reply(sender, message.command_reply());
     }
@@ -152,6 +154,12 @@ class MonitorClientImpl final : public MonitorClient {
   void on_leader_change() {
     for (auto& [id, command] : commands_) send_command(id, command);
     if (options_.on_leader_change) options_.on_leader_change();
+  }
+
+  void send_synced_epoch(Epoch epoch) {
+    proto::MonitorMessage message;
+    message.set_synced_epoch(to_number(epoch));
+    send_to_leader(message);
   }
 
   void on_boot_challenge(const proto::BootChallenge& challenge) {

@@ -24,6 +24,8 @@ class MonitorClient {
     std::function<void(const MapChange&)> on_map;
     // Runs when messages for the leader may have been lost: a new leader, route or connection.
     std::function<void()> on_leader_change;
+    // On a node: calls its argument once the epoch of the current map is on the disk, or never.
+    std::function<void(std::function<void()>)> sync_map_epoch;
   };
 
   static std::unique_ptr<MonitorClient> create(Runtime& runtime, Options options);

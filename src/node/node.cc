@@ -28,7 +28,11 @@ class NodeProcess final : public Node {
         monitors_(
             MonitorClient::create(runtime, {Role::kNode, identity_.monitor_addresses,
                                             [this](const MapChange& change) { on_new_map(change); },
-                                            [this] { on_leader_change(); }})) {
+                                            [this] { on_leader_change(); },
+                                            [this](std::function<void()> done) {
+                                              if (is_serving())
+                                                store_.sync_map_epoch(std::move(done));
+                                            }})) {
     runtime_.set_handler(this);
     const auto is_committed = [this](GroupId group, Version version) {
       return booted_ && booted_->is_committed(group, version);

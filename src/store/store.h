@@ -297,6 +297,8 @@ class Store {
   // Records the node's map, and whether a replica may be a kept copy in it (S17). Is durable
   // likewise.
   virtual void set_map_epoch(Epoch epoch, bool may_have_kept_copy) = 0;
+  // Calls `done` once that epoch is durable, or never if the disk has no space for it.
+  virtual void sync_map_epoch(std::function<void()> done) = 0;
 
   // Space and health.
 

@@ -270,10 +270,7 @@ def test_only_monitor_does_not_lead_with_an_old_disk_after_every_node_restarts(s
     cluster.inject_fault("kill", "monitor:0", graceful=True)
     shutil.copytree(monitor["data_dir"], tmp_path / "old")
     cluster.inject_fault("restart", "monitor:0")
-    for index in range(30):
-        cluster.run("bucket", "create", f"new-{index}")
-    cluster.run("list", "new-29")
-    wait_for_state_writes(cluster, 3)
+    cluster.run("bucket", "create", "new")
     cluster.inject_fault("kill", "all", power_loss=True)
     shutil.rmtree(monitor["data_dir"])
     shutil.copytree(tmp_path / "old", monitor["data_dir"])

@@ -6,6 +6,8 @@
 
 namespace picket {
 
+using ReplySender = std::function<void(const proto::CommandReply&)>;
+
 Status check_permission(const Endpoint& sender, const proto::AdminRequest& request);
 
 proto::CommandReply encode_reply(uint64_t command_id, CommandResult result);

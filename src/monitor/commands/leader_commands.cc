@@ -80,7 +80,8 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
     return;
   }
   Draft& draft = view_.get_draft();
-  const Withdrawals::ReplySender answer_when_due = withdrawals_.delay_reply(request, answer);
+  const ReplySender answer_when_due =
+      withdrawals_.delay_reply(request, epoch_replicator_.delay_reply(request, answer));
   if (draft.get_tables().replies.contains(id)) {
     PICKET_COVER("monitor_command_deduplicated");
   } else if (may_have_removed_reply(draft.get_tables(), command)) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "monitor/commands/command_reply.h"
+#include "monitor/node_majority.h"
 #include "monitor_client/command_kind.h"
 #include "monitor_client/probe_quorum.h"
 
@@ -32,8 +32,7 @@ void Withdrawals::on_node_report(const proto::NodeReport& report) {
   known_epoch = std::max(known_epoch, epoch);
 }
 
-Withdrawals::ReplySender Withdrawals::delay_reply(const proto::AdminRequest& request,
-                                                  ReplySender send_reply) {
+ReplySender Withdrawals::delay_reply(const proto::AdminRequest& request, ReplySender send_reply) {
   bool needs_nodes = request.has_revoke_access_key() ||
                      (request.has_change_document() && !request.change_document().is_import());
   TimePoint earliest_time = TimePoint::min();
@@ -68,25 +67,11 @@ Epoch Withdrawals::get_node_epoch(NodeId id) const {
   return found == node_epochs_.end() ? boot_epoch : std::max(boot_epoch, found->second);
 }
 
-// A gateway counts the nodes of its own map, and accepts those that have no newer one. So every
-// earlier map is tried that a node may still have.
+// A gateway counts the nodes of its own map, and accepts those that have no newer one.
 bool Withdrawals::can_majority_lack(Epoch epoch) const {
-  std::vector<Epoch> node_epochs;
-  std::vector<Epoch> join_epochs;
-  for (const NodeId id : view_.get_node_ids()) {
-    node_epochs.push_back(get_node_epoch(id));
-    join_epochs.push_back(Epoch{view_.get_draft().get_details(id).join_epoch()});
-  }
-  std::ranges::sort(node_epochs);
-  std::ranges::sort(join_epochs);
-  size_t vote_count = 0;
-  for (const Epoch node_epoch : node_epochs) {
-    if (node_epoch >= epoch) break;
-    const size_t node_count =
-        std::ranges::upper_bound(join_epochs, node_epoch) - join_epochs.begin();
-    if (++vote_count > node_count / 2) return !PICKET_WEAKENED("withdrawal_without_nodes");
-  }
-  return false;
+  return picket::can_majority_lack(view_, epoch,
+                                   [this](NodeId id) { return get_node_epoch(id); }) &&
+         !PICKET_WEAKENED("withdrawal_without_nodes");
 }
 
 // A rebuild of the monitors trusts a map if all of that map's nodes run without a newer one

@@ -3,19 +3,17 @@
 // documents, so the reply waits until there is none, or until every gateway has that map.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <string>
 
 #include "monitor/cluster_view.h"
+#include "monitor/commands/command_reply.h"
 #include "monitor/status/server_registry.h"
 
 namespace picket {
 
 class Withdrawals {
  public:
-  using ReplySender = std::function<void(const proto::CommandReply&)>;
-
   explicit Withdrawals(ClusterView& view);
 
   void on_node_report(const proto::NodeReport& report);

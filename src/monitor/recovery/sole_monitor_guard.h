@@ -1,6 +1,7 @@
 // S16 for a log with a single member. No other monitor can tell that it has started on an old disk,
 // or on a directory that it had left, and its configuration file may be as old. So a majority of
 // the nodes must first confirm that they know neither another monitor nor a newer map.
+// EpochReplicator has given every such majority the epoch of each confirmed change.
 #pragma once
 
 #include <cstdint>

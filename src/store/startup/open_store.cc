@@ -236,6 +236,12 @@ class SegmentStore final : public Store {
     if (!may_have_kept_copy) state.set_checked_loss_epoch(to_number(epoch));
   }
 
+  void sync_map_epoch(std::function<void()> done) override {
+    parts_->update_state_file().write_state([this, done = std::move(done)] {
+      if (parts_->state_file.has_file() && !parts_->context.has_failed) done();
+    });
+  }
+
   [[nodiscard]] uint64_t get_available_bytes() const override {
     const uint64_t bytes = parts_->pool.get_available_bytes();
     return bytes - std::min(bytes, parts_->sequencer.get_queued_bytes());

@@ -25,6 +25,7 @@ class StateFile {
   // Blocks.
   Status load(RecoveryReader& reader, const std::vector<FileInfo>& files);
   disk_format::State& get_state() { return state_; }
+  [[nodiscard]] bool has_file() const { return has_file_; }
   // `done`, which may be empty, also runs if the disk has no space for the file.
   void write_state(std::function<void()> done);
   // Writes the state, and measures a read unless others have been measured since the last probe.

@@ -71,7 +71,14 @@ ScriptedNode::ScriptedNode(Harness& harness, uint32_t id, uint32_t rack)
 void ScriptedNode::start() {
   sim::Process& runtime = host.start_process({Role::kNode, boot_request.node()});
   process = &runtime.adopt(std::make_unique<ClientProcess>(
-      runtime, MonitorClient::Options{Role::kNode, harness_.monitor_addresses}));
+      runtime, MonitorClient::Options{.role = Role::kNode,
+                                      .monitor_addresses = harness_.monitor_addresses,
+                                      .sync_map_epoch = [this](const std::function<void()>& done) {
+                                        if (!boot || !syncs_epochs) return;
+                                        boot_request.set_last_map_epoch(
+                                            to_number(process->monitors->get_map().epoch));
+                                        done();
+                                      }}));
   boot.reset();
   boot_request.set_nonce(runtime.get_random());
   heard_times_.clear();

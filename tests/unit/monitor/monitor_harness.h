@@ -47,6 +47,7 @@ class ScriptedNode {
   // What it reports, and what its primaries report about it.
   bool is_caught_up = true;
   bool has_bodies = true;
+  bool syncs_epochs = true;
   bool activates_joint_intervals = true;
   proto::GroupPhase inactive_phase = proto::GROUP_QUERYING;
   proto::NodeReport report_template;

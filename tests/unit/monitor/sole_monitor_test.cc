@@ -1,6 +1,5 @@
 // A monitor whose log and configuration file name no other, after a reboot or damage (S16).
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "command_fixture.h"
 
@@ -63,6 +62,11 @@ class SoleMonitorTest : public CommandTest {
     std::ranges::copy(previous_marker, get_host().get_disk().get_marker().begin());
     start_monitor(0);
     return leads_within(1min);
+  }
+
+  void add_six_nodes() {
+    for (uint32_t index = 0; index < 6; ++index) add_node(index % 3).start();
+    world.run_for(5s);
   }
 
   Status declare_others_lost() {
@@ -154,10 +158,13 @@ TEST_F(SoleMonitorTest, DoesNotLeadWithALogThatLacksAnEpochOnARestartedNodesDisk
   EXPECT_THAT(declare_others_lost().message(), HasSubstr("`picket monitor rebuild`"));
 }
 
-// No node has stored the epoch of this change, as after a crash right after it.
-TEST_F(SoleMonitorTest, KnownIssueLeadsWithAnOldDiskIfEveryNodeRestartsToo) {
-  const bool is_leader = leads_without_last_change();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_leader), "is_leader");
+TEST_F(SoleMonitorTest, DoesNotLeadWithoutTheLastChangeIfEveryNodeRestartsToo) {
+  EXPECT_FALSE(leads_without_last_change());
+}
+
+TEST_F(SoleMonitorTest, DetectsAReplyBeforeTheNodesHaveTheEpoch) {
+  test_hooks.weakened_rule = "sole_monitor_replies_at_once";
+  EXPECT_TRUE(leads_without_last_change());
 }
 
 TEST_F(SoleMonitorTest, DoesNotLeadOnAPreviousDirectoryWithNodesThatMissedAChange) {
@@ -183,6 +190,34 @@ TEST_F(SoleMonitorTest, DoesNotCountNodesWithEmptyDisks) {
   }
   reboot_all_hosts(image);
   EXPECT_FALSE(leads_within(1min));
+}
+
+TEST_F(SoleMonitorTest, ConfirmsNoBucketWithoutMostNodesButRunsRecoveryCommands) {
+  for (size_t index = 2; index < nodes.size(); ++index) nodes[index].host.cut_power();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const Status status = create_bucket("photos");
+    EXPECT_EQ(status.code(), StatusCode::kOutcomeUnknown);
+    EXPECT_THAT(status.message(), HasSubstr("most nodes have not confirmed it"));
+  }
+  EXPECT_TRUE(change_node(5, proto::NODE_MARK_OUT).ok());
+  nodes[2].start();
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kAlreadyExists);
+}
+
+// The four outdated nodes would be a majority for a disk from before the growth.
+TEST_F(SoleMonitorTest, ConfirmsNoBucketWhileMostNodesOfAnEarlierMapKnowNoLaterOne) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  for (size_t index = 0; index < 4; ++index) nodes[index].syncs_epochs = false;
+  add_six_nodes();
+  EXPECT_EQ(create_bucket("videos").code(), StatusCode::kOutcomeUnknown);
+}
+
+TEST_F(SoleMonitorTest, ConfirmsABucketWithoutTheFirstNodesOfAGrownCluster) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  add_six_nodes();
+  for (size_t index = 0; index < 4; ++index) nodes[index].host.cut_power();
+  reboot_monitor();
+  EXPECT_TRUE(create_bucket("videos").ok());
 }
 
 TEST_F(SoleMonitorTest, HostImageFromBeforeTheOtherMonitorsWaitsForThem) {

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+// Whether some map before `epoch` has a majority of nodes that know no later one. `get_node_epoch`
+// returns a lower bound for the epoch that a node knows.
+bool can_majority_lack(const ClusterView& view, Epoch epoch,
+                       const std::function<Epoch(NodeId)>& get_node_epoch);
+
+}  // namespace picket

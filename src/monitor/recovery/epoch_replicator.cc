@@ -1,0 +1,112 @@
+#include "monitor/recovery/epoch_replicator.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "monitor/map_publisher.h"
+#include "monitor/node_majority.h"
+
+namespace picket {
+namespace {
+
+constexpr uint32_t kEpochSyncFeatureVersion = 5;
+constexpr Duration kTimeout = std::chrono::seconds(5);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
+
+bool is_exempt(const proto::AdminRequest& request) {
+  return request.has_change_nodes() || request.has_accept_loss() || request.has_discard_copies() ||
+         request.has_start_scrub() || request.has_set_recovery_paused() ||
+         request.has_change_setting() || request.has_set_settings() || request.has_rebuild() ||
+         request.has_change_monitor() || request.has_forget_gateways() ||
+         request.has_renew_bucket_mark();
+}
+
+}  // namespace
+
+bool EpochReplicator::is_active() const {
+  return view_.get_map().feature_version >= kEpochSyncFeatureVersion &&
+         std::ranges::count_if(log_.get_monitors(), &MonitorAddress::is_voter) == 1 &&
+         !PICKET_WEAKENED("sole_monitor_replies_at_once");
+}
+
+// A node that has stored no epoch has stored no cluster id, so SoleMonitorGuard does not count it.
+Epoch EpochReplicator::get_synced_epoch(NodeId id) const {
+  const proto::NodeDetails& details = view_.get_draft().get_details(id);
+  return Epoch{std::max(details.synced_epoch(), details.join_epoch())};
+}
+
+ReplySender EpochReplicator::delay_reply(const proto::AdminRequest& request,
+                                         ReplySender send_reply) {
+  if (!is_active() || is_exempt(request)) return send_reply;
+  return [this, send_reply = std::move(send_reply)](const proto::CommandReply& reply) {
+    // Any other error may reveal the effect of an earlier command that was not confirmed.
+    const auto code = static_cast<StatusCode>(reply.status_code());
+    if (code == StatusCode::kInvalidArgument || code == StatusCode::kUnavailable) {
+      return send_reply(reply);
+    }
+    const PendingReply pending{reply, send_reply, view_.get_runtime().get_time() + kTimeout};
+    // A retry may come from a new connection.
+    replies_.try_emplace(reply.command_id(), pending).first->second.send_reply = send_reply;
+  };
+}
+
+void EpochReplicator::on_synced_epoch(uint64_t node, Epoch epoch) {
+  if (!view_.has_node(node) || epoch > view_.get_map().epoch) return;
+  const NodeId id{static_cast<uint32_t>(node)};
+  if (epoch <= get_synced_epoch(id)) return;
+  view_.get_draft().edit_details(id).set_synced_epoch(to_number(epoch));
+  send_due_replies();
+}
+
+void EpochReplicator::send_due_messages() {
+  send_due_replies();
+  if (is_active()) request_syncs();
+}
+
+void EpochReplicator::send_due_replies() {
+  const TimePoint now = view_.get_runtime().get_time();
+  std::erase_if(replies_, [&](const auto& entry) {
+    const PendingReply& pending = entry.second;
+    if (!is_active() || !can_majority_lack(view_, Epoch{pending.reply.epoch()},
+                                           [this](NodeId id) { return get_synced_epoch(id); })) {
+      pending.send_reply(pending.reply);
+      return true;
+    }
+    if (now < pending.deadline) return false;
+    pending.send_reply(encode_reply(
+        entry.first,
+        Status(
+            StatusCode::kOutcomeUnknown,
+            "the only monitor has the change, but most nodes have not confirmed it, so an old "
+            "copy of the monitor's disk could undo it; repeat this when they are up or removed")));
+    return true;
+  });
+}
+
+// Every node also stores the epoch in which the last one joined. Otherwise the nodes of a smaller,
+// earlier map would be needed for every later reply.
+void EpochReplicator::request_syncs() {
+  Epoch required_epoch{};
+  for (const NodeId id : view_.get_node_ids()) {
+    required_epoch =
+        std::max(required_epoch, Epoch{view_.get_draft().get_details(id).join_epoch()});
+  }
+  for (const auto& [id, pending] : replies_) {
+    required_epoch = std::max(required_epoch, Epoch{pending.reply.epoch()});
+  }
+  const TimePoint now = view_.get_runtime().get_time();
+  for (const NodeId id : view_.get_node_ids()) {
+    auto& [requested_epoch, request_time] = last_requests_[id];
+    if (!view_.get_map().get_node(id).up || get_synced_epoch(id) >= required_epoch ||
+        (requested_epoch >= required_epoch && now - request_time < kRetryInterval)) {
+      continue;
+    }
+    requested_epoch = required_epoch;
+    request_time = now;
+    proto::MonitorMessage message;
+    message.mutable_epoch_sync_request();
+    send_monitor_message(view_.get_runtime(), make_endpoint(id), std::move(message));
+  }
+}
+
+}  // namespace picket
