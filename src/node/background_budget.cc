@@ -26,6 +26,8 @@ constexpr Duration kMaxSnapshotBurst = 100ms;
 // After this long without work, the rate starts low again. After as long without a client, the
 // rate rises fast, and the regular pauses stop.
 constexpr Duration kIdleTimeout = 10s;
+// Longer than the largest body takes at the default floor.
+constexpr Duration kRepairIdleTimeout = 3s;
 constexpr double kPeerDeadlineRateDecay = 0.98;  // For each period.
 
 constexpr int64_t kSecondsBetweenPauses = 16;
@@ -85,6 +87,10 @@ bool BackgroundBudget::has_clients() const {
   return last_client_time_ > runtime_.get_time() - kIdleTimeout;
 }
 
+bool BackgroundBudget::is_repairing() const {
+  return last_repair_time_ > runtime_.get_time() - kRepairIdleTimeout;
+}
+
 void BackgroundBudget::mark_busy() {
   const TimePoint now = runtime_.get_time();
   if (now - std::exchange(last_work_time_, now) > kIdleTimeout) controller_.restart();
@@ -110,6 +116,7 @@ bool BackgroundBudget::admit_snapshot() {
     return false;
   }
   snapshot_bucket_.credit_bytes -= static_cast<double>(settings_.snapshot_cost_bytes);
+  record_repair();
   return true;
 }
 

@@ -38,6 +38,10 @@ class BackgroundBudget {
   bool admit_snapshot();
   [[nodiscard]] size_t get_waiter_count() const;
 
+  // Call when a body has been fetched or served. A repair that makes no progress delays no scrub.
+  void record_repair() { last_repair_time_ = runtime_.get_time(); }
+  [[nodiscard]] bool is_repairing() const;
+
   void record_latency(Duration latency);
   // Takes a requester's get_rate() and get_deadline_rate(). Either is 0 if unknown.
   void record_peer_rates(uint64_t rate, uint64_t deadline_rate);
@@ -103,6 +107,7 @@ class BackgroundBudget {
   uint32_t idle_period_count_ = kIdlePeriodCount;
   TimePoint work_start_time_;
   TimePoint last_work_time_;
+  TimePoint last_repair_time_ = TimePoint::min();
   TimePoint last_client_time_ = TimePoint::min();
 
   uint32_t paused_period_count_ = 0;  // Includes the current one; 0 outside a pause.

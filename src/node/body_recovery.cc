@@ -379,6 +379,7 @@ void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
     ++recovered_count_;
     recovered_bytes_ += body.size();
     fetch.has_restored = true;
+    budget_.record_repair();
     const std::function<void()> on_restored = fetch.lifetime.guard_callback([this, &fetch] {
       if (--fetch.restore_count == 0) continue_fetch(fetch);
     });

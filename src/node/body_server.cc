@@ -128,6 +128,7 @@ void BodyServer::read_slice(const std::shared_ptr<PendingReply>& pending, const 
                 --read_count_;
                 read_progress_time_ = context_.runtime.get_time();
                 if (body && body->size() == size) {
+                  budget_.record_repair();
                   pending->reply.add_record_indexes(index);
                   pending->bodies.push_back(std::move(*body));
                 }

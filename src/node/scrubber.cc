@@ -9,6 +9,8 @@ namespace picket {
 namespace {
 
 constexpr uint64_t kVerifyBatchBytes = uint64_t{512} << 10;
+constexpr uint64_t kMinStepBytes = uint64_t{16} << 10;  // What the budget is charged at least.
+constexpr double kShareDuringRepair = 1.0 / 32;
 constexpr size_t kParallelComparisonCount = 8;
 constexpr Duration kGroupTimeout = 3 * kComparisonTimeout;
 constexpr Duration kRepairTimeout = std::chrono::seconds(30);
@@ -59,6 +61,13 @@ std::vector<GroupId> Scrubber::list_primary_groups(Epoch since) const {
 }
 
 void Scrubber::on_tick() {
+  if (deferred_step_) {
+    const std::chrono::duration<double> delay = context_.runtime.get_time() - deferral_time_;
+    const double earned_bytes = delay.count() * budget_.get_rate() * kShareDuringRepair;
+    if (!budget_.is_repairing() || earned_bytes >= kVerifyBatchBytes) {
+      budget_.acquire(kVerifyBatchBytes, std::exchange(deferred_step_, {}));
+    }
+  }
   if (phase_ == Phase::kComparing) poll_comparisons();
   if (phase_ == Phase::kRepairing) poll_repairs();
   runner_.on_tick();
@@ -77,14 +86,15 @@ void Scrubber::start_scrub() {
        is_periodic_ ? list_primary_groups(context_.map.epoch) : requested_groups_) {
     comparisons_[id] = {};
   }
-  const GroupId first_group =
-      is_periodic_ ? context_.store.get_scrub_schedule().next_group : GroupId{};
+  VerifyRequest request;
+  if (is_periodic_) request.start = context_.store.get_scrub_schedule().next_location;
   for (const auto& [id, group] : groups_.get_groups()) {
-    if (id >= first_group && (group->get_primary() != nullptr || group->get_backup() != nullptr)) {
-      unverified_groups_.push_back(id);
+    if (group->get_primary() != nullptr || group->get_backup() != nullptr) {
+      request.groups.push_back(id);
+      damaged_counts_[id] = 0;
     }
   }
-  std::ranges::sort(unverified_groups_, std::greater());
+  verifier_ = context_.store.create_body_verifier(std::move(request));
   phase_ = Phase::kVerifying;
   verify_index("", 0);
 }
@@ -92,7 +102,7 @@ void Scrubber::start_scrub() {
 // The budget is charged in batches, so that a large table does not block body recovery.
 void Scrubber::verify_index(std::string start_after, uint64_t uncharged_bytes) {
   if (uncharged_bytes >= kVerifyBatchBytes) {
-    budget_.acquire(kVerifyBatchBytes, [=, this, start_after = std::move(start_after)] {
+    schedule_step([=, this, start_after = std::move(start_after)] {
       verify_index(start_after, uncharged_bytes - kVerifyBatchBytes);
     });
     return;
@@ -105,42 +115,42 @@ void Scrubber::verify_index(std::string start_after, uint64_t uncharged_bytes) {
           progress = VerifyProgress();
         }
         const std::optional<std::string>& name = progress->next_start_after;
-        name ? verify_index(*name, uncharged_bytes + progress->verified_bytes) : verify_bodies("");
+        name ? verify_index(*name, uncharged_bytes + progress->verified_bytes) : verify_bodies();
       });
 }
 
-void Scrubber::verify_bodies(std::string start_after) {
-  if (unverified_groups_.empty()) {
+void Scrubber::schedule_step(std::function<void()> step) {
+  if (!budget_.is_repairing()) return budget_.acquire(kVerifyBatchBytes, std::move(step));
+  deferred_step_ = std::move(step);
+  deferral_time_ = context_.runtime.get_time();
+}
+
+void Scrubber::verify_bodies() {
+  const std::optional<BodyLocation> location = verifier_->get_resume_location();
+  if (is_periodic_) {
+    context_.store.set_scrub_schedule({context_.store.get_scrub_schedule().end_time_ms,
+                                       location.value_or(BodyLocation{.segment = UINT64_MAX})});
+  }
+  if (!location) {
+    verifier_ = nullptr;
     phase_ = Phase::kComparing;
     return;
   }
-  budget_.acquire(kVerifyBatchBytes, [this, start_after = std::move(start_after)] {
-    if (groups_.find_group(unverified_groups_.back()) == nullptr) {
-      on_bodies_verified(VerifyProgress());
-      return;
-    }
-    context_.store.verify_bodies(
-        unverified_groups_.back(), start_after, kVerifyBatchBytes,
-        [this](Result<VerifyProgress> progress) { on_bodies_verified(std::move(progress)); });
+  schedule_step([this] {
+    verifier_->run_step(kVerifyBatchBytes, std::bind_front(&Scrubber::on_bodies_verified, this));
   });
 }
 
-void Scrubber::on_bodies_verified(Result<VerifyProgress> progress) {
-  const GroupId id = unverified_groups_.back();
-  if (!progress.ok()) {
-    log(LogLevel::kError, "group {}: scrub failed: {}", to_number(id), progress.status().message());
+void Scrubber::on_bodies_verified(const Result<VerifyStep>& step) {
+  if (step.ok()) {
+    if (step->damaged_group) ++damaged_counts_[*step->damaged_group];
+    budget_.refund(kVerifyBatchBytes -
+                   std::clamp<uint64_t>(step->cost_bytes, kMinStepBytes, kVerifyBatchBytes));
+  } else {
+    log(LogLevel::kError, "scrub failed: {}", step.status().message());
     current_.set_mismatch_count(current_.mismatch_count() + 1);
-    progress = VerifyProgress();
   }
-  damaged_counts_[id] += progress->damaged_count;
-  if (!progress->next_start_after) {
-    unverified_groups_.pop_back();
-    if (is_periodic_) {
-      context_.store.set_scrub_schedule(
-          {context_.store.get_scrub_schedule().end_time_ms, GroupId{to_number(id) + 1}});
-    }
-  }
-  verify_bodies(progress->next_start_after.value_or(""));
+  verify_bodies();
 }
 
 void Scrubber::poll_comparisons() {

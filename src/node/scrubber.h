@@ -1,10 +1,15 @@
 // Scrubs a node: verifies its index's files and every body, and has the indexes compared of the
 // groups that it was primary for when the scrub began, by whichever node is their primary by then.
 // Body recovery replaces a damaged body, and a replica whose index differs is rebuilt.
+//
+// While the node repairs, the scrub takes only a small share of the rate. It does not stop, because
+// moves can last for weeks.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -43,8 +48,10 @@ class Scrubber {
   [[nodiscard]] std::vector<GroupId> list_primary_groups(Epoch since) const;
   void start_scrub();
   void verify_index(std::string start_after, uint64_t uncharged_bytes);
-  void verify_bodies(std::string start_after);
-  void on_bodies_verified(Result<VerifyProgress> progress);
+  void verify_bodies();
+  void on_bodies_verified(const Result<VerifyStep>& step);
+  // Runs `step` once repair and the budget allow another batch.
+  void schedule_step(std::function<void()> step);
   void poll_comparisons();
   // Returns true when the comparison has ended.
   bool poll_comparison(GroupId id, Comparison& comparison);
@@ -67,7 +74,9 @@ class Scrubber {
   uint64_t last_request_id_ = 0;
   TimePoint previous_scrub_time_;
   TimePoint repair_deadline_;
-  std::vector<GroupId> unverified_groups_;  // In descending order.
+  std::shared_ptr<BodyVerifier> verifier_;
+  std::function<void()> deferred_step_;  // Waits because of a repair.
+  TimePoint deferral_time_;
   std::map<GroupId, Comparison> comparisons_;
   // For each verified group that may still lack bodies: how many this scrub found damaged.
   std::map<GroupId, uint64_t> damaged_counts_;

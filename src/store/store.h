@@ -22,6 +22,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -35,6 +36,7 @@
 #include "proto/object.pb.h"
 #include "proto/report.pb.h"
 #include "store/index/index_checksum.h"
+#include "store/segments/body_location.h"
 
 namespace picket {
 
@@ -151,14 +153,37 @@ struct GroupDigest {
 
 struct VerifyProgress {
   uint64_t verified_bytes = 0;
-  uint64_t damaged_count = 0;  // These bodies are now missing.
   std::optional<std::string> next_start_after;
+};
+
+struct VerifyRequest {
+  std::vector<GroupId> groups;
+  BodyLocation start;                           // Bodies at lower locations are skipped.
+  uint64_t min_round_size = uint64_t{1} << 19;  // Bodies for each scan of the index.
+};
+
+struct VerifyStep {
+  uint64_t cost_bytes = 0;               // About what the step read.
+  std::optional<GroupId> damaged_group;  // One of its bodies is now missing.
+};
+
+// Reads from the disk and verifies the bodies that were stored when it was created.
+class BodyVerifier {
+ public:
+  using Done = std::function<void(Result<VerifyStep>)>;
+
+  virtual ~BodyVerifier() = default;
+  // Reads up to `byte_limit` bytes, or one body, or a part of the index. If the index fails, that
+  // group is skipped. Call nothing else until `done`, which never runs at once.
+  virtual void run_step(uint64_t byte_limit, Done done) = 0;
+  // The `start` from which another verifier would complete the work. Empty at the end.
+  [[nodiscard]] virtual std::optional<BodyLocation> get_resume_location() const = 0;
 };
 
 // What a node's periodic scrub needs after a restart. All zero on an empty disk.
 struct ScrubSchedule {
-  int64_t end_time_ms = 0;  // Wall time of the last scrub's end.
-  GroupId next_group{};     // The bodies of groups with lower ids have been verified since.
+  int64_t end_time_ms = 0;     // Wall time of the last scrub's end.
+  BodyLocation next_location;  // The bodies at lower locations have been verified since.
 };
 
 enum class SnapshotId : uint64_t {};
@@ -286,9 +311,7 @@ class Store {
   virtual void replace_unreadable_body(uint64_t segment, GroupId group,
                                        const proto::ObjectRecord& record, Buffer body,
                                        std::function<void()> done) = 0;
-  // Reads about `byte_limit` bytes of the group's bodies from the disk and verifies them.
-  virtual void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
-                             Done<VerifyProgress> done) = 0;
+  virtual std::shared_ptr<BodyVerifier> create_body_verifier(VerifyRequest request) = 0;
   // Reads the next file of the index from the disk and verifies it. Corruption stops the node.
   virtual void verify_index_file(std::string start_after, Done<VerifyProgress> done) = 0;
   [[nodiscard]] virtual ScrubSchedule get_scrub_schedule() const = 0;

@@ -71,7 +71,7 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
                   }}),
       groups(pool, cache, writer),
       reader(context, pool, cache, groups),
-      scanner(context, pool, writer, groups),
+      scanner(context, writer, groups),
       snapshots(context, sequencer, writer, groups,
                 [this](GroupId group) { report_missing_bodies(group); }),
       copies(context, pool, sequencer, writer,

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "unit/store/simulated_store.h"
+#include "unit/store/verify_all_bodies.h"
 
 namespace picket::test {
 
@@ -18,7 +19,7 @@ inline void exercise_store(SimulatedStore& node) {
       store.read(group.group, make_key(name), true, {}, ignore);
     store.scan({.groups = {group.group}, .limit = 10, .delimiter = "/"}, ignore);
     store.list_missing_bodies(group.group, "", 10, ignore);
-    store.verify_bodies(group.group, "", 100'000, ignore);
+    verify_all_bodies(store, group.group);
     store.compute_digest(store.open_snapshot(group.group), ignore);
   }
   store.write_checkpoint(ignore);

@@ -250,6 +250,7 @@ void SimulatedDisk::write_and_sync(const std::string& name, uint64_t offset,
 
 void SimulatedDisk::read(const std::string& name, uint64_t offset, size_t length,
                          std::function<void(Result<Buffer>)> done) {
+  if (on_read) on_read(name, offset);
   submit(conditions.read_latency, [=, this, done = std::move(done)](Outcome outcome) mutable {
     if (outcome == Outcome::kCompleted) {
       const Result<Buffer> result =

@@ -58,6 +58,7 @@ class SimulatedDisk final : public Disk {
   size_t failing_read_count = 0;  // This many of the next reads fail.
   // Receives the bytes that each write_and_sync(), torn or not, has left on the disk.
   std::function<void(std::string_view)> on_written;
+  std::function<void(const std::string& name, uint64_t offset)> on_read;  // For each read().
 
   // While the disk hangs, no asynchronous operation completes.
   void set_hung(bool is_hung);

@@ -11,6 +11,7 @@
 #include "base/disk.h"
 #include "picket/result.h"
 #include "proto/store.pb.h"
+#include "store/segments/body_location.h"
 
 namespace picket {
 
@@ -28,13 +29,6 @@ constexpr bool is_known_format_version(uint32_t version) {
 std::string describe_unknown_version(uint32_t version);
 
 constexpr bool is_extent_segment(uint64_t id) { return id >= kFirstExtentSegmentId; }
-
-struct BodyLocation {
-  uint64_t segment = 0;  // 0: there is no body.
-  uint32_t offset = 0;
-
-  bool operator==(const BodyLocation&) const = default;
-};
 
 // The salt is random and changes when a file is recycled. It seeds every checksum in the file, so
 // neither a frame of the file's earlier use nor a frame image in a user's body is ever valid.

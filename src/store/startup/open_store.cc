@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "store/read/body_verifier.h"
 #include "store/startup/recovery.h"
 #include "store/store_parts.h"
 
@@ -197,9 +198,9 @@ class SegmentStore final : public Store {
                                               std::move(done));
   }
 
-  void verify_bodies(GroupId group, std::string start_after, uint64_t byte_limit,
-                     Done<VerifyProgress> done) override {
-    parts_->scanner.verify_bodies(group, std::move(start_after), byte_limit, std::move(done));
+  std::shared_ptr<BodyVerifier> create_body_verifier(VerifyRequest request) override {
+    return picket::create_body_verifier(parts_->context, parts_->pool, parts_->writer,
+                                        parts_->groups, std::move(request));
   }
 
   void verify_index_file(std::string start_after, Done<VerifyProgress> done) override {
@@ -221,13 +222,14 @@ class SegmentStore final : public Store {
 
   [[nodiscard]] ScrubSchedule get_scrub_schedule() const override {
     const disk_format::State& state = parts_->state_file.get_state();
-    return {state.scrub_end_time_ms(), GroupId{state.scrub_next_group()}};
+    return {state.scrub_end_time_ms(), {state.scrub_next_segment(), state.scrub_next_offset()}};
   }
 
   void set_scrub_schedule(ScrubSchedule schedule) override {
     disk_format::State& state = parts_->state_file.get_state();
     state.set_scrub_end_time_ms(schedule.end_time_ms);
-    state.set_scrub_next_group(to_number(schedule.next_group));
+    state.set_scrub_next_segment(schedule.next_location.segment);
+    state.set_scrub_next_offset(schedule.next_location.offset);
   }
 
   void set_map_epoch(Epoch epoch, bool may_have_kept_copy) override {

@@ -1,6 +1,7 @@
 // When the replicas of a node that has no space for a missing body move to other nodes.
 #include "map/members.h"
 #include "simulation/scenarios/scenario.h"
+#include "unit/store/verify_all_bodies.h"
 
 namespace picket::sim {
 namespace {
@@ -100,7 +101,7 @@ class FullNodes : public Scenario {
 TEST_F(FullNodes, BodiesArePresentAgainAfterBriefReadErrors) {
   fill_disks(1'200'000);
   b->get_disk().conditions.read_failure_probability = 1;
-  b->get_store().verify_bodies(kGroup, "", 50'000'000, [](const auto&) {});
+  verify_all_bodies(b->get_store(), kGroup);
   run_for(15s);
   ASSERT_GT(get_missing_count(), 20);
   b->get_disk().conditions.read_failure_probability = 0;
@@ -128,7 +129,7 @@ TEST_F(FullNodes, DeletesFreeSpaceBesideDamagedBodies) {
 TEST_F(FullNodes, CompactionEndsBesideACachedRowOfADamagedBody) {
   fill_disks(1'200'000);
   ASSERT_GT(b->get_disk().corrupt_occurrences(make_body_token(values[20])), 0);
-  b->get_store().verify_bodies(kGroup, "1", 250'000'000, [](const auto&) {});
+  verify_all_bodies(b->get_store(), kGroup);
   run_for(30s);
   ASSERT_EQ(get_missing_count(), 1);
   // The deletes in the damaged body's segment come before any that could free another.

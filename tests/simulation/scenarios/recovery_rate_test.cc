@@ -55,6 +55,24 @@ TEST_F(RecoveryRate, LargeBodiesAtALowRateAreSentOnce) {
   expect_values(values_);
 }
 
+// The sources need 16 s for the repair alone, and twice as long for a scrub.
+TEST_F(RecoveryRate, RepairGoesBeforeScrub) {
+  start_cluster_with_objects(640, 100'000,
+                             {{"recovery_mode", "fixed"}, {"recovery_rate_bytes", "2000000"}});
+  replace_disk();
+  wait_for_request();
+  wait_until([&] { return get_recovered_bytes() > 0; });
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  ASSERT_TRUE(client->run_command(request).ok());
+  const auto count_read_bytes = [&] {
+    return p->get_disk().get_read_bytes() + b->get_disk().get_read_bytes();
+  };
+  const uint64_t start_bytes = count_read_bytes();
+  wait_for_recovery(1min);
+  EXPECT_LT(count_read_bytes() - start_bytes, total_bytes_ * 11 / 10);
+}
+
 TEST_F(RecoveryRate, SourcesDropTheRequestsOfADeadNode) {
   start_cluster_with_objects(12, kMaxBodyBytes, kLowRate);
   replace_disk();

@@ -147,16 +147,18 @@ class SimulatedStore : public MetricSink {
     return records;
   }
 
-  uint64_t verify_bodies(GroupId group) {
-    VerifyProgress progress{.next_start_after = ""};
+  // Returns the number of bodies that are now missing.
+  uint64_t run_verifier(BodyVerifier& verifier, size_t step_limit = SIZE_MAX) {
     uint64_t damaged_count = 0;
-    while (progress.next_start_after) {
-      progress = wait_for_result<VerifyProgress>([&](auto done) {
-        store->verify_bodies(group, *progress.next_start_after, 20'000, done);
-      });
-      damaged_count += progress.damaged_count;
+    for (; step_limit != 0 && verifier.get_resume_location(); --step_limit) {
+      const auto run_step = [&](auto done) { verifier.run_step(20'000, done); };
+      damaged_count += wait_for_result<VerifyStep>(run_step).damaged_group ? 1 : 0;
     }
     return damaged_count;
+  }
+
+  uint64_t verify_bodies(GroupId group) {
+    return run_verifier(*store->create_body_verifier({.groups = {group}, .min_round_size = 7}));
   }
 
   uint64_t get_metric(const std::string& name) {
