@@ -5,6 +5,7 @@ import json
 import os
 import threading
 import time
+import urllib.request
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,6 +15,17 @@ from harness.system import HarnessError, Json, run_command, run_json
 
 def format_assignments(option: str, values: Mapping[str, object]) -> list[str]:
     return [word for name, value in values.items() for word in (option, f"{name}={value}")]
+
+
+def fetch_metrics(address: str, timeout_s: float = 0.5) -> dict[str, float]:
+    """Returns no metrics while the server is paused or stopped."""
+    try:
+        with urllib.request.urlopen(f"http://{address}/metrics", timeout=timeout_s) as response:
+            lines = response.read().decode().splitlines()
+    except OSError:
+        return {}
+    pairs = (line.rsplit(" ", 1) for line in lines if line.startswith("picket_"))
+    return {name.removeprefix("picket_"): float(value) for name, value in pairs}
 
 
 @dataclass
@@ -58,6 +70,12 @@ class PicketCluster:
         """Returns the entries of cluster.json that have the given fields."""
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         return [process for process in processes if fields.items() <= process.items()]
+
+    def fetch_node_metrics(self, node: int) -> dict[str, float]:
+        metrics = fetch_metrics(self.list_processes(role="node", id=node)[0]["status_address"], 30)
+        if not metrics:
+            raise HarnessError(f"node {node} returns no metrics")
+        return metrics
 
     def list_pids(self, **fields: object) -> list[int]:
         return [process["pid"] for process in self.list_processes(**fields)]

@@ -31,6 +31,8 @@ PARAMETERS: dict[str, float] = {
     "overload_cores": 6,
     "hot_fraction": 0.2,
     "scale_nodes": 1000,
+    "density_replicas_per_node": 12_500_000,
+    "density_absence_hours": 24,
 }
 
 
@@ -59,13 +61,15 @@ class ScenarioRun:
     keeps_data: bool = False
 
     workload: str = "cinderlane"
+    workload_options: Sequence[object] = ()  # In place of `workload`.
+    preload_options: Sequence[object] = ()
     figures: list[Figure] = field(default_factory=list)
     marks: list[tuple[float, str]] = field(default_factory=list)
     report: Json = field(default_factory=dict)
     cluster: PicketCluster = field(init=False)
     load: Load = field(init=False)
     watcher: StatusWatcher = field(init=False)
-    _object_count: int = 0
+    object_count: int = 0
 
     def get_path(self, suffix: str) -> Path:
         return Path(f"{self.output_prefix}{suffix}")
@@ -91,15 +95,20 @@ class ScenarioRun:
                 if logs.exists():
                     shutil.copytree(logs, self.get_path("-logs"), dirs_exist_ok=True)
 
-    def _get_bench_command(self) -> list[object]:
-        workload = ["--workload", self.workload, "--objects", self._object_count]
-        return [self.program, "bench", *workload]
+    def _get_bench_command(self, object_count: int) -> list[object]:
+        workload = self.workload_options or ["--workload", self.workload]
+        return [self.program, "bench", *workload, "--objects", object_count]
 
     def preload_objects(self, objects_per_node: float = 0) -> None:
         count = (objects_per_node or self.parameters["objects_per_node"]) * self.node_count
-        self._object_count = math.ceil(count)
-        options = ["--phase", "preload", "--config", self.cluster.config_path]
-        run_json([*self._get_bench_command(), *options], self.client_cpus)
+        self.object_count = math.ceil(count)
+        self.write_objects(self.object_count)
+
+    def write_objects(self, count: int) -> None:
+        """Writes or replaces the first `count` preloaded objects."""
+        options: list[object] = ["--phase", "preload", "--config", self.cluster.config_path]
+        options += self.preload_options
+        run_json([*self._get_bench_command(count), *options], self.client_cpus)
 
     @contextlib.contextmanager
     def run_load(
@@ -110,7 +119,8 @@ class ScenarioRun:
         allows_errors: bool = False,
     ) -> Iterator[Load]:
         """Yields at STEADY_S. Afterwards, `report` is set and the promises are checked."""
-        command = [*self._get_bench_command(), "--rate", self.get_peak_rate(), *extra_options]
+        command = self._get_bench_command(self.object_count)
+        command += ["--rate", self.get_peak_rate(), *extra_options]
         command += ["--duration", duration_s, "--clients", int(self.parameters["clients"])]
         command += ["--preloaded", "--read-back", "--histograms", self.get_path(".histograms")]
         if affected_nodes:

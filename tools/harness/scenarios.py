@@ -9,14 +9,14 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from harness.density import run_density
 from harness.figures import Figure
 from harness.picket_cluster import PicketCluster, is_clean, signal_processes
 from harness.scenario_run import KINDS, STEADY_S, ScenarioRun, get_min_recovery_rate
-from harness.system import Json, get_cpu_seconds, wait_until
+from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, wait_until
 
 FAILED_RACK = 1
 SLOW_NODE = 0
-MIB = 1 << 20
 T1_LIMITS_MS = {"get": (10, 20), "put": (20, 40)}  # p99 and p99.9.
 
 
@@ -299,10 +299,6 @@ def run_hot_object(run: ScenarioRun) -> None:
     run.add_health_figures()
 
 
-def get_disk_bytes(directory: Path) -> int:
-    return sum(path.stat().st_blocks * 512 for path in directory.rglob("*"))
-
-
 def get_mean_private_mib(pids: list[int]) -> float:
     fields = [Path(f"/proc/{pid}/statm").read_text().split() for pid in pids]
     page_count = sum(int(resident) - int(shared) for _, resident, shared, *_ in fields)
@@ -354,4 +350,5 @@ SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
     "t6-overload": run_overload,
     "t7-hot": run_hot_object,
     "t8-scale": run_scale,
+    "t12-density": run_density,
 }

@@ -15,6 +15,7 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 DEFAULT_PROGRAM = REPOSITORY / "build/release/bin/picket"
+MIB = 1 << 20
 
 Json = dict[str, Any]
 
@@ -98,6 +99,15 @@ def get_cpu_seconds(pids: Iterable[int]) -> float:
             raise HarnessError(f"the server with pid {pid} has exited") from error
         tick_count += int(fields[11]) + int(fields[12])
     return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def get_disk_bytes(directory: Path) -> int:
+    """Files may disappear meanwhile."""
+    byte_count = 0
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            byte_count += path.stat().st_blocks * 512
+    return byte_count
 
 
 def get_steal_seconds() -> float:

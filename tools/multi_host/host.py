@@ -10,12 +10,11 @@ import subprocess
 import threading
 import time
 import tomllib
-import urllib.request
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.picket_cluster import is_clean
+from harness.picket_cluster import fetch_metrics, is_clean
 from harness.system import HarnessError, Json, make_command, run_command, run_json, wait_until
 from multi_host.clock import measure_offset
 from multi_host.floor import PROBES_PER_NODE, Address, send_probes
@@ -34,17 +33,6 @@ MIN_HOT_FRACTION = 1e-12
 def read_cpu_ticks() -> list[int]:
     """Returns the host's user, nice, system, idle, iowait, irq, softirq and steal time."""
     return [int(word) for word in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
-
-
-def fetch_metrics(address: str) -> dict[str, float]:
-    """Returns no metrics while the server is paused or stopped."""
-    try:
-        with urllib.request.urlopen(f"http://{address}/metrics", timeout=0.5) as response:
-            lines = response.read().decode().splitlines()
-    except OSError:
-        return {}
-    pairs = (line.rsplit(" ", 1) for line in lines if line.startswith("picket_"))
-    return {name.removeprefix("picket_"): float(value) for name, value in pairs}
 
 
 def summarize_status(status: Json) -> Json:
