@@ -28,6 +28,7 @@ struct ClientCall {
   uint64_t tag = 0;
   TimePoint arrival_stamp;
   proto::ClientRequest::OperationCase operation = proto::ClientRequest::OPERATION_NOT_SET;
+  bool is_unthrottled = false;
 };
 
 class Output {

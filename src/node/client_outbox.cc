@@ -1,7 +1,5 @@
 #include "node/client_outbox.h"
 
-#include <numeric>
-
 namespace picket {
 
 proto::ClientReply& ClientOutbox::begin_reply(proto::ReplyStatus status, Epoch interval_epoch) {
@@ -27,7 +25,8 @@ void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
   reply.set_stamp_ns(echoes_.make_stamp(now).time_since_epoch().count());
   reply.set_has_body(body != nullptr);
   ++reply_counts_.at(reply.status());
-  reply.set_reply_count(std::reduce(reply_counts_.begin(), reply_counts_.end()));
+  if (!call.is_unthrottled) ++throttled_reply_count_;
+  reply.set_reply_count(throttled_reply_count_);
   const std::span bodies(body, body == nullptr ? 0U : 1U);
   runtime_.send(call.client, select_lane(bodies), envelope_, bodies);
 }

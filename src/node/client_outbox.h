@@ -42,6 +42,7 @@ class ClientOutbox {
   BootId boot_id_;
   proto::Envelope envelope_;
   std::array<uint64_t, proto::ReplyStatus_ARRAYSIZE> reply_counts_{};
+  uint64_t throttled_reply_count_ = 1;  // A client takes 0 for no count.
   std::array<DurationHistogram, proto::ClientRequest::kList + 1> latencies_;
 };
 

@@ -191,7 +191,8 @@ class ChunkReader final : public ObjectReader,
     is_waiting_ = true;
     dispatcher_.get_read_window().wait_for_transfer(
         {.bytes = length,
-         .deadline = is_first ? std::optional(dispatcher_.make_deadline()) : std::nullopt},
+         .deadline = is_first ? std::optional(dispatcher_.make_deadline()) : std::nullopt,
+         .is_chunk = true},
         [self = shared_from_this(), spec = std::move(spec),
          piece](const Result<std::shared_ptr<Transfer>>& transfer) mutable {
           self->is_waiting_ = false;

@@ -170,7 +170,8 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     is_busy_ = true;
     window.wait_for_transfer(
         {.bytes = bytes,
-         .deadline = chunk_count_ == 0 ? std::optional(dispatcher_.make_deadline()) : std::nullopt},
+         .deadline = chunk_count_ == 0 ? std::optional(dispatcher_.make_deadline()) : std::nullopt,
+         .is_chunk = true},
         [self = shared_from_this()](const Result<std::shared_ptr<Transfer>>& transfer) {
           self->is_busy_ = false;
           if (transfer.ok()) self->transfer_ = *transfer;

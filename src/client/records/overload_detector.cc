@@ -13,8 +13,16 @@ constexpr size_t kBaseLevelsPerStep = 8;
 // These keep the noise of a high or a tiny level from counting as growth.
 constexpr size_t kLevelsPerStep = 64;
 constexpr size_t kMinStep = 2;
-// Steps that are further apart are separate changes of the caller's concurrency.
-constexpr Duration kMaxStepGap = std::chrono::seconds(2);
+// Steps that are further apart are separate changes of the caller's concurrency. Large bodies
+// have a long step time, and few requests to make a step.
+constexpr Duration kShortStepGap = std::chrono::seconds(2);
+constexpr int kStepTimesPerGap = 24;
+
+// The longest waits, in steps: for the first refusal, at further growth, and without growth.
+constexpr double kFirstWaitSteps = 2.5;
+constexpr double kGrowthWaitSteps = 1;
+constexpr double kStarvationWaitSteps = 5;
+constexpr int kActiveSteps = 25;
 
 }  // namespace
 
@@ -40,7 +48,8 @@ bool OverloadDetector::update_level(TimePoint now, size_t request_count,
   const size_t step =
       std::max(base_level_ / kBaseLevelsPerStep, level_ / kLevelsPerStep) + kMinStep;
   if (request_count <= level_ + step && !PICKET_WEAKENED("refuse_without_growth")) return false;
-  step_count_ = now > plateau_end_ + kMaxStepGap ? 1 : step_count_ + 1;
+  const Duration max_step_gap = std::max(kShortStepGap, kStepTimesPerGap * step_time_);
+  step_count_ = now > plateau_end_ + max_step_gap ? 1 : step_count_ + 1;
   if (step_count_ == 1) first_step_time_ = now;
   const bool is_lasting =
       step_count_ >= kMinStepCount && now >= first_step_time_ + min_growth_duration;
@@ -48,8 +57,16 @@ bool OverloadDetector::update_level(TimePoint now, size_t request_count,
     start_plateau(now, request_count, false);
     return false;
   }
-  overload_end_ = now + kMaxStepGap;
+  overload_end_ = now + max_step_gap;
   start_plateau(now, 0, true);
+  return true;
+}
+
+bool LoadShedder::should_refuse(TimePoint now, TimePoint start_time, bool has_grown) {
+  const double wait_steps = (now - start_time) / (1.0 * step_time_);
+  if (!has_grown) return is_active(now) && wait_steps >= kStarvationWaitSteps;
+  if (wait_steps < (is_active(now) ? kGrowthWaitSteps : kFirstWaitSteps)) return false;
+  end_time_ = now + kActiveSteps * step_time_;
   return true;
 }
 

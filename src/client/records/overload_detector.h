@@ -38,4 +38,23 @@ class OverloadDetector {
   uint32_t step_count_ = 0;
 };
 
+// What one queue of waiters does about an overload. The client's queues for a node and for large
+// bodies, and the gateway's for its thread, each have one.
+//
+// Growth refuses the old waiters. The queue is then active for a while: it admits the newest first,
+// so that admitted requests are fast, and refuses the ones that starve. They may wait long enough
+// for the OverloadDetector to see further growth.
+class LoadShedder {
+ public:
+  explicit LoadShedder(Duration step_time) : step_time_(step_time) {}
+
+  [[nodiscard]] bool is_active(TimePoint now) const { return now < end_time_; }
+  // For a waiter since `start_time`. `has_grown` is the result of OverloadDetector::update_level().
+  [[nodiscard]] bool should_refuse(TimePoint now, TimePoint start_time, bool has_grown);
+
+ private:
+  Duration step_time_;
+  TimePoint end_time_ = TimePoint::min();
+};
+
 }  // namespace picket

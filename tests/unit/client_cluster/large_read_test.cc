@@ -73,6 +73,14 @@ TEST_F(LargeReadTest, OverloadKeepsTheLinkBusyAndIsRefused) {
   EXPECT_EQ(received_body_count, result.latencies.size());
 }
 
+// The queue grows by only a few reads a second.
+TEST_F(LargeReadTest, AdmittedReadsOfAMildOverloadDoNotQueue) {
+  limit_link(client->get_host(), 200);
+  const LoadResult result = run_load(26, 60s, make_photo_reads());
+  EXPECT_GT(result.get_failure_count(), 0);
+  EXPECT_LE(result.get_percentile(90), 2s);
+}
+
 TEST_F(LargeReadTest, BodyInEveryAttemptIsDetected) {
   test_hooks.weakened_rule = "every_attempt_has_body";
   limit_link(client->get_host(), 100);
