@@ -162,10 +162,15 @@ Status Rebuilder::check_force(Epoch source_epoch) const {
             "another monitor hears more nodes than the leader: restore the leader's links to the "
             "nodes, and repeat the command"};
   }
+  return check_map_arrival(source_epoch, StatusCode::kUnavailable);
+}
+
+// Fails with `code` while the map of a reporting node is requested, and newer than `known_epoch`.
+Status Rebuilder::check_map_arrival(Epoch known_epoch, StatusCode code) const {
   if (!request_time_ || view_.get_time() - *request_time_ >= kNodeContactTimeout) return {};
   for (const auto& [node, epoch] : contacts_.running) {
-    if (epoch <= source_epoch) continue;
-    return {StatusCode::kUnavailable,
+    if (epoch <= known_epoch) continue;
+    return {code,
             fmt::format("node {} has the map of epoch {}, which has not arrived yet: repeat the "
                         "command, or restart that node",
                         to_number(node), to_number(epoch))};
@@ -193,10 +198,11 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
                   "no running node has supplied a map yet; repeat the command, or give a backup");
   }
   const RebuildEvidence evidence(source_map, contacts_);
-  if (Status status = evidence.check_completeness(); !status.ok()) {
-    if (request.force()) status = check_force(source_map.epoch);
-    if (!status.ok()) return status;
-  }
+  Status status = evidence.check_completeness();
+  // Only the nodes' own map shows that the backup is current, and that it is of their cluster.
+  if (status.ok()) status = check_map_arrival(node_map.epoch, StatusCode::kConditionFailed);
+  if (!status.ok() && request.force()) status = check_force(source_map.epoch);
+  if (!status.ok()) return status;
 
   const Epoch source_epoch = source_map.epoch;
   const Epoch next_epoch = choose_next_epoch(source_map);

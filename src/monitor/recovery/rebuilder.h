@@ -42,6 +42,7 @@ class Rebuilder {
   void update_node_details(const ClusterMap& map, MonitorTables& tables) const;
   Status update_backup(const proto::RebuildRequest& request, BackupTransfers& transfers);
   [[nodiscard]] Status check_force(Epoch source_epoch) const;
+  [[nodiscard]] Status check_map_arrival(Epoch known_epoch, StatusCode code) const;
   [[nodiscard]] Epoch choose_next_epoch(const ClusterMap& map) const;
   void skip_bucket_ids(ClusterMap& map) const;
 

@@ -91,6 +91,14 @@ class RebuildTest : public CommandTest {
     return backup;
   }
 
+  void drop_maps_of_nodes() {
+    world.get_network().set_filter([](const sim::MessageView& message) {
+      return message.sender.role == Role::kNode && message.envelope.monitor().has_map_update()
+                 ? sim::Verdict::kDrop
+                 : sim::Verdict::kDeliver;
+    });
+  }
+
   void expect_members_of(const ClusterMap& expected) {
     for (size_t group = 0; group < map.groups.size(); ++group) {
       EXPECT_THAT(map.groups[group].members,
@@ -687,15 +695,25 @@ TEST_F(RebuildTest, GetsTheMapOfTheNodesThroughAFollower) {
   EXPECT_TRUE(monitors.at(*find_leader())->get_map().bucket_ids.contains("photos"));
 }
 
+TEST_F(RebuildTest, WaitsForTheNodesMapInsteadOfSuspendingTheKeysOfACurrentBackup) {
+  ASSERT_TRUE(put_access_key("first").ok());
+  const std::string backup = get_backup();
+  world.run_for(1s);
+  drop_maps_of_nodes();
+  replace_monitors();
+  // `picket monitor rebuild` repeats the command after this code.
+  ASSERT_EQ(rebuild(backup).code(), StatusCode::kConditionFailed);
+  world.get_network().set_filter({});
+  world.run_for(1s);
+  ASSERT_TRUE(rebuild(backup).ok());
+  EXPECT_FALSE(list_access_keys()->access_keys(0).is_suspended());
+}
+
 TEST_F(RebuildTest, AForcedRebuildWaitsForTheMapOfAReportingNode) {
   const std::string backup = get_backup();
   ASSERT_TRUE(create_bucket("photos").ok());
   world.run_for(1s);
-  world.get_network().set_filter([](const sim::MessageView& message) {
-    return message.sender.role == Role::kNode && message.envelope.monitor().has_map_update()
-               ? sim::Verdict::kDrop
-               : sim::Verdict::kDeliver;
-  });
+  drop_maps_of_nodes();
   replace_monitors();
   ASSERT_EQ(rebuild(backup, /*force=*/true).code(), StatusCode::kUnavailable);
   for (ScriptedNode& node : nodes) node.host.cut_power();
