@@ -15,6 +15,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 PICKET = Path(os.environ.get("PICKET_BINARY", REPOSITORY / "build/release/bin/picket")).resolve()
+IS_SANITIZED = "PICKET_IS_SANITIZED" in os.environ
 IMAGE = REPOSITORY / "examples/fence.jpg"
 
 os.environ.setdefault("TSAN_OPTIONS", f"suppressions='{REPOSITORY}/tests/tsan_suppressions.txt'")
@@ -22,6 +23,7 @@ os.environ.setdefault("UBSAN_OPTIONS", "print_stacktrace=1")
 
 # No test measures speed: this only ends a wait for something that will never happen.
 TIMEOUT_S = 180
+THINK_TIME_S = 0.1
 
 EXIT_FAILED = 1
 EXIT_USAGE = 2
@@ -197,8 +199,21 @@ class Cluster:
             print(f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-6:], sep="\n")
 
 
+def get_closed_loop_options(binary, rate, client_count):
+    """Returns options that send at most `rate` requests a second, and fewer to a slow cluster."""
+    # The previous release has no --think-time.
+    if binary != PICKET:
+        return {"concurrency": client_count}
+    return {"concurrency": max(client_count, round(rate * THINK_TIME_S)),
+            "think_time": THINK_TIME_S}
+
+
 class Load:
-    """A running `picket bench`: 88% reads, Zipf keys, replaces and deletes, with a history."""
+    """A running `picket bench`: 88% reads, Zipf keys, replaces and deletes, with a history.
+
+    It is an open loop against the release build. Against a sanitized one it is a closed loop,
+    because an open loop without errors asserts a speed.
+    """
 
     def __init__(self, cluster, name, binary, options):
         self.cluster = cluster
@@ -208,6 +223,8 @@ class Load:
         options = {"rate": 600, "duration": 1800, "objects": 300, "size": 4096, "clients": 3,
                    "read_fraction": 0.88, "delete_fraction": 0.02, "zipf": 0.99, "seed": 1,
                    "key_prefix": f"{name}/", **options}
+        if IS_SANITIZED:
+            options |= get_closed_loop_options(binary, options.pop("rate"), options["clients"])
         self.history.touch()
         with self.report.open("w") as report, self.errors.open("w") as errors:
             self.process = subprocess.Popen(

@@ -75,6 +75,9 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
       add_number(command, "--concurrency", options.concurrency, 1, 50'000,
                  "Closed loop: requests in flight on this host")
           ->excludes(rate),
+      add_number(command, "--think-time", options.think_time_s, 0, 1,
+                 "Closed loop: mean seconds between a response and the next request")
+          ->excludes(rate),
       add_number(command, "--duration", options.duration_s, 0.001, kMaxDurationSeconds,
                  "Seconds to measure"),
       add_number(command, "--objects", options.object_count, 1, 1e12, "Objects to preload"),

@@ -27,6 +27,7 @@ struct BenchOptions {
   double rate = 0;                      // 0 selects the closed loop.
   std::map<double, double> rate_steps;  // The rate from each second on.
   uint32_t concurrency = 64;
+  double think_time_s = 0;  // The mean delay between a closed loop's response and its next request.
   double duration_s = 10;
   double warmup_s = 0;
   std::string workload = "mix";

@@ -111,6 +111,7 @@ class SyntheticWorkload final : public Workload {
       }
     } else {
       load.concurrency = (options_.concurrency + index) / options_.client_count;
+      load.think_time_s = options_.think_time_s;
       load.closed_loop_source = [this, &client](Request& request) {
         return make_closed_loop_request(client, request);
       };

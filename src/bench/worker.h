@@ -13,6 +13,7 @@
 #include "bench/backend.h"
 #include "bench/history_recorder.h"
 #include "bench/measurements.h"
+#include "bench/random.h"
 #include "bench/workload.h"
 
 namespace picket::bench {
@@ -94,6 +95,8 @@ class Worker {
   Phase phase_;
   RequestSource closed_loop_source_;
   uint32_t concurrency_ = 0;
+  double think_time_s_ = 0;
+  Random think_time_random_{options_.client};
   std::vector<OpenLoopStream> streams_;
   size_t activity_count_ = 0;  // The schedule, open-loop calls and closed-loop slots still running.
   bool is_aborted_ = false;

@@ -14,6 +14,7 @@ struct ClientLoad {
   std::vector<RequestSource> open_loop_sources;
   RequestSource closed_loop_source;  // May be empty.
   uint32_t concurrency = 0;
+  double think_time_s = 0;
 };
 
 // The sources of different clients run on different threads, and must not outlive the workload.

@@ -1,13 +1,13 @@
 """Nodes fail while large bodies are on their way, with TLS."""
 
-import os
-
 import pytest
+
+from harness import IS_SANITIZED
 
 pytestmark = [pytest.mark.fault, pytest.mark.heavy_load]
 
-# The full rate overloads sanitized servers on a busy machine, and the client then refuses requests.
-RATE = 120 if os.environ.get("PICKET_IS_SANITIZED") else 600
+# The full rate would take the processors of the other tests with sanitized servers.
+RATE = 120 if IS_SANITIZED else 600
 
 
 @pytest.mark.parametrize("fault, undo", [("kill", "restart"), ("partition", "heal"),

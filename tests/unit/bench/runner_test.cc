@@ -178,6 +178,12 @@ TEST_F(RunnerTest, AnUnknownOutcomeIsAnErrorButNoViolation) {
   EXPECT_THAT(run_benchmark_in_memory().status().message(), testing::HasSubstr("preload failed"));
 }
 
+TEST_F(RunnerTest, ThinkTimeLimitsTheRateOfAClosedLoop) {
+  options.think_time_s = 0.1;
+  // Each slot sends about 4 requests in 0.3 s, and thousands without the delay.
+  EXPECT_LT(get_report(Defect::kNone)["completed_count"], 6 * options.concurrency);
+}
+
 TEST_F(RunnerTest, AnOpenLoopKeepsSendingToASlowGroupAndReportsItSeparately) {
   options.rate = 5000;
   options.zipf_exponent = 0;
