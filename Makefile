@@ -5,16 +5,19 @@ BUILD_PACKAGES := g++ cmake ninja-build pkgconf ccache mold protobuf-compiler li
   libcli11-dev libcsv-dev libfmt-dev libgoogle-perftools-dev libisal-dev libprotobuf-dev \
   libpugixml-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev \
   libxxhash-dev nlohmann-json3-dev python3 zlib1g-dev
-LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3 python3-matplotlib shellcheck
-TEST_PACKAGES := btrfs-progs chromium clang-19 git iproute2 libclang-rt-19-dev libgtest-dev \
-  libgmock-dev librapidcheck-dev nftables nginx-light openssl prometheus python3-pytest \
-  python3-pytest-xdist spin strace xfsprogs
+LINT_PACKAGES := clang-format-19 flake8 mypy python3 python3-matplotlib shellcheck
+# Unlike version 19, clang-tidy 22 matches nothing in system headers, which halves its time.
+TEST_PACKAGES := btrfs-progs chromium clang-19 clang-22 clang-tidy-22 git iproute2 \
+  libclang-rt-19-dev libgtest-dev libgmock-dev librapidcheck-dev nftables nginx-light openssl \
+  prometheus python3-pytest python3-pytest-xdist spin strace xfsprogs
 PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
 
 # A compiler process may need 1.5 GiB.
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/^MemTotal/ { jobs = int($$2 / 1572864); \
   print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 CLUSTER_JOBS ?= $(shell echo $$(( $(JOBS) / 4 + 2 )))
+SANITIZED_CLUSTER_JOBS ?= $(shell echo $$(( $(JOBS) / 5 + 1 )))
+IS_LARGE_MACHINE := $(shell [ $(JOBS) -ge 24 ] && echo 1)
 IS_SMALL_MACHINE := $(filter 1 2 3,$(JOBS))
 CHECKS := test-model test-cluster test-unit test-asan test-asan-unit test-exclusive test-tsan tidy
 # These would add hours on two cores, so `make test` omits them with fewer than four jobs.
@@ -23,7 +26,7 @@ OMITTED_CHECKS ?= $(if $(IS_SMALL_MACHINE),test-model test-asan test-asan-unit t
 SELECTED_CHECKS := $(filter-out $(OMITTED_CHECKS),$(CHECKS))
 # Debian's interpreter sees Debian's modules; another python3 on PATH may not.
 PYTHON ?= /usr/bin/python3
-PYTEST = $(PYTHON) -m pytest -n $(CLUSTER_JOBS) --basetemp build/pytest-$@ -p no:cacheprovider
+PYTEST = $(PYTHON) -m pytest --basetemp build/pytest-$@ -p no:cacheprovider
 # Another user omits the tests with real processes that need root, and runs them with `test-root`.
 IS_ROOT := $(filter 0,$(shell id -u))
 # The packet filter's tests need root, which another user is in a network namespace of their own.
@@ -40,9 +43,16 @@ CXX_FILES = $(call find_files,-name '*.cc' -o -name '*.h')
 PYTHON_FILES = $(call find_files,-name '*.py')
 SHELL_SCRIPTS = $(shell grep -lE '^.!/(bin/|usr/bin/env ba)sh' $(call find_files,-executable))
 
-.PHONY: build run stop package clean docs format lint tidy test test-unit test-model test-cluster \
-  test-asan test-asan-unit test-tsan build-test build-asan build-tsan build-packages test-packages \
-  s3-clients previous-release test-root test-exclusive
+.PHONY: build run stop package clean docs format lint tidy test test-fast test-unit test-model \
+  test-cluster test-asan test-asan-unit test-tsan build-test build-asan build-asan-program \
+  build-tsan-program build-packages test-packages s3-clients previous-release test-root \
+  test-exclusive
+
+# Lets ccache reuse what g++ has compiled in another checkout. Clang's precompiled headers contain
+# absolute paths, and so cannot be shared.
+GCC_BUILDS := build build-test build-asan build-asan-program previous-release
+$(GCC_BUILDS): export CCACHE_BASEDIR = $(CURDIR)
+$(GCC_BUILDS): export CCACHE_NOHASHDIR = 1
 
 build: build/release/build.ninja
 	nice cmake --build build/release --parallel $(JOBS)
@@ -64,19 +74,25 @@ test:
 	@echo "Passed: lint $(SELECTED_CHECKS). Omitted: $(or $(OMITTED_CHECKS),nothing)."
 	$(if $(IS_ROOT),,@echo "The tests that need root did not run: make test-root runs them with sudo.")
 
-# Each of these takes all of JOBS and its memory, so they run one after another, beside the tests.
 ifdef HAS_PARALLEL_CHECKS
+# Each of these takes all of JOBS and its memory, so they run one after another, beside the tests.
+# What the tests with real processes need comes first, because those mostly wait.
 previous-release: | build
-build-asan: | previous-release
+build-tsan-program: | previous-release
+build-asan-program: | build-tsan-program
 build-test: | build-asan
-build-tsan: | build-test
-tidy: | build-tsan
-# The servers of two of these suites would overload the machine, and so fail each other's requests.
+tidy: | build-test
+test-exclusive: | $(filter-out test-exclusive,$(SELECTED_CHECKS))
+# A test with real processes takes up to a core on average, so fewer cores run the suites in turn.
+ifndef IS_LARGE_MACHINE
 test-asan: | $(filter test-cluster,$(SELECTED_CHECKS))
-test-exclusive: | $(filter-out test-exclusive test-tsan,$(SELECTED_CHECKS))
-# With TSan, a node needs most of a core for these tests' loads, so nothing runs beside them.
-test-tsan: | $(filter-out test-tsan,$(SELECTED_CHECKS))
+test-tsan: | $(filter test-cluster test-asan,$(SELECTED_CHECKS))
 endif
+endif
+
+test-fast: lint build-test
+	$(CTEST) --test-dir build/test/tests/unit
+	build/test/bin/picket_simulator --seeds 1000 --jobs $(JOBS)
 
 lint:
 	@packaging/install-packages $(LINT_PACKAGES)
@@ -93,9 +109,10 @@ docs: build
 
 # TIDY_FILES is a regular expression for paths, such as src/store/.
 TIDY_FILES ?= (src|tests|examples)/
-tidy: build/test/build.ninja
-	cmake --build build/test --parallel $(JOBS) --target picket_proto
-	nice -n 19 run-clang-tidy-19 -quiet -j $(JOBS) -p build/test '^$(CURDIR)/$(TIDY_FILES)'
+tidy: build/tidy/build.ninja
+	cmake --build build/tidy --target picket_proto_sources picket_headers picket_test_headers
+	nice -n 19 run-clang-tidy-22 -quiet -hide-progress -j $(JOBS) -p build/tidy \
+	  '^$(CURDIR)/$(TIDY_FILES)'
 
 # The unit tests, the fuzz inputs, and the simulator's scenarios and fixed seeds.
 test-unit: build-test
@@ -107,13 +124,13 @@ test-unit: build-test
 # `scale` and the scenarios on bounded state repeat the same code for a quarter of an hour.
 test-asan-unit: build-asan
 	GTEST_FILTER='-*Weakened*' $(CTEST) --test-dir build/asan \
-	  --exclude-regex '^weakened_|^scale$$|_bounded_state$$'
+	  --exclude-regex '^weakened_|^scale$$|^scenarios\.BoundedState$$'
 
 test-model: test-packages
 	MODEL_JOBS=$$(( $(JOBS) / 8 + 2 )) nice model/check
 
 test-cluster: test-packages s3-clients previous-release package
-	$(PYTEST) -m 'not exclusive$(if $(IS_ROOT),, and not root)' tests
+	$(PYTEST) -n $(CLUSTER_JOBS) -m 'not exclusive$(if $(IS_ROOT),, and not root)' tests
 
 test-exclusive: test-packages s3-clients build
 	$(PYTEST) -n 0 -m exclusive tests
@@ -123,24 +140,22 @@ test-root: test-packages build
 	$(if $(IS_ROOT),,sudo) $(PYTHON) -B -m pytest -n $(CLUSTER_JOBS) -p no:cacheprovider -m root \
 	  tests
 
-# The arguments are the preset, and a condition on the tests' markers.
-run_sanitized = PICKET_IS_SANITIZED=$(1) PICKET_BINARY=build/$(1)/bin/picket $(PYTEST) \
-  -m '$(2)$(if $(IS_ROOT),, and not root)' tests
+test-asan test-tsan: test-%: s3-clients previous-release build-%-program
+	PICKET_IS_SANITIZED=1 PICKET_BINARY=build/$*/bin/picket $(PYTEST) \
+	  -n $(SANITIZED_CLUSTER_JOBS) -m 'fault$(if $(IS_ROOT),, and not root)' tests
 
-test-asan: s3-clients previous-release build-asan
-	$(call run_sanitized,asan,fault)
+build-asan-program build-tsan-program: build-%-program: build/%/build.ninja
+	nice cmake --build build/$* --parallel $(JOBS) --target picket
 
-test-tsan: s3-clients previous-release build-tsan
-	$(call run_sanitized,tsan,fault and heavy_load) -n $$(( $(JOBS) / 16 + 1 ))
-	$(call run_sanitized,tsan,fault and not heavy_load)
-
-build-test build-asan build-tsan: build-%: build/%/build.ninja
-	nice cmake --build build/$* --parallel $(JOBS) $(if $(filter tsan,$*),--target picket)
+# Two builds must not run in one directory at once.
+build-asan: build-asan-program
+build-test build-asan: build-%: build/%/build.ninja
+	nice cmake --build build/$* --parallel $(JOBS)
 
 build/release/build.ninja: | build-packages
 	cmake --preset release
 
-$(foreach preset,test asan tsan,build/$(preset)/build.ninja): build/%/build.ninja: | test-packages
+$(patsubst %,build/%/build.ninja,test asan tsan tidy): build/%/build.ninja: | test-packages
 	cmake --preset $*
 
 build-packages:

@@ -5,7 +5,8 @@ if(CCACHE_PROGRAM)
   # ccache needs these two to cache files that use a precompiled header.
   set(CMAKE_CXX_COMPILER_LAUNCHER
       env CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE_PROGRAM})
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fpch-preprocess>)
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fpch-preprocess>
+                      "$<$<CXX_COMPILER_ID:Clang>:SHELL:-Xclang -fno-pch-timestamp>")
 endif()
 find_program(MOLD_PROGRAM mold)
 if(MOLD_PROGRAM)
@@ -57,13 +58,27 @@ function(picket_add_library name)
 endfunction()
 
 # Declares the GoogleTest program <name>_test from every .cc file of the current directory.
-function(picket_add_test name)
+function(picket_add_test_program name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   picket_set_compile_options(${name}_test picket_test_headers)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+endfunction()
+
+# Declares that program, and one ctest entry for all of its tests.
+function(picket_add_test name)
+  picket_add_test_program(${name} ${ARGN})
   add_test(NAME ${name} COMMAND ${name}_test)
   # A test that cannot run counts as failed.
   set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\]")
+endfunction()
+
+# Adds the ctest entry <name>.<suite> for each suite of <name>_test, so that they run in parallel.
+function(picket_add_suite_tests name)
+  set(script ${CMAKE_CURRENT_BINARY_DIR}/${name}_suites.cmake)
+  file(GENERATE OUTPUT ${script} CONTENT
+       "include([[${PROJECT_SOURCE_DIR}/cmake/add_suite_tests.cmake]])
+        add_suite_tests(${name} [[$<TARGET_FILE:${name}_test>]])\n")
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${script})
 endfunction()

@@ -11,6 +11,7 @@ add_custom_command(
   COMMAND protobuf::protoc --proto_path=${PROJECT_SOURCE_DIR} --cpp_out=${PROJECT_BINARY_DIR}
           ${schemas}
   DEPENDS ${schemas})
+add_custom_target(picket_proto_sources DEPENDS ${generated_sources})
 add_library(picket_proto STATIC ${generated_sources})
 target_include_directories(picket_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}>)
 target_link_libraries(picket_proto PUBLIC protobuf::libprotobuf)

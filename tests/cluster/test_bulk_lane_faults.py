@@ -4,7 +4,7 @@ import pytest
 
 from harness import IS_SANITIZED
 
-pytestmark = [pytest.mark.fault, pytest.mark.heavy_load]
+pytestmark = pytest.mark.fault
 
 # The full rate would take the processors of the other tests with sanitized servers.
 RATE = 120 if IS_SANITIZED else 600

@@ -53,7 +53,6 @@ def start_loads(cluster, binary, gateway):
 
 
 @pytest.mark.fault
-@pytest.mark.heavy_load
 def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
     cluster = start_cluster(binary=previous_binary, gateways=2, racks=RACK_COUNT,
                             settings={"gateway_threads": 2})

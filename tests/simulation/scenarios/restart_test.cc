@@ -20,6 +20,27 @@ class Restarts : public Scenario {
   }
 };
 
+TEST_F(Restarts, DelayedBootRequestOfAnEndedProcessDoesNotReplaceItsSuccessor) {
+  start_cluster();
+  hold_messages({.from = b, .condition = [](const MessageView& message) {
+                   return message.envelope.monitor().has_boot_request();
+                 }});
+  b->kill();
+  b->start();
+  run_for(1s);
+  ASSERT_GT(get_network().get_held_count(), 0);
+  b->kill();
+  clear_message_rules();
+  b->start();
+  wait_until_clean();
+
+  const BootId boot_id = cluster->get_map().get_node(b->get_id()).boot_id;
+  get_network().release_held_messages();
+  run_for(1s);
+  EXPECT_EQ(cluster->get_map().get_node(b->get_id()).boot_id, boot_id);
+  EXPECT_TRUE(b->is_running()) << b->get_error();
+}
+
 // Everything loses power during writes, and P never returns.
 class TotalPowerLoss : public Scenario {
  protected:

@@ -15,13 +15,7 @@ endforeach()
 file(STRINGS detected_rules.txt rules REGEX "^[a-z]")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS detected_rules.txt)
 foreach(rule ${rules})
-  set(job_count 1)
-  # These take thousands of seeds each.
-  if(rule MATCHES "^(boot_without_token|no_write_deadline|snapshot_without_requests)$")
-    set(job_count 6)
-  endif()
-  add_test(NAME weakened_${rule}
-           COMMAND picket_simulator --seeds 10000 --jobs ${job_count} --detect ${rule})
+  add_test(NAME weakened_${rule} COMMAND picket_simulator --seeds 20000 --jobs 4 --detect ${rule})
 endforeach()
 
 # Which seeds miss a limit changes with the code. The target update_known_misses rewrites the list.
@@ -32,12 +26,10 @@ foreach(first_seed RANGE 1 ${capacity_seed_count} 5)
   add_test(NAME capacity_seeds_from_${first_seed}
            COMMAND ${capacity_command} --seed ${first_seed} --seeds 5 --jobs 1)
 endforeach()
-add_test(NAME weakened_capacity_seeds
-         COMMAND ${capacity_command} --seeds ${capacity_seed_count} --jobs 1
-                 --detect unlimited_node_window)
-# After the surges of the earlier seeds, the backlog drains in time without any refusal.
-add_test(NAME weakened_capacity_seeds_never_refuse
-         COMMAND ${capacity_command} --seed 74 --seeds ${capacity_seed_count} --jobs 1
-                 --detect never_refuse)
+# Each search ends at the first seed that detects the rule. Few surges need refusals to drain in time.
+foreach(rule unlimited_node_window never_refuse)
+  add_test(NAME weakened_${rule}_capacity_seeds
+           COMMAND picket_simulator --capacity --seeds 2000 --jobs 4 --detect ${rule})
+endforeach()
 add_custom_target(update_known_misses USES_TERMINAL
                   COMMAND ${capacity_command} --seeds ${capacity_seed_count} --update-misses)

@@ -80,33 +80,36 @@ bool check_seeds(const PoolOptions& options, uint64_t max_failure_count, bool sh
   return totals.failed_seed_count == 0;
 }
 
-// Returns whether some seed fails with `options.weakened_rule`, and passes without it.
-bool detect_weakened_rule(const PoolOptions& options, const Misses& known_misses) {
+// Returns the first seed of `options` that fails.
+std::optional<SeedOutcome> find_failed_seed(const PoolOptions& options) {
   std::optional<SeedOutcome> failure;
   run_seeds(options, [&](const SeedOutcome& outcome) {
-    if (!outcome.result.violations.empty() &&
-        std::ranges::count(known_misses, outcome.seed, &Misses::value_type::first) == 0) {
-      failure = outcome;
-    }
+    if (!outcome.result.violations.empty()) failure = outcome;
     return !failure;
   });
-  if (!failure) {
-    fmt::print("{}: NOT DETECTED in {} seeds\n", options.weakened_rule, options.seed_count);
-    return false;
-  }
-  const std::string& violation = failure->result.violations.front();
-  fmt::print("{}: seed {}: {}\n", options.weakened_rule, failure->seed,
-             violation.substr(0, violation.find('\n')));
-  bool passes_intact = false;
-  const PoolOptions intact_options{.first_seed = failure->seed,
-                                   .run_function = options.run_function};
-  run_seeds(intact_options, [&](const SeedOutcome& outcome) {
-    return passes_intact = outcome.result.violations.empty();
-  });
-  if (!passes_intact) {
+  return failure;
+}
+
+// Returns whether some seed fails with `options.weakened_rule`, and passes without it. A seed that
+// misses a capacity limit either way shows nothing, so the search continues after it.
+bool detect_weakened_rule(PoolOptions options) {
+  const uint64_t seed_count = options.seed_count;
+  while (const std::optional<SeedOutcome> failure = find_failed_seed(options)) {
+    const std::string& violation = failure->result.violations.front();
+    fmt::print("{}: seed {}: {}\n", options.weakened_rule, failure->seed,
+               violation.substr(0, violation.find('\n')));
+    std::optional<SeedOutcome> intact_failure =
+        find_failed_seed({.first_seed = failure->seed, .run_function = options.run_function});
+    if (!intact_failure) return true;
     fmt::print("seed {} also fails with every rule intact\n", failure->seed);
+    Misses misses;
+    extract_misses(*intact_failure, misses);
+    if (!intact_failure->result.violations.empty()) return false;
+    options.seed_count -= failure->seed + 1 - options.first_seed;
+    options.first_seed = failure->seed + 1;
   }
-  return passes_intact;
+  fmt::print("{}: NOT DETECTED in {} seeds\n", options.weakened_rule, seed_count);
+  return false;
 }
 
 int run_program(int argument_count, char** arguments) {
@@ -162,7 +165,7 @@ int run_program(int argument_count, char** arguments) {
   }
   for (const std::string& rule : detected_rules) {
     options.weakened_rule = rule;
-    is_success &= detect_weakened_rule(options, known_misses);
+    is_success &= detect_weakened_rule(options);
   }
   return is_success ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -1,1 +1,2 @@
-picket_add_test(client_cluster picket_simulated_cluster)
+picket_add_test_program(client_cluster picket_simulated_cluster)
+picket_add_suite_tests(client_cluster)

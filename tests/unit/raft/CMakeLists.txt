@@ -1,1 +1,2 @@
-picket_add_test(raft picket_raft picket_test_support)
+picket_add_test_program(raft picket_raft picket_test_support)
+picket_add_suite_tests(raft)

@@ -216,7 +216,6 @@ TEST_P(WeakenedRuleTest, IsDetected) {
 
 INSTANTIATE_TEST_SUITE_P(RandomFaults, WeakenedRuleTest,
                          testing::Values("raft_trust_unverified_monitor",
-                                         "raft_verify_with_any_entry",
                                          "raft_acknowledge_before_sync",
                                          "raft_vote_for_older_log"));
 

@@ -117,6 +117,34 @@ TEST(Trust, EntrySurvivesRollbackOfEarlierAcknowledger) {
   EXPECT_NE(commit_with_forgotten_acknowledgement(), "");
 }
 
+// Monitors 0 and 1 commit x. Monitor 1 is wiped, and receives only the entries before x again.
+std::string refill_part_of_the_log() {
+  TestCluster cluster(3);
+  cluster.settings.chunk_bytes = 200;
+  cluster.start_all();
+  EXPECT_TRUE(cluster.commit(0, std::string(1000, 'a')));
+  cluster.partition({2});
+  EXPECT_TRUE(cluster.commit(0, "x"));
+  cluster.get_network().set_filter([](const sim::MessageView& message) {
+    const bool has_x = std::ranges::count(message.envelope.raft().append().entries(), "x",
+                                          &proto::RaftEntry::command) > 0;
+    return has_x ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+  });
+  restart_with_image(cluster, 1, {}, true);
+  cluster.world.run_for(200ms);
+  cluster.get_network().set_filter({});
+  cluster.get_network().heal();
+  cluster.partition({0});
+  propose_to_leaders(cluster, {1, 2});
+  return heal_and_find_violation(cluster, 2);
+}
+
+TEST(Trust, PartlyRefilledMonitorElectsNoLeader) {
+  EXPECT_EQ(refill_part_of_the_log(), "");
+  const WeakenedRule rule("raft_verify_with_any_entry");
+  EXPECT_NE(refill_part_of_the_log(), "");
+}
+
 // Monitor 1 knows monitor 2 only as a learner. Monitors 0 and 2 commit x, and 0 is wiped.
 std::string wipe_after_unseen_promotion() {
   TestCluster cluster(2);
