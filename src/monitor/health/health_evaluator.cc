@@ -34,7 +34,7 @@ constexpr CountingRule kBacklogRule{0ms, 400ms, 1s, {1, 1}};
 struct SignalType {
   const char* description;
   const CountingRule& rule;
-  Duration MonitorSettings::*floor;
+  Duration MonitorSettings::* floor;
   double floor_factor = 1;
 };
 const std::array<SignalType, 9> kSignalTypes{{

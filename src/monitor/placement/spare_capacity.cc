@@ -83,8 +83,9 @@ ReceiveSpace::ReceiveSpace(const ClusterView& view)
     for (const GroupId group : node.unreported_learner_epochs | std::views::keys) {
       incoming_bytes += estimate_lacking_bytes(group, id);
     }
-    free_bytes_[to_number(id)] = kMaxFill * get_usable_bytes(node.disk, user_counts[to_number(id)]) -
-                                 get_data_bytes(node.disk) - incoming_bytes;
+    free_bytes_[to_number(id)] =
+        kMaxFill * get_usable_bytes(node.disk, user_counts[to_number(id)]) -
+        get_data_bytes(node.disk) - incoming_bytes;
   }
 }
 
