@@ -8,8 +8,8 @@ from harness.figures import Figure
 from harness.load import count_wrong_results
 from harness.picket_cluster import is_clean
 from harness.scenario_run import KINDS, get_limit_ms, get_min_recovery_rate
-from harness.scenarios import MIB, T1_LIMITS_MS, split_windows
-from harness.system import HarnessError, Json, run_json
+from harness.scenarios import T1_LIMITS_MS, split_windows
+from harness.system import MIB, HarnessError, Json, run_json
 from multi_host.attribution import find_fault_start, get_floor_ms, list_histogram_figures
 from multi_host.results import Results, get_cpu_use
 from multi_host.timeline import Event, Stage
