@@ -17,3 +17,16 @@
   `OnlyASecondVersionInOneSecondLosesItsDateAsAValidator`, which now checks both headers.
 - **Cost:** A client that sends its own time in `If-Modified-Since`, and not the object's `Last-Modified`, gets 200 in
   place of 304. A marked version fails `If-Unmodified-Since` with its own date.
+
+## A later date gets 304 again
+
+That cost broke RFC 9110, section 13.1.3. The doubt concerns only clusters in which a release before 0.3.0 has stored a
+time, so the map now has `has_only_ordered_times`. The monitors set it with a cluster's first bucket.
+
+| Option | Why not |
+| --- | --- |
+| A mark in each object | The version with the future time may be deleted before its successor is put. |
+| A mark in each bucket | A bucket can be created again under its name. |
+| Deriving it for existing clusters | No release recorded its origin, and the monitors trim their events. |
+
+An upgraded cluster therefore keeps the strict rule, unless its operator sets `gateway_trusts_stored_times`.
