@@ -61,6 +61,8 @@ def test_gateway_without_monitors_denies_nothing_that_it_does_not_know(start_clu
     cluster, gateway = start_small_cluster(start_cluster)
     assert gateway.send_request("PUT", "/bucket/key", b"body").status == 200
     assert put_policy(gateway, "key").status == 204
+    # The gateway loads a changed policy for its first use.
+    assert get_anonymously(gateway, "key").status == 200
     cluster.inject_fault("kill", "monitor:0")
     wait_until(lambda: send_unsigned_request("GET", f"{gateway.endpoint}/new/key").status == 503,
                "an unknown bucket gets 503")

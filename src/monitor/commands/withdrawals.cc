@@ -4,7 +4,6 @@
 
 #include "base/test_hooks.h"
 #include "monitor/node_majority.h"
-#include "monitor_client/command_kind.h"
 #include "monitor_client/probe_quorum.h"
 
 namespace picket {
@@ -12,18 +11,7 @@ namespace {
 
 constexpr Duration kTimeout = std::chrono::seconds(5);
 
-TimePoint get_lease_end(Runtime& runtime) {
-  return runtime.get_time() + kConfigurationLeaseDuration +
-         get_drift_margin(kConfigurationLeaseDuration);
-}
-
 }  // namespace
-
-Withdrawals::Withdrawals(ClusterView& view)
-    : view_(view),
-      default_key_expiry_time_(view.get_map().access_key_version == 0
-                                   ? TimePoint::min()
-                                   : get_lease_end(view.get_runtime())) {}
 
 void Withdrawals::on_node_report(const proto::NodeReport& report) {
   const Epoch epoch{report.map_epoch()};
@@ -33,29 +21,18 @@ void Withdrawals::on_node_report(const proto::NodeReport& report) {
 }
 
 ReplySender Withdrawals::delay_reply(const proto::AdminRequest& request, ReplySender send_reply) {
-  bool needs_nodes = request.has_revoke_access_key() ||
-                     (request.has_change_document() && !request.change_document().is_import());
-  TimePoint earliest_time = TimePoint::min();
-  if (request.has_revoke_access_key() || request.has_put_access_key()) {
-    const std::string& id = request.has_put_access_key() ? request.put_access_key().id()
-                                                         : request.revoke_access_key().id();
-    if (view_.get_draft().get_tables().access_keys.contains(id)) {
-      key_expiry_times_[id] = get_lease_end(view_.get_runtime());
-      needs_nodes = true;
-    }
-    if (request.has_put_access_key() && !PICKET_WEAKENED("key_reuse_without_wait")) {
-      const auto found = key_expiry_times_.find(id);
-      earliest_time = found == key_expiry_times_.end() ? default_key_expiry_time_ : found->second;
-    }
-  }
-  if (!needs_nodes && earliest_time <= view_.get_runtime().get_time()) return send_reply;
-  return [this, needs_nodes, earliest_time,
-          send_reply = std::move(send_reply)](const proto::CommandReply& reply) {
+  const bool replaces_key =
+      request.has_put_access_key() &&
+      view_.get_draft().get_tables().access_keys.contains(request.put_access_key().id());
+  const bool withdraws_access =
+      replaces_key || request.has_revoke_access_key() ||
+      (request.has_change_document() && !request.change_document().is_import());
+  if (!withdraws_access) return send_reply;
+  return [this, send_reply = std::move(send_reply)](const proto::CommandReply& reply) {
     // The repetition of a revocation that was not confirmed finds no key.
     const auto code = static_cast<StatusCode>(reply.status_code());
     if (code != StatusCode::kOk && code != StatusCode::kNotFound) return send_reply(reply);
-    const PendingReply pending{reply, send_reply, needs_nodes, earliest_time,
-                               view_.get_runtime().get_time() + kTimeout};
+    const PendingReply pending{reply, send_reply, view_.get_runtime().get_time() + kTimeout};
     // A retry may come from a new connection.
     replies_.try_emplace(reply.command_id(), pending).first->second.send_reply = send_reply;
   };
@@ -122,11 +99,9 @@ bool Withdrawals::is_confirmed(Epoch epoch, const ServerRegistry& servers) const
 
 void Withdrawals::send_due_replies(const ServerRegistry& servers) {
   const TimePoint now = view_.get_runtime().get_time();
-  std::erase_if(key_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
   std::erase_if(replies_, [&](const auto& entry) {
     const PendingReply& pending = entry.second;
-    if (now < pending.earliest_time) return false;
-    if (!pending.needs_nodes || is_confirmed(Epoch{pending.reply.epoch()}, servers)) {
+    if (is_confirmed(Epoch{pending.reply.epoch()}, servers)) {
       pending.send_reply(pending.reply);
       return true;
     }

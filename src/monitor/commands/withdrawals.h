@@ -4,7 +4,6 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "monitor/cluster_view.h"
 #include "monitor/commands/command_reply.h"
@@ -14,7 +13,7 @@ namespace picket {
 
 class Withdrawals {
  public:
-  explicit Withdrawals(ClusterView& view);
+  explicit Withdrawals(ClusterView& view) : view_(view) {}
 
   void on_node_report(const proto::NodeReport& report);
   // Call it before `request` runs. Returns the function to call with its committed reply, which
@@ -29,8 +28,6 @@ class Withdrawals {
   struct PendingReply {
     proto::CommandReply reply;
     ReplySender send_reply;
-    bool needs_nodes = false;
-    TimePoint earliest_time;
     TimePoint deadline;
   };
 
@@ -45,10 +42,6 @@ class Withdrawals {
 
   ClusterView& view_;
   std::map<NodeId, Epoch> node_epochs_;
-  // Until when a gateway may hold a former key with an id, and so not look for a new one. The
-  // default covers the revocations of earlier leaders.
-  std::map<std::string, TimePoint> key_expiry_times_;
-  TimePoint default_key_expiry_time_;
   std::map<uint64_t, PendingReply> replies_;  // By command id.
 };
 

@@ -245,7 +245,7 @@ bool PrimaryPolicy::hand_over(GroupId group) {
   return true;
 }
 
-// A handover is one round trip only if every member answers (S10), so it waits for that.
+// A handover is one round trip only if every member answers, so it waits for that.
 bool PrimaryPolicy::can_return(GroupId group, NodeId preferred) const {
   const GroupRecord& record = view_.get_map().get_group(group);
   const Member member{preferred, view_.get_map().get_node(preferred).incarnation};

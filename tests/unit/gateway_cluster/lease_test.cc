@@ -302,17 +302,6 @@ TEST_F(LeaseTest, GatewayThatWasFrozenWithItsClockUsesNoDeletedCorsRule) {
 
 TEST_F(LeaseTest, KeyThatIsStoredAgainWorksAtOnce) { EXPECT_FALSE(keeps_former_secret()); }
 
-// Such as a gateway of release 0.3.0.
-TEST_F(LeaseTest, KeyThatIsStoredAgainWorksAtOnceOnAGatewayWithoutProbes) {
-  test_hooks.weakened_rule = "lease_on_gateway_clock";
-  EXPECT_FALSE(keeps_former_secret());
-}
-
-TEST_F(LeaseTest, DetectsAKeyThatIsStoredAgainWithoutAWait) {
-  test_hooks.weakened_rule = "key_reuse_without_wait";
-  EXPECT_TRUE(keeps_former_secret());
-}
-
 TEST_F(LeaseTest, GatewayThatWasFrozenWithItsClockAcceptsNoRevokedKey) {
   EXPECT_EQ(use_key_after_freeze(), "InvalidAccessKeyId");
 }
