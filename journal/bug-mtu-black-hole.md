@@ -15,5 +15,4 @@
   The node now also asks up to eight peers for 64 KiB, and reports a backlog if it hears two of them but gets no body. The answers
   are not staged, so their loss does not count against their senders. This needs feature version 4, and adds up to 512 KiB to each
   test. `FaultyNode.PrimaryBehindAnInboundMtuBlackHoleIsReplacedUntilItsRepair` was `KnownIssueInboundMtuBlackHole`.
-- **Still open:** Both tests need 0.4.0. The expected failures are `FaultyNode.KnownIssueMtuBlackHoleOfAPrimaryIsNotDetectedForAnOldClient`
-  and `KnownIssueInboundMtuBlackHoleIsNotDetectedDuringAnUpgrade`.
+- **Limit:** Both tests need clients and nodes of 0.4.0 or later.

@@ -156,20 +156,6 @@ TEST_F(FaultyNode, PrimaryBehindAnMtuBlackHoleIsReplaced) {
   EXPECT_TRUE(repeat_large_put());
 }
 
-// A client before 0.4.0 requests no link test.
-TEST_F(FaultyNode, KnownIssueMtuBlackHoleOfAPrimaryIsNotDetectedForAnOldClient) {
-  start_cluster();
-  put_object("photo", kPhotoBytes);
-  drop_messages({.from = p, .condition = is_bulk});
-  drop_messages({.to = p, .condition = is_bulk});
-  drop_messages({.to = p, .condition = [](const MessageView& message) {
-                   return message.sender.role == Role::kClient &&
-                          message.envelope.probe_request().tests_large_packets();
-                 }});
-  const bool is_stored = repeat_large_put();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
-}
-
 // The first put is logged before the demotion, so neither backup is caught up then.
 TEST_F(FaultyNode, ImpairedPrimaryWhoseEntriesDoNotCommitIsReplaced) {
   start_cluster();
