@@ -174,11 +174,19 @@ def test_index_works_while_a_program_keeps_the_disks_full(mount_file_system, sta
 
 
 def test_full_learner_applies_deletes(mount_file_system, start_cluster):
-    cluster = start_cluster(nodes=3, racks=3, gateways=0)
+    cluster = start_cluster(nodes=3, racks=3, gateways=0, groups=8)
     cluster.run("bucket", "create", "photos")
     assert len(put_photos(cluster, "photos/", 350)) == 350
-    (cluster.directory / "data/node-3").symlink_to(mount_file_system("ext4", 200))
+    root = mount_file_system("ext4", 600)
+    (cluster.directory / "data/node-3").symlink_to(root)
     cluster.start(nodes=4, gateways=0)
+    cluster.run("recovery", "pause")
+    cluster.run("node", "weight", "node:3", 1)
+    # No move starts to a disk that is too small, so another program takes the space afterwards.
+    cluster.wait_for_status(lambda status: status["groups"]["moving"] == 4, "node 3 is a learner")
+    with open(root / "filler", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, 400 * MEBIBYTE)
+    cluster.run("recovery", "resume")
     cluster.wait_for_status(
         lambda status: status["nodes"][3]["disk"]["live_bytes"] > 50 * MEBIBYTE
         and status["nodes"][3]["disk"]["free_bytes"] < 2 * MEBIBYTE, "node 3 is full")

@@ -92,7 +92,7 @@ def test_gateway_without_monitors_denies_nothing_that_it_does_not_know(start_clu
 
 @pytest.mark.fault
 def test_configuration_needs_no_group(start_cluster):
-    cluster = start_cluster(nodes=9, monitors=1, groups=64)
+    cluster = start_cluster(nodes=9, groups=64)
     gateway = Gateway.from_cluster(cluster)
     keys = [str(index) for index in range(20)]
     for path in ("/bucket", *(f"/bucket/{key}" for key in keys)):

@@ -1,5 +1,7 @@
 #include "monitor/placement/reusable_replicas.h"
 
+#include <set>
+
 namespace picket {
 namespace {
 
@@ -69,10 +71,21 @@ std::vector<ReusableReplica> list_reusable_replicas(const ClusterView& view,
 }
 
 bool awaits_replica_list(const ClusterView& view) {
+  // A plan for a rack's first node alone would give it the replicas that the next ones hold.
+  constexpr Duration kRackReturnInterval = std::chrono::seconds(2);
+  const ClusterMap& map = view.get_map();
+  std::set<uint32_t> incomplete_racks;
+  for (const NodeId id : view.get_node_ids()) {
+    if (view.get_draft().get_details(id).out_reason() == proto::OUT_DOWN) {
+      incomplete_racks.insert(map.get_node(id).rack);
+    }
+  }
   return std::ranges::any_of(view.get_node_ids(), [&](NodeId id) {
     const NodeObservation& node = view.get_node(id);
-    return node.is_returning && view.get_map().get_node(id).up &&
-           view.get_time() - node.transition_time < view.get_settings().get_group_report_lifetime();
+    if (!map.get_node(id).up) return false;
+    const Duration up_time = view.get_time() - node.transition_time;
+    return (node.is_returning && up_time < view.get_settings().get_group_report_lifetime()) ||
+           (up_time < kRackReturnInterval && incomplete_racks.contains(map.get_node(id).rack));
   });
 }
 

@@ -36,10 +36,12 @@ TEST_F(NoSpace, FullLearnerKeepsItsReserveAndAppliesDeletes) {
   constexpr size_t kObjectBytes = 50'000;
   start_cluster({.node_racks = {0, 1, 2, 3}, .settings = {{"store_reserve_bytes", "524288"}}});
   NodeServer& learner = *d;
-  learner.get_disk().conditions.capacity_bytes = size_t{6} << 20;
   run_for(3s);
   std::map<std::string, Value> values = put_objects("old", 150, kObjectBytes);
   change_node(*c, proto::NODE_DRAIN);
+  // No move starts to a disk that is too small, so another program takes the space afterwards.
+  wait_until([&] { return !get_record().learners.empty(); });
+  learner.get_disk().conditions.capacity_bytes = size_t{6} << 20;
   wait_until([&] { return learner.get_store().get_available_bytes() < 8 * kObjectBytes; });
   values.merge(put_objects("new", 100, kObjectBytes));
   run_for(3s);

@@ -53,6 +53,20 @@ TEST_F(Writes, DelayedPutDoesNotOvertakeADeleteInTheSameInterval) {
   EXPECT_EQ(read_value("key"), kAbsent);
 }
 
+// No later write of the key orders it, so only its deadline refuses it.
+TEST_F(Writes, PutThatArrivesAfterItsTimeoutIsRefused) {
+  start_cluster();
+  SimulatedClient& writer = add_client({{"client_request_timeout_ms", "500"}});
+  hold_messages({.condition = [](const MessageView& message) {
+    return message.envelope.client_request().has_write();
+  }});
+  EXPECT_EQ(writer.put("key").code, StatusCode::kOutcomeUnknown);
+  clear_message_rules();
+  get_network().release_held_messages();
+  run_for(100ms);
+  EXPECT_EQ(read_value("key"), kAbsent);
+}
+
 TEST_F(Writes, RetryAtPrimaryFilledFromSnapshotReturnsTheFirstResult) {
   start_cluster({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   SimulatedClient& writer = add_client({{"client_request_timeout_ms", "30000"}});
