@@ -9,3 +9,6 @@ Found by a model that reviewed the code.
   disk that was over half full.
 - **Test:** `StoreTest.SegmentsOfALostIndexOutlastTheRefillOfAnotherGroup`.
 - **Cost:** While one of its groups is blocked, such a node has only the space that was free before.
+
+On a completely full disk, one segment must go so that the store has a log. It was the oldest, which is full of bodies. The test showed that
+only when a change of timing filled the disk further. The newest segment, usually an empty spare, now goes first.

@@ -150,3 +150,9 @@ A slot covers the learner phase only. A lost member is replaced as soon as the l
 metadata, which restores three-way writes for all groups quickly; the nodes' own budget then paces the
 bodies. With scripted nodes that copy instantly, a rack of 40 in 600 is re-placed in 11 epochs, and the
 leader's longest step takes 9 ms.
+
+## A rack returns one node at a time
+
+The first node of a returning rack got its full quota at once, which included groups that its neighbor held. With two nodes 300 ms apart,
+11% of an idle rack's bytes were copied. The plan now waits until no node of an incomplete rack has returned for 2 s, and nothing is copied
+(`ReturningIdleRack`). Nodes that return further apart still cause some copying.

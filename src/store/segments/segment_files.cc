@@ -37,6 +37,8 @@ Result<FoundSegments> find_segments(const std::vector<FileInfo>& files) {
 
 void SegmentFiles::load(FoundSegments& segments, const disk_format::Checkpoint& checkpoint) {
   load_segments(segments.log, checkpoint.first_segment());
+  // A full disk must give up one orphan for the new log. The newest is usually an empty spare.
+  if (!orphans_.empty()) std::ranges::rotate(orphans_, std::prev(orphans_.end()));
   load_segments(segments.extents, checkpoint.first_extent_segment());
   reserve_file_bytes_ = segments.reserve_file_bytes;
 }
