@@ -23,6 +23,8 @@ or a restart of the peers, each group of the returning node took a whole snapsho
 - **A read verifies what it finds.** A gap, or another epoch at the receiver's position, leads to a snapshot as before.
 - **An archive is dropped whole,** when every replica has caught up or at 250,000 entries. Trimming its start would help only if members
   are down in turn for days.
+- **A snapshot is still used where it is far smaller:** beyond a page plus four entries for each object. 500 replaces of 10 keys cost
+  51,405 bytes from the archive, which `BoundedState` refused.
 - **A full disk writes none.** The index's journal is reserved for deletes there.
 - **Pages are charged to the background budget,** unless commits wait for the receiver.
 

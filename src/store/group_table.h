@@ -62,6 +62,10 @@ class GroupTable {
   void start_archive(GroupId id, Version base, std::span<const proto::LogEntry> entries);
   void stop_archive(GroupId id);
   [[nodiscard]] std::optional<uint64_t> find_archive_start(TableId table) const;
+  // The group must have a table.
+  [[nodiscard]] uint64_t get_applied_sequence(GroupId id) const {
+    return groups_.at(id).row.base().sequence();
+  }
   [[nodiscard]] uint64_t get_archive_stop_count() const { return archive_stop_count_; }
   // The group reads as empty from now until its removal is durable.
   void hide_group(GroupId id) { ++removal_counts_[id]; }

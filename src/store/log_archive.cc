@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxPageEntries = 256;
 constexpr size_t kMaxRemovedRows = 256;
+// Beyond this ratio of missed entries to objects, a snapshot is far smaller.
+constexpr uint64_t kMaxEntriesPerObject = 4;
 
 Result<ArchivePage> read_entries(IndexReader& index, TableId table, uint64_t sequence,
                                  uint64_t byte_limit) {
@@ -51,13 +53,18 @@ Result<std::vector<std::string>> list_row_keys(IndexReader& index, const std::st
 }  // namespace
 
 void LogArchive::read_page(GroupId group, uint64_t sequence, Store::Done<ArchivePage> done) {
-  writer_.wait_until_written(
-      [this, table = groups_.find_table(group), sequence, done = std::move(done)] {
-        const uint64_t byte_limit = std::min(context_.settings.page_bytes, kMaxSnapshotPageBytes);
-        context_.run_index_job(
-            Runtime::kUnorderedQueue,
-            [=, this] { return read_entries(*context_.index, table, sequence, byte_limit); }, done);
-      });
+  const TableId table = groups_.find_table(group);
+  if (table == 0 || groups_.get_applied_sequence(group) >
+                        sequence + kMaxPageEntries +
+                            (kMaxEntriesPerObject * writer_.get_totals(table).object_count)) {
+    return context_.runtime.defer([done = std::move(done)] { done(ArchivePage()); });
+  }
+  writer_.wait_until_written([this, table, sequence, done = std::move(done)] {
+    const uint64_t byte_limit = std::min(context_.settings.page_bytes, kMaxSnapshotPageBytes);
+    context_.run_index_job(
+        Runtime::kUnorderedQueue,
+        [=, this] { return read_entries(*context_.index, table, sequence, byte_limit); }, done);
+  });
 }
 
 // On a full disk, the index's journal is reserved for deletes.

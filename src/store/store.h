@@ -247,7 +247,7 @@ class Store {
   virtual void stop_archive(GroupId group) = 0;
   // Returns the sequence of that `base`, unless the group has no archive.
   [[nodiscard]] virtual std::optional<uint64_t> find_archive_start(GroupId group) const = 0;
-  // Reads the first entries after `sequence`.
+  // Reads the first entries after `sequence`, or none if a snapshot is far smaller than the rest.
   virtual void read_archive(GroupId group, uint64_t sequence, Done<ArchivePage> done) = 0;
 
   // Reads. Each reflects the index at one instant between the call and its callback.

@@ -66,6 +66,13 @@ TEST_F(Archive, ReplacesTheSnapshotAndIsThenRemoved) {
   for (NodeServer* node : {p, b, c}) EXPECT_EQ(count_archive_rows(*node), 0);
 }
 
+TEST_F(Archive, IsNotReadIfASnapshotIsFarSmaller) {
+  start_with_short_log();
+  stop_backup();
+  for (int index = 0; index < 400; ++index) values_["old1"] = put_object("old1");
+  expect_catch_up(true);
+}
+
 TEST_F(Archive, SurvivesRestartsAndAChangeOfPrimary) {
   start_with_short_log();
   stop_backup();

@@ -118,7 +118,7 @@ TEST_F(RocksDbStoreTest, RecoversFromCheckpointAndLog) {
     const std::string command = fmt::format(
         "tar --owner=0 --group=0 --numeric-owner --exclude=ballast -czf '{}' -C '{}' data", archive,
         directory.parent_path().string());
-    ASSERT_EQ(std::system(command.c_str()), 0);
+    ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(bugprone-command-processor)
   }
   expect_sample();
 }
@@ -129,7 +129,7 @@ TEST_P(FormatVersionTest, OpensTheDirectoryAndContinuesIt) {
   const std::string command =
       fmt::format("tar -xzf '{}/format-{}.tar.gz' -C '{}'", PICKET_FIXTURE_DIRECTORY, GetParam(),
                   directory.parent_path().string());
-  ASSERT_EQ(std::system(command.c_str()), 0);
+  ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(bugprone-command-processor)
   expect_sample();
   const proto::LogEntry entry = make_numbered_entry(kEntryCount + 1);
   wait_for_position(store->append(kGroup, entry, make_entry_body(entry), 0));
