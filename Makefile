@@ -145,7 +145,7 @@ test-asan test-tsan: test-%: s3-clients previous-release build-%-program
 	  -n $(SANITIZED_CLUSTER_JOBS) -m 'fault$(if $(IS_ROOT),, and not root)' tests
 
 build-asan-program build-tsan-program: build-%-program: build/%/build.ninja
-	nice cmake --build build/$* --parallel $(JOBS) --target picket
+	nice cmake --build build/$* --parallel $(JOBS) --target picket picket_backup
 
 # Two builds must not run in one directory at once.
 build-asan: build-asan-program
