@@ -102,8 +102,8 @@ def override_headers(values):
 def test_deleted_bucket_is_restored_from_its_backup(pair):
     s3, bucket = pair.s3, pair.bucket
     s3.put_bucket_policy(Bucket=bucket, Policy=make_public_policy(f"{bucket}/a*"))
-    s3.put_public_access_block(Bucket=bucket,
-                               PublicAccessBlockConfiguration={"RestrictPublicBuckets": True})
+    s3.put_public_access_block(Bucket=bucket, PublicAccessBlockConfiguration={
+        "BlockPublicPolicy": True, "RestrictPublicBuckets": True})
     s3.put_bucket_tagging(Bucket=bucket, Tagging={"TagSet": [{"Key": "team", "Value": "a"}]})
     s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={
         "CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]})

@@ -29,6 +29,7 @@ TEST(HostLimit, MeasuredLoadFactorGivesTheRequestedUtilization) {
 }
 
 // A read and its witness take four packets of 200 us, so six hosts serve about 7,500 a second.
+// Reads that share a witness query add a few.
 TEST(HostLimit, BoundsTheGoodputOfAClosedLoop) {
   CapacityCluster cluster(make_small_options());
   ASSERT_TRUE(cluster.start().ok());

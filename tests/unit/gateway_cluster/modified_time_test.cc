@@ -1,4 +1,6 @@
 // Modification times and If-Modified-Since on a simulated cluster whose clocks disagree.
+#include <gtest/gtest-spi.h>
+
 #include "gateway/operations/object_attributes.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
@@ -123,6 +125,20 @@ TEST_F(ModifiedTimeTest, WriterAndPrimaryWithOneFastClockPutNoTimeIntoTheFuture)
   world.run_for(1s);
   const ObjectInfo second = put_object("other");
   EXPECT_LE(second.modified_time, get_true_time());
+}
+
+// Of three nodes, these two are the majority.
+TEST_F(ModifiedTimeTest, KnownIssueWriterAndMostNodesWithFastClocksAffectLaterObjects) {
+  set_node_clocks(1000h);
+  const GroupRecord record = cluster.get_map().get_group(GroupId{});
+  const Member backup = record.members[record.members[0].node == record.primary ? 1 : 0];
+  cluster.get_node(backup.node).get_host().wall_clock_offset = 0h;
+  world.run_for(1s);
+  put_object("key", 1000h);
+  set_node_clocks(0h);
+  world.run_for(1s);
+  const ObjectInfo later = put_object("other");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(later.modified_time, get_true_time()), "later.modified_time");
 }
 
 class SixNodeModifiedTimeTest : public ModifiedTimeTest {

@@ -138,6 +138,10 @@ class Layout {
     const std::vector<GroupPlacement> before = groups;
     place({.max_spread_move_count = 0});
     EXPECT_TRUE(groups == before);
+    Layout copy = *this;
+    for (int round = 0; round < 10 && copy.place() != 0; ++round) {
+    }
+    EXPECT_EQ(copy.place(), 0) << "the swaps do not end";
   }
 
   void print_figures(std::string_view step, size_t move_count, double least_move_count) const {

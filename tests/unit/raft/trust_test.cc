@@ -1,5 +1,6 @@
 // S16: empty, old and damaged disks.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "proto/envelope.pb.h"
 #include "test_cluster.h"
@@ -190,6 +191,22 @@ TEST(Trust, RemovedMonitorWithNewestLogDoesNotBlockElection) {
   cluster.world.run_for(5s);
   EXPECT_THAT(cluster.find_leader(), testing::Optional(testing::Ne(2)));
   EXPECT_THAT(cluster.committed_commands, ElementsAre("a"));
+}
+
+// The power fails before any monitor has written that the removal is committed.
+TEST(Trust, KnownIssuePowerLossRightAfterARemovalWaitsForTheRemovedMonitor) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.kill(1);
+  ASSERT_TRUE(cluster.change_monitor(1, "").ok());
+  cluster.reboot(0);
+  cluster.reboot(2);
+  cluster.world.run_for(10s);
+  const bool has_leader = cluster.find_leader().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+  cluster.start(1);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.find_leader().has_value());
 }
 
 TEST(Trust, RebootedMonitorsReachAddedMonitorWhoseRemovalIsUncommitted) {
