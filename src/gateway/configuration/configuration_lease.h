@@ -68,8 +68,7 @@ class ConfigurationLease final : public MessageHandler {
   // call. Returns the check's sequence. Reads that are sent in the same iteration save probes.
   uint64_t start_check();
   [[nodiscard]] bool is_verified(uint64_t sequence) const {
-    return sequence < verified_sequence_ || PICKET_WEAKENED("lease_on_gateway_clock") ||
-           PICKET_WEAKENED("key_reuse_without_wait");
+    return sequence < verified_sequence_ || PICKET_WEAKENED("lease_on_gateway_clock");
   }
   // Waits for that evidence. Returns false if that takes longer than kDuration.
   Task<bool> finish_check(uint64_t sequence);
