@@ -156,3 +156,8 @@ leader's longest step takes 9 ms.
 The first node of a returning rack got its full quota at once, which included groups that its neighbor held. With two nodes 300 ms apart,
 11% of an idle rack's bytes were copied. The plan now waits until no node of an incomplete rack has returned for 2 s, and nothing is copied
 (`ReturningIdleRack`). Nodes that return further apart still cause some copying.
+
+## Open: a lost member is not replaced
+
+On commit 5f2c756, `picket_simulator --seed 34834` does not converge. It has four nodes in zones and two groups. After node 1 is declared
+lost, group 1 "waits for its turn to move" for 150 s, and gets no learner on node 3. No data is lost. The cause is not traced.

@@ -72,3 +72,8 @@ writer record is found by a scan instead, so that one small row could remain. Th
 The model has one read, with its two replies in either order. It fails for a witness of any interval, one that compares versions, one
 from before the read, and one during a move. Comparing versions holds with intact disks, and fails only with a rolled-back one. The
 scenarios `Witnesses` add clones, which the model lacks.
+
+## Against the first version
+
+Commit 370fa11 read with leases. In three alternating runs of 8 s of the Zipf case on six nodes, it served 379,000 to 397,000 requests a
+second, and 5f2c756 served 360,000 to 414,000.
