@@ -21,7 +21,9 @@ constexpr auto kRightKinds = std::to_array<RightKind>({{proto::RIGHT_GET, "get"}
                                                        {proto::RIGHT_PUT, "put"},
                                                        {proto::RIGHT_DELETE, "delete"},
                                                        {proto::RIGHT_CONFIGURE, "configure"},
-                                                       {proto::RIGHT_PUBLISH, "publish"}});
+                                                       {proto::RIGHT_PUBLISH, "publish"},
+                                                       {proto::RIGHT_HISTORY, "history"},
+                                                       {proto::RIGHT_PURGE, "purge"}});
 
 }  // namespace
 

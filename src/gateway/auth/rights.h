@@ -17,6 +17,8 @@ inline constexpr Rights kPutRight = 1U << proto::RIGHT_PUT;
 inline constexpr Rights kDeleteRight = 1U << proto::RIGHT_DELETE;
 inline constexpr Rights kConfigureRight = 1U << proto::RIGHT_CONFIGURE;
 inline constexpr Rights kPublishRight = 1U << proto::RIGHT_PUBLISH;
+inline constexpr Rights kHistoryRight = 1U << proto::RIGHT_HISTORY;
+inline constexpr Rights kPurgeRight = 1U << proto::RIGHT_PURGE;
 inline constexpr Rights kAnyRight = ~Rights{0};
 
 // Empty for a right that this version does not know.
