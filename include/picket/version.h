@@ -17,4 +17,11 @@ struct Version {
   auto operator<=>(const Version&) const = default;
 };
 
+// A bucket's state.
+enum class Versioning : uint8_t {
+  kOff,        // A write destroys the object that it replaces. No bucket returns to this state.
+  kEnabled,    // A write keeps all earlier versions, and a delete adds a delete marker.
+  kSuspended,  // The same, but the new object or marker replaces the key's null version.
+};
+
 }  // namespace picket

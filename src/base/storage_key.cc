@@ -37,12 +37,47 @@ std::string make_reclaim_key(std::string_view storage_key, Version version) {
   return key;
 }
 
+std::string make_history_key(std::string_view storage_key, Version version) {
+  std::string key = make_current_key(storage_key);
+  key.front() = to_number(KeySpace::kHistory);
+  key.push_back('\0');
+  append_number(key, ~to_number(version.epoch));
+  append_number(key, ~version.sequence);
+  return key;
+}
+
+std::string make_null_pointer_key(std::string_view storage_key) {
+  return make_storage_key(KeySpace::kNullPointer, get_bucket_id(storage_key),
+                          get_user_key(storage_key));
+}
+
+std::string make_current_key(std::string_view storage_key) {
+  if (!is_history_key(storage_key)) return std::string(storage_key);
+  return make_storage_key(KeySpace::kObject, get_bucket_id(storage_key), get_user_key(storage_key));
+}
+
+Version get_history_version(std::string_view storage_key) {
+  const std::string_view bytes = storage_key.substr(storage_key.size() - 2 * sizeof(uint64_t));
+  return {Epoch{~read_number(bytes)}, ~read_number(bytes.substr(sizeof(uint64_t)))};
+}
+
+std::string_view get_user_key(std::string_view storage_key) {
+  if (get_key_space(storage_key) == KeySpace::kUpload) storage_key.remove_suffix(kUploadIdBytes);
+  if (is_history_key(storage_key)) storage_key.remove_suffix(kHistorySuffixBytes);
+  return storage_key.substr(kStorageKeyPrefixBytes);
+}
+
 bool is_valid_storage_key(std::string_view storage_key) {
   if (storage_key.size() <= kStorageKeyPrefixBytes || storage_key.size() > kMaxStorageKeyBytes) {
     return false;
   }
   switch (get_key_space(storage_key)) {
     case KeySpace::kObject:
+    case KeySpace::kNullPointer:
+      return storage_key.size() <= kStorageKeyPrefixBytes + kMaxKeyBytes;
+    case KeySpace::kHistory:
+      return is_history_key(storage_key) && get_user_key(storage_key).size() <= kMaxKeyBytes &&
+             storage_key[storage_key.size() - kHistorySuffixBytes] == '\0';
     case KeySpace::kPart:
       return true;
     case KeySpace::kUpload:
@@ -67,6 +102,7 @@ uint64_t get_placement_hash(std::string_view storage_key) {
     return read_number(storage_key.substr(kStorageKeyPrefixBytes + 1));
   }
   if (space == KeySpace::kUpload) storage_key.remove_suffix(kUploadIdBytes);
+  if (space == KeySpace::kHistory) storage_key.remove_suffix(kHistorySuffixBytes);
   return compute_checksum(storage_key.substr(kStorageKeyPrefixBytes - kNameHashBytes));
 }
 

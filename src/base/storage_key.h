@@ -4,6 +4,9 @@
 //   kUpload   bucket id, the user's key, upload id (16 bytes). It lives in the object's group.
 //   kPart     bucket id, bytes of the client library's choice (chunks and the records that name
 //             them). After kExplicitPlacementByte, the next 8 bytes are the placement hash.
+//   kHistory  bucket id, the user's key, NUL, the inverted version (16 bytes): a noncurrent object
+//             or a delete marker. It lives in the object's group.
+//   kNullPointer  bucket id, the user's key. It has the version of the key's null history row.
 //   kReclaim  placement hash (8 bytes) and version (16 bytes) of the record that was removed
 #pragma once
 
@@ -16,10 +19,18 @@
 
 namespace picket {
 
-enum class KeySpace : char { kObject = 'o', kUpload = 'u', kPart = 'p', kReclaim = 'r' };
+enum class KeySpace : char {
+  kHistory = 'h',
+  kNullPointer = 'n',
+  kObject = 'o',
+  kPart = 'p',
+  kReclaim = 'r',
+  kUpload = 'u',
+};
 
 inline constexpr size_t kStorageKeyPrefixBytes = 9;
 inline constexpr size_t kUploadIdBytes = 16;
+inline constexpr size_t kHistorySuffixBytes = 17;
 inline constexpr char kExplicitPlacementByte = 1;
 
 // Returns an id whose serial number is `step` above that of `previous`, or nothing if that needs
@@ -31,6 +42,26 @@ std::optional<BucketId> make_bucket_id(std::string_view name, BucketId previous,
 std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name);
 // Returns the key of the reclaim record for `version` of `storage_key`, which is in the same group.
 std::string make_reclaim_key(std::string_view storage_key, Version version);
+
+// In a request, a history key names a version whether it is current or not. With one of these two,
+// it names the key's null version or its current object.
+inline constexpr Version kNullVersionSelector{};
+inline constexpr Version kCurrentVersionSelector{Epoch{UINT64_MAX}, UINT64_MAX};
+
+// `storage_key` is a valid key in kObject or kHistory. The results are for the same user's key.
+std::string make_history_key(std::string_view storage_key, Version version);
+std::string make_null_pointer_key(std::string_view storage_key);
+// Returns any key outside kHistory unchanged. Segments record a body under this key.
+std::string make_current_key(std::string_view storage_key);
+
+[[nodiscard]] inline bool is_history_key(std::string_view storage_key) {
+  return storage_key.starts_with(to_number(KeySpace::kHistory)) &&
+         storage_key.size() > kStorageKeyPrefixBytes + kHistorySuffixBytes;
+}
+// Requires is_history_key().
+Version get_history_version(std::string_view storage_key);
+// Returns the user's key in a valid key of kObject, kHistory, kNullPointer or kUpload.
+std::string_view get_user_key(std::string_view storage_key);
 
 bool is_valid_storage_key(std::string_view storage_key);
 

@@ -87,6 +87,7 @@ struct BucketRecord {
   std::chrono::system_clock::time_point creation_time;
   bool deleting = false;  // Primaries refuse puts, so that a listing can prove it empty.
   Epoch mark_epoch{};     // When `deleting` was set.
+  Versioning versioning = Versioning::kOff;
 };
 
 struct ClusterMap {

@@ -81,6 +81,7 @@ void encode_bucket(BucketId id, const BucketRecord& bucket, proto::BucketRecord&
   output.set_name(bucket.name);
   output.set_creation_time_ms(bucket.creation_time.time_since_epoch() / milliseconds(1));
   output.set_mark_epoch(to_number(bucket.mark_epoch));
+  output.set_versioning(static_cast<proto::BucketVersioning>(bucket.versioning));
 }
 
 void encode_globals(const ClusterMap& map, const MapChange& change, proto::MapDelta& delta) {
@@ -115,8 +116,12 @@ Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
   }
   for (const proto::BucketRecord& bucket : input.buckets()) {
     const milliseconds creation_time(std::clamp<int64_t>(bucket.creation_time_ms(), 0, kMaxTimeMs));
+    if (!proto::BucketVersioning_IsValid(bucket.versioning())) {
+      return make_malformed_error(fmt::format("bucket {} has an unknown versioning", bucket.id()));
+    }
     const BucketRecord record{bucket.name(), std::chrono::system_clock::time_point(creation_time),
-                              bucket.mark_epoch() != 0, Epoch{bucket.mark_epoch()}};
+                              bucket.mark_epoch() != 0, Epoch{bucket.mark_epoch()},
+                              static_cast<Versioning>(bucket.versioning())};
     if (bucket.id() > input.last_bucket_id() ||
         !output.buckets.emplace(BucketId{bucket.id()}, record).second ||
         !output.bucket_ids.emplace(bucket.name(), BucketId{bucket.id()}).second) {
