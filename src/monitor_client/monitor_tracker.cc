@@ -113,7 +113,7 @@ void MonitorTracker::on_notice(uint32_t monitor, const proto::MonitorNotice& not
   link.term = notice.term();
   link.problem = notice.problem();
   link.withholds_map = notice.withholds_map();
-  if (notice.has_ping_wall_time_s()) update_clock_offset(link, notice);
+  if (notice.has_ping_wall_time_s()) update_clock_offset(monitor, notice);
   learn_leader_address(notice);
   if (links_.contains(map_source_) && links_.at(map_source_).withholds_map &&
       !notice.withholds_map()) {
@@ -130,23 +130,22 @@ int64_t MonitorTracker::get_wall_time_s() const {
 
 // The monitor read its clock between the ping and now, so a delay or a pause adds no offset. A
 // majority must answer, and the closest one counts, so a monitor's wrong clock adds none either.
-void MonitorTracker::update_clock_offset(Link& link, const proto::MonitorNotice& notice) {
+void MonitorTracker::update_clock_offset(uint32_t monitor, const proto::MonitorNotice& notice) {
   constexpr int64_t kMaxTimeS = int64_t{1} << 40;
   const auto subtract_monitor_time = [&](int64_t time_s) {
     return std::clamp(time_s, -kMaxTimeS, kMaxTimeS) -
            std::clamp(notice.wall_time_s(), -kMaxTimeS, kMaxTimeS);
   };
-  link.clock_offset_s =
-      std::min(std::max<int64_t>(subtract_monitor_time(notice.ping_wall_time_s()), 0),
-               subtract_monitor_time(get_wall_time_s()));
-  std::vector<int64_t> offsets_s;
-  for (const auto& [id, other] : links_) {
-    if (other.clock_offset_s && has_recent_notice(other))
-      offsets_s.push_back(*other.clock_offset_s);
+  const std::chrono::seconds lower_bound(subtract_monitor_time(notice.ping_wall_time_s()));
+  const std::chrono::seconds upper_bound(subtract_monitor_time(get_wall_time_s()));
+  // A ping from before a long pause or a step of the clock measures nothing.
+  if (std::chrono::abs(upper_bound - lower_bound) > kNoticeLifetime) return;
+  std::vector<uint32_t> live_monitors;
+  for (const auto& [id, link] : links_) {
+    if (has_recent_notice(link)) live_monitors.push_back(id);
   }
-  if (2 * offsets_s.size() <= links_.size()) return;
-  publish_clock_offset(std::chrono::seconds(
-      std::ranges::min(offsets_s, {}, [](int64_t offset_s) { return std::abs(offset_s); })));
+  publish_clock_offset(monitor, std::min(std::max(lower_bound, 0s), upper_bound), live_monitors,
+                       links_.size());
 }
 
 void MonitorTracker::on_connection_lost(uint32_t monitor) {

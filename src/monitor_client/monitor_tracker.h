@@ -52,7 +52,6 @@ class MonitorTracker {
     std::optional<uint32_t> leader;
     uint64_t term = 0;
     std::string problem;
-    std::optional<int64_t> clock_offset_s;  // The least by which our wall clock differs.
     bool withholds_map = false;
     bool can_forward = false;
     bool lost_connection = false;  // Since its last notice.
@@ -61,7 +60,7 @@ class MonitorTracker {
   [[nodiscard]] bool has_recent_notice(const Link& link) const;
   [[nodiscard]] bool is_responsive(const Link& link) const;
   [[nodiscard]] int64_t get_wall_time_s() const;
-  void update_clock_offset(Link& link, const proto::MonitorNotice& notice);
+  void update_clock_offset(uint32_t monitor, const proto::MonitorNotice& notice);
   void add_links(const std::vector<std::string>& addresses);
   void send_due_pings();
   void schedule_pings(Duration delay);

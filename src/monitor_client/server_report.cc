@@ -1,5 +1,7 @@
 #include "monitor_client/server_report.h"
 
+#include <algorithm>
+#include <map>
 #include <mutex>
 
 namespace picket {
@@ -9,6 +11,7 @@ struct Publication {
   std::mutex mutex;
   std::optional<proto::ServerReport> report;
   std::chrono::seconds clock_offset{};
+  std::map<uint32_t, std::chrono::seconds> clock_offsets;  // By monitor.
   std::string problem;
   uint64_t min_map_epoch = 0;
   ReloadedMonitorAddresses monitor_addresses;
@@ -48,9 +51,18 @@ void publish_min_map_epoch(uint64_t epoch) {
   get_publication().min_map_epoch = epoch;
 }
 
-void publish_clock_offset(std::chrono::seconds offset) {
-  const std::lock_guard lock(get_publication().mutex);
-  get_publication().clock_offset = offset;
+void publish_clock_offset(uint32_t monitor, std::chrono::seconds offset,
+                          std::span<const uint32_t> live_monitors, size_t monitor_count) {
+  Publication& publication = get_publication();
+  const std::lock_guard lock(publication.mutex);
+  publication.clock_offsets[monitor] = offset;
+  std::vector<std::chrono::seconds> offsets;
+  for (const auto& [id, sample] : publication.clock_offsets) {
+    if (std::ranges::count(live_monitors, id) != 0) offsets.push_back(sample);
+  }
+  if (2 * offsets.size() <= monitor_count) return;
+  publication.clock_offset = std::ranges::min(
+      offsets, {}, [](std::chrono::seconds sample) { return std::chrono::abs(sample); });
 }
 
 std::chrono::seconds get_clock_offset() {

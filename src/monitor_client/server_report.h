@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,9 +21,12 @@ void publish_server_problem(std::string problem);
 // Sets ServerReport.min_map_epoch. Thread-safe.
 void publish_min_map_epoch(uint64_t epoch);
 
-// How far the process's wall clock is ahead of the monitors', as its pings last measured. The
-// report includes it. Both are thread-safe.
-void publish_clock_offset(std::chrono::seconds offset);
+// Records the least by which the process's wall clock is ahead of that of `monitor`. All threads
+// share these samples, so that one thread's old sample cannot replace another's new one. The
+// process's offset, which the report includes, becomes the smallest among `live_monitors`, if over
+// half of `monitor_count` have one. Both functions are thread-safe.
+void publish_clock_offset(uint32_t monitor, std::chrono::seconds offset,
+                          std::span<const uint32_t> live_monitors, size_t monitor_count);
 std::chrono::seconds get_clock_offset();
 
 // The setting `monitors` as the last reload has read it.

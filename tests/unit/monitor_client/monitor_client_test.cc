@@ -32,6 +32,7 @@ struct FakeMonitor : MessageHandler {
     if (message.has_ping()) {
       ping_times.push_back(runtime.get_time());
       if (message.ping().subscribe()) subscribers.insert(sender.id);
+      ping_wall_time_s = message.ping().wall_time_s();
       send_notice();
     }
     if (message.has_map_request()) {
@@ -52,6 +53,8 @@ struct FakeMonitor : MessageHandler {
       monitor.set_address("monitor" + std::to_string(id));
     }
     notice.set_term(term);
+    notice.set_ping_wall_time_s(ping_wall_time_s);
+    notice.set_wall_time_s(runtime.get_wall_time().time_since_epoch() / 1s);
     notice.set_epoch(to_number(maps.get_map().epoch));
     runtime.send(last_sender, Lane::kControl, envelope, {});
   }
@@ -60,6 +63,7 @@ struct FakeMonitor : MessageHandler {
   MapStore maps;
   uint32_t leader = 0;
   uint64_t term = 5;
+  int64_t ping_wall_time_s = 0;
   Endpoint last_sender;
   std::vector<TimePoint> ping_times;
   std::set<uint64_t> subscribers;
@@ -122,6 +126,27 @@ TEST_F(MonitorClientTest, ContactsEveryMonitorAtLeastEveryTenSeconds) {
       EXPECT_LE(monitor.ping_times[index] - monitor.ping_times[index - 1], 10s);
     }
   }
+}
+
+// The two readers stand for two threads of one gateway, which share its published offset.
+TEST_F(MonitorClientTest, ClockOffsetDoesNotReturnToAnOlderMeasurement) {
+  proto::ServerReport report;
+  report.set_kind(proto::ServerReport::KIND_GATEWAY);
+  publish_server_report(report);
+  std::vector<sim::Host*> hosts;
+  for (uint64_t id = 0; id < 2; ++id) {
+    hosts.push_back(&world.add_host("thread" + std::to_string(id)));
+    readers.emplace_back(hosts.back()->start_process({Role::kClient, id}), addresses);
+    world.run_for(1500ms);
+  }
+  for (sim::Host* host : hosts) host->wall_clock_offset = 20min;
+  std::vector<bool> states{false};
+  for (int step = 0; step < 300'000; ++step) {
+    world.run_for(10us);
+    if ((get_clock_offset() > 15min) != states.back()) states.push_back(!states.back());
+  }
+  publish_server_report(std::nullopt);
+  EXPECT_THAT(states, testing::ElementsAre(false, true));
 }
 
 TEST_F(MonitorClientTest, IgnoresAReloadThatPrecedesItsCreation) {
