@@ -157,7 +157,9 @@ The first node of a returning rack got its full quota at once, which included gr
 11% of an idle rack's bytes were copied. The plan now waits until no node of an incomplete rack has returned for 2 s, and nothing is copied
 (`ReturningIdleRack`). Nodes that return further apart still cause some copying.
 
-## Open: a lost member is not replaced
+## A lost member was not replaced after space was freed
 
-On commit 5f2c756, `picket_simulator --seed 34834` does not converge. It has four nodes in zones and two groups. After node 1 is declared
-lost, group 1 "waits for its turn to move" for 150 s, and gets no learner on node 3. No data is lost. The cause is not traced.
+Seed 34834 did not converge on commit 5f2c756. Its disks were nearly full when node 1 was declared lost, so the plan left that node among
+a group's targets. A lost node has a new incarnation, so the group counted as misplaced, and the planner looked for new space only while no
+group was misplaced. The first guess, that zones were the cause, was wrong. Now only a running move defers that check, and the status says
+that no node can replace the member (`ALostNodeIsReplacedOnceTheOthersHaveSpace`).

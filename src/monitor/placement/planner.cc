@@ -52,7 +52,11 @@ bool Planner::has_space_changed() {
   if (view_.get_time() < space_check_time_) return false;
   space_check_time_ = view_.get_time() + kSpaceCheckInterval;
   if (std::exchange(lacks_space_, false)) return true;
-  if (limited_nodes_.empty() || !misplaced_groups_.empty()) return false;
+  // A group whose move cannot start must not defer the check, because it may wait for the space.
+  const auto is_moving = [&](GroupId group) {
+    return !view_.get_map().get_group(group).learners.empty();
+  };
+  if (limited_nodes_.empty() || std::ranges::any_of(misplaced_groups_, is_moving)) return false;
   const ReceiveSpace space(view_);
   return std::ranges::any_of(limited_nodes_,
                              [&](NodeId id) { return space.count_free_replicas(id) > 0; });
@@ -103,8 +107,11 @@ bool Planner::is_spread_due() {
 bool Planner::has_target_members(GroupId group) const {
   const ClusterMap& map = view_.get_map();
   return std::ranges::all_of(get_target(group).nodes, [&](NodeId node) {
-    return node == kNoNode ||
-           contains_member(map.get_group(group).members, {node, map.get_node(node).incarnation});
+    if (node == kNoNode) return true;
+    // A node that is out remains a target only if no other can replace it, even if it is lost.
+    const auto& members = map.get_group(group).members;
+    return map.get_node(node).in ? contains_member(members, {node, map.get_node(node).incarnation})
+                                 : contains_node(members, node);
   });
 }
 

@@ -158,6 +158,32 @@ TEST_F(CapacityWeightTest, ASmallerReplacementDiskGetsOnlyWhatFits) {
   EXPECT_EQ(count_memberships(0) + count_memberships(3), 100);
 }
 
+TEST_F(CapacityWeightTest, ALostNodeIsReplacedOnceTheOthersHaveSpace) {
+  const auto set_capacities = [&](uint64_t replica_capacity) {
+    for (ScriptedNode& node : nodes) {
+      node.boot_request.mutable_attributes()->set_capacity_bytes(replica_capacity * kReplicaBytes);
+    }
+    world.run_for(10s);
+  };
+  const auto set_recovery_paused = [&](bool is_paused) {
+    proto::AdminRequest request;
+    request.set_set_recovery_paused(is_paused);
+    ASSERT_TRUE(run_command(request).ok());
+    world.run_for(10s);
+  };
+  start_disks({200, 200, 200, 200}, 100);
+  nodes[1].host.cut_power();
+  set_recovery_paused(true);
+  ASSERT_TRUE(change_node(1, proto::NODE_DECLARE_LOST).ok());
+  set_capacities(100);
+  set_recovery_paused(false);
+  ASSERT_GT(count_memberships(1), 0);
+  EXPECT_THAT(get_status().problems(),
+              testing::Contains(testing::HasSubstr("no node can replace it")));
+  set_capacities(200);
+  EXPECT_EQ(count_memberships(1), 0);
+}
+
 TEST_F(CapacityWeightTest, AFullDiskTakesBackTheReplicasThatItHolds) {
   settings.mark_out_delay = 3s;
   start_disks({60, 200, 200, 200, 200, 200}, 100);
