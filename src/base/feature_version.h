@@ -12,7 +12,6 @@ inline constexpr uint32_t kFirstFeatureVersion = 1;
 // The oldest and the newest feature version at which this build serves.
 inline constexpr uint32_t kMinFeatureVersion = 4;
 inline constexpr uint32_t kFeatureVersion = 5;
-inline constexpr uint32_t kStopNoticeFeatureVersion = 4;
 inline constexpr uint32_t kVersioningFeatureVersion = 5;  // Also for tags.
 // For the error message about a running server whose build is below kMinFeatureVersion.
 inline constexpr std::string_view kUpgradeInstructions =

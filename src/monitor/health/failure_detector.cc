@@ -119,7 +119,7 @@ bool FailureDetector::update_nodes() {
     heard_count += view_.is_heard(id) && view_.get_node(id).has_reported ? 1 : 0;
   }
   const bool hears_majority = 2 * heard_count > up_count;
-  (hears_majority ? majority_time_ : minority_time_) = view_.get_time();
+  if (!hears_majority) minority_time_ = view_.get_time();
   // The first nodes of a cold start accuse all that have not started yet.
   const MonitorSettings& settings = view_.get_settings();
   const Duration age = view_.get_time() - start_time_;

@@ -21,8 +21,6 @@ class FailureDetector {
 
   // Marks nodes down and up. Returns whether a crashed node has primary roles to hand over at once.
   bool update_nodes();
-  // For how long the leader has heard no more than half of the nodes that are up.
-  [[nodiscard]] Duration get_minority_duration() const { return view_.get_time() - majority_time_; }
 
  private:
   // Returns why `node` should be down, or nothing.
@@ -43,7 +41,6 @@ class FailureDetector {
   // By node: when it was last up without a refusal, heard by the leader, or not heard by a peer.
   std::vector<TimePoint> unconfirmed_times_;
   TimePoint minority_time_;  // When the leader last heard no more than half of the nodes.
-  TimePoint majority_time_ = start_time_;  // When it last heard more.
 };
 
 }  // namespace picket
