@@ -39,7 +39,7 @@ PARAMETERS: dict[str, float] = {
 def get_min_recovery_rate(workload: str, unthrottled_mib_per_s: float) -> float:
     """Returns the target for a re-copy under load, in MiB per second and node."""
     media_rate = min(100, unthrottled_mib_per_s / 2) if workload == "cinderlane-media" else 0
-    return max(unthrottled_mib_per_s / 3, media_rate)
+    return max(unthrottled_mib_per_s / 2, media_rate)
 
 
 def get_limit_ms(steady_ms: float, factor: float) -> float:

@@ -17,7 +17,7 @@ from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, wait_unti
 
 FAILED_RACK = 1
 SLOW_NODE = 0
-T1_LIMITS_MS = {"get": (10, 20), "put": (20, 40)}  # p99 and p99.9.
+T1_LIMITS_MS = {"get": (10.0, 20.0), "put": (20.0, 40.0)}  # p99 and p99.9.
 
 
 def list_rack_nodes(cluster: PicketCluster) -> list[int]:

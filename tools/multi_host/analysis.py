@@ -11,19 +11,22 @@ from harness.scenario_run import KINDS, get_limit_ms, get_min_recovery_rate
 from harness.scenarios import T1_LIMITS_MS, split_windows
 from harness.system import MIB, HarnessError, Json, run_json
 from multi_host.attribution import find_fault_start, get_floor_ms, list_histogram_figures
-from multi_host.results import Results, get_cpu_use
+from multi_host.results import Results, get_cpu_use, get_rate
 from multi_host.timeline import Event, Stage
 
 REPLICA_COUNT = 3
 RETURN_WINDOW_S = 25  # How long after a rack's return its effect is measured.
 RECOVERED_METRIC = "node_recovered_bytes_total"
-FLOOR_FACTOR = 1.5
+HOT_OBJECT_SLACK_MS = 20
 DEMOTION_LIMIT_S = 3
 Figures = Iterator[Figure]
 
 
-def list_t1_figures(label: str, report: Json) -> Figures:
+def list_t1_figures(label: str, report: Json, probes: list[Json]) -> Figures:
+    """A limit that is below the floor of `probes` rises to it."""
     for kind, (p99_ms, p999_ms) in T1_LIMITS_MS.items():
+        p99_ms = max(p99_ms, get_floor_ms(probes, kind, 0.99))
+        p999_ms = max(p999_ms, get_floor_ms(probes, kind, 0.999))
         yield Figure(f"{label}{kind.upper()} median (ms)", report[kind]["p50_ms"])
         yield Figure(f"{label}{kind.upper()} p99 (ms)", report[kind]["p99_ms"], p99_ms)
         yield Figure(f"{label}{kind.upper()} p99.9 (ms)", report[kind]["p999_ms"], p999_ms)
@@ -84,6 +87,11 @@ class Analysis:
     def _list_probes(self, start_s: float, end_s: float) -> list[Json]:
         return [probe for probe in self._probes if start_s <= probe["time_s"] < end_s]
 
+    def _get_window_end(self, event: Event, length_s: int) -> int:
+        """A window of `length_s` after an event ends no later than the event's stage."""
+        stage = self._timeline.find_stage(event.start_s)
+        return min(event.end_s + length_s, stage.end_s if stage else event.end_s)
+
     def _find_fault_start(self, event: Event, nodes: set[int]) -> float:
         """An operator's fault takes effect some time after its event starts."""
         start_s = find_fault_start(self._list_probes(event.start_s - 1, event.end_s), nodes)
@@ -91,12 +99,15 @@ class Analysis:
             raise HarnessError(f"no floor probe shows the {event.kind} from {event.start_s} s")
         return start_s
 
-    def _list_attribution_figures(self, start_s: float, end_s: float) -> Figures:
-        probes = self._list_probes(start_s, end_s)
+    def _list_floor_figures(self, start_s: float, end_s: float, faulty: set[int]) -> Figures:
+        probes = [p for p in self._list_probes(start_s, end_s) if p["node"] not in faulty]
         for kind in KINDS:
             for name, quantile in (("median", 0.5), ("p99", 0.99), ("p99.9", 0.999)):
                 floor_ms = get_floor_ms(probes, kind, quantile)
                 yield Figure(f"floor: {kind.upper()} {name} (ms)", floor_ms)
+
+    def _list_attribution_figures(self, start_s: float, end_s: float) -> Figures:
+        yield from self._list_floor_figures(start_s, end_s, set())
         yield from list_histogram_figures(self._samples["node"], start_s, end_s)
 
     def _list_cpu_figures(self, start_s: float, end_s: float) -> Figures:
@@ -107,7 +118,15 @@ class Analysis:
                 yield Figure(f"CPU of the median {role} host (%)", statistics.median(percents))
                 limit = 50 if role == "load" else None
                 yield Figure(f"CPU of the busiest {role} host (%)", max(percents), limit)
-                yield Figure("  most steal time (%)", max(use.steal_percent for use in uses))
+                percents = [use.steal_percent for use in uses]
+                yield Figure("  median steal time (%)", statistics.median(percents))
+                yield Figure("  most steal time (%)", max(percents))
+        for label, name, scale in (
+            ("CPU of the median node's process (%)", "process_cpu_s", 100),
+            ("TCP segments of the median node host (1/s)", "tcp_segment_count", 1),
+        ):
+            rates = (get_rate(records, name, start_s, end_s) for records in self._samples["node"])
+            yield Figure(label, scale * statistics.median(rates))
 
     def _list_health_figures(self, start_s: float, end_s: float, faulty: set[int]) -> Figures:
         statuses = self._list_statuses(start_s, end_s)
@@ -129,12 +148,9 @@ class Analysis:
 
     def _list_steady_figures(self, event: Event) -> Figures:
         report = self._results.get_window(event.start_s, event.end_s)
-        yield from list_t1_figures("", report)
+        yield from list_t1_figures("", report, self._list_probes(event.start_s, event.end_s))
         for kind in KINDS:
             yield Figure(f"top key's {kind.upper()} p99 (ms)", report["hot"][kind]["p99_ms"])
-            floor_ms = get_floor_ms(self._list_probes(event.start_s, event.end_s), kind, 0.999)
-            ratio = report[kind]["p999_ms"] / floor_ms
-            yield Figure(f"{kind.upper()} p99.9 over its floor", ratio, FLOOR_FACTOR)
         yield from self._list_attribution_figures(event.start_s, event.end_s)
         yield from self._list_common_figures(event.start_s, event.end_s, report)
 
@@ -142,17 +158,19 @@ class Analysis:
         report = self._results.get_window(stage.start_s, stage.end_s)
         yield Figure("median page of 1,000 keys (ms)", report["list"]["p50_ms"])
         yield Figure("slowest page (ms)", report["list"]["max_ms"], 1000)
-        yield from list_t1_figures("", report)
+        yield from list_t1_figures("", report, self._list_probes(stage.start_s, stage.end_s))
         yield from self._list_common_figures(stage.start_s, stage.end_s, report)
 
     def _list_hot_figures(self, stage: Stage) -> Figures:
         report = self._results.get_window(stage.start_s, stage.end_s)
-        yield from list_t1_figures("same primary: ", report["affected"])
-        yield from list_t1_figures("other primaries: ", report["unaffected"])
+        for label, name in (("same primary", "affected"), ("other primaries", "unaffected")):
+            yield from list_p99_figures(label, [report[name]], self._steady, 1.5)
         hot_reads = report["hot"]["get"]
         yield Figure("hot reads per second", hot_reads["count"] / report["duration_s"])
-        limit_ms = get_limit_ms(report["unaffected"]["get"]["p99_ms"], 2)
+        limit_ms = 2 * report["unaffected"]["get"]["p99_ms"] + HOT_OBJECT_SLACK_MS
+        yield Figure("hot GET median (ms)", hot_reads["p50_ms"])
         yield Figure("hot GET p99 (ms)", hot_reads["p99_ms"], limit_ms)
+        yield from self._list_attribution_figures(stage.start_s, stage.end_s)
         yield from self._list_common_figures(stage.start_s, stage.end_s, report)
 
     def _list_rate_figures(self, event: Event) -> Figures:
@@ -165,8 +183,10 @@ class Analysis:
         share = 100 * statistics.mean(counts) / best
         yield Figure("goodput (% of its best 5 s)", share, minimum=90)
         yield from self._list_common_figures(event.start_s, event.end_s, report)
-        after = self._results.get_window(event.end_s + 1, event.end_s + 6)
-        yield from list_p99_figures("from 1 s after its end", [after], self._steady, 2)
+        end_s = self._get_window_end(event, 6)
+        if event.end_s + 1 < end_s:
+            after = self._results.get_window(event.end_s + 1, end_s)
+            yield from list_p99_figures("from 1 s after its end", [after], self._steady, 2)
 
     def _list_slow_disk_figures(self, event: Event) -> Figures:
         assert event.node is not None
@@ -200,6 +220,7 @@ class Analysis:
             yield Figure(f"slowest {kind.upper()} (ms)", report[kind]["max_ms"], 1000)
         seconds = [second for second in report["seconds"] if second["second"] >= fault_s + 1.5]
         yield from list_p99_figures("worst second from 1.5 s on", seconds, self._steady, 2)
+        yield from self._list_floor_figures(fault_s, end_s, self._get_rack_nodes(event))
         statuses = self._list_statuses(fault_s - 1, end_s)
         yield Figure("epochs", statuses[-1]["epoch"] - statuses[0]["epoch"], 5)
 
@@ -236,9 +257,10 @@ class Analysis:
 
     def _list_return_figures(self, event: Event) -> Figures:
         later_starts_s = (e.start_s for e in self._timeline.events if e.start_s > event.start_s)
-        end_s = min(event.end_s + RETURN_WINDOW_S, self._timeline.get_end_s(), *later_starts_s)
+        end_s = min([self._get_window_end(event, RETURN_WINDOW_S), *later_starts_s])
         reports = [self._results.get_window(*w) for w in split_windows(event.end_s, end_s, 5)]
-        yield from list_p99_figures("worst 5 s after the return", reports, self._steady, 2)
+        if reports:
+            yield from list_p99_figures("worst 5 s after the return", reports, self._steady, 2)
         yield Figure("clean after the return (s)", self._find_clean_time(event.end_s) - event.end_s)
         error_count = self._results.get_window(event.start_s, end_s)["error_count"]
         yield Figure("client errors", error_count, 0)

@@ -35,6 +35,18 @@ def read_cpu_ticks() -> list[int]:
     return [int(word) for word in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
 
 
+def read_process_cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_tcp_segment_count() -> int:
+    """Returns how many segments the host has received and sent."""
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    counters = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+    return int(counters["InSegs"]) + int(counters["OutSegs"])
+
+
 def summarize_status(status: Json) -> Json:
     nodes = status["nodes"]
     return {name: status[name] for name in ("epoch", "monitor_leader", "groups", "recovery")} | {
@@ -101,11 +113,17 @@ class Host:
         config = tomllib.loads(self.config_path.read_text())
         address = config["status_address"]
         is_monitor = self.config_path.stem == "monitor"
-        self.start_sampling(
-            "monitor" if is_monitor else "node",
-            SAMPLE_INTERVAL_S,
-            lambda: {"cpu_ticks": read_cpu_ticks(), "metrics": fetch_metrics(address)},
-        )
+        pid = int(pid_path.read_text())
+
+        def sample_server() -> Json:
+            return {
+                "cpu_ticks": read_cpu_ticks(),
+                "process_cpu_s": read_process_cpu_s(pid),
+                "tcp_segment_count": read_tcp_segment_count(),
+                "metrics": fetch_metrics(address),
+            }
+
+        self.start_sampling("monitor" if is_monitor else "node", SAMPLE_INTERVAL_S, sample_server)
         for event in self.timeline.list_events("pause", "recopy"):
             is_target = event.with_leader if is_monitor else event.rack == config["rack"]
             if not is_target or event.start_s < self.get_time_s():
@@ -114,7 +132,7 @@ class Host:
             self.synchronize_clock()
             self.sleep_until(event.start_s - 1)
             if not is_monitor or fetch_metrics(address).get("monitor_is_leader"):
-                self._pause_server(int(pid_path.read_text()), event)
+                self._pause_server(pid, event)
         self.sleep_until(self.timeline.get_end_s())
 
     def _pause_server(self, pid: int, event: Event) -> None:

@@ -4,6 +4,7 @@ import bisect
 import itertools
 import json
 import lzma
+import math
 import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -30,7 +31,7 @@ def read_clock_samples(directory: Path) -> list[Json]:
 
 @dataclass(frozen=True)
 class CpuUse:
-    busy_percent: float  # Includes steal time.
+    busy_percent: float  # Without steal time.
     steal_percent: float
 
 
@@ -41,7 +42,16 @@ def get_cpu_use(records: list[Json], start_s: float, end_s: float) -> CpuUse | N
         return None
     deltas = [last - first for first, last in zip(ticks[0], ticks[-1])]
     _, _, _, idle, iowait, _, _, steal = (100 * delta / sum(deltas) for delta in deltas)
-    return CpuUse(100 - idle - iowait, steal)
+    return CpuUse(100 - idle - iowait - steal, steal)
+
+
+def get_rate(records: list[Json], name: str, start_s: float, end_s: float) -> float:
+    """Returns a counter's increase per second between the first and last sample in the range."""
+    samples = [record for record in records if start_s <= record["time_s"] <= end_s]
+    if len(samples) < 2:
+        return math.nan
+    first, last = samples[0], samples[-1]
+    return float((last[name] - first[name]) / (last["time_s"] - first["time_s"]))
 
 
 @dataclass
@@ -83,7 +93,9 @@ class Results:
 
     def get_window(self, start_s: float, end_s: float) -> Json:
         """Returns the figures of the requests that were due in this range of one stage."""
-        stage = next(s for s in self.timeline.stages if s.start_s <= start_s < s.end_s)
+        stage = self.timeline.find_stage(start_s)
+        if stage is None:
+            raise HarnessError(f"no stage of the timeline contains the time {start_s} s")
         command = [self.program, "bench-merge", self.output_directory / f"{stage.name}.histograms"]
         command += ["--from", int(start_s) - stage.start_s, "--to", int(end_s) - stage.start_s]
         report = run_json(command)

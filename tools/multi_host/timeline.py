@@ -58,6 +58,9 @@ class Timeline:
     def get_end_s(self) -> int:
         return self.stages[-1].end_s
 
+    def find_stage(self, time_s: float) -> Stage | None:
+        return next((s for s in self.stages if s.start_s <= time_s < s.end_s), None)
+
     def list_events(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event.kind in kinds]
 
