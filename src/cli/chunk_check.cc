@@ -92,14 +92,14 @@ std::optional<ChunkCheckResult> check_chunks(Session& session) {
     return std::nullopt;
   }
   ThreadedClient& client = session.get_threaded_client();
-  std::atomic<uint32_t> next_group = 0;
+  std::atomic<uint32_t> next_group = map.split_count;
   const auto check_groups = [&] {
     ManifestChecker checker(client, map);
-    for (uint32_t group = next_group++; group < map.groups.size(); group = next_group++) {
+    for (uint32_t group = next_group++; map.is_live(GroupId{group}); group = next_group++) {
       try {
         checker.check_group(GroupId{group});
       } catch (const StatusError& error) {
-        next_group = map.groups.size();
+        next_group = map.get_layout().get_end_id();
         throw_error(error.get_code(), "cannot check the chunked objects of group {}: {}", group,
                     error.what());
       }

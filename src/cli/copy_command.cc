@@ -85,7 +85,8 @@ class CopyReader {
         map_(fetch_map(session)),
         copy_(arguments.data_directory, group_, arguments.retained_number),
         assembler_(copy_, client_, map_, arguments.output_directory + "/chunks") {
-    if (copy_.get_cluster_id() != map_.cluster_id || arguments.group >= map_.groups.size()) {
+    if (copy_.get_cluster_id() != map_.cluster_id ||
+        arguments.group >= map_.get_layout().get_end_id()) {
       throw_error(StatusCode::kInvalidArgument, "{} is of cluster {:x}, which is not cluster {:x}",
                   arguments.data_directory, copy_.get_cluster_id(), map_.cluster_id);
     }

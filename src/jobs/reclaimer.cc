@@ -58,8 +58,7 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
 
   void start_pass() {
     const ClusterMap& map = dispatcher_.get_map();
-    for (uint32_t number = 0; number < map.groups.size(); ++number) {
-      const GroupId group{number};
+    for (const GroupId group : map.get_group_ids()) {
       if (pending_groups_.contains(group)) continue;
       if (map.get_group(group).primary == node_) {
         jobs_.try_emplace(group, dispatcher_, group, counters_);

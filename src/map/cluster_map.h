@@ -12,7 +12,9 @@
 #include <vector>
 
 #include "base/feature_version.h"
+#include "base/group_layout.h"
 #include "base/types.h"
+#include "map/thin_vector.h"
 #include "picket/result.h"
 
 namespace picket {
@@ -22,7 +24,6 @@ class GroupRecord;
 }
 
 inline constexpr size_t kMaxNodeCount = 4096;  // Node ids are below this.
-inline constexpr size_t kMaxGroupCount = size_t{1} << 18;
 inline constexpr size_t kMaxFormerMemberCount = 15;
 inline constexpr size_t kMaxBucketCount = 10000;
 inline constexpr size_t kMaxAddressBytes = 300;
@@ -73,11 +74,11 @@ struct GroupRecord {
   // one replica, which serves reads only until the group has members again.
   Epoch loss_epoch{};
   boost::container::static_vector<Member, kReplicaCount> members;
-  std::vector<Member> next_members;
-  std::vector<Member> learners;
+  ThinVector<Member> next_members;
+  ThinVector<Member> learners;
   // Keep and serve their bodies. A node that no list names, in any incarnation, holds a stray.
-  std::vector<Member> former_members;
-  std::vector<GroupLoss> losses;  // Oldest first. None is ever removed.
+  ThinVector<Member> former_members;
+  ThinVector<GroupLoss> losses;  // Oldest first. None is ever removed.
 
   bool operator==(const GroupRecord&) const = default;
 };
@@ -93,8 +94,12 @@ struct BucketRecord {
 struct ClusterMap {
   uint64_t cluster_id = 0;
   Epoch epoch{};
-  std::vector<NodeRecord> nodes;    // Indexed by NodeId.
-  std::vector<GroupRecord> groups;  // Indexed by GroupId. Empty until the groups are created.
+  std::vector<NodeRecord> nodes;  // Indexed by NodeId.
+  // The live groups, by GroupLayout::get_index(). Empty until the groups are created.
+  std::vector<GroupRecord> groups;
+  uint32_t split_count = 0;  // S20a: the ids below it have split.
+  // The ids from `split_count` up to this one are about to split, so nodes copy them in advance.
+  uint32_t split_target = 0;
   std::map<BucketId, BucketRecord> buckets;  // An id is never used twice.
   std::map<std::string, BucketId, std::less<>> bucket_ids;
   BucketId last_bucket_id{};
@@ -107,12 +112,20 @@ struct ClusterMap {
   uint64_t access_key_version = 0;                // Changes whenever the monitors' access keys do.
   uint32_t feature_version = kMinFeatureVersion;  // Every server implements at least this.
 
-  // Each group owns a contiguous range of the hash. Requires that the groups exist.
-  [[nodiscard]] GroupId find_group(uint64_t placement_hash) const {
-    return GroupId{static_cast<uint32_t>((__uint128_t{placement_hash} * groups.size()) >> 64)};
+  [[nodiscard]] GroupLayout get_layout() const {
+    return {static_cast<uint32_t>(groups.size()) - split_count, split_count};
   }
+  // The live ids, in increasing order.
+  [[nodiscard]] auto get_group_ids() const { return get_layout().get_live_ids(); }
+  [[nodiscard]] bool is_live(GroupId group) const { return get_layout().is_live(group); }
+  // This and get_group() require that the groups exist.
+  [[nodiscard]] GroupId find_group(uint64_t placement_hash) const {
+    return get_layout().find_group(placement_hash);
+  }
+  // For an id that is not live, returns the record of the live group in which its range begins. If
+  // the id has split, that record's interval is later than all of its own.
   [[nodiscard]] const GroupRecord& get_group(GroupId group) const {
-    return groups[to_number(group)];
+    return groups[get_layout().get_index(group)];
   }
   // Every node that a group names is in the table.
   [[nodiscard]] const NodeRecord& get_node(NodeId node) const { return nodes[to_number(node)]; }
@@ -124,8 +137,8 @@ struct ClusterMap {
 // What differs between a map and the one that it replaced. It may name unchanged records too.
 struct MapChange {
   std::vector<NodeId> nodes;
-  std::vector<GroupId> groups;
-  bool has_globals = false;  // Anything that is neither a node nor a group.
+  std::vector<GroupId> groups;  // Live ones. A split appears as its two children.
+  bool has_globals = false;     // Anything that is neither a node nor a group.
   // With has_globals: the only buckets that changed. If unset, any may have.
   std::optional<std::vector<BucketId>> buckets;
 };

@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint32_t kChangedBucketsFormatVersion = 2;
+// A build that would compute the wrong groups for a map with splits rejects this version.
+constexpr uint32_t kSplitFormatVersion = 3;
 constexpr unsigned kListSizeBits = 4;
 constexpr uint64_t kListSizeMask = (1U << kListSizeBits) - 1;
 constexpr size_t kGroupHeaderWords = 5;
@@ -24,6 +26,14 @@ using std::chrono::milliseconds;
 
 Status make_malformed_error(std::string_view cause) {
   return {StatusCode::kCorruption, fmt::format("malformed cluster map: {}", cause)};
+}
+
+GroupLayout get_layout(const proto::MapDelta& delta) {
+  return {delta.group_count(), delta.split_count()};
+}
+
+bool has_changed_buckets(const proto::MapDelta& delta) {
+  return delta.format_version() == kChangedBucketsFormatVersion || delta.has_changed_buckets();
 }
 
 void encode_node(NodeId node, const NodeRecord& record, proto::NodeRecord& output) {
@@ -87,7 +97,11 @@ void encode_bucket(BucketId id, const BucketRecord& bucket, proto::BucketRecord&
 void encode_globals(const ClusterMap& map, const MapChange& change, proto::MapDelta& delta) {
   proto::MapGlobals& output = *delta.mutable_globals();
   if (change.buckets) {
-    delta.set_format_version(kChangedBucketsFormatVersion);
+    if (delta.format_version() == kSplitFormatVersion) {
+      delta.set_has_changed_buckets(true);
+    } else {
+      delta.set_format_version(kChangedBucketsFormatVersion);
+    }
     for (const BucketId id : *change.buckets) {
       delta.add_changed_bucket_ids(to_number(id));
       if (map.buckets.contains(id)) encode_bucket(id, map.buckets.at(id), *output.add_buckets());
@@ -214,8 +228,9 @@ template <class Visitor>
 Status visit_groups(const proto::MapDelta& delta, const Visitor& visit) {
   std::span<const uint64_t> words(delta.packed_groups().data(), delta.packed_groups().size());
   auto loss = delta.losses().begin();
-  for (uint64_t group = 0; !words.empty(); ++group) {
-    if (words.size() < kGroupHeaderWords || words[0] >= delta.group_count() - group) {
+  const GroupLayout layout = get_layout(delta);
+  for (uint64_t group = layout.split_count; !words.empty(); ++group) {
+    if (words.size() < kGroupHeaderWords || words[0] >= layout.get_end_id() - group) {
       return make_malformed_error("a group is truncated or out of range");
     }
     group += words[0];
@@ -237,10 +252,10 @@ Status visit_groups(const proto::MapDelta& delta, const Visitor& visit) {
 }
 
 Status validate_header(const proto::MapDelta& delta, const ClusterMap& map) {
-  if (delta.format_version() != kFormatVersion &&
-      (delta.format_version() != kChangedBucketsFormatVersion || delta.base_epoch() == 0)) {
-    return make_malformed_error(
-        fmt::format("format version {} is not {}", delta.format_version(), kFormatVersion));
+  if (delta.format_version() < kFormatVersion || delta.format_version() > kSplitFormatVersion ||
+      (has_changed_buckets(delta) && delta.base_epoch() == 0)) {
+    return make_malformed_error(fmt::format("format version {} is unknown or wrong for a snapshot",
+                                            delta.format_version()));
   }
   if (map.epoch != Epoch{} && delta.cluster_id() != map.cluster_id) {
     return {StatusCode::kCorruption, fmt::format("the map belongs to cluster {:x}, not to {:x}",
@@ -257,9 +272,17 @@ Status validate_header(const proto::MapDelta& delta, const ClusterMap& map) {
                           [](const NodeRecord& node) { return node.incarnation != 0; });
   if ((drops_nodes && delta.base_epoch() != 0) || delta.node_count() > kMaxNodeCount ||
       delta.group_count() > kMaxGroupCount ||
-      (!map.groups.empty() && delta.group_count() != map.groups.size())) {
+      (!map.groups.empty() && delta.group_count() != map.get_layout().initial_count)) {
     return make_malformed_error(fmt::format("node_count {} or group_count {} is invalid",
                                             delta.node_count(), delta.group_count()));
+  }
+  // The same goes for splits (S20j).
+  const uint32_t max_split_count =
+      delta.group_count() == 0 ? 0 : kMaxGroupCount - delta.group_count();
+  if (std::max(delta.split_count(), delta.split_target()) > max_split_count ||
+      (delta.split_count() < map.split_count && delta.base_epoch() != 0)) {
+    return make_malformed_error(fmt::format("split_count {} or split_target {} is invalid",
+                                            delta.split_count(), delta.split_target()));
   }
   return {};
 }
@@ -275,10 +298,13 @@ Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
     }
     next_node = node.node() + 1;
   }
-  size_t group_count = 0;
-  Status status = visit_groups(delta, [&](GroupId, const GroupRecord&) { ++group_count; });
-  if (status.ok() && map.groups.empty() && group_count != delta.group_count()) {
-    return make_malformed_error("the delta that creates the groups omits some");
+  const auto is_new = [&](GroupId group) { return !map.is_live(group); };
+  ptrdiff_t new_group_count = 0;
+  Status status = visit_groups(
+      delta, [&](GroupId group, const GroupRecord&) { new_group_count += is_new(group) ? 1 : 0; });
+  if (status.ok() && get_layout(delta) != map.get_layout() &&
+      new_group_count != std::ranges::count_if(get_layout(delta).get_live_ids(), is_new)) {
+    return make_malformed_error("the delta omits some of the groups that it creates");
   }
   return status;
 }
@@ -287,15 +313,18 @@ Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
 
 std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapChange& change) {
   proto::MapDelta delta;
-  delta.set_format_version(kFormatVersion);
+  delta.set_format_version(map.split_count == 0 ? kFormatVersion : kSplitFormatVersion);
   delta.set_cluster_id(map.cluster_id);
   delta.set_base_epoch(to_number(base_epoch));
   delta.set_epoch(to_number(map.epoch));
   delta.set_node_count(map.nodes.size());
-  delta.set_group_count(map.groups.size());
+  delta.set_group_count(map.get_layout().initial_count);
+  delta.set_split_count(map.split_count);
+  delta.set_split_target(map.split_target);
   for (const NodeId node : change.nodes) encode_node(node, map.get_node(node), *delta.add_nodes());
-  uint32_t next_group = 0;
+  uint32_t next_group = map.split_count;
   for (const GroupId group : change.groups) {
+    if (!map.is_live(group)) continue;
     delta.add_packed_groups(to_number(group) - next_group);
     pack_group(map.get_group(group), map.epoch, *delta.mutable_packed_groups());
     next_group = to_number(group) + 1;
@@ -319,9 +348,7 @@ std::string encode_map_snapshot(const ClusterMap& map) {
   MapChange change;
   change.has_globals = true;
   for (uint32_t node = 0; node < map.nodes.size(); ++node) change.nodes.push_back(NodeId{node});
-  for (uint32_t group = 0; group < map.groups.size(); ++group) {
-    change.groups.push_back(GroupId{group});
-  }
+  for (const GroupId group : map.get_group_ids()) change.groups.push_back(group);
   return encode_map_delta(map, Epoch{}, change);
 }
 
@@ -332,11 +359,13 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
   }
   if (Status status = validate_header(delta, map); !status.ok()) return status;
   if (Status status = validate_records(delta, map); !status.ok()) return status;
+  const GroupLayout old_layout = map.get_layout();
+  const GroupLayout layout = get_layout(delta);
   AppliedMapDelta applied;
   if (delta.has_globals()) {
     ClusterMap next;
     if (Status status = decode_globals(delta.globals(), next); !status.ok()) return status;
-    if (delta.format_version() == kChangedBucketsFormatVersion) {
+    if (has_changed_buckets(delta)) {
       std::vector<BucketId>& ids = applied.change.buckets.emplace();
       for (const uint64_t id : delta.changed_bucket_ids()) ids.push_back(BucketId{id});
       if (Status status = take_unchanged_buckets(ids, map, next); !status.ok()) return status;
@@ -352,7 +381,9 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
   map.epoch = Epoch{delta.epoch()};
   // The table never shrinks, because its readers keep node ids.
   map.nodes.resize(std::max<size_t>(map.nodes.size(), delta.node_count()));
-  map.groups.resize(delta.group_count());
+  map.groups.resize(layout.count_live_groups());
+  map.split_count = delta.split_count();
+  map.split_target = delta.split_target();
   for (const proto::NodeRecord& node : delta.nodes()) {
     map.nodes[node.node()] = decode_node(node);
     applied.change.nodes.push_back(NodeId{node.node()});
@@ -363,8 +394,8 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
   }
   static_cast<void>(visit_groups(delta, [&](GroupId group, GroupRecord& record) {
     // A reader needs to hear of unchanged records only to pass a delta on, not a snapshot.
-    if (applied.is_snapshot && record == map.get_group(group)) return;
-    map.groups[to_number(group)] = std::move(record);
+    if (applied.is_snapshot && old_layout.is_live(group) && record == map.get_group(group)) return;
+    map.groups[layout.get_index(group)] = std::move(record);
     applied.change.groups.push_back(group);
   }));
   return applied;

@@ -10,7 +10,7 @@
 namespace picket {
 
 // Encodes the records of `map` that `change` names, which must be sorted and must include all that
-// changed after `base_epoch`.
+// changed after `base_epoch`. It skips the groups that have split.
 std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapChange& change);
 std::string encode_map_snapshot(const ClusterMap& map);
 

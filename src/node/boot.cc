@@ -163,8 +163,7 @@ void Boot::mark_groups_rolled_back(bool include_recovered) {
     store_.set_rolled_back(group.group, true);
   }
   const ClusterMap& map = monitors_.get_map();
-  for (uint32_t index = 0; index < map.groups.size(); ++index) {
-    const GroupId group{index};
+  for (const GroupId group : map.get_group_ids()) {
     if (recovered_ids.contains(group) ||
         !contains_member(list_replicas(map.get_group(group)), {boot_.node, boot_.incarnation})) {
       continue;

@@ -6,7 +6,7 @@ namespace picket {
 
 // The scrub point must follow the request, so a running comparison starts again.
 void ComparisonRunner::on_request(NodeId requester, const proto::Comparison& request) {
-  if (request.group() >= context_.map.groups.size()) return;
+  if (!context_.map.is_live(GroupId{request.group()})) return;
   const auto reply = mismatch_replies_.find(GroupId{request.group()});
   if (reply != mismatch_replies_.end() &&
       reply->second.comparison().request_id() == request.request_id()) {

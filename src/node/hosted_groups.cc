@@ -28,7 +28,7 @@ void HostedGroups::load_groups(std::vector<RecoveredGroup> recovered) {
     return marker_.is_verified(id) ? InitialTrust::kVerified : InitialTrust::kUnverified;
   };
   for (RecoveredGroup& group : recovered) {
-    if (to_number(group.group) < context_.map.groups.size()) {
+    if (context_.map.is_live(group.group)) {
       const InitialTrust trust = get_trust(group.group);
       add_group(std::move(group), trust);
     } else {
@@ -36,8 +36,7 @@ void HostedGroups::load_groups(std::vector<RecoveredGroup> recovered) {
           to_number(group.group));
     }
   }
-  for (uint32_t index = 0; index < context_.map.groups.size(); ++index) {
-    const GroupId id{index};
+  for (const GroupId id : context_.map.get_group_ids()) {
     if (is_holder(id) && find_group(id) == nullptr) add_group({.group = id}, get_trust(id));
   }
   on_map({});

@@ -41,7 +41,9 @@ bool PeerRouter::deliver_message(const Origin& origin, const proto::GroupMessage
   const ClusterMap& map = context_.map;
   const bool has_sender_map = origin.map_epoch <= map.epoch;
   const NodeRecord& node = map.get_node(origin.node);
-  if (node.boot_id != origin.boot_id || message.group() >= map.groups.size()) return has_sender_map;
+  if (node.boot_id != origin.boot_id || !map.is_live(GroupId{message.group()})) {
+    return has_sender_map;
+  }
   const GroupId id{message.group()};
   if (message.has_body_request()) {
     recovery_.on_request(origin.node, id, message.body_request());

@@ -38,23 +38,22 @@ std::vector<proto::ReplicaPosition> list_intact_replicas(GroupId group,
 std::vector<GroupId> list_held_groups(const ClusterMap& map, NodeId node,
                                       const StoredEpochs& stored) {
   std::vector<GroupId> groups;
-  for (uint32_t index = 0; index < map.groups.size(); ++index) {
-    if (stored.groups.contains(GroupId{index}) ||
-        contains_node(list_holders(map.groups[index]), node)) {
-      groups.push_back(GroupId{index});
+  for (const GroupId group : map.get_group_ids()) {
+    if (stored.groups.contains(group) || contains_node(list_holders(map.get_group(group)), node)) {
+      groups.push_back(group);
     }
   }
   return groups;
 }
 
 std::optional<GroupId> find_later_loss(const ClusterMap& map, const StoredEpochs& stored) {
-  for (uint32_t index = 0; index < map.groups.size(); ++index) {
-    const auto found = stored.groups.find(GroupId{index});
+  for (const GroupId group : map.get_group_ids()) {
+    const auto found = stored.groups.find(group);
     const Epoch epoch = std::max(stored.checked_loss_epoch,
                                  found == stored.groups.end() ? stored.boot_epoch : found->second);
-    const std::vector<GroupLoss>& losses = map.groups[index].losses;
-    if (!losses.empty() && epoch < losses.back().epoch && stored.may_hold_group(GroupId{index}))
-      return GroupId{index};
+    const auto& losses = map.get_group(group).losses;
+    if (!losses.empty() && epoch < losses.back().epoch && stored.may_hold_group(group))
+      return group;
   }
   return std::nullopt;
 }

@@ -78,11 +78,10 @@ class ScanOperation final : public Operation {
 
   void create_sources() {
     std::vector<GroupId> groups;
-    const size_t group_count = dispatcher_.get_map().groups.size();
     if (spec_.groups) {
       groups = *std::move(spec_.groups);
     } else {
-      for (uint32_t group = 0; group < group_count; ++group) groups.push_back(GroupId{group});
+      for (const GroupId group : dispatcher_.get_map().get_group_ids()) groups.push_back(group);
     }
     if (groups.empty()) return;
     total_group_count_ = groups.size();

@@ -90,7 +90,7 @@ Status validate_change(const ClusterView& view, const proto::NodeChange& change,
 void remove_node(ClusterView& view, NodeId id) {
   for (const GroupId group : std::vector(view.get_node(id).groups)) {
     GroupRecord record = view.get_map().get_group(group);
-    std::erase_if(record.former_members, [&](Member member) { return member.node == id; });
+    record.former_members.erase_if([&](Member member) { return member.node == id; });
     view.update_group(group, std::move(record));
   }
   view.reset_node(id);

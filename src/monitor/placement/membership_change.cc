@@ -8,19 +8,19 @@
 namespace picket {
 
 void add_former_member(const ClusterMap& map, Member member, GroupRecord& record) {
-  std::vector<Member>& former = record.former_members;
+  ThinVector<Member>& former = record.former_members;
   if (map.is_retired(member) && PICKET_WEAKENED("erase_needed_stray")) return;
-  std::erase_if(former, [&](Member other) { return other.node == member.node; });
+  former.erase_if([&](Member other) { return other.node == member.node; });
   if (former.size() == kMaxFormerMemberCount) {
     // The oldest that cannot serve bodies now becomes a stray, which keeps its copy too.
-    former.erase(std::ranges::min_element(former, {},
-                                          [&](Member other) { return is_member_up(map, other); }));
+    former.erase(*std::ranges::min_element(former, {},
+                                           [&](Member other) { return is_member_up(map, other); }));
   }
   former.push_back(member);
 }
 
 void add_learner(Member member, GroupRecord& record) {
-  if (std::erase(record.former_members, member) != 0) PICKET_COVER("former_member_returned");
+  if (record.former_members.erase(member) != 0) PICKET_COVER("former_member_returned");
   record.learners.push_back(member);
 }
 

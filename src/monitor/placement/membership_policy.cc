@@ -116,7 +116,7 @@ void MembershipPolicy::promote_learners(GroupId group) {
     break;
   }
   if (std::ranges::equal(next, record.members) || !view_.has_available_majority(next)) return;
-  std::erase_if(record.learners, [&](Member learner) { return contains_member(next, learner); });
+  record.learners.erase_if([&](Member learner) { return contains_member(next, learner); });
   record.next_members = std::move(next);
   if (PICKET_WEAKENED("no_joint_interval")) finish_joint_interval(view_.get_map(), record);
   view_.update_group(group, std::move(record));
@@ -126,7 +126,7 @@ void MembershipPolicy::clear_former_members(GroupId group) {
   if (!has_three_complete_members(view_, group)) return;
   GroupRecord record = view_.get_map().get_group(group);
   // A node that is about to be a learner again keeps what it has.
-  std::erase_if(record.former_members, [&](Member member) {
+  record.former_members.erase_if([&](Member member) {
     return !view_.is_available(member) || !planner_.is_target(group, member.node);
   });
   view_.update_group(group, std::move(record));

@@ -9,7 +9,7 @@ namespace {
 
 class MembershipTest : public Harness {
  protected:
-  [[nodiscard]] size_t count_groups_with(std::vector<Member> GroupRecord::* list) const {
+  [[nodiscard]] size_t count_groups_with(ThinVector<Member> GroupRecord::* list) const {
     return std::ranges::count_if(map.groups,
                                  [&](const GroupRecord& group) { return !(group.*list).empty(); });
   }
