@@ -36,7 +36,7 @@ void persist_kept_copies(Draft& draft, NodeId id, const NodeObservation& node) {
   for (const auto& [group, replica] : node.idle_replicas) {
     if (!replica.is_kept()) continue;
     proto::ReplicaPosition& copy = *copies.Add();
-    copy.set_group(replica.group());
+    copy.set_group(to_number(group));
     set_version(copy, get_version(replica));
   }
   const auto get_key = [](const proto::ReplicaPosition& copy) {
@@ -45,6 +45,13 @@ void persist_kept_copies(Draft& draft, NodeId id, const NodeObservation& node) {
   if (!std::ranges::equal(copies, draft.get_details(id).kept_copies(), {}, get_key, get_key)) {
     *draft.edit_details(id).mutable_kept_copies() = std::move(copies);
   }
+}
+
+template <class Value>
+void move_to_children(GroupLayout layout, GroupId parent, std::map<GroupId, Value>& table) {
+  const auto entry = table.extract(parent);
+  if (!entry) return;
+  for (const GroupId child : layout.get_children(parent)) table[child] = entry.mapped();
 }
 
 }  // namespace
@@ -62,10 +69,10 @@ void ClusterView::rebuild_indexes() {
   nodes_.clear();
   grow_nodes();
   groups_.assign(get_map().groups.size(), {});
-  for (uint32_t group = 0; group < groups_.size(); ++group) {
-    groups_[group].interval_start_time = groups_[group].return_time = time_;
-    add_to_indexes(GroupId{group});
-    mark_group_dirty(GroupId{group});
+  for (const GroupId group : get_map().get_group_ids()) {
+    get_group(group).interval_start_time = get_group(group).return_time = time_;
+    add_to_indexes(group);
+    mark_group_dirty(group);
   }
   request_placement(true);
 }
@@ -127,7 +134,12 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.peer_count = report.peer_count();
   node.store_position = std::max(node.store_position, report.store_position());
   node.missing_body_count = report.missing_body_count();
-  node.uncounted_groups.assign(report.uncounted_groups().begin(), report.uncounted_groups().end());
+  node.uncounted_groups.clear();
+  for (const uint32_t number : report.uncounted_groups()) {
+    for (const GroupId group : get_map().get_layout().list_live_descendants(GroupId{number})) {
+      node.uncounted_groups.push_back(to_number(group));
+    }
+  }
   std::ranges::sort(node.uncounted_groups);
   std::erase_if(node.unreported_learner_epochs,
                 [&](const auto& item) { return item.second <= Epoch{report.map_epoch()}; });
@@ -145,10 +157,33 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
     mark_groups_dirty(id);
   }
 
+  accept_split_report(report);
   const bool has_changed = accept_peer_reports(report);
   for (const proto::GroupReport& group : report.groups()) accept_group_report(report, group);
   if (report.has_groups()) accept_idle_replicas(report);
   return has_changed || !dirty_groups_.empty();
+}
+
+void ClusterView::accept_split_report(const proto::NodeReport& report) {
+  const NodeId id{report.node()};
+  NodeObservation& node = get_node(id);
+  node.first_unprepared_group.reset();
+  if (report.has_first_unprepared_group()) {
+    node.first_unprepared_group = GroupId{report.first_unprepared_group()};
+  }
+  node.unsplit_groups.clear();
+  for (const uint32_t group : report.unsplit_groups()) {
+    if (group < get_map().split_count) node.unsplit_groups.push_back(GroupId{group});
+  }
+  if (report.has_groups()) node.unlisted_groups = node.unsplit_groups;
+  // As a primary, it reports nothing else about their descendants.
+  if (!node.unsplit_groups.empty()) mark_groups_dirty(id);
+}
+
+bool ClusterView::has_unsplit_ancestor(GroupId group, NodeId node) const {
+  return std::ranges::any_of(get_node(node).unsplit_groups, [&](GroupId ancestor) {
+    return get_map().get_layout().is_ancestor(ancestor, group);
+  });
 }
 
 bool ClusterView::accept_peer_reports(const proto::NodeReport& report) {
@@ -216,8 +251,8 @@ bool ClusterView::replace_peers(Relation relation, NodeId reporter, std::vector<
 
 void ClusterView::accept_group_report(const proto::NodeReport& sender,
                                       const proto::GroupReport& report) {
-  if (report.group() >= groups_.size()) return;
   const GroupId id{report.group()};
+  if (!get_map().is_live(id)) return;
   const GroupRecord& record = get_map().get_group(id);
   const bool is_current = record.primary == NodeId{sender.node()} &&
                           record.interval_epoch == Epoch{report.interval_epoch()};
@@ -263,7 +298,10 @@ void ClusterView::accept_idle_replicas(const proto::NodeReport& report) {
   node.idle_replicas.clear();
   node.idle_replicas_epoch = Epoch{report.map_epoch()};
   for (const proto::ReplicaPosition& replica : report.idle_replicas()) {
-    if (replica.group() < groups_.size()) node.idle_replicas[GroupId{replica.group()}] = replica;
+    const GroupId id{replica.group()};
+    for (const GroupId group : get_map().get_layout().list_live_descendants(id)) {
+      node.idle_replicas[group] = replica;
+    }
   }
   if (node.idle_replicas_epoch >= node.up_epoch && std::exchange(node.is_returning, false)) {
     request_placement(false);
@@ -291,6 +329,7 @@ void ClusterView::reset_node(NodeId id) {
   node.has_reported = node.is_stopping = node.is_refusing = false;
   node.store_position = node.missing_body_count = 0;
   node.uncounted_groups.clear();
+  node.unsplit_groups.clear();
   node.full_time.reset();
   node.hang_time.reset();
   node.disk.Clear();
@@ -408,6 +447,37 @@ void ClusterView::create_groups(std::span<const GroupPlacement> placements) {
     mark_group_dirty(GroupId{group});
   }
   for (NodeObservation& node : nodes_) node.grace_end_time = time_ + settings_.start_grace;
+}
+
+void ClusterView::split_next_group() {
+  const GroupLayout layout = get_map().get_layout();
+  const GroupId parent{layout.split_count};
+  remove_from_indexes(parent);
+  visit_nodes(get_map().get_group(parent), [this](NodeId id) {
+    NodeObservation& node = get_node(id);
+    const Epoch epoch = draft_.get_next_epoch();
+    node.epoch_split_count =
+        std::exchange(node.split_epoch, epoch) == epoch ? node.epoch_split_count + 1 : 1;
+  });
+  // The parent's report is of an earlier interval, so it is no evidence about the children.
+  GroupObservation& observation = get_group(parent);
+  observation.interval_start_time = time_;
+  if (std::exchange(observation.is_dirty, false)) std::erase(dirty_groups_, parent);
+  groups_.push_back(GroupObservation(observation));
+  draft_.split_next_group();
+  for (const GroupId child : layout.get_children(parent)) {
+    add_to_indexes(child);
+    mark_group_dirty(child);
+  }
+  for (NodeObservation& node : nodes_) {
+    move_to_children(layout, parent, node.idle_replicas);
+    move_to_children(layout, parent, node.unreported_learner_epochs);
+    move_to_children(layout, parent, node.replacements);
+    if (std::erase(node.uncounted_groups, to_number(parent)) == 0) continue;
+    for (const GroupId child : layout.get_children(parent)) {
+      node.uncounted_groups.push_back(to_number(child));
+    }
+  }
 }
 
 void ClusterView::add_to_indexes(GroupId group) {

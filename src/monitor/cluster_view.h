@@ -31,6 +31,8 @@ struct NodeObservation {
   uint64_t store_position = 0;
   uint64_t missing_body_count = 0;
   std::vector<uint32_t> uncounted_groups;  // Sorted.
+  std::vector<GroupId> unsplit_groups;     // They have split in the map, but not on its disk.
+  std::optional<GroupId> first_unprepared_group;
   // The epochs in which it became a learner of these groups, which are later than the report's map.
   std::map<GroupId, Epoch> unreported_learner_epochs;
   uint64_t recovered_body_count = 0;
@@ -61,9 +63,11 @@ struct NodeObservation {
   std::string slow_reason;              // Empty unless it is slow, whether or not it is demoted.
   TimePoint slow_reason_time;           // When an outlier last had the cause in `slow_reason`.
 
+  // Here and in the other tables of groups, an ancestor's entry stands for each live descendant.
   std::map<GroupId, proto::ReplicaPosition> idle_replicas;
-  Epoch idle_replicas_epoch{};  // Of the map under which they were listed.
-  bool is_returning = false;    // It has not listed them since its mark-out or change of disk.
+  std::vector<GroupId> unlisted_groups;  // Its unsplit_groups when it listed `idle_replicas`.
+  Epoch idle_replicas_epoch{};           // Of the map under which they were listed.
+  bool is_returning = false;  // It has not listed them since its mark-out or change of disk.
   std::map<GroupId, NodeId> replacements;  // The node that took each of its replicas in this term.
   // When a process whose boot must wait first asked for it, and its nonce.
   std::optional<std::pair<TimePoint, uint64_t>> contest;
@@ -80,7 +84,9 @@ struct NodeObservation {
   TimePoint zone_failure_time;  // When it was last down with most of its zone.
   Epoch up_epoch{};             // Reports made before this map say nothing of the node's replicas.
 
-  std::vector<GroupId> groups;  // Those that name it in any list.
+  std::vector<GroupId> groups;     // Those that name it in any list.
+  Epoch split_epoch{};             // The last in which one of them has split, in this term.
+  uint32_t epoch_split_count = 0;  // How many did then.
   uint32_t primary_count = 0;
   uint32_t incoming_move_count = 0;
   uint32_t outgoing_move_count = 0;  // Of groups that it is primary for.
@@ -151,9 +157,9 @@ class ClusterView {
   [[nodiscard]] const NodeObservation& get_node(NodeId id) const { return nodes_[to_number(id)]; }
   NodeObservation& get_node(NodeId id) { return nodes_[to_number(id)]; }
   [[nodiscard]] const GroupObservation& get_group(GroupId id) const {
-    return groups_[to_number(id)];
+    return groups_[get_map().get_layout().get_index(id)];
   }
-  GroupObservation& get_group(GroupId id) { return groups_[to_number(id)]; }
+  GroupObservation& get_group(GroupId id) { return groups_[get_map().get_layout().get_index(id)]; }
 
   // Returns whether the report gave the policies something to act on.
   bool accept_report(const proto::NodeReport& report);
@@ -214,9 +220,17 @@ class ClusterView {
     return replica != nullptr && replica->is_kept();
   }
 
+  // Whether `node` has reported that it still holds an ancestor of `group`.
+  [[nodiscard]] bool has_unsplit_ancestor(GroupId group, NodeId node) const;
+
   // Stores `record`, in a new interval if S1 or `restarts_interval` asks for one.
   void update_group(GroupId group, GroupRecord record, bool restarts_interval = false);
   void create_groups(std::span<const GroupPlacement> placements);
+  // S20b: replaces the lowest live id by its children.
+  void split_next_group();
+  // Reports under a map before this epoch may not reflect the split_target.
+  [[nodiscard]] Epoch get_split_target_epoch() const { return split_target_epoch_; }
+  void note_split_target() { split_target_epoch_ = draft_.get_next_epoch(); }
   // Queues groups for the primary and membership policies.
   void mark_group_dirty(GroupId group);
   void mark_groups_dirty(NodeId node);
@@ -254,6 +268,7 @@ class ClusterView {
   bool replace_peers(Relation relation, NodeId reporter, std::vector<NodeId> peers);
   void accept_group_report(const proto::NodeReport& sender, const proto::GroupReport& report);
   void accept_idle_replicas(const proto::NodeReport& report);
+  void accept_split_report(const proto::NodeReport& report);
   void add_to_indexes(GroupId group);
   void remove_from_indexes(GroupId group);
   void add_to_counts(const GroupRecord& record, int count);
@@ -265,7 +280,8 @@ class ClusterView {
   std::optional<TimePoint> boot_time_;
   bool is_cold_start_ = false;
   std::vector<NodeObservation> nodes_;
-  std::vector<GroupObservation> groups_;
+  std::vector<GroupObservation> groups_;  // Indexed like ClusterMap::groups.
+  Epoch split_target_epoch_ = get_map().epoch;
   std::vector<GroupId> dirty_groups_;
   PlacementRequest placement_request_;
   uint64_t recovered_body_count_ = 0;

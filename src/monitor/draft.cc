@@ -4,6 +4,7 @@
 #include "base/utf8.h"
 #include "map/map_codec.h"
 #include "map/placement.h"
+#include "map/split_record.h"
 
 namespace picket {
 
@@ -24,7 +25,7 @@ NodeRecord& Draft::edit_node(NodeId node) {
 
 GroupRecord& Draft::edit_group(GroupId group) {
   changed_groups_.insert(group);
-  return map_.groups[to_number(group)];
+  return map_.groups[map_.get_layout().get_index(group)];
 }
 
 ClusterMap& Draft::edit_globals() {
@@ -40,6 +41,18 @@ ClusterMap& Draft::edit_bucket(BucketId id) {
 void Draft::create_groups(size_t group_count) {
   map_.groups.resize(group_count);
   grow_tables();
+}
+
+void Draft::split_next_group() {
+  const GroupId parent{map_.split_count};
+  const NodeId preferred_primary =
+      std::exchange(tables_.preferred_primaries[map_.get_layout().get_index(parent)], kNoNode);
+  split_next_record(map_, next_epoch_);
+  grow_tables();
+  for (const GroupId child : map_.get_layout().get_children(parent)) {
+    changed_groups_.insert(child);
+    set_preferred_primary(child, preferred_primary);
+  }
 }
 
 void Draft::restore(ClusterMap map, MonitorTables tables, Epoch next_epoch) {
@@ -67,7 +80,8 @@ proto::NodeDetails& Draft::edit_details(NodeId node) {
 }
 
 void Draft::set_preferred_primary(GroupId group, NodeId node) {
-  if (std::exchange(tables_.preferred_primaries[to_number(group)], node) == node) return;
+  const uint32_t index = map_.get_layout().get_index(group);
+  if (std::exchange(tables_.preferred_primaries[index], node) == node) return;
   has_table_changes_ = true;
   change_.add_preferred_primaries(to_number(group));
   change_.add_preferred_primaries(to_number(node));
@@ -104,6 +118,11 @@ void Draft::trust_document_objects() {
 void Draft::set_gateways(const proto::GatewayList& gateways) {
   if (gateways.SerializeAsString() == tables_.gateways.SerializeAsString()) return;
   *change_.mutable_gateways() = tables_.gateways = gateways;
+  has_table_changes_ = true;
+}
+
+void Draft::set_old_client(const proto::OldClient& client) {
+  *change_.mutable_old_client() = tables_.old_client.emplace(client);
   has_table_changes_ = true;
 }
 

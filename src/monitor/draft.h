@@ -27,6 +27,9 @@ class Draft {
   [[nodiscard]] const proto::NodeDetails& get_details(NodeId node) const {
     return tables_.nodes[to_number(node)];
   }
+  [[nodiscard]] NodeId get_preferred_primary(GroupId group) const {
+    return tables_.preferred_primaries[map_.get_layout().get_index(group)];
+  }
   [[nodiscard]] const KeyChangeLog& get_key_changes() const { return key_changes_; }
   // The epoch that edits made now will have.
   [[nodiscard]] Epoch get_next_epoch() const { return next_epoch_; }
@@ -43,6 +46,7 @@ class Draft {
   ClusterMap& edit_bucket(BucketId id);
   void put_document(const proto::BucketDocument& document);
   void create_groups(size_t group_count);
+  void split_next_group();
   // Replaces the empty state. The next change is a snapshot with epoch `next_epoch`.
   void restore(ClusterMap map, MonitorTables tables, Epoch next_epoch);
 
@@ -53,6 +57,7 @@ class Draft {
   void set_document_import(proto::DocumentImport state);
   void trust_document_objects();
   void set_gateways(const proto::GatewayList& gateways);
+  void set_old_client(const proto::OldClient& client);
   void add_event(const std::string& text);
   void add_reply(const proto::CommandReply& reply);
 

@@ -113,6 +113,7 @@ void Leader::run_step() {
     task.last_time = view_.get_time();
     task.run();
   }
+  split_policy_.split_ready_groups();
   for (const GroupId group : view_.take_dirty_groups()) {
     primary_policy_.update_group(group);
     membership_policy_.update_group(group);
@@ -294,6 +295,7 @@ void Leader::on_boot_request(const Endpoint& sender, const proto::BootRequest& r
           std::min<uint64_t>(request.feature_version(), context_.settings.max_feature_version);
       skip_document_import(draft);
     }
+    split_policy_.follow_disk(request);
     boot_node(view_, request);
   }
   *reply.mutable_boot_reply() = make_boot_reply(view_, id);
@@ -328,6 +330,7 @@ const proto::ClusterStatus& Leader::get_status() {
           "the monitors are empty, but nodes of an existing cluster are calling: rebuild the "
           "monitors, or erase those nodes' disks");
     }
+    split_policy_.fill_status(*status_.mutable_splits());
     add_suspension_problem(view_, status_);
     context_.complete_status(status_);
     status_time_ = view_.get_time();

@@ -17,6 +17,7 @@
 #include "monitor/health/stall_detector.h"
 #include "monitor/map_publisher.h"
 #include "monitor/placement/membership_policy.h"
+#include "monitor/placement/split_policy.h"
 #include "monitor/recovery/epoch_replicator.h"
 #include "monitor/recovery/rebuilder.h"
 #include "monitor/status/server_registry.h"
@@ -58,6 +59,7 @@ class Leader {
   void on_change_applied();
   // Replicates the list of gateways, so that they are known after all monitors have restarted.
   void store_gateways();
+  void on_old_client(const std::string& address) { record_old_client(view_, address); }
   void on_unheard_nodes() { rebuilder_.on_unheard_nodes(); }
 
  private:
@@ -111,6 +113,7 @@ class Leader {
   Planner planner_{view_};
   PrimaryPolicy primary_policy_{view_};
   MembershipPolicy membership_policy_{view_, planner_, primary_policy_};
+  SplitPolicy split_policy_{view_, planner_};
   CommandFence command_fence_{proposer_id_};
   BucketCommands buckets_{view_};
   Withdrawals withdrawals_{view_};

@@ -227,6 +227,8 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       return;
     } else if (message.has_forwarded_request()) {
       on_forwarded_request(sender, message.forwarded_request(), bodies);
+    } else if (!message.old_client_address().empty()) {
+      leader_->on_old_client(message.old_client_address());
     } else if (message.connected_node_count() > publisher_->count_connected_nodes()) {
       leader_->on_unheard_nodes();
     }
@@ -239,6 +241,9 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
     if (message.has_ping()) {
       register_server(sender, message.ping());
+      if (sender.role == Role::kClient && message.ping().feature_version() < kSplitFeatureVersion) {
+        old_client_address_ = runtime_.get_source_address(sender);
+      }
       if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
         on_node_ping(NodeId{static_cast<uint32_t>(sender.id)}, message.ping());
       }
@@ -360,11 +365,22 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
     }
   }
 
+  void report_old_client() {
+    const std::optional<uint32_t> leader = log_->get_leader();
+    if (!old_client_address_ || !leader) return;
+    const std::string address = *std::exchange(old_client_address_, std::nullopt);
+    if (leader_) return leader_->on_old_client(address);
+    proto::MonitorMessage message;
+    message.set_old_client_address(address);
+    send_monitor_message(runtime_, make_monitor_endpoint(*leader), std::move(message));
+  }
+
   void run_housekeeping() {
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
     publisher_->expire_readers();
     forwarder_.expire_routes();
     servers_.sample_load(get_map());
+    report_old_client();
     proto::Envelope envelope;
     if (const std::optional<proto::ServerReport> report = get_server_report()) {
       servers_.on_report(make_monitor_endpoint(options_.id), *report);
@@ -420,6 +436,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   std::unique_ptr<Leader> leader_;
   TimePoint leader_change_time_;
   TimePoint earliest_stop_time_;
+  std::optional<std::string> old_client_address_;  // Until the leader is told.
   proto::ClusterStatus leader_status_;
   std::optional<TimePoint> status_time_;
 };

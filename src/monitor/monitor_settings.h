@@ -16,8 +16,11 @@ namespace picket {
 struct MonitorSettings : FailoverTimings {
   RaftSettings raft;
 
-  // Cluster creation. A group_count of 0 gives each initial node about 200 replicas.
-  uint64_t group_count = 0;
+  // journal/split-policy.md.
+  static constexpr uint64_t kDefaultMinReplicasPerNode = 100;
+  uint64_t group_count = 0;  // Any other value is fixed, which keeps a test cluster small.
+  uint64_t min_replicas_per_node = kDefaultMinReplicasPerNode;
+  Duration split_delay = std::chrono::seconds(10);
   uint64_t initial_node_count = 3;
 
   // The rest of this struct holds the mechanisms against storms, slow disks and recovery floods.

@@ -49,15 +49,16 @@ proto::StateChange encode_state(const ClusterMap& map, const MonitorTables& tabl
   state.set_sequence(tables.sequence);
   if (map.epoch != Epoch{}) state.set_map_delta(encode_map_snapshot(map));
   for (const proto::NodeDetails& details : tables.nodes) *state.add_nodes() = details;
-  for (uint32_t group = 0; group < tables.preferred_primaries.size(); ++group) {
-    state.add_preferred_primaries(group);
-    state.add_preferred_primaries(to_number(tables.preferred_primaries[group]));
+  for (uint32_t index = 0; index < tables.preferred_primaries.size(); ++index) {
+    state.add_preferred_primaries(to_number(map.get_layout().get_id(index)));
+    state.add_preferred_primaries(to_number(tables.preferred_primaries[index]));
   }
   for (const auto& [id, key] : tables.access_keys) *state.add_access_keys() = key;
   for (const auto& [key, document] : tables.documents) *state.add_documents() = document;
   state.set_document_import(tables.document_import);
   state.set_trusts_document_objects(tables.trusts_document_objects);
   if (!tables.gateways.gateways().empty()) *state.mutable_gateways() = tables.gateways;
+  if (tables.old_client) *state.mutable_old_client() = *tables.old_client;
   for (const proto::Event& event : tables.events) *state.add_events() = event;
   for (const uint64_t id : tables.reply_order) *state.add_replies() = tables.replies.at(id);
   return state;
@@ -111,10 +112,10 @@ void MonitorState::apply_tables(const proto::StateChange& change) {
     if (details.node() < map.nodes.size()) tables_.nodes[details.node()] = details;
   }
   for (int index = 0; index + 1 < change.preferred_primaries_size(); index += 2) {
-    const uint32_t group = change.preferred_primaries(index);
+    const GroupId group{change.preferred_primaries(index)};
     const uint32_t node = change.preferred_primaries(index + 1);
-    if (group < map.groups.size() && node < map.nodes.size()) {
-      tables_.preferred_primaries[group] = NodeId{node};
+    if (map.is_live(group) && node < map.nodes.size()) {
+      tables_.preferred_primaries[map.get_layout().get_index(group)] = NodeId{node};
     }
   }
   for (const proto::AccessKey& key : change.access_keys()) tables_.put_access_key(key);
@@ -122,6 +123,7 @@ void MonitorState::apply_tables(const proto::StateChange& change) {
   tables_.document_import = std::max(tables_.document_import, change.document_import());
   if (change.trusts_document_objects()) tables_.trusts_document_objects = true;
   if (change.has_gateways()) tables_.gateways = change.gateways();
+  if (change.has_old_client()) tables_.old_client = change.old_client();
   for (const proto::Event& event : change.events()) tables_.add_event(event);
   for (const proto::CommandReply& reply : change.replies()) tables_.add_reply(reply);
 }

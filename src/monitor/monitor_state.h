@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,13 +22,14 @@ struct MonitorTables {
 
   uint64_t sequence = 0;                    // Of the last StateChange.
   std::vector<proto::NodeDetails> nodes;    // As long as ClusterMap::nodes.
-  std::vector<NodeId> preferred_primaries;  // As long as ClusterMap::groups.
+  std::vector<NodeId> preferred_primaries;  // Indexed like ClusterMap::groups.
   std::map<std::string, proto::AccessKey> access_keys;
   // A deleted document stays, without text, as long as its bucket does.
   std::map<DocumentKey, proto::BucketDocument> documents;
   proto::DocumentImport document_import = proto::IMPORT_NOT_STARTED;
   bool trusts_document_objects = false;
   proto::GatewayList gateways;
+  std::optional<proto::OldClient> old_client;
   std::deque<proto::Event> events;                  // The newest ones.
   std::map<uint64_t, proto::CommandReply> replies;  // The newest ones, by command id.
   std::deque<uint64_t> reply_order;

@@ -170,6 +170,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return accept_loss(view_, request.accept_loss());
     case Command::kDiscardCopies:
       return discard_kept_copies(view_, request.discard_copies());
+    case Command::kSplitGroups:
+      return split_policy_.run_command(request.split_groups());
     case Command::kStartScrub:
       return start_scrub(view_);
     case Command::kSetRecoveryPaused:

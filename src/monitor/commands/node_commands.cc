@@ -175,9 +175,16 @@ Result<std::vector<NodeId>> select_nodes(const ClusterView& view,
 }
 
 Status validate_group(const ClusterView& view, uint32_t group) {
-  if (group < view.get_map().groups.size()) return {};
-  return {StatusCode::kNotFound, fmt::format("group {} does not exist; the cluster has {} groups",
-                                             group, view.get_map().groups.size())};
+  const GroupLayout layout = view.get_map().get_layout();
+  if (layout.is_live(GroupId{group})) return {};
+  if (layout.has_split(GroupId{group})) {
+    const auto [first, second] = layout.get_children(GroupId{group});
+    return {StatusCode::kNotFound, fmt::format("group {} has split into groups {} and {}", group,
+                                               to_number(first), to_number(second))};
+  }
+  return {StatusCode::kNotFound,
+          fmt::format("group {} does not exist; the cluster has {} groups, from id {} on", group,
+                      layout.count_live_groups(), layout.split_count)};
 }
 
 CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change) {

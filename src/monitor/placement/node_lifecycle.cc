@@ -8,6 +8,7 @@
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
+#include "monitor/placement/split_policy.h"
 #include "monitor/placement/zones.h"
 
 namespace picket {
@@ -290,7 +291,7 @@ Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
 
 bool store_stop_record(ClusterView& view, NodeId id, const proto::StopRecord& stop) {
   if (BootId{stop.boot_id()} != view.get_map().get_node(id).boot_id ||
-      std::cmp_greater(stop.verified_groups_size(), view.get_map().groups.size())) {
+      std::cmp_greater(stop.verified_groups_size(), view.get_map().get_layout().get_end_id())) {
     return false;
   }
   if (view.get_draft().get_details(id).stop_record().boot_id() != stop.boot_id()) {
@@ -332,6 +333,7 @@ void raise_feature_version(ClusterView& view, uint32_t monitor_version) {
     }
   }
   if (version <= current_version) return;
+  if (current_version < kSplitFeatureVersion) record_old_client(view, "");
   view.get_draft().edit_globals().feature_version = version;
   view.get_draft().add_event(
       fmt::format("the feature version is {}: older servers can no longer join", version));

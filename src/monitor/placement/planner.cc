@@ -9,7 +9,6 @@
 namespace picket {
 namespace {
 
-constexpr size_t kDefaultReplicasPerNode = 200;
 constexpr Duration kSpaceCheckInterval = std::chrono::seconds(2);
 constexpr uint32_t kSpreadFeatureVersion = 5;
 // One plan moves about one replica in this many only to spread peers.
@@ -48,6 +47,16 @@ void Planner::update_plan() {
   if (is_spread_due()) start_job(true);
 }
 
+void Planner::follow_split(GroupId parent) {
+  if (!has_targets()) return;
+  targets_.push_back(GroupPlacement(get_target(parent)));
+  const auto [first_child, second_child] = view_.get_map().get_layout().get_children(parent);
+  const auto misplaced = std::ranges::find(misplaced_groups_, parent);
+  if (misplaced == misplaced_groups_.end()) return;
+  *misplaced = second_child;
+  misplaced_groups_.insert(misplaced, first_child);
+}
+
 bool Planner::has_space_changed() {
   if (view_.get_time() < space_check_time_) return false;
   space_check_time_ = view_.get_time() + kSpaceCheckInterval;
@@ -67,19 +76,23 @@ void Planner::limit_replica_counts(Job& job) const {
   const ClusterMap& map = view_.get_map();
   ReceiveSpace space(view_);
   std::vector<int64_t> counts(job.nodes.size());
-  for (uint32_t group = 0; group < job.groups.size(); ++group) {
-    for (const NodeId id : job.groups[group].nodes) {
+  const auto reserve_unit = [&](uint32_t unit, NodeId id) {
+    return std::ranges::all_of(map.get_layout().list_live_descendants(job.units.get_group(unit)),
+                               [&](GroupId group) { return space.reserve_replica(group, id); });
+  };
+  for (uint32_t unit = 0; unit < job.groups.size(); ++unit) {
+    for (const NodeId id : job.groups[unit].nodes) {
       if (id == kNoNode) continue;
-      const GroupRecord& record = map.get_group(GroupId{group});
+      const GroupRecord& record = map.get_group(job.source_groups[unit]);
       const Member member{id, map.get_node(id).incarnation};
       const bool is_held = contains_member(record.members, member) ||
                            contains_member(record.next_members, member) ||
                            contains_member(record.learners, member);
-      if (is_held || space.reserve_replica(GroupId{group}, id)) ++counts[to_number(id)];
+      if (is_held || reserve_unit(unit, id)) ++counts[to_number(id)];
     }
   }
   std::erase_if(job.reusable_replicas, [&](const ReusableReplica& replica) {
-    const bool fits = replica.is_member || space.reserve_replica(replica.group, replica.node);
+    const bool fits = replica.is_member || reserve_unit(to_number(replica.group), replica.node);
     if (fits) ++counts[to_number(replica.node)];
     return !fits;
   });
@@ -159,7 +172,7 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
 }
 
 void Planner::avoid_kept_copies(GroupId group) {
-  GroupPlacement& target = targets_[to_number(group)];
+  GroupPlacement& target = targets_[view_.get_map().get_layout().get_index(group)];
   for (NodeId& node : target.nodes) {
     if (node == kNoNode || !view_.has_kept_copy(group, node)) continue;
     const std::optional<NodeId> substitute = find_substitute(group, node);
@@ -170,12 +183,27 @@ void Planner::avoid_kept_copies(GroupId group) {
   }
 }
 
+// Of two siblings, the one whose move has come further stands for both, so the other follows it.
+GroupId Planner::choose_source_group(GroupId unit) const {
+  const ClusterMap& map = view_.get_map();
+  if (map.is_live(unit)) return unit;
+  return std::ranges::max(map.get_layout().get_children(unit), {}, [&](GroupId group) {
+    const GroupRecord& record = map.get_group(group);
+    const auto is_in = [&](Member member) {
+      return map.get_node(member.node).in && !map.is_retired(member);
+    };
+    return std::tuple(std::ranges::count_if(record.members, is_in),
+                      has_targets() && has_target_members(group),
+                      !record.learners.empty() || !record.next_members.empty());
+  });
+}
+
 // A learner counts in place of the member that it is going to replace.
 GroupPlacement Planner::get_expected_placement(GroupId group) const {
   const ClusterMap& map = view_.get_map();
   const GroupRecord& record = map.get_group(group);
   GroupPlacement placement;
-  placement.primary = view_.get_draft().get_tables().preferred_primaries[to_number(group)];
+  placement.primary = view_.get_draft().get_preferred_primary(group);
   size_t count = 0;
   const auto add_node = [&](NodeId node) {
     if (count < kReplicaCount && std::ranges::count(placement.nodes, node) == 0) {
@@ -220,20 +248,25 @@ void Planner::start_job(bool spreads_peers) {
   for (const NodeId id : view_.get_node_ids()) {
     if (!job->nodes[to_number(id)].can_receive) excluded_nodes_.push_back(id);
   }
-  for (uint32_t group = 0; group < map.groups.size(); ++group) {
-    job->groups.push_back(get_expected_placement(GroupId{group}));
+  job->units = PlacementUnits(map.get_layout());
+  for (uint32_t unit = 0; unit < job->units.get_count(); ++unit) {
+    job->source_groups.push_back(choose_source_group(job->units.get_group(unit)));
+    job->groups.push_back(get_expected_placement(job->source_groups.back()));
   }
-  job->reusable_replicas = list_reusable_replicas(view_, job->groups);
+  job->reusable_replicas = list_reusable_replicas(view_, job->source_groups, job->groups);
   if (!map.groups.empty()) limit_replica_counts(*job);
   if (map.groups.empty()) {
     for (const NodeId id : excluded_nodes_) job->nodes[to_number(id)].weight = 0;
-    const size_t default_count = receiver_count * kDefaultReplicasPerNode / kReplicaCount;
+    const size_t min_replica_count = settings.min_replicas_per_node != 0
+                                         ? settings.min_replicas_per_node
+                                         : MonitorSettings::kDefaultMinReplicasPerNode;
+    const size_t default_count = receiver_count * 2 * min_replica_count / kReplicaCount;
     job->groups.resize(settings.group_count > 0 ? settings.group_count
                                                 : std::min(default_count, kMaxGroupCount));
     job->max_spread_move_count = kUnlimitedCount;
   } else if (spreads_peers) {
     job->max_spread_move_count =
-        static_cast<int64_t>(1 + map.groups.size() * kReplicaCount / kSpreadMoveDivisor);
+        static_cast<int64_t>(1 + job->groups.size() * kReplicaCount / kSpreadMoveDivisor);
   }
   view_.get_runtime().run_in_background(
       Runtime::kUnorderedQueue,
@@ -254,16 +287,19 @@ void Planner::adopt_job(Job& job) {
     });
     if (has_lost_node) return;
     view_.create_groups(job.groups);
+    job.units = PlacementUnits(view_.get_map().get_layout());
     draft.add_event(fmt::format("created {} groups", job.groups.size()));
   } else if (job.spread_move_count > 0) {
     draft.add_event(fmt::format("moving {} replicas, so that more nodes share a rack's re-copy",
                                 job.spread_move_count));
   }
   is_spread_ = job.max_spread_move_count > 0 && job.spread_move_count == 0;
-  const std::vector<GroupPlacement> old_targets = std::exchange(targets_, std::move(job.groups));
+  const GroupLayout layout = view_.get_map().get_layout();
+  const std::vector<GroupPlacement> old_targets =
+      std::exchange(targets_, std::vector<GroupPlacement>(layout.count_live_groups()));
   misplaced_groups_.clear();
   std::vector<int64_t> counts(job.nodes.size());
-  for (const GroupPlacement& target : targets_) {
+  for (const GroupPlacement& target : job.groups) {
     for (const NodeId id : target.nodes) {
       if (id != kNoNode) ++counts[to_number(id)];
     }
@@ -275,8 +311,9 @@ void Planner::adopt_job(Job& job) {
       limited_nodes_.push_back(NodeId{id});
     }
   }
-  for (uint32_t index = 0; index < targets_.size(); ++index) {
-    const GroupId group{index};
+  for (const GroupId group : layout.get_live_ids()) {
+    const uint32_t index = layout.get_index(group);
+    targets_[index] = job.groups[job.units.find_index(group)];
     avoid_kept_copies(group);
     draft.set_preferred_primary(group, targets_[index].primary);
     if (!has_target_members(group) || !view_.get_map().get_group(group).learners.empty() ||

@@ -8,6 +8,7 @@
 
 #include "map/placement.h"
 #include "monitor/cluster_view.h"
+#include "monitor/placement/placement_units.h"
 
 namespace picket {
 
@@ -21,6 +22,9 @@ class Planner {
   // Adopts a finished placement, and starts the next if one was requested.
   void update_plan();
 
+  // Gives the children of `parent`, which has just split, its target.
+  void follow_split(GroupId parent);
+
   // False while the targets are about to change. No move should start then.
   [[nodiscard]] bool is_plan_current() const {
     return !job_ && !view_.get_placement_request().is_pending;
@@ -29,7 +33,7 @@ class Planner {
   [[nodiscard]] bool is_placed(GroupId group) const;
   [[nodiscard]] bool has_targets() const { return !targets_.empty(); }
   [[nodiscard]] const GroupPlacement& get_target(GroupId group) const {
-    return targets_[to_number(group)];
+    return targets_[view_.get_map().get_layout().get_index(group)];
   }
   [[nodiscard]] bool is_target(GroupId group, NodeId node) const {
     return has_targets() && std::ranges::count(get_target(group).nodes, node) != 0;
@@ -45,7 +49,9 @@ class Planner {
  private:
   struct Job {
     std::vector<PlacementNode> nodes;
-    std::vector<GroupPlacement> groups;
+    PlacementUnits units;
+    std::vector<GroupPlacement> groups;  // For each unit.
+    std::vector<GroupId> source_groups;  // For each unit, the live group that stands for it.
     std::vector<ReusableReplica> reusable_replicas;
     bool changes_capacity = false;
     int64_t max_spread_move_count = 0;
@@ -54,6 +60,7 @@ class Planner {
   };
 
   [[nodiscard]] bool has_target_members(GroupId group) const;
+  [[nodiscard]] GroupId choose_source_group(GroupId unit) const;
   [[nodiscard]] GroupPlacement get_expected_placement(GroupId group) const;
   [[nodiscard]] std::optional<NodeId> find_substitute(GroupId group, NodeId replaced_node) const;
   [[nodiscard]] bool is_spread_due();
@@ -64,7 +71,7 @@ class Planner {
 
   ClusterView& view_;
   std::shared_ptr<Job> job_;
-  std::vector<GroupPlacement> targets_;
+  std::vector<GroupPlacement> targets_;  // Indexed like ClusterMap::groups.
   std::vector<GroupId> misplaced_groups_;
   std::vector<NodeId> excluded_nodes_;  // Those that could receive nothing in the last job.
   // The nodes whose targets are limited by their space.

@@ -17,14 +17,11 @@ using namespace std::chrono_literals;
 
 // An impaired primary that has not activated in this time learns nothing about its backups.
 constexpr Duration kActivationTimeout = 2s;
+constexpr Duration kLocalSplitTimeout = 500ms;
 // Time for the repair of a primary's index, before it may lead that group again.
 constexpr Duration kRepairDelay = 60s;
 // A sync that has ended shows in the reports for about a second.
 constexpr Duration kMinHangReportDuration = 2s;
-
-NodeId get_preferred_primary(const ClusterView& view, GroupId group) {
-  return view.get_draft().get_tables().preferred_primaries[to_number(group)];
-}
 
 bool reaches_every_member(const ClusterView& view, const GroupRecord& record, NodeId node) {
   return std::ranges::all_of(record.members, [&](Member member) {
@@ -96,9 +93,10 @@ std::optional<NodeId> PrimaryPolicy::find_successor(GroupId group,
         !record.next_members.empty() && !contains_member(record.next_members, member);
     return std::tuple(!view_.is_available(member), view_.has_kept_copy(group, member.node),
                       !is_responsive(member.node), !reaches_quorum(record, member.node),
+                      view_.has_unsplit_ancestor(group, member.node),
                       get_fitness(member.node) == Fitness::kStopping,
                       !view_.is_caught_up(group, member), get_fitness(member.node), leaves,
-                      member.node != get_preferred_primary(view_, group),
+                      member.node != view_.get_draft().get_preferred_primary(group),
                       view_.get_node(member.node).primary_count);
   };
   std::optional<Member> best;
@@ -127,7 +125,8 @@ void PrimaryPolicy::update_group(GroupId group) {
   } else {
     replace_running_primary(group);
   }
-  if (record.primary != get_preferred_primary(view_, group)) displaced_groups_.insert(group);
+  if (record.primary != view_.get_draft().get_preferred_primary(group))
+    displaced_groups_.insert(group);
 }
 
 void PrimaryPolicy::replace_failed_primary(GroupId group, bool is_retired) {
@@ -178,6 +177,17 @@ void PrimaryPolicy::replace_running_primary(GroupId group) {
       return can_lead(record, member) && reaches_every_member(view_, record, member.node) &&
              !view_.has_kept_copy(group, member.node) &&
              get_fitness(member.node) != Fitness::kStopping;
+    });
+    if (successor) return set_primary(group, *successor);
+  }
+  // A node that has just booted may have hundreds of replicas to split, and a full one cannot.
+  if (!has_report && view_.has_unsplit_ancestor(group, primary) &&
+      view_.get_time() - observation.interval_start_time >= kLocalSplitTimeout &&
+      !PICKET_WEAKENED("wait_for_unsplit_primary")) {
+    const auto successor = find_successor(group, [&](Member member) {
+      return can_lead(record, member) && !view_.has_unsplit_ancestor(group, member.node) &&
+             view_.get_node(member.node).map_epoch >= record.interval_epoch &&
+             !view_.has_kept_copy(group, member.node) && get_fitness(member.node) < Fitness::kHung;
     });
     if (successor) return set_primary(group, *successor);
   }
@@ -265,7 +275,8 @@ void PrimaryPolicy::return_primaries() {
   const uint64_t limit = view_.get_settings().primary_returns_per_s;
   std::vector<uint64_t> return_counts(view_.get_map().nodes.size());
   std::erase_if(displaced_groups_, [&](GroupId group) {
-    const NodeId preferred = get_preferred_primary(view_, group);
+    if (!view_.get_map().is_live(group)) return true;
+    const NodeId preferred = view_.get_draft().get_preferred_primary(group);
     if (preferred == kNoNode || preferred == view_.get_map().get_group(group).primary) return true;
     uint64_t& return_count = return_counts[to_number(preferred)];
     if ((limit > 0 && return_count >= limit) || !can_return(group, preferred)) return false;

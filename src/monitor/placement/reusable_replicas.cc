@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "monitor/placement/placement_units.h"
+
 namespace picket {
 namespace {
 
@@ -41,14 +43,16 @@ ReusableReplica describe_replica(const ClusterView& view, GroupId group, Member 
 }  // namespace
 
 std::vector<ReusableReplica> list_reusable_replicas(const ClusterView& view,
+                                                    std::span<const GroupId> source_groups,
                                                     std::span<const GroupPlacement> placements) {
   const ClusterMap& map = view.get_map();
+  const PlacementUnits units(map.get_layout());
   std::vector<ReusableReplica> replicas;
   for (const NodeId id : view.get_node_ids()) {
     if (!map.get_node(id).in || !view.can_receive_replicas(id)) continue;
     const Member member{id, map.get_node(id).incarnation};
     const auto is_placed = [&](GroupId group) {
-      return std::ranges::count(placements[to_number(group)].nodes, id) != 0;
+      return std::ranges::count(placements[units.find_index(group)].nodes, id) != 0;
     };
     std::vector<GroupId> groups;
     for (const GroupId group : view.get_node(id).groups) {
@@ -63,8 +67,10 @@ std::vector<ReusableReplica> list_reusable_replicas(const ClusterView& view,
       }
     }
     for (const GroupId group : groups) {
-      if (view.has_kept_copy(group, id)) continue;
-      replicas.push_back(describe_replica(view, group, member, placements[to_number(group)]));
+      const uint32_t unit = units.find_index(group);
+      if (source_groups[unit] != group || view.has_kept_copy(group, id)) continue;
+      replicas.push_back(describe_replica(view, group, member, placements[unit]));
+      replicas.back().group = GroupId{unit};
     }
   }
   return replicas;

@@ -17,11 +17,17 @@ double get_data_bytes(const proto::DiskReport& disk) {
   return static_cast<double>(disk.live_bytes() + disk.index_bytes());
 }
 
-// Nodes that are being filled have less than their groups' bytes, so they count only if all are.
+uint32_t count_units(const ClusterView& view) {
+  return PlacementUnits(view.get_map().get_layout()).get_count();
+}
+
+// Of one placement unit. Nodes that are being filled have less than their groups' bytes, so they
+// count only if all are.
 double estimate_replica_bytes(const ClusterView& view) {
+  const PlacementUnits units(view.get_map().get_layout());
   for (const bool omits_incomplete_nodes : {true, false}) {
     double data_bytes = 0;
-    size_t replica_count = 0;
+    double replica_count = 0;
     for (const NodeId id : view.get_node_ids()) {
       const NodeObservation& node = view.get_node(id);
       const bool is_incomplete = node.incoming_move_count != 0 || node.missing_body_count != 0;
@@ -31,14 +37,16 @@ double estimate_replica_bytes(const ClusterView& view) {
       }
       const Member member{id, view.get_map().get_node(id).incarnation};
       data_bytes += get_data_bytes(node.disk);
-      replica_count += std::ranges::count_if(node.groups, [&](GroupId group) {
+      for (const GroupId group : node.groups) {
         const GroupRecord& record = view.get_map().get_group(group);
-        return contains_member(record.members, member) ||
-               contains_member(record.next_members, member) ||
-               contains_member(record.former_members, member);
-      });
+        if (contains_member(record.members, member) ||
+            contains_member(record.next_members, member) ||
+            contains_member(record.former_members, member)) {
+          replica_count += units.get_size(group);
+        }
+      }
     }
-    if (replica_count != 0) return data_bytes / static_cast<double>(replica_count);
+    if (replica_count != 0) return data_bytes / replica_count;
   }
   return 0;
 }
@@ -59,6 +67,7 @@ double get_usable_bytes(const proto::DiskReport& disk, double user_count) {
 
 ReceiveSpace::ReceiveSpace(const ClusterView& view)
     : view_(view),
+      units_(view.get_map().get_layout()),
       replica_bytes_(estimate_replica_bytes(view)),
       free_bytes_(view.get_map().nodes.size(), std::numeric_limits<double>::infinity()) {
   double data_bytes = 0;
@@ -77,7 +86,6 @@ ReceiveSpace::ReceiveSpace(const ClusterView& view)
     // A node counts the missing bodies of a group once it has the index.
     double incoming_bytes = static_cast<double>(node.missing_body_count) * body_bytes_;
     for (const uint32_t group : node.uncounted_groups) {
-      if (group >= view.get_map().groups.size()) continue;
       incoming_bytes += estimate_lacking_bytes(GroupId{group}, id);
     }
     for (const GroupId group : node.unreported_learner_epochs | std::views::keys) {
@@ -91,10 +99,11 @@ ReceiveSpace::ReceiveSpace(const ClusterView& view)
 
 double ReceiveSpace::estimate_lacking_bytes(GroupId group, NodeId node) const {
   const proto::ReplicaPosition* replica = view_.find_idle_replica(group, node);
-  if (replica == nullptr || replica->sequence() == 0) return replica_bytes_;
+  const double group_bytes = replica_bytes_ * units_.get_size(group);
+  if (replica == nullptr || replica->sequence() == 0) return group_bytes;
   const uint64_t last_sequence = view_.get_group(group).last_sequence;
   const uint64_t missed_count = last_sequence - std::min(last_sequence, replica->sequence());
-  return std::min(replica_bytes_,
+  return std::min(group_bytes,
                   static_cast<double>(replica->missing_body_count() + missed_count) * body_bytes_);
 }
 
@@ -114,7 +123,7 @@ int64_t ReceiveSpace::count_free_replicas(NodeId node) const {
 bool has_space_for_share(const ClusterView& view, NodeId node) {
   std::vector<PlacementNode> nodes = list_placement_nodes(view);
   nodes[to_number(node)].weight = view.get_map().get_node(node).weight;
-  const double share = compute_replica_shares(nodes, view.get_map().groups.size())[to_number(node)];
+  const double share = compute_replica_shares(nodes, count_units(view))[to_number(node)];
   const proto::DiskReport& disk = view.get_node(node).disk;
   const double data_bytes = std::max(get_data_bytes(disk), share * estimate_replica_bytes(view));
   return get_non_live_bytes(disk) + data_bytes <
@@ -126,9 +135,9 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
   const ClusterMap& map = view.get_map();
   std::vector<PlacementNode> nodes = list_placement_nodes(view);
   // These shares include the moves of earlier mark-outs that have not finished.
-  const std::vector<double> old_shares = compute_replica_shares(nodes, map.groups.size());
+  const std::vector<double> old_shares = compute_replica_shares(nodes, count_units(view));
   for (const NodeId id : leaving) nodes[to_number(id)].weight = 0;
-  const std::vector<double> new_shares = compute_replica_shares(nodes, map.groups.size());
+  const std::vector<double> new_shares = compute_replica_shares(nodes, count_units(view));
   const auto get_gain = [&](size_t node) {
     constexpr double kRoundingError = 1e-6;
     const double gain = new_shares[node] - old_shares[node];

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "monitor/cluster_view.h"
+#include "monitor/placement/placement_units.h"
 
 namespace picket {
 
@@ -12,8 +13,8 @@ enum class SpaceUsage : uint8_t {
   kAllBytes,   // With the store's garbage and reserves, and the files of other programs.
 };
 
-// The bytes that each node can still receive before it is 85% full. All groups are taken to have
-// the same size.
+// The bytes that each node can still receive before it is 85% full. All placement units are taken
+// to have the same size.
 class ReceiveSpace {
  public:
   explicit ReceiveSpace(const ClusterView& view);
@@ -21,14 +22,15 @@ class ReceiveSpace {
   // Subtracts the bytes that `node` lacks of `group`. Returns false, and subtracts nothing, if they
   // do not fit.
   bool reserve_replica(GroupId group, NodeId node);
-  // Returns how many further replicas fit on `node`.
+  // Returns how many further replicas of whole units fit on `node`.
   [[nodiscard]] int64_t count_free_replicas(NodeId node) const;
 
  private:
   [[nodiscard]] double estimate_lacking_bytes(GroupId group, NodeId node) const;
 
   const ClusterView& view_;
-  double replica_bytes_;
+  PlacementUnits units_;
+  double replica_bytes_;  // Of one unit.
   double body_bytes_ = 0;
   std::vector<double> free_bytes_;  // Infinite for a node whose capacity is unknown.
 };

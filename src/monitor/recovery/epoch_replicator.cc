@@ -18,7 +18,7 @@ bool is_exempt(const proto::AdminRequest& request) {
          request.has_start_scrub() || request.has_set_recovery_paused() ||
          request.has_change_setting() || request.has_set_settings() || request.has_rebuild() ||
          request.has_change_monitor() || request.has_forget_gateways() ||
-         request.has_renew_bucket_mark();
+         request.has_renew_bucket_mark() || request.has_split_groups();
 }
 
 }  // namespace

@@ -54,6 +54,24 @@ bool is_lost(const ClusterView& view, GroupId group, Duration delay) {
           count_damaged_members(view, group) >= 2);
 }
 
+// S20j: a node does not list the replicas that it is splitting.
+Status check_local_splits(const ClusterView& view, GroupId group) {
+  const ClusterMap& map = view.get_map();
+  for (const NodeId id : view.get_node_ids()) {
+    for (const GroupId ancestor : view.get_node(id).unlisted_groups) {
+      if (!map.get_node(id).up || !map.get_layout().is_ancestor(ancestor, group) ||
+          PICKET_WEAKENED("loss_ignores_unsplit_copy")) {
+        continue;
+      }
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} is still splitting its copy of group {}, which contains group "
+                          "{}: try again, or free space on that node",
+                          to_number(id), to_number(ancestor), to_number(group))};
+    }
+  }
+  return {};
+}
+
 // A log grows only in an interval that has a quorum, so a report made under a map that shows the
 // group as it is now has the replica's final position.
 Status check_answers(const ClusterView& view, GroupId group) {
@@ -83,6 +101,7 @@ Status check_answers(const ClusterView& view, GroupId group) {
 }
 
 Result<Choice> choose_copy(const ClusterView& view, GroupId group) {
+  if (Status status = check_local_splits(view, group); !status.ok()) return status;
   if (Status status = check_answers(view, group); !status.ok()) return status;
   const auto get_rank = [&](const Choice& choice) {
     const proto::ReplicaPosition& replica = choice.replica;
@@ -108,8 +127,8 @@ Result<std::vector<Choice>> choose_copies(const ClusterView& view,
                                           const proto::GroupSelector& selector) {
   std::vector<GroupId> groups;
   if (selector.all()) {
-    for (uint32_t index = 0; index < view.get_map().groups.size(); ++index) {
-      if (is_lost(view, GroupId{index}, kLossDelay)) groups.push_back(GroupId{index});
+    for (const GroupId group : view.get_map().get_group_ids()) {
+      if (is_lost(view, group, kLossDelay)) groups.push_back(group);
     }
     if (groups.empty()) return Status(StatusCode::kConditionFailed, "no group is lost");
   } else {
@@ -191,12 +210,11 @@ void continue_from_copy(ClusterView& view, const Choice& choice) {
 // Calls visit(node, group, replica) for each kept copy.
 template <class Visitor>
 void visit_kept_copies(const ClusterView& view, const Visitor& visit) {
+  const ClusterMap& map = view.get_map();
   for (const NodeId id : view.get_node_ids()) {
     for (const proto::ReplicaPosition& replica : view.get_draft().get_details(id).kept_copies()) {
-      const GroupId group{replica.group()};
-      if (replica.group() < view.get_map().groups.size() &&
-          exceeds_loss(view.get_map().get_group(group), get_version(replica))) {
-        visit(id, group, replica);
+      for (const GroupId group : map.get_layout().list_live_descendants(GroupId{replica.group()})) {
+        if (exceeds_loss(map.get_group(group), get_version(replica))) visit(id, group, replica);
       }
     }
   }
@@ -334,6 +352,9 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
   });
   if (copies.empty()) return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
   for (const auto& [group, version] : copies) {
+    if (Status status = check_local_splits(view, group); !status.ok()) return status;
+  }
+  for (const auto& [group, version] : copies) {
     GroupRecord record = view.get_map().get_group(group);
     for (GroupLoss& loss : record.losses) {
       if (version.epoch >= loss.epoch || version <= loss.version) continue;
@@ -350,8 +371,7 @@ void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
   std::set<NodeId> awaited_nodes;
   size_t waiting_count = 0;
   size_t lost_count = 0;
-  for (uint32_t index = 0; index < view.get_map().groups.size(); ++index) {
-    const GroupId group{index};
+  for (const GroupId group : view.get_map().get_group_ids()) {
     if (!is_lost(view, group, kAdviceDelay)) continue;
     const std::optional<NodeId> node = find_awaited_node(view, group);
     if (node) awaited_nodes.insert(*node);

@@ -8,8 +8,10 @@
 #include "base/test_hooks.h"
 #include "map/losses.h"
 #include "map/members.h"
+#include "map/split_record.h"
 #include "monitor/cluster_view.h"
 #include "monitor/placement/membership_change.h"
+#include "monitor/recovery/disk_layout.h"
 
 namespace picket {
 namespace {
@@ -52,13 +54,24 @@ void adopt_holders(const ClusterMap& map, std::span<const Member> holders, Group
 }  // namespace
 
 RebuildEvidence::RebuildEvidence(const ClusterMap& map, const NodeContacts& contacts)
-    : map_(map), contacts_(contacts), copies_(map.groups.size()) {
+    : map_(map), source_layout_(map.get_layout()), contacts_(contacts) {
+  split_groups();
+  copies_.resize(map_.groups.size());
   for (const auto& [node, request] : contacts.booting) {
     if (request.cluster_id() == map.cluster_id && request.incarnation() != 0) {
       add_disk(node, request);
     }
   }
   for (std::vector<Copy>& copies : copies_) std::ranges::sort(copies, std::greater());
+}
+
+// S20j. make_map() starts the intervals of the children.
+void RebuildEvidence::split_groups() {
+  if (PICKET_WEAKENED("rebuild_ignores_children")) return;
+  for (const auto& [node, request] : contacts_.booting) {
+    const uint32_t split_count = get_min_split_count(map_, request);
+    while (map_.split_count < split_count) split_next_record(map_, map_.epoch);
+  }
 }
 
 // A disk that the map shows as retired is in use again if it has an entry that the map predates.
@@ -73,8 +86,14 @@ void RebuildEvidence::add_disk(NodeId node, const proto::BootRequest& request) {
   current_disks_.push_back(node);
   for (const proto::ReplicaPosition& replica : request.replicas()) {
     // An empty log belongs to a learner that has received nothing, or to a disk that lost it.
-    if (replica.group() >= copies_.size() || get_version(replica) == Version{}) continue;
-    copies_[replica.group()].push_back({get_version(replica), {node, request.incarnation()}});
+    if (get_version(replica) == Version{}) continue;
+    const GroupLayout layout = map_.get_layout();
+    const GroupId id{replica.group()};
+    if (layout.has_split(id) && PICKET_WEAKENED("rebuild_ignores_ancestors")) continue;
+    for (const GroupId group : layout.list_live_descendants(id)) {
+      copies_[layout.get_index(group)].push_back(
+          {get_version(replica), {node, request.incarnation()}});
+    }
   }
 }
 
@@ -124,7 +143,9 @@ Status RebuildEvidence::check_completeness() const {
   for (size_t group = 0; group < map_.groups.size(); ++group) {
     if (is_record_current(group)) continue;
     is_map_current = false;
-    if (!has_every_copy(group)) incomplete_groups.push_back(group);
+    if (!has_every_copy(group)) {
+      incomplete_groups.push_back(to_number(map_.get_layout().get_id(group)));
+    }
   }
   // A node that the map shows as down may have returned since, and taken over any group.
   std::vector<size_t> missing_nodes;
@@ -234,6 +255,10 @@ ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {
     node.long_down = false;
   }
   for (size_t group = 0; group < map.groups.size(); ++group) {
+    if (!source_layout_.is_live(map.get_layout().get_id(group))) {
+      PICKET_COVER("rebuild_split_group");
+      map.groups[group].interval_epoch = next_epoch;
+    }
     if (is_record_current(group)) continue;
     protect_older_copies(group, map.groups[group]);
     // A copy that appears later is kept if it is newer than all that this choice accounts for.

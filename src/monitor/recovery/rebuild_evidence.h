@@ -19,7 +19,7 @@ struct NodeContacts {
 
 class RebuildEvidence {
  public:
-  // `map` is the newest one that a node or the backup has. Both arguments must outlive the object.
+  // `map` is the newest one that a node or the backup has. `contacts` must outlive the object.
   RebuildEvidence(const ClusterMap& map, const NodeContacts& contacts);
 
   // Fails with kConditionFailed while a node that has not called may hold a newer copy.
@@ -40,6 +40,7 @@ class RebuildEvidence {
     auto operator<=>(const Copy&) const = default;
   };
 
+  void split_groups();
   void add_disk(NodeId node, const proto::BootRequest& request);
   void protect_older_copies(size_t group, GroupRecord& record) const;
   void retire_members_without_copy(size_t group, GroupRecord& record) const;
@@ -49,7 +50,9 @@ class RebuildEvidence {
   [[nodiscard]] bool has_newer_log(size_t group) const;
   [[nodiscard]] bool has_every_copy(size_t group) const;
 
-  const ClusterMap& map_;
+  // The functions above take a group's index in this map, which has split as far as the disks have.
+  ClusterMap map_;
+  const GroupLayout source_layout_;
   const NodeContacts& contacts_;
   std::vector<NodeId> current_disks_;      // The booting nodes with current disks, sorted.
   std::vector<std::vector<Copy>> copies_;  // On those disks: for each group, the newest first.

@@ -116,6 +116,11 @@ void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sin
   add_groups(R"(state="clean")", groups.clean());
   add_groups(R"(state="degraded")", groups.degraded());
   add_groups(R"(state="moving")", groups.moving());
+  const proto::SplitStatus& splits = status.splits();
+  sink.add_gauge("cluster_pending_splits", "Groups that are due to split.",
+                 splits.target_group_count() - groups.total(), "");
+  sink.add_gauge("cluster_splits_blocked", "1 while a group is due to split, and cannot.",
+                 splits.blocked_reason().empty() ? 0 : 1, "");
   sink.add_gauge("cluster_unreachable_monitors", "Monitors that the leader does not hear.",
                  static_cast<double>(std::ranges::count(status.monitors(), false,
                                                         &proto::MonitorStatus::is_reachable)),

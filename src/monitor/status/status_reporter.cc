@@ -204,6 +204,9 @@ proto::ClusterStatus describe_map(const ClusterMap& map, const MonitorTables& ta
   status.set_epoch(to_number(map.epoch));
   status.set_bucket_count(map.buckets.size());
   status.mutable_groups()->set_total(map.groups.size());
+  status.mutable_splits()->set_split_count(map.split_count);
+  status.mutable_splits()->set_target_group_count(map.get_layout().initial_count +
+                                                  std::max(map.split_count, map.split_target));
   status.mutable_recovery()->set_paused(map.recovery_paused);
   for (uint32_t id = 0; id < map.nodes.size(); ++id) {
     const NodeRecord& record = map.nodes[id];
@@ -248,20 +251,19 @@ void StatusReporter::sample_progress() {
   update_rate(bytes_per_s_, sampled_bytes_, view_.get_recovered_bytes());
 
   active_times_.resize(view_.get_map().groups.size(), sample_time_);
-  for (uint32_t group = 0; group < active_times_.size(); ++group) {
+  for (const GroupId group : view_.get_map().get_group_ids()) {
+    TimePoint& time = active_times_[view_.get_map().get_layout().get_index(group)];
     // A group that moves can be between two intervals at several samples in a row.
-    active_times_[group] =
-        view_.is_active(GroupId{group})
-            ? sample_time_
-            : std::max(active_times_[group], view_.get_group(GroupId{group}).activation_time);
+    time = view_.is_active(group) ? sample_time_
+                                  : std::max(time, view_.get_group(group).activation_time);
   }
 }
 
 bool StatusReporter::is_blocked(GroupId group) const {
+  const uint32_t index = view_.get_map().get_layout().get_index(group);
   return !view_.has_available_majority(view_.get_map().get_group(group).members) ||
          has_only_silent_members(view_, group) ||
-         (to_number(group) < active_times_.size() &&
-          sample_time_ - active_times_[to_number(group)] >= kBlockedDelay);
+         (index < active_times_.size() && sample_time_ - active_times_[index] >= kBlockedDelay);
 }
 
 bool StatusReporter::holds_copy(GroupId group, Member member) const {
@@ -284,6 +286,9 @@ std::string StatusReporter::explain_member(GroupId group, Member member) const {
   if (view_.get_map().is_retired(member)) return fmt::format("node {} has lost its disk", id);
   if (!view_.is_available(member)) return fmt::format("node {} is down", id);
   if (view_.has_kept_copy(group, member.node)) return fmt::format("node {} has a kept copy", id);
+  if (view_.has_unsplit_ancestor(group, member.node)) {
+    return fmt::format("node {} is splitting its replica", id);
+  }
   if (!view_.is_active(group) || holds_copy(group, member)) return {};
   const ReplicaObservation* replica = view_.find_replica(group, member);
   if (replica == nullptr) return fmt::format("node {} has not answered the primary", id);
@@ -347,8 +352,7 @@ void StatusReporter::add_groups(proto::ClusterStatus& status) const {
   std::vector<GroupId> blocked_examples;
   std::vector<GroupId> degraded_examples;
   uint32_t stranded_count = 0;
-  for (uint32_t index = 0; index < counts.total(); ++index) {
-    const GroupId group{index};
+  for (const GroupId group : view_.get_map().get_group_ids()) {
     const GroupRecord& record = view_.get_map().get_group(group);
     const bool is_placed = planner_.is_placed(group);
     if (!record.learners.empty() || !record.next_members.empty()) {
@@ -394,10 +398,10 @@ void StatusReporter::add_separation(proto::ClusterStatus& status) const {
   const FailureDomains domains(view_);
   std::vector<std::string> examples;
   uint32_t count = 0;
-  for (size_t group = 0; group < view_.get_map().groups.size(); ++group) {
-    const std::string domain = domains.find_shared_domain(view_.get_map().groups[group]);
+  for (const GroupId group : view_.get_map().get_group_ids()) {
+    const std::string domain = domains.find_shared_domain(view_.get_map().get_group(group));
     if (!domain.empty() && count++ < kMaxExampleCount) {
-      examples.push_back(fmt::format("group {} in {}", group, domain));
+      examples.push_back(fmt::format("group {} in {}", to_number(group), domain));
     }
   }
   status.mutable_groups()->set_unseparated(count);
@@ -526,8 +530,7 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
   };
   proto::AdminResult result;
   proto::StopCheck& check = *result.mutable_stop_check();
-  for (uint32_t index = 0; index < view_.get_map().groups.size(); ++index) {
-    const GroupId group{index};
+  for (const GroupId group : view_.get_map().get_group_ids()) {
     // Returns an empty string if the stop leaves `members` a quorum.
     const auto explain_refusal = [&](const auto& members) -> std::string {
       const auto is_stopped = [&](Member member) {
@@ -555,7 +558,7 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
     if (reason.empty()) continue;
     check.set_blocked_group_count(check.blocked_group_count() + 1);
     if (check.blocked_group_count() > kMaxExampleCount) continue;
-    check.add_reasons(fmt::format("group {} {}", index, reason));
+    check.add_reasons(fmt::format("group {} {}", to_number(group), reason));
   }
   check.set_ok(check.blocked_group_count() == 0);
   return result;

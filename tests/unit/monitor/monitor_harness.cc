@@ -105,19 +105,19 @@ void ScriptedNode::index_groups() {
   std::map<NodeId, Duration> heard_times;
   primary_groups_.clear();
   blocked_groups_.clear();
-  for (uint32_t group = 0; group < map.groups.size(); ++group) {
-    const GroupRecord& record = map.groups[group];
+  for (const GroupId group : map.get_group_ids()) {
+    const GroupRecord& record = map.get_group(group);
     const auto is_up = [&](Member member) { return is_member_up(map, member); };
     if (contains_node(list_holders(record), self.node) &&
         std::ranges::count_if(record.members, is_up) < 2) {
-      blocked_groups_.push_back(GroupId{group});
+      blocked_groups_.push_back(group);
     }
     if (std::ranges::count(record.members, self) + std::ranges::count(record.learners, self) +
             std::ranges::count(record.next_members, self) ==
         0) {
       continue;
     }
-    if (record.primary == self.node) primary_groups_.push_back(GroupId{group});
+    if (record.primary == self.node) primary_groups_.push_back(group);
     for (const Member& peer : list_replicas(record)) {
       const auto found = heard_times_.find(peer.node);
       heard_times[peer.node] =
@@ -262,11 +262,13 @@ void Harness::check_map(const ClusterMap& next) {
   if (next.epoch <= map.epoch) return;
   primary_change_counts.resize(next.groups.size());
   const bool is_successor = to_number(next.epoch) == to_number(map.epoch) + 1;
-  for (size_t group = 0; group < map.groups.size() && is_successor; ++group) {
-    const GroupRecord& before = map.groups[group];
+  for (size_t group = 0; group < next.groups.size() && is_successor && !map.groups.empty();
+       ++group) {
+    const GroupId id = next.get_layout().get_id(group);
+    const GroupRecord& before = map.get_group(id);
     const GroupRecord& after = next.groups[group];
     primary_change_counts[group] += before.primary != after.primary ? 1 : 0;
-    if (before.primary != after.primary || before.members != after.members ||
+    if (!map.is_live(id) || before.primary != after.primary || before.members != after.members ||
         before.next_members != after.next_members ||
         map.get_node(before.primary).boot_id != next.get_node(before.primary).boot_id) {
       EXPECT_EQ(after.interval_epoch, next.epoch) << "group " << group;

@@ -1,0 +1,25 @@
+// S20j: the map is never behind a disk. After a rebuild, a disk may hold the children of groups
+// that the monitors' map has not split.
+#pragma once
+
+#include <algorithm>
+
+#include "map/cluster_map.h"
+#include "proto/report.pb.h"
+
+namespace picket {
+
+// Returns the lowest split_count, from that of `map` on, with which the ids on the disk exist. It
+// ignores ids that no map can have.
+inline uint32_t get_min_split_count(const ClusterMap& map, const proto::BootRequest& request) {
+  uint32_t split_count = map.split_count;
+  if (map.groups.empty() || request.cluster_id() != map.cluster_id) return split_count;
+  const GroupLayout layout = map.get_layout();
+  for (const proto::ReplicaPosition& replica : request.replicas()) {
+    const uint32_t count = layout.get_min_split_count(GroupId{replica.group()});
+    if (count <= kMaxGroupCount - layout.initial_count) split_count = std::max(split_count, count);
+  }
+  return split_count;
+}
+
+}  // namespace picket
