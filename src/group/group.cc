@@ -27,14 +27,17 @@ void Group::on_map() {
   }
 }
 
-void Group::start_interval(const GroupRecord& record) {
+void Group::end_interval() {
   if (primary_) {
     primary_->abandon_requests();
     output_.report_change();
   }
   primary_.reset();
   backup_.reset();
+}
 
+void Group::start_interval(const GroupRecord& record) {
+  end_interval();
   interval_epoch_ = record.interval_epoch;
   interval_primary_ = record.primary;
 

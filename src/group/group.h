@@ -33,6 +33,8 @@ class Group {
 
   // Call after construction, and after every new map.
   void on_map();
+  // S20c: call instead of on_map() if the group has split. It must then be destroyed.
+  void end_interval();
   // `sender` is the current process of its node.
   void on_message(Member sender, const proto::GroupMessage& message,
                   std::span<const Buffer> bodies);
@@ -68,6 +70,7 @@ class Group {
   void on_digest(uint64_t sequence, const GroupDigest& digest) {
     replica_.on_digest(sequence, digest);
   }
+  void on_copy_checked(const IndexCheck& check) { replica_.record_check(check); }
   void on_snapshot_read(Ticket snapshot, const Result<RecordPage>& records);
   void on_archive_read(Ticket ticket, const Result<ArchivePage>& page);
   void on_records_staged(Ticket ticket);

@@ -39,15 +39,42 @@ Replica::Replica(Environment& environment, Output& output, RecoveredGroup recove
   const TimePoint now = get_time();
   log_.reset(recovered.base);
   requests_.reset(recovered.requests, now);
+  const uint64_t applied_sequence = recovered.base.sequence() + recovered.applied_count;
   for (RecoveredEntry& item : recovered.log) {
     const bool has_body = item.entry.type() == proto::ENTRY_PUT &&
                           item.entry.object().sequence() > recovered.commit_sequence;
-    requests_.add_entry(item.entry, now);
+    if (item.entry.object().sequence() > applied_sequence) requests_.add_entry(item.entry, now);
     log_.append({.entry = std::move(item.entry),
                  .body = has_body ? std::optional(std::move(item.body)) : std::nullopt});
   }
   log_.advance_commit(recovered.commit_sequence);
-  on_durable({});
+  log_.advance_durable({});
+  while (log_.get_applied_sequence() < applied_sequence) log_.advance_applied();
+  apply_entries();
+}
+
+// The applied entries go along, or a backup that is one entry behind would need a snapshot.
+RecoveredGroup Replica::export_state() const {
+  RecoveredGroup state{.group = group_, .rolled_back = rolled_back_};
+  if (installed_base_) {
+    PICKET_COVER("split_waits_for_install");
+    state.base = *installed_base_;
+    state.commit_sequence = state.base.sequence();
+    state.requests = requests_.export_records(state.base.sequence());
+    return state;
+  }
+  state.base = log_.describe_entry(log_.get_base_sequence());
+  for (uint64_t sequence = state.base.sequence() + 1; sequence <= log_.get_last_sequence();
+       ++sequence) {
+    const LogSlot& slot = log_.get_slot(sequence);
+    state.log.push_back({slot.entry, slot.body.value_or(Buffer())});
+  }
+  state.commit_sequence = log_.get_commit_sequence();
+  state.requests = requests_.export_records(log_.get_applied_sequence());
+  state.needs_snapshot = needs_snapshot_;
+  state.has_failed_check = has_failed_check_;
+  state.applied_count = log_.get_applied_sequence() - state.base.sequence();
+  return state;
 }
 
 proto::GroupMessage& Replica::add_message(NodeId receiver, Delivery delivery,

@@ -95,6 +95,10 @@ class Replica {
   [[nodiscard]] bool exceeds_loss() const;
   [[nodiscard]] bool has_refused_overwrite() const { return has_refused_overwrite_; }
 
+  // S20e: the state from which both children start. If a snapshot is being installed, that is the
+  // state after it.
+  [[nodiscard]] RecoveredGroup export_state() const;
+
   // Returns this replica's state as a peering reply.
   [[nodiscard]] proto::QueryReply describe_state() const;
 

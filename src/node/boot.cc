@@ -81,11 +81,33 @@ void Boot::on_reply(const Endpoint& sender, const proto::BootReply& reply) {
 
 std::optional<BootResult> Boot::advance() {
   if (!reply_ || monitors_.get_map().epoch < Epoch{reply_->boot_id()}) return std::nullopt;
+  if (const std::string error = find_layout_error(); !error.empty()) {
+    runtime_.stop(error);
+    return std::nullopt;
+  }
   if (!boot_position_) record_boot(*reply_);
   if (store_.get_durable_position() < boot_position_) return std::nullopt;
   // Until now the old marker was the evidence of a rollback. From now on the disk is.
   marker_.reset({boot_, store_.get_durable_position()}, verified_groups_);
   return BootResult{boot_, std::move(recovered_.groups)};
+}
+
+std::string Boot::find_layout_error() const {
+  const GroupLayout layout = monitors_.get_map().get_layout();
+  const uint32_t stored_count = recovered_.initial_group_count;
+  if (stored_count == 0) return {};
+  if (stored_count != layout.initial_count) {
+    return fmt::format(
+        "the data directory is of a cluster that began with {} groups, and the monitors' map began "
+        "with {}",
+        stored_count, layout.initial_count);
+  }
+  for (const RecoveredGroup& group : recovered_.groups) {
+    if (to_number(group.group) < layout.get_end_id()) continue;
+    return fmt::format("the data directory holds group {}, which the monitors' map lacks",
+                       to_number(group.group));
+  }
+  return {};
 }
 
 std::optional<HostMarker::Contents> Boot::read_own_marker() const {
@@ -150,10 +172,11 @@ void Boot::record_boot(const proto::BootReply& reply) {
   log(LogLevel::kInfo, "node {} boots as incarnation {} in epoch {}: {} replicas, {} verified",
       to_number(identity_.id), boot_.incarnation, reply.boot_id(), recovered_.groups.size(),
       verified_groups_.size());
-  boot_position_ = store_.write_boot_record(boot_, recovered_.peers);
+  boot_position_ = store_.write_boot_record(boot_, recovered_.peers, 0);
 }
 
 // A group that the map assigns to this node, but that the disk lacks, may have been lost whole.
+// One whose ancestor is on the disk inherits that ancestor's flag.
 void Boot::mark_groups_rolled_back(bool include_recovered) {
   std::set<GroupId> recovered_ids;
   for (RecoveredGroup& group : recovered_.groups) {
@@ -164,7 +187,9 @@ void Boot::mark_groups_rolled_back(bool include_recovered) {
   }
   const ClusterMap& map = monitors_.get_map();
   for (const GroupId group : map.get_group_ids()) {
-    if (recovered_ids.contains(group) ||
+    const auto is_recovered = [&](GroupId id) { return recovered_ids.contains(id); };
+    if (is_recovered(group) ||
+        std::ranges::any_of(map.get_layout().list_ancestors(group), is_recovered) ||
         !contains_member(list_replicas(map.get_group(group)), {boot_.node, boot_.incarnation})) {
       continue;
     }

@@ -65,8 +65,10 @@ class BootedNode {
 
  private:
   [[nodiscard]] bool check_identity();
+  [[nodiscard]] bool check_layout();
   [[nodiscard]] Duration get_time_to_multiple(Duration interval) const;
   void run_periodically(Duration interval, void (BootedNode::*task)());
+  void on_split();
   void schedule_tick();
   void on_tick();
   void send_heartbeats();
@@ -95,6 +97,7 @@ class BootedNode {
   RequestForwarder forwarder_;
 
   const TimePoint start_time_ = context_.runtime.get_time();
+  GroupLayout layout_ = context_.map.get_layout();
   uint64_t report_index_ = 0;
   TimePoint tick_due_time_;
   uint64_t report_sequence_ = 0;

@@ -13,40 +13,117 @@ constexpr uint32_t kIdleSkippedTickCount = 9;
 }  // namespace
 
 HostedGroups::HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher& watcher,
-                           std::function<void()> on_group_active)
+                           std::function<void()> on_group_active, std::function<void()> on_split)
     : context_(context),
       marker_(marker),
       watcher_(watcher),
       on_group_active_(std::move(on_group_active)),
+      on_split_(std::move(on_split)),
       driver_(context, *this, watcher),
+      splitter_(context, marker, std::bind_front(&HostedGroups::add_children, this)),
       environment_{context.settings,          context.map,    context.self,
                    context.boot_id,           context.echoes, driver_,
                    context.runtime.get_time()} {}
 
 void HostedGroups::load_groups(std::vector<RecoveredGroup> recovered) {
-  const auto get_trust = [&](GroupId id) {
-    return marker_.is_verified(id) ? InitialTrust::kVerified : InitialTrust::kUnverified;
-  };
+  const GroupLayout layout = context_.map.get_layout();
   for (RecoveredGroup& group : recovered) {
-    if (context_.map.is_live(group.group)) {
-      const InitialTrust trust = get_trust(group.group);
-      add_group(std::move(group), trust);
-    } else {
+    const GroupId id = group.group;
+    if (to_number(id) >= layout.get_end_id()) {
       log(LogLevel::kWarning, "group {} is on the disk but not in the map; leaving it there",
-          to_number(group.group));
+          to_number(id));
+    } else if (!splitter_.has_ancestor(id)) {
+      add_group(std::move(group),
+                marker_.is_verified(id) ? InitialTrust::kVerified : InitialTrust::kUnverified);
     }
   }
-  for (const GroupId id : context_.map.get_group_ids()) {
-    if (is_holder(id) && find_group(id) == nullptr) add_group({.group = id}, get_trust(id));
-  }
+  for (const GroupId id : layout.get_live_ids()) add_empty_group(id);
   on_map({});
 }
 
 void HostedGroups::add_group(RecoveredGroup recovered, InitialTrust trust) {
   const GroupId id = recovered.group;
+  if (!context_.map.is_live(id)) return splitter_.add_replica({std::move(recovered), trust});
   auto group = std::make_unique<Group>(environment_, driver_, std::move(recovered), trust);
   groups_by_id_[id] = {group.get()};
   groups_[id] = std::move(group);
+}
+
+// S20f: three empty replicas would activate without the entries that their ancestors hold.
+void HostedGroups::add_empty_group(GroupId id) {
+  if (is_holder(id) && find_group(id) == nullptr &&
+      (!splitter_.has_ancestor(id) || PICKET_WEAKENED("split_starts_empty_children"))) {
+    add_group({.group = id}, InitialTrust::kUnverified);
+  }
+}
+
+// S20c: this is the fence of the parent's last interval.
+void HostedGroups::stop_split_groups() {
+  while (!groups_.empty() && context_.map.get_layout().has_split(groups_.begin()->first)) {
+    const GroupId id = groups_.begin()->first;
+    Group& group = *groups_.begin()->second;
+    group.end_interval();
+    RecoveredGroup state = group.get_replica().export_state();
+    const bool is_verified = group.get_replica().is_verified();
+    groups_by_id_.erase(id);
+    groups_.erase(id);
+    add_group(std::move(state), is_verified ? InitialTrust::kVerified : InitialTrust::kUnverified);
+  }
+}
+
+void HostedGroups::add_children(std::vector<LocalSplitter::StoppedReplica> children) {
+  for (LocalSplitter::StoppedReplica& child : children) {
+    if (find_group(child.state.group) == nullptr) add_group(std::move(child.state), child.trust);
+  }
+  has_report_change_ = true;
+  on_map({});
+  on_split_();
+}
+
+// Nobody waits for the split of a replica that has no role.
+std::optional<GroupId> HostedGroups::find_group_to_split(uint32_t min_id) const {
+  for (auto item = groups_.lower_bound(GroupId{min_id});
+       item != groups_.end() && to_number(item->first) < context_.map.split_target; ++item) {
+    const Group& group = *item->second;
+    if (group.get_primary() != nullptr || group.get_backup() != nullptr) return item->first;
+  }
+  return std::nullopt;
+}
+
+// A copy that fails its check stops the group from splitting until its index is repaired (S21).
+void HostedGroups::prepare_split() {
+  std::optional<GroupId> id = splitter_.is_idle() ? find_group_to_split(0) : std::nullopt;
+  Group* group = id ? groups_.at(*id).get() : nullptr;
+  if (group != nullptr &&
+      (group->get_replica().needs_snapshot() || group->get_replica().has_failed_check())) {
+    id.reset();
+  }
+  const std::optional<IndexCheck> check = splitter_.prepare_split(id);
+  if (check && group != nullptr) group->on_copy_checked(*check);
+  if (!check || !check->has_passed()) id.reset();
+  if (std::exchange(prepared_group_, id) != id && id) on_split_();
+}
+
+void HostedGroups::fill_split_report(proto::NodeReport& report) const {
+  for (const GroupId id : splitter_.list_stopped_groups()) report.add_unsplit_groups(to_number(id));
+  std::optional<GroupId> id = find_group_to_split(0);
+  if (id && id == prepared_group_) id = find_group_to_split(to_number(*id) + 1);
+  if (id) report.set_first_unprepared_group(to_number(*id));
+}
+
+std::vector<GroupId> HostedGroups::list_held_groups() const {
+  std::vector<GroupId> ids = splitter_.list_pending_groups();
+  std::ranges::copy(std::views::keys(groups_), std::back_inserter(ids));
+  return ids;
+}
+
+std::vector<GroupId> HostedGroups::shut_down() {
+  std::vector<GroupId> ids = splitter_.shut_down();
+  for (const auto& [id, group] : groups_) {
+    if (group->get_replica().is_verified()) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
 }
 
 // Any incarnation counts: the disk of a retired member may have returned with the last copy.
@@ -58,18 +135,21 @@ bool HostedGroups::is_holder(GroupId id) const {
 }
 
 void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
-  for (const GroupId id : changed_groups) {
-    if (is_holder(id) && find_group(id) == nullptr)
-      add_group({.group = id}, InitialTrust::kUnverified);
-  }
-  store_peers();
-  std::set<NodeId> peers;
-  bool may_have_kept_copy = false;
+  stop_split_groups();
+  for (const GroupId id : changed_groups) add_empty_group(id);
+  const std::vector<GroupId> held_groups = list_held_groups();
+  store_peers(held_groups);
+  splitter_.start_splits();
+
+  bool may_have_kept_copy = !splitter_.is_idle();
   for (const auto& [id, group] : groups_) {
     find_group(id)->on_map();
     // A snapshot that is being installed may predate a loss, and is not in the log yet.
     const Replica& replica = group->get_replica();
     may_have_kept_copy = may_have_kept_copy || replica.exceeds_loss() || replica.is_installing();
+  }
+  std::set<NodeId> peers;
+  for (const GroupId id : held_groups) {
     // Watching is mutual whatever the incarnation: a node that replaces a retired member is accused
     // by that member's peers until they hear from it.
     const std::vector<Member> replicas = list_replicas(context_.map.get_group(id));
@@ -87,9 +167,9 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
 
 // S17: if the monitors are lost, this tells their successors where the groups may have moved. It
 // precedes every entry of the map's intervals on the disk.
-void HostedGroups::store_peers() {
+void HostedGroups::store_peers(const std::vector<GroupId>& held_groups) {
   std::vector<NodeId> peers;
-  for (const auto& [id, group] : groups_) {
+  for (const GroupId id : held_groups) {
     for (const Member member : list_replicas(context_.map.get_group(id)))
       peers.push_back(member.node);
   }
@@ -97,11 +177,15 @@ void HostedGroups::store_peers() {
   std::ranges::sort(peers, std::greater());
   peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
   peers.resize(std::min(peers.size(), kMaxStoredPeerCount));
-  if (peers == stored_peers_) return;
+  const ClusterMap& map = context_.map;
+  const bool has_splits = map.split_count != 0 || map.split_target != 0;
+  const uint32_t group_count = has_splits ? map.get_layout().initial_count : 0;
+  if (peers == stored_peers_ && group_count == stored_group_count_) return;
+  stored_group_count_ = group_count;
   stored_peers_ = std::move(peers);
   context_.store.write_boot_record(
       {context_.map.cluster_id, context_.self.node, context_.self.incarnation, context_.boot_id},
-      stored_peers_);
+      stored_peers_, group_count);
 }
 
 // S17: three members were complete in the released interval. That is not enough if one has failed
@@ -187,6 +271,7 @@ void HostedGroups::on_echo() {
 }
 
 void HostedGroups::on_tick() {
+  prepare_split();
   for (auto& [id, slot] : groups_by_id_) {
     if (slot.skipped_tick_count > 0) {
       --slot.skipped_tick_count;

@@ -1,5 +1,5 @@
-// The groups that one node holds. It creates them as the map says, erases them when the monitors
-// release them, and delivers syncs, echoes and peers' messages to them.
+// The groups that one node holds. It creates and splits them as the map says, erases them when the
+// monitors release them, and delivers syncs, echoes and peers' messages to them.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -16,6 +16,7 @@
 #include "node/boot.h"
 #include "node/group_driver.h"
 #include "node/host_marker.h"
+#include "node/local_splitter.h"
 #include "node/peer_watcher.h"
 #include "proto/monitor.pb.h"
 
@@ -32,15 +33,18 @@ class HostedGroups {
     uint64_t size_bytes = 0;
   };
 
-  // `on_group_active` runs within a group's event, and must not call into it.
+  // `on_group_active` runs within a group's event, and must not call into it. `on_split`
+  // runs when children have started, or when a copy in advance has become ready.
   HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher& watcher,
-               std::function<void()> on_group_active);
+               std::function<void()> on_group_active, std::function<void()> on_split);
 
   void load_groups(std::vector<RecoveredGroup> recovered);
   void on_map(const std::vector<GroupId>& changed_groups);
   void on_durable();
   void on_echo();
   void on_tick();
+  // Starts no more groups. Returns the verified ones, sorted.
+  std::vector<GroupId> shut_down();
   void erase_stray_groups(const proto::ReplicaRelease& release);
 
   // The caller may change the group, so an idle group that is returned gets the next tick.
@@ -48,6 +52,8 @@ class HostedGroups {
   // Null unless this node is the group's primary and serves it.
   [[nodiscard]] Primary* find_active_primary(GroupId id) const;
   [[nodiscard]] const Groups& get_groups() const { return groups_; }
+  [[nodiscard]] const LocalSplitter& get_splitter() const { return splitter_; }
+  void fill_split_report(proto::NodeReport& report) const;
   // Whether a GroupReport changed since the last call.
   bool take_report_change() { return std::exchange(has_report_change_, false); }
 
@@ -73,14 +79,23 @@ class HostedGroups {
 
   [[nodiscard]] bool is_holder(GroupId id) const;
   void add_group(RecoveredGroup recovered, InitialTrust trust);
-  void store_peers();
+  void add_empty_group(GroupId id);
+  void stop_split_groups();
+  void add_children(std::vector<LocalSplitter::StoppedReplica> children);
+  [[nodiscard]] std::optional<GroupId> find_group_to_split(uint32_t min_id) const;
+  void prepare_split();
+  // With those that the local splits will yield.
+  [[nodiscard]] std::vector<GroupId> list_held_groups() const;
+  void store_peers(const std::vector<GroupId>& held_groups);
   [[nodiscard]] bool can_erase_group(GroupId id, Epoch released_interval_epoch) const;
 
   NodeContext& context_;
   HostMarker& marker_;
   PeerWatcher& watcher_;
   std::function<void()> on_group_active_;
+  std::function<void()> on_split_;
   GroupDriver driver_;
+  LocalSplitter splitter_;
   Environment environment_;
   Groups groups_;
   boost::unordered_flat_map<GroupId, GroupSlot> groups_by_id_;  // For requests and ticks.
@@ -89,6 +104,8 @@ class HostedGroups {
   uint64_t queued_bytes_ = 0;
   std::set<GroupId> echo_waiters_;
   std::vector<NodeId> stored_peers_;
+  uint32_t stored_group_count_ = 0;
+  std::optional<GroupId> prepared_group_;  // Its copy in advance is complete.
   bool has_report_change_ = true;
 };
 

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/test_hooks.h"
 #include "group/replica.h"
 
 namespace picket {
@@ -40,8 +41,8 @@ void read_key_state(Store& store, const Replica& replica, const KeyQuery& query,
   auto on_read = [done = std::move(done),
                   token = replica.get_lifetime().get_token()](const Result<ReadResult>& result) {
     if (!result.ok()) return done(KeyState{.status = result.status()});
-    // An index that was erased meanwhile would report every key as absent.
-    if (token.expired()) {
+    // An index that was erased or split meanwhile would report every key as absent.
+    if (token.expired() && !PICKET_WEAKENED("read_from_removed_replica")) {
       return done(KeyState{.status = {StatusCode::kUnavailable, "the replica was removed"}});
     }
     done(KeyState{.record = result->record ? &*result->record : nullptr,

@@ -37,6 +37,8 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
               counters.activation_count);
   add_counter("node_snapshots_installed_total", "Group snapshots installed.",
               counters.installed_snapshot_count);
+  add_counter("node_splits_total", "Replicas split into their two children.",
+              groups_.get_splitter().get_split_count());
   add_counter("node_index_check_failures_total",
               "Scans of an index, and received snapshots, that did not match their checksum.",
               counters.failed_check_count);
@@ -63,6 +65,8 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
   const std::vector<ReplicaStatus> statuses = get_replica_statuses();
   add_gauge("node_map_epoch", "The epoch of the node's map.", to_number(context_.map.epoch));
   add_gauge("node_replicas", "Group replicas held.", statuses.size());
+  add_gauge("node_unsplit_replicas", "Replicas that are stopped until they are split.",
+            groups_.get_splitter().list_stopped_groups().size());
   add_gauge("node_active_primaries", "Groups served as primary.",
             std::ranges::count(statuses, true, &ReplicaStatus::is_active_primary));
   add_gauge("node_unverified_replicas", "Replicas that have not caught up since the boot.",

@@ -45,6 +45,7 @@ bool PeerRouter::deliver_message(const Origin& origin, const proto::GroupMessage
     return has_sender_map;
   }
   const GroupId id{message.group()};
+  if (groups_.get_splitter().has_ancestor(id) && groups_.find_group(id) == nullptr) return false;
   if (message.has_body_request()) {
     recovery_.on_request(origin.node, id, message.body_request());
     return true;

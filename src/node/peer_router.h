@@ -26,7 +26,7 @@ class PeerRouter {
         inbox_(context.runtime, context.peers) {}
 
   void on_message(NodeId sender, const proto::PeerMessage& message, std::span<const Buffer> bodies);
-  // Call after every new map, and periodically.
+  // Call after every new map and local split, and periodically.
   void retry_messages();
 
  private:
@@ -43,7 +43,7 @@ class PeerRouter {
     size_t size_bytes = 0;
   };
 
-  // Returns false if the message must wait for the sender's map.
+  // Returns false if the message must wait for the sender's map, or for a local split.
   bool deliver_message(const Origin& origin, const proto::GroupMessage& message,
                        std::span<const Buffer> bodies);
   void hold_message(const Origin& origin, const proto::GroupMessage& message,

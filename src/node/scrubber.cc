@@ -45,19 +45,37 @@ Scrubber::Scrubber(NodeContext& context, const NodeSettings& settings, HostedGro
 
 // A scrub's id is the epoch that started it, so no group is assigned to two nodes.
 void Scrubber::on_map() {
+  replace_split_groups();
   if (context_.map.scrub_id <= requested_id_) return;
   requested_id_ = context_.map.scrub_id;
   requested_groups_ = list_primary_groups(Epoch{requested_id_});
 }
 
 std::vector<GroupId> Scrubber::list_primary_groups(Epoch since) const {
-  std::vector<GroupId> ids;
+  std::vector<GroupId> ids = groups_.get_splitter().list_pending_groups();
+  std::erase_if(
+      ids, [this](GroupId id) { return context_.map.get_group(id).primary != context_.self.node; });
   for (const auto& [id, group] : groups_.get_groups()) {
-    if (group->get_primary() != nullptr && context_.map.get_group(id).interval_epoch <= since) {
-      ids.push_back(id);
+    if (group->get_primary() != nullptr) ids.push_back(id);
+  }
+  std::erase_if(ids, [&](GroupId id) { return context_.map.get_group(id).interval_epoch > since; });
+  return ids;
+}
+
+// A group's descendants take its place in the scrub, whichever nodes are their primaries.
+void Scrubber::replace_split_groups() {
+  const GroupLayout layout = context_.map.get_layout();
+  for (std::vector<GroupId>* ids : {&requested_groups_, &compared_groups_, &finished_groups_}) {
+    if (std::ranges::none_of(*ids, [&](GroupId id) { return layout.has_split(id); })) continue;
+    for (const GroupId id : std::exchange(*ids, {})) {
+      std::ranges::copy(layout.list_live_descendants(id), std::back_inserter(*ids));
     }
   }
-  return ids;
+  finished_.set_compared_group_count(finished_groups_.size());
+  while (!comparisons_.empty() && layout.has_split(comparisons_.begin()->first)) {
+    const GroupId parent = comparisons_.extract(comparisons_.begin()).key();
+    for (const GroupId id : layout.list_live_descendants(parent)) comparisons_[id] = {};
+  }
 }
 
 void Scrubber::on_tick() {
@@ -81,12 +99,14 @@ void Scrubber::on_tick() {
 void Scrubber::start_scrub() {
   is_periodic_ = requested_id_ == current_.scrub_id();
   current_.Clear();
+  compared_groups_.clear();
   current_.set_scrub_id(requested_id_);
   for (const GroupId id :
        is_periodic_ ? list_primary_groups(context_.map.epoch) : requested_groups_) {
     comparisons_[id] = {};
   }
-  VerifyRequest request;
+  VerifyRequest request{.groups = groups_.get_splitter().list_stopped_groups()};
+  for (const GroupId id : request.groups) damaged_counts_[id] = 0;
   if (is_periodic_) request.start = context_.store.get_scrub_schedule().next_location;
   for (const auto& [id, group] : groups_.get_groups()) {
     if (group->get_primary() != nullptr || group->get_backup() != nullptr) {
@@ -143,7 +163,11 @@ void Scrubber::verify_bodies() {
 
 void Scrubber::on_bodies_verified(const Result<VerifyStep>& step) {
   if (step.ok()) {
-    if (step->damaged_group) ++damaged_counts_[*step->damaged_group];
+    // It counts for the ancestor that the scrub began with.
+    for (auto& [id, count] : damaged_counts_) {
+      if (step->damaged_group && context_.map.get_layout().overlaps(id, *step->damaged_group))
+        ++count;
+    }
     budget_.refund(kVerifyBatchBytes -
                    std::clamp<uint64_t>(step->cost_bytes, kMinStepBytes, kVerifyBatchBytes));
   } else {
@@ -240,17 +264,21 @@ void Scrubber::count_comparison(GroupId id, const Comparison& comparison) {
   current_.set_repaired_count(current_.repaired_count() + comparison.max_mismatch_count -
                               result.mismatch_count());
   // The bodies that a wrong index hid were not verified, so its group counts as skipped.
-  if (!comparison.has_verdict)
-    current_.set_compared_group_count(current_.compared_group_count() + 1);
+  if (!comparison.has_verdict) compared_groups_.push_back(id);
 }
 
 // A body that stays missing is an unrepaired mismatch, even if this scrub did not find its damage.
 void Scrubber::poll_repairs() {
   const bool is_overdue = context_.runtime.get_time() >= repair_deadline_;
+  if (!groups_.get_splitter().is_idle() && !is_overdue) return;
+  const GroupLayout layout = context_.map.get_layout();
   for (auto position = damaged_counts_.begin(); position != damaged_counts_.end();) {
     const auto [id, damaged_count] = *position;
-    const uint64_t missing_count =
-        groups_.find_group(id) != nullptr ? context_.store.get_missing_body_count(id) : 0;
+    uint64_t missing_count = 0;
+    for (const GroupId live_id : layout.list_live_descendants(id)) {
+      if (groups_.find_group(live_id) == nullptr) continue;
+      missing_count += context_.store.get_missing_body_count(live_id);
+    }
     if (missing_count != 0 && !is_overdue) {
       ++position;
       continue;
@@ -265,7 +293,11 @@ void Scrubber::poll_repairs() {
   log(LogLevel::kInfo, "scrub finished: {} mismatches, {} repaired", current_.mismatch_count(),
       current_.repaired_count());
   total_mismatch_count_ += current_.mismatch_count() - std::exchange(known_missing_count_, 0);
-  if (!is_periodic_) finished_ = current_;
+  if (!is_periodic_) {
+    finished_ = current_;
+    finished_groups_ = compared_groups_;
+    finished_.set_compared_group_count(finished_groups_.size());
+  }
   restart_schedule({});
   phase_ = Phase::kIdle;
 }

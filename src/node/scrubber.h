@@ -24,6 +24,7 @@ class Scrubber {
   Scrubber(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
            BackgroundBudget& budget);
 
+  // Call after every new map and local split.
   void on_map();
   void on_tick();
   void on_comparison(NodeId sender, const proto::Comparison& message);
@@ -46,6 +47,7 @@ class Scrubber {
   };
 
   [[nodiscard]] std::vector<GroupId> list_primary_groups(Epoch since) const;
+  void replace_split_groups();
   void start_scrub();
   void verify_index(std::string start_after, uint64_t uncharged_bytes);
   void verify_bodies();
@@ -83,6 +85,9 @@ class Scrubber {
   proto::ScrubReport current_;
   uint64_t known_missing_count_ = 0;  // The mismatches of `current_` that are no new damage.
   proto::ScrubReport finished_;
+  // The groups that `current_` and `finished_` have compared, or their descendants.
+  std::vector<GroupId> compared_groups_;
+  std::vector<GroupId> finished_groups_;
   uint64_t total_mismatch_count_ = 0;
 };
 

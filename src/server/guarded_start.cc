@@ -33,27 +33,47 @@ std::vector<proto::ReplicaPosition> list_intact_replicas(GroupId group,
   return positions;
 }
 
+// The ids under which a disk may hold the entries of `group`.
+std::vector<GroupId> list_lineage(const ClusterMap& map, GroupId group) {
+  std::vector<GroupId> ids = map.get_layout().list_ancestors(group);
+  ids.push_back(group);
+  return ids;
+}
+
+std::optional<Epoch> find_stored_epoch(const ClusterMap& map, const StoredEpochs& stored,
+                                       GroupId group) {
+  for (const GroupId id : list_lineage(map, group)) {
+    if (const auto found = stored.groups.find(id); found != stored.groups.end())
+      return found->second;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<GroupId> list_held_groups(const ClusterMap& map, NodeId node,
                                       const StoredEpochs& stored) {
   std::vector<GroupId> groups;
-  for (const GroupId group : map.get_group_ids()) {
-    if (stored.groups.contains(group) || contains_node(list_holders(map.get_group(group)), node)) {
-      groups.push_back(group);
+  for (const GroupId id : map.get_group_ids()) {
+    if (find_stored_epoch(map, stored, id) ||
+        contains_node(list_holders(map.get_group(id)), node)) {
+      groups.push_back(id);
     }
   }
   return groups;
 }
 
 std::optional<GroupId> find_later_loss(const ClusterMap& map, const StoredEpochs& stored) {
-  for (const GroupId group : map.get_group_ids()) {
-    const auto found = stored.groups.find(group);
+  for (const GroupId id : map.get_group_ids()) {
+    const auto& losses = map.get_group(id).losses;
+    if (losses.empty()) continue;
     const Epoch epoch = std::max(stored.checked_loss_epoch,
-                                 found == stored.groups.end() ? stored.boot_epoch : found->second);
-    const auto& losses = map.get_group(group).losses;
-    if (!losses.empty() && epoch < losses.back().epoch && stored.may_hold_group(group))
-      return group;
+                                 find_stored_epoch(map, stored, id).value_or(stored.boot_epoch));
+    if (epoch < losses.back().epoch &&
+        std::ranges::any_of(
+            list_lineage(map, id), [&](GroupId copy) { return stored.may_hold_group(copy); })) {
+      return id;
+    }
   }
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "store/key_groups.h"
 
 namespace picket {
 namespace {
@@ -57,6 +58,7 @@ void GroupTable::truncate_damaged_log(GroupId id, uint64_t sequence) {
 }
 
 bool GroupTable::finish_replay() {
+  erase_overlapping_groups();
   const bool is_reported = !PICKET_WEAKENED("store_ignore_damage");
   const bool are_all_damaged = std::exchange(are_all_groups_damaged_, false);
   uint64_t damaged_count = 0;
@@ -175,6 +177,8 @@ bool GroupTable::replay_record(disk_format::Record& record, BodyLocation locatio
       // Only a replay into a new index finds that the snapshot is not there.
       return get_group(id).entries.empty() &&
              get_version(get_group(id).row.base()) == get_version(record.entry().object());
+    case disk_format::RECORD_STOP_GROUP:
+      return true;
     default:
       return false;
   }
@@ -219,6 +223,10 @@ void GroupTable::replay_removal(GroupId id) {
       count != removal_counts_.end() && --count->second == 0) {
     removal_counts_.erase(count);
   }
+  erase_group(id);
+}
+
+void GroupTable::erase_group(GroupId id) {
   const auto found = groups_.find(id);
   if (found == groups_.end()) return;
   clear_group(found->second);
@@ -257,7 +265,7 @@ void GroupTable::clear_group(Group& group, TableId successor) {
   }
   table_groups_.erase(group.row.table());
   group_tables_.erase(group.id);
-  writer_.drop_table(group.row.table(), successor);
+  if (group.row.table() != 0) writer_.drop_table(group.row.table(), successor);
   ++table_change_count_;
 }
 
@@ -272,7 +280,10 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
     return false;
   }
   for (const RowWrite& write : list_row_writes(entry)) {
-    write_row(group.row.table(), write, get_location(stored.row), body);
+    if (is_key_in_group(get_layout(), id, write.storage_key) ||
+        PICKET_WEAKENED("split_applies_sibling_keys")) {
+      write_row(group.row.table(), write, get_location(stored.row), body);
+    }
   }
   if (entry.client_id() != 0) {
     add_request(group.new_requests, entry, get_version(object),
@@ -344,37 +355,46 @@ void GroupTable::update_body(GroupId id, ObjectOperation::Type type,
                            .row = make_object_row(object, location),
                            .done = std::move(table_done)});
   };
+  const std::vector<GroupId> ids = list_body_groups(get_layout(), id, object.key());
   for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
-    if (GroupId{retained.group()} == id || get_alias(retained) == id)
+    if (std::ranges::count(ids, GroupId{retained.group()}) != 0 || get_alias(retained) == id)
       update_table(retained.table(), {});
   }
-  const auto found = groups_.find(id);
-  if (found == groups_.end()) {
-    if (done) writer_.wait_until_written([done = std::move(done)] { done(false); });
-    return;
-  }
-  Group& group = found->second;
-  const uint64_t index = object.sequence() - group.row.base().sequence() - 1;
-  if (index < group.entries.size()) {
-    UnappliedEntry& entry = group.entries[index];
-    const BodyLocation old_location = get_location(entry.row);
-    if (is_same_body(entry.row.entry().object(), object) &&
-        (type == ObjectOperation::Type::kSetBody ||
-         (type == ObjectOperation::Type::kDropBody && old_location == location))) {
-      PICKET_COVER("store_moved_unapplied_body");
-      set_location(entry.row, type == ObjectOperation::Type::kSetBody ? location : BodyLocation{});
-      pool_.pin_body(get_location(entry.row), get_live_bytes(entry.row));
-      pool_.unpin_body(old_location, get_live_bytes(entry.row));
-      entry.is_row_current = false;
-      mark_dirty(group);
+  // Of several groups, the last one has the key in its range.
+  TableId last_table = 0;
+  for (const GroupId group_id : ids) {
+    const auto found = groups_.find(group_id);
+    if (found == groups_.end()) continue;
+    Group& group = found->second;
+    update_entry_body(group, type, object, location);
+    if (group.retaining_table != 0) update_table(group.retaining_table, {});
+    if (group.installing_table != 0) {
+      PICKET_COVER("store_moved_body_during_install");
+      update_table(group.installing_table, {});
     }
+    if (last_table != 0) update_table(last_table, {});
+    last_table = group.row.table();
   }
-  if (group.retaining_table != 0) update_table(group.retaining_table, {});
-  if (group.installing_table != 0) {
-    PICKET_COVER("store_moved_body_during_install");
-    update_table(group.installing_table, {});
+  if (last_table != 0) return update_table(last_table, std::move(done));
+  if (done) writer_.wait_until_written([done = std::move(done)] { done(false); });
+}
+
+void GroupTable::update_entry_body(Group& group, ObjectOperation::Type type,
+                                   const proto::ObjectRecord& object, BodyLocation location) {
+  const uint64_t index = object.sequence() - group.row.base().sequence() - 1;
+  if (index >= group.entries.size()) return;
+  UnappliedEntry& entry = group.entries[index];
+  const BodyLocation old_location = get_location(entry.row);
+  if (is_same_body(entry.row.entry().object(), object) &&
+      (type == ObjectOperation::Type::kSetBody ||
+       (type == ObjectOperation::Type::kDropBody && old_location == location))) {
+    PICKET_COVER("store_moved_unapplied_body");
+    set_location(entry.row, type == ObjectOperation::Type::kSetBody ? location : BodyLocation{});
+    pool_.pin_body(get_location(entry.row), get_live_bytes(entry.row));
+    pool_.unpin_body(old_location, get_live_bytes(entry.row));
+    entry.is_row_current = false;
+    mark_dirty(group);
   }
-  update_table(group.row.table(), std::move(done));
 }
 
 void GroupTable::trim_requests(GroupId id, uint64_t sequence) {
@@ -424,6 +444,10 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
   *group.row.mutable_base() = base;
   group.row.set_commit_sequence(base.sequence());
   register_table(group);
+  add_requests(group, requests);
+}
+
+void GroupTable::add_requests(Group& group, const std::vector<proto::RequestRecord>& requests) {
   for (const proto::RequestRecord& request : requests) {
     add_request(group.new_requests, request, get_version(request), request.condition_failed());
     if (group.new_requests.sequences_size() == kMaxRequestsPerRow) write_requests(group);

@@ -6,6 +6,7 @@
 // unapplied pins only its body, and never the log around it.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
@@ -13,6 +14,7 @@
 #include <map>
 #include <vector>
 
+#include "base/group_layout.h"
 #include "store/index/index_image.h"
 #include "store/index/index_writer.h"
 #include "store/startup/log_scanner.h"
@@ -49,7 +51,9 @@ class GroupTable {
   void truncate_damaged_log(GroupId id, uint64_t sequence);
   // Returns whether any damage was found.
   bool finish_replay();
-  void set_boot(const disk_format::Boot& boot) { checkpoint_.mutable_boot()->CopyFrom(boot); }
+  // Both keep a known initial group count if theirs is 0.
+  void set_boot(const disk_format::Boot& boot);
+  void set_initial_group_count(uint32_t count);
   // Returns all but the requests and the bodies.
   [[nodiscard]] std::vector<RecoveredGroup> describe_groups() const;
 
@@ -61,7 +65,10 @@ class GroupTable {
   // As in Store.
   void start_archive(GroupId id, Version base, std::span<const proto::LogEntry> entries);
   void stop_archive(GroupId id);
+  // Of the archives that have rows in `table`, which may be an ancestor's.
   [[nodiscard]] std::optional<uint64_t> find_archive_start(TableId table) const;
+  // The table whose archive holds the group's entry after `sequence`. The group must have a table.
+  [[nodiscard]] TableId get_archive_table(GroupId id, uint64_t sequence) const;
   // The group must have a table.
   [[nodiscard]] uint64_t get_applied_sequence(GroupId id) const {
     return groups_.at(id).row.base().sequence();
@@ -82,6 +89,17 @@ class GroupTable {
   InstallTables begin_install(GroupId id, TableId table);
   void finish_install(GroupId id, TableId table, const proto::LogBase& base,
                       const std::vector<proto::RequestRecord>& requests);
+  // Replaces the group by its children, whose rows are in `tables`. `check` is that of the copy.
+  SplitResult finish_split(GroupId id, const std::array<TableId, 2>& tables,
+                           const IndexCheck& check,
+                           const std::vector<proto::RequestRecord>& requests);
+  // Without a split count. The initial count is 0 until the cluster's groups begin to split.
+  [[nodiscard]] GroupLayout get_layout() const {
+    return {checkpoint_.boot().initial_group_count()};
+  }
+  [[nodiscard]] std::vector<GroupId> list_descendants(GroupId id) const;
+  // The retained tables of the group's ancestors.
+  [[nodiscard]] std::vector<TableId> list_ancestor_tables(GroupId id) const;
   // Adds `elapsed_ms` to the age of each retained table, and removes the empty and expired ones.
   void age_retained_tables(uint64_t elapsed_ms, uint64_t max_age_ms);
   [[nodiscard]] uint64_t count_retained_objects() const;
@@ -130,13 +148,18 @@ class GroupTable {
   bool replay_entry(Group& group, disk_format::Record& record, BodyLocation location);
   void replay_flag(Group& group, disk_format::RecordType type);
   void replay_removal(GroupId id);
+  void erase_group(GroupId id);
+  void erase_overlapping_groups();
   void add_entry(Group& group, disk_format::EntryRow row, bool has_row);
   void release_entry(const Group& group, const UnappliedEntry& entry);
   void truncate_log(Group& group, uint64_t sequence);
   void clear_group(Group& group, TableId successor = 0);
   void update_body(GroupId id, ObjectOperation::Type type, const proto::ObjectRecord& object,
                    BodyLocation location, std::function<void(bool)> done);
+  void update_entry_body(Group& group, ObjectOperation::Type type,
+                         const proto::ObjectRecord& object, BodyLocation location);
   void write_row(TableId table, const RowWrite& write, BodyLocation location, const Buffer& body);
+  void add_requests(Group& group, const std::vector<proto::RequestRecord>& requests);
   void write_requests(Group& group);
   void archive_entry(Group& group, uint64_t previous_epoch, const proto::LogEntry& entry);
   void write_archive_row(Group& group);

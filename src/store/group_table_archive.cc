@@ -11,6 +11,7 @@ constexpr int kMaxEntriesPerRow = 64;
 void GroupTable::start_archive(GroupId id, Version base, std::span<const proto::LogEntry> entries) {
   if (find_table(id) == 0) return;
   Group& group = get_group(id);
+  clear_archive(group);
   group.row.set_archive_start(base.sequence);
   uint64_t previous_epoch = to_number(base.epoch);
   for (const proto::LogEntry& entry : entries) {
@@ -28,6 +29,7 @@ void GroupTable::stop_archive(GroupId id) {
 void GroupTable::clear_archive(Group& group) {
   if (!group.row.has_archive_start()) return;
   group.row.clear_archive_start();
+  group.row.clear_inherited_archives();
   group.new_archive_row = {};
   ++archive_stop_count_;
 }
@@ -35,10 +37,25 @@ void GroupTable::clear_archive(Group& group) {
 std::optional<uint64_t> GroupTable::find_archive_start(TableId table) const {
   const auto owner = table_groups_.find(table);
   const auto found = owner == table_groups_.end() ? groups_.end() : groups_.find(owner->second);
-  if (found == groups_.end()) return std::nullopt;
-  const disk_format::GroupRow& row = found->second.row;
-  if (row.table() != table || !row.has_archive_start()) return std::nullopt;
-  return row.archive_start();
+  if (found != groups_.end() && found->second.row.table() == table) {
+    const disk_format::GroupRow& row = found->second.row;
+    return row.has_archive_start() ? std::optional(row.archive_start()) : std::nullopt;
+  }
+  // All groups that have inherited the table have inherited the same start.
+  for (const auto& [id, group] : groups_) {
+    for (const disk_format::InheritedArchive& archive : group.row.inherited_archives()) {
+      if (archive.table() == table) return group.row.archive_start();
+    }
+  }
+  return std::nullopt;
+}
+
+TableId GroupTable::get_archive_table(GroupId id, uint64_t sequence) const {
+  const disk_format::GroupRow& row = groups_.at(id).row;
+  for (const disk_format::InheritedArchive& archive : row.inherited_archives()) {
+    if (sequence < archive.last_sequence()) return archive.table();
+  }
+  return row.table();
 }
 
 void GroupTable::archive_entry(Group& group, uint64_t previous_epoch,

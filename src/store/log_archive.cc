@@ -59,12 +59,13 @@ void LogArchive::read_page(GroupId group, uint64_t sequence, Store::Done<Archive
                             (kMaxEntriesPerObject * writer_.get_totals(table).object_count)) {
     return context_.runtime.defer([done = std::move(done)] { done(ArchivePage()); });
   }
-  writer_.wait_until_written([this, table, sequence, done = std::move(done)] {
-    const uint64_t byte_limit = std::min(context_.settings.page_bytes, kMaxSnapshotPageBytes);
-    context_.run_index_job(
-        Runtime::kUnorderedQueue,
-        [=, this] { return read_entries(*context_.index, table, sequence, byte_limit); }, done);
-  });
+  writer_.wait_until_written(
+      [this, table = groups_.get_archive_table(group, sequence), sequence, done = std::move(done)] {
+        const uint64_t byte_limit = std::min(context_.settings.page_bytes, kMaxSnapshotPageBytes);
+        context_.run_index_job(
+            Runtime::kUnorderedQueue,
+            [=, this] { return read_entries(*context_.index, table, sequence, byte_limit); }, done);
+      });
 }
 
 // On a full disk, the index's journal is reserved for deletes.

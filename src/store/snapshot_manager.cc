@@ -35,7 +35,8 @@ struct SnapshotManager::Install {
   proto::LogBase base;
   std::vector<proto::RequestRecord> requests;
   std::function<void()> done;
-  uint64_t read_row_count = 0;  // Of the old table.
+  uint64_t read_row_count = 0;           // Of the old table.
+  std::vector<TableId> ancestor_tables;  // Retained by splits, and yet to be searched.
 };
 
 SnapshotId SnapshotManager::open_snapshot(GroupId group) {
@@ -175,37 +176,46 @@ void SnapshotManager::install_snapshot(GroupId group, const proto::LogBase& base
   const auto install = std::make_shared<Install>(
       Install{group, {}, get_staging_table(group), base, std::move(requests), std::move(done)});
   staging_tables_.erase(group);
+  installing_groups_.insert(group);
   // No earlier record of the group may be replayed on top of the snapshot.
   log_.wait_until_durable([this, install] {
     install->tables = groups_.begin_install(install->group, install->new_table);
-    link_bodies(install, install->tables.old_table, {});
+    if (install->tables.retained_table != 0 && !PICKET_WEAKENED("split_loses_omitted_bodies")) {
+      install->ancestor_tables = groups_.list_ancestor_tables(install->group);
+    }
+    link_bodies(install, install->tables.old_table, install->tables.old_table, {});
   });
 }
 
 // The old table may hold the last copy of a body in a row that its scan omits. A second pass then
-// looks up each key of the new table (S21).
-void SnapshotManager::link_bodies(const std::shared_ptr<Install>& install, TableId key_table,
-                                  std::string start_after) {
-  const TableStep step{install->tables.old_table, key_table, std::move(start_after),
+// looks up each key of the new table (S21). So do further passes in the tables of ancestors, whose
+// omitted rows a split has not copied (S20g).
+void SnapshotManager::link_bodies(const std::shared_ptr<Install>& install, TableId table,
+                                  TableId key_table, std::string start_after) {
+  const TableStep step{table, key_table, std::move(start_after),
                        context_.settings.index_batch_entries};
   writer_.run_task(
-      [step, target = install->new_table, retained = install->tables.retained_table,
+      [step, target = install->new_table,
+       retained = table == install->tables.old_table ? install->tables.retained_table : 0,
        copies_absent_rows =
            PICKET_WEAKENED("store_snapshot_keeps_absent_keys")](IndexUpdater& updater) {
         return updater.link_bodies(step, target, retained, copies_absent_rows);
       },
-      [this, install, key_table](IndexUpdate update) {
+      [this, install, table, key_table](IndexUpdate update) {
         install->read_row_count += update.read_row_count;
         if (update.next_start_after) {
-          return link_bodies(install, key_table, std::move(*update.next_start_after));
+          return link_bodies(install, table, key_table, std::move(*update.next_start_after));
         }
         if (key_table == install->tables.old_table &&
             install->read_row_count != writer_.get_totals(key_table).object_count &&
             !PICKET_WEAKENED("store_link_by_scan_only")) {
           PICKET_COVER("store_linked_bodies_by_lookup");
-          return link_bodies(install, install->new_table, {});
+          return link_bodies(install, table, install->new_table, {});
         }
-        switch_table(install);
+        if (install->ancestor_tables.empty()) return switch_table(install);
+        const TableId ancestor_table = install->ancestor_tables.back();
+        install->ancestor_tables.pop_back();
+        link_bodies(install, ancestor_table, install->new_table, {});
       });
 }
 
@@ -218,7 +228,10 @@ void SnapshotManager::switch_table(const std::shared_ptr<Install>& install) {
     record.set_group(to_number(install->group));
     set_version(*record.mutable_entry()->mutable_object(), get_version(install->base));
     log_.append_record(std::move(record), {});
-    log_.wait_until_durable(std::move(install->done));
+    log_.wait_until_durable([this, install] {
+      installing_groups_.erase(install->group);
+      install->done();
+    });
   });
   on_group_replaced_(install->group);
 }

@@ -10,6 +10,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,9 @@ class SnapshotManager {
                      std::function<void()> done);
   void install_snapshot(GroupId group, const proto::LogBase& base,
                         std::vector<proto::RequestRecord> requests, std::function<void()> done);
+  [[nodiscard]] bool is_installing(GroupId group) const {
+    return installing_groups_.contains(group);
+  }
 
  private:
   struct Snapshot {
@@ -60,7 +64,7 @@ class SnapshotManager {
   void finish_scan(SnapshotId id, CheckedScan scan);
   void correct_totals(GroupId group, TotalsCorrection correction);
   TableId get_staging_table(GroupId group);
-  void link_bodies(const std::shared_ptr<Install>& install, TableId key_table,
+  void link_bodies(const std::shared_ptr<Install>& install, TableId table, TableId key_table,
                    std::string start_after);
   void switch_table(const std::shared_ptr<Install>& install);
 
@@ -71,6 +75,7 @@ class SnapshotManager {
   std::function<void(GroupId)> on_group_replaced_;
   std::map<SnapshotId, std::shared_ptr<Snapshot>> snapshots_;
   std::map<GroupId, TableId> staging_tables_;
+  std::set<GroupId> installing_groups_;
   std::map<GroupId, TotalsCorrection> pending_corrections_;  // For accept_scan().
   uint64_t last_snapshot_number_ = 0;
 };

@@ -71,6 +71,9 @@ struct RecoveredGroup {
   bool rolled_back = false;
   bool needs_snapshot = false;    // set_needs_snapshot() is in force. It implies `rolled_back`.
   bool has_failed_check = false;  // S21: since the last accept_scan() or install_snapshot().
+  // Only for a replica that a split hands on in memory (S20e): this many entries of `log` are
+  // applied, so the index and `requests` reflect them too.
+  uint64_t applied_count = 0;
 };
 
 // S21: the records of a wrong index that its rebuild removed.
@@ -89,6 +92,7 @@ struct RecoveredState {
   std::vector<NodeId> peers;                  // As stored with `boot`.
   std::vector<RetainedCopy> retained_copies;  // Oldest first.
   Epoch map_epoch{};                          // Of the last durable set_map_epoch().
+  uint32_t initial_group_count = 0;           // As stored with `boot`.
 };
 
 enum class Caching : uint8_t { kOn, kOff };
@@ -186,6 +190,13 @@ struct ScrubSchedule {
   BodyLocation next_location;  // The bodies at lower locations have been verified since.
 };
 
+// What both children have inherited (S20e), and what the copy of their rows has found (S20g).
+struct SplitResult {
+  std::vector<Version> log_versions;  // Of the durable entries that are not applied.
+  bool lacks_rows = false;            // The children are rolled back, and need a snapshot.
+  bool has_failed_check = false;
+};
+
 enum class SnapshotId : uint64_t {};
 
 class Store {
@@ -210,10 +221,11 @@ class Store {
   [[nodiscard]] virtual StorePosition get_durable_position(GroupId group) const = 0;
   // No call with a higher position is durable.
   [[nodiscard]] virtual StorePosition get_highest_durable_position() const = 0;
-  // `peers`, at most kMaxStoredPeerCount, are only stored with it.
-  virtual StorePosition write_boot_record(const BootRecord& boot,
-                                          const std::vector<NodeId>& peers) = 0;
-  StorePosition write_boot_record(const BootRecord& boot) { return write_boot_record(boot, {}); }
+  // `peers`, at most kMaxStoredPeerCount, are only stored with it. `initial_group_count` (S20a) is
+  // needed before any split and any use of a child. 0 keeps the stored one.
+  virtual StorePosition write_boot_record(const BootRecord& boot, const std::vector<NodeId>& peers,
+                                          uint32_t initial_group_count) = 0;
+  StorePosition write_boot_record(const BootRecord& boot) { return write_boot_record(boot, {}, 0); }
 
   // The log. A group is created by its first use.
 
@@ -292,6 +304,20 @@ class Store {
   virtual void install_snapshot(GroupId group, const proto::LogBase& base,
                                 std::vector<proto::RequestRecord> requests,
                                 std::function<void()> done) = 0;
+
+  // Splits (S20).
+
+  // Starts or continues to copy the group's rows in the background, so that split_group() need not.
+  // Returns the copy's check while it is complete. It is lost in a crash.
+  virtual std::optional<IndexCheck> prepare_split(GroupId group) = 0;
+  // Discards that copy. Not for a group that split_group() was called for.
+  virtual void cancel_split(GroupId group) = 0;
+  // Atomically replaces the group by its two children, which get `requests` as their request
+  // tables. It first waits for a running install and for the group's log, but discards staged
+  // records and the entries that wait for space. The caller changes the group no more, apart from
+  // restoring bodies, and uses neither child until `done`, which runs when the split is durable.
+  virtual void split_group(GroupId group, std::vector<proto::RequestRecord> requests,
+                           std::function<void(SplitResult)> done) = 0;
 
   // Missing bodies: records of the index whose body this node lacks.
 

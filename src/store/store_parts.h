@@ -10,6 +10,7 @@
 #include "store/read/table_scanner.h"
 #include "store/segments/record_sequencer.h"
 #include "store/snapshot_manager.h"
+#include "store/split_manager.h"
 #include "store/startup/state_file.h"
 #include "store/store.h"
 
@@ -42,6 +43,7 @@ struct StoreParts {
   CachedObjectReader reader;
   TableScanner scanner;
   SnapshotManager snapshots;
+  SplitManager splits{context, pool, sequencer, writer, groups, snapshots};
   CopyWriter copies;
   Compactor compactor;
 

@@ -166,11 +166,11 @@ void CompactionPass::search_window(SegmentName name, uint64_t segment_size, uint
   context_.run_index_job(
       kMaintenanceQueue,
       [=, this, offset = offset_, parts = std::exchange(window_parts_, {}),
-       table_groups = groups_.get_table_groups(),
-       dropped_tables = writer_.get_unscannable_tables()] {
+       table_groups = groups_.get_table_groups(), dropped_tables = writer_.get_unscannable_tables(),
+       layout = groups_.get_layout()] {
         return find_bodies_in_window(*context_.index,
                                      {name, segment_size, offset, join_parts(parts)}, table_groups,
-                                     dropped_tables);
+                                     dropped_tables, layout);
       },
       [this, end_offset](Result<WindowBodies> found) {
         if (!found.ok()) return context_.stop_on_index_failure("read its index", found.status());

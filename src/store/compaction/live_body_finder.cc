@@ -1,5 +1,7 @@
 #include "store/compaction/live_body_finder.h"
 
+#include "store/key_groups.h"
+
 namespace picket {
 namespace {
 
@@ -44,16 +46,25 @@ WindowBodies list_bodies(const SegmentWindow& window) {
 
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
                                            const std::map<TableId, GroupId>& table_groups,
-                                           const std::set<TableId>& dropped_tables) {
+                                           const std::set<TableId>& dropped_tables,
+                                           GroupLayout layout) {
   std::map<GroupId, std::vector<TableId>> group_tables;  // With the retained ones.
   for (const auto& [table, group] : table_groups) group_tables[group].push_back(table);
   WindowBodies found = list_bodies(window);
   std::vector<std::string> row_keys;
   row_keys.reserve(found.bodies.size());
+  std::vector<size_t> key_counts;  // For each body.
   for (const LiveBody& body : found.bodies) {
-    for (const TableId table : group_tables[body.reference.group]) {
-      row_keys.push_back(make_row_key(RowKind::kObject, table, body.reference.object.key()));
+    const std::string& key = body.reference.object.key();
+    const size_t first_index = row_keys.size();
+    for (const GroupId group : list_body_groups(layout, body.reference.group, key)) {
+      const auto tables = group_tables.find(group);
+      if (tables == group_tables.end()) continue;
+      for (const TableId table : tables->second) {
+        row_keys.push_back(make_row_key(RowKind::kObject, table, key));
+      }
     }
+    key_counts.push_back(row_keys.size() - first_index);
     for (const TableId table : dropped_tables) {
       found.dropped_row_keys.push_back(
           make_row_key(RowKind::kObject, table, body.reference.object.key()));
@@ -63,10 +74,11 @@ Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWind
       index.get_values(std::vector<std::string_view>(row_keys.begin(), row_keys.end()));
   if (!values.ok()) return values.status();
   auto value = values->begin();
+  auto key_count = key_counts.begin();
   disk_format::ObjectRow row;
   for (LiveBody& body : std::exchange(found.bodies, {})) {
     bool is_live = false;
-    for (size_t count = group_tables[body.reference.group].size(); count > 0; --count) {
+    for (size_t count = *key_count++; count > 0; --count) {
       const std::optional<std::string>& row_bytes = *value++;
       if (is_live || !row_bytes) continue;
       const Status status = parse_row(*row_bytes, row);

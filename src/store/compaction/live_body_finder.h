@@ -36,7 +36,8 @@ struct WindowBodies {
 // Looks up the bodies of the frames that lie wholly within `window`.
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
                                            const std::map<TableId, GroupId>& table_groups,
-                                           const std::set<TableId>& dropped_tables);
+                                           const std::set<TableId>& dropped_tables,
+                                           GroupLayout layout);
 
 struct ScannedBodies {
   std::vector<LiveBody> bodies;

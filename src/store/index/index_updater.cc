@@ -32,6 +32,7 @@ Result<IndexUpdate> IndexUpdater::write_batch(std::span<ObjectOperation> operati
   for (size_t index = 0; index < operations.size() && status.ok(); ++index) {
     status = execute_operation(operations[index], *targets[index], rows);
   }
+  if (status.ok()) status = repeat_changes(rows);
   if (!status.ok()) return status;
   return write_rows(rows, std::move(changes), {});
 }

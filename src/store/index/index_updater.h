@@ -5,6 +5,7 @@
 // bytes for each segment. So the totals are exact after any crash.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -87,6 +88,13 @@ struct TableStep {
   size_t row_limit = 0;
 };
 
+// The tables of a group and of its children.
+struct TableSplit {
+  TableId parent = 0;
+  std::array<TableId, 2> children{};
+  uint64_t upper_hash = 0;  // The lowest placement hash of the second child.
+};
+
 struct IndexUpdate {
   IndexTotals changed_totals;
   std::optional<std::string> next_start_after;  // Where a step through a table continues.
@@ -109,6 +117,9 @@ class IndexUpdater {
                                   bool copies_absent_rows);
   Result<IndexUpdate> correct_totals(const TotalsCorrection& correction);
   Result<IndexUpdate> remove_rows(const TableStep& step);
+  // Copies the parent's next rows. Until end_copy(), batches repeat their changes in the children.
+  Result<IndexUpdate> copy_rows(const TableSplit& split, size_t row_limit);
+  void end_copy(TableId parent) { copies_.erase(parent); }
 
  private:
   using Row = std::optional<disk_format::ObjectRow>;
@@ -119,8 +130,14 @@ class IndexUpdater {
     bool is_known = false;
   };
   using RowChanges = std::map<std::string, RowChange, std::less<>>;
+  struct Copy {
+    TableSplit split;
+    std::string last_key;  // The rows up to this storage key have been copied.
+    bool is_complete = false;
+  };
 
   Status fetch_rows(RowChanges& rows);
+  Status repeat_changes(RowChanges& rows);
   Status execute_operation(ObjectOperation& operation, RowChange& change, RowChanges& rows);
   Status write_derived_rows(const ObjectOperation& operation, const Row& replaced,
                             RowChanges& rows);
@@ -133,6 +150,7 @@ class IndexUpdater {
   IndexTotals totals_;
   ImageChecksum image_checksum_;
   BucketCounter buckets_{index_};
+  std::map<TableId, Copy> copies_;  // By the parent's table.
 };
 
 }  // namespace picket

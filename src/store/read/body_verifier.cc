@@ -49,6 +49,7 @@ class SortingVerifier final : public BodyVerifier,
   void start_round();
   void start_suspect_scan();
   void scan_group(const Done& done);
+  void replace_split_group(GroupId group, const Done& done);
   Result<ScanStep> scan_table(GroupId group, TableId table);
   void add_to_round(const ListedBody& body);
   [[nodiscard]] bool is_new_segment(uint64_t id) const;
@@ -143,6 +144,7 @@ void SortingVerifier::start_suspect_scan() {
 void SortingVerifier::scan_group(const Done& done) {
   const GroupId group = *unscanned_groups_.begin();
   const TableId table = group_table_.find_table(group);
+  if (table == 0) return replace_split_group(group, done);
   context_.run_index_job(
       kMaintenanceQueue, [=, self = shared_from_this()] { return self->scan_table(group, table); },
       [=, this, self = shared_from_this()](Result<ScanStep> step) {
@@ -159,6 +161,18 @@ void SortingVerifier::scan_group(const Done& done) {
         found_suspects_ = std::move(step->suspects);
         done(VerifyStep{.cost_bytes = step->row_count * kRowCostBytes});
       });
+}
+
+// A group that was removed has no descendants. Rows that the parent's scan has passed are repeated.
+void SortingVerifier::replace_split_group(GroupId group, const Done& done) {
+  groups_.erase(group);
+  unscanned_groups_.erase(group);
+  scan_start_after_.clear();
+  for (const GroupId descendant : group_table_.list_descendants(group)) {
+    groups_.insert(descendant);
+    unscanned_groups_.insert(descendant);
+  }
+  done(VerifyStep());
 }
 
 Result<ScanStep> SortingVerifier::scan_table(GroupId group, TableId table) {

@@ -186,6 +186,7 @@ bool RecordSequencer::omit_replaced_entries(const std::deque<RecordPointer>& rec
   const auto end = std::find_if(records.begin() + 1, records.end(), [&](const auto& waiting) {
     const disk_format::Record& record = waiting->record;
     return record.type() == disk_format::RECORD_REMOVE_GROUP ||
+           record.type() == disk_format::RECORD_STOP_GROUP ||
            (is_entry(record) && record.entry().object().sequence() <= sequence);
   });
   if (end == records.end()) return false;

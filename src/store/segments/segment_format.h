@@ -15,7 +15,7 @@
 
 namespace picket {
 
-inline constexpr uint32_t kStoreFormatVersion = 2;
+inline constexpr uint32_t kStoreFormatVersion = 3;
 // Ids from here on are those of extent segments, which are not part of the log.
 inline constexpr uint64_t kFirstExtentSegmentId = uint64_t{1} << 40;
 inline constexpr size_t kSealBytes = 20;

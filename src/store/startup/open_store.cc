@@ -40,13 +40,14 @@ class SegmentStore final : public Store {
     return parts_->sequencer.get_highest_durable_position();
   }
 
-  StorePosition write_boot_record(const BootRecord& boot,
-                                  const std::vector<NodeId>& peers) override {
+  StorePosition write_boot_record(const BootRecord& boot, const std::vector<NodeId>& peers,
+                                  uint32_t initial_group_count) override {
     disk_format::Record record = make_record(disk_format::RECORD_BOOT, {});
     record.mutable_boot()->set_cluster_id(boot.cluster_id);
     record.mutable_boot()->set_node(to_number(boot.node));
     record.mutable_boot()->set_incarnation(boot.incarnation);
     record.mutable_boot()->set_boot_id(to_number(boot.boot_id));
+    record.mutable_boot()->set_initial_group_count(initial_group_count);
     for (const NodeId peer : peers) record.mutable_boot()->add_peers(to_number(peer));
     return parts_->sequencer.append_record(std::move(record), {});
   }
@@ -82,7 +83,8 @@ class SegmentStore final : public Store {
   void stop_archive(GroupId group) override { parts_->groups.stop_archive(group); }
 
   [[nodiscard]] std::optional<uint64_t> find_archive_start(GroupId group) const override {
-    return parts_->groups.find_archive_start(parts_->groups.find_table(group));
+    const TableId table = parts_->groups.find_table(group);
+    return table == 0 ? std::nullopt : parts_->groups.find_archive_start(table);
   }
 
   void read_archive(GroupId group, uint64_t sequence, Done<ArchivePage> done) override {
@@ -159,6 +161,17 @@ class SegmentStore final : public Store {
                         std::vector<proto::RequestRecord> requests,
                         std::function<void()> done) override {
     parts_->snapshots.install_snapshot(group, base, std::move(requests), std::move(done));
+  }
+
+  std::optional<IndexCheck> prepare_split(GroupId group) override {
+    return parts_->splits.prepare_split(group);
+  }
+
+  void cancel_split(GroupId group) override { parts_->splits.cancel_split(group); }
+
+  void split_group(GroupId group, std::vector<proto::RequestRecord> requests,
+                   std::function<void(SplitResult)> done) override {
+    parts_->splits.split_group(group, std::move(requests), std::move(done));
   }
 
   [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override {

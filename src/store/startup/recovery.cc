@@ -185,6 +185,7 @@ RecoveredState describe_state(const StoreParts& parts, std::map<GroupId, GroupIm
       parts.log.get_tail().position(),
       checkpoint.damaged(),
       parts.groups.describe_groups()};
+  state.initial_group_count = boot.initial_group_count();
   for (const uint32_t peer : boot.peers()) state.peers.push_back(NodeId{peer});
   for (const disk_format::RetainedTable& retained : checkpoint.retained_tables()) {
     state.retained_copies.push_back({GroupId{retained.group()}, get_alias(retained)});
@@ -258,6 +259,7 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   }
 
   load_parts(parts, std::move(segments), scanned->tail, checkpoint, *image);
+  parts.groups.set_initial_group_count(state.boot().initial_group_count());
   const bool has_lost_frames = replay_log(parts, std::move(scanned->items), image->groups);
   if (has_lost_frames && state.boot().boot_id() > parts.groups.get_checkpoint().boot().boot_id()) {
     parts.groups.set_boot(state.boot());

@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "base/storage_key.h"
 
 namespace picket::sim {
 namespace {
@@ -39,14 +40,15 @@ std::string describe_state(Cluster& cluster) {
       text += fmt::format("\n  {} is not running: {}", server->get_name(), server->get_error());
     }
   }
-  const size_t group_count = leader == nullptr ? 0 : cluster.get_map().groups.size();
-  for (uint32_t group = 0; group < group_count; ++group) {
+  for (const GroupId id : cluster.get_map().get_group_ids()) {
+    if (leader == nullptr) break;
+    const uint32_t group = to_number(id);
     proto::AdminRequest request;
     request.mutable_get_group()->set_group(group);
     const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
     if (result.ok() && !result->group().clean()) {
       text += fmt::format("\n  group {}: {}: {}", group,
-                          describe_group(cluster.get_map().groups[group]),
+                          describe_group(cluster.get_map().get_group(id)),
                           result->group().explanation());
     }
   }
@@ -74,6 +76,11 @@ Result<std::vector<std::string>> read_replica(Cluster& cluster, NodeServer& node
       return page.status();
     }
     for (const proto::ObjectRecord& record : page->records) {
+      const HashRange range = cluster.get_map().get_layout().get_range(group);
+      if (!range.contains(get_placement_hash(record.key()))) {
+        return make_violation(fmt::format("{} has {:?} outside the range of group {}",
+                                          node.get_name(), record.key(), to_number(group)));
+      }
       const Result<ReadResult> read = call_store<ReadResult>(cluster, [&](auto done) {
         node.get_store().read(group, record.key(), /*include_body=*/true, {}, done);
       });
@@ -189,8 +196,8 @@ Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
   if (status.ok() && options.scrub) {
     status = run_scrub(cluster, options);
   }
-  for (uint32_t group = 0; status.ok() && group < cluster.get_map().groups.size(); ++group) {
-    status = compare_quiescent_replicas(cluster, GroupId{group});
+  for (const GroupId group : cluster.get_map().get_group_ids()) {
+    if (status.ok()) status = compare_quiescent_replicas(cluster, group);
   }
   return status.ok() ? read_all_keys(cluster) : status;
 }
@@ -202,8 +209,14 @@ bool is_repaired(Cluster& cluster, const ConvergenceOptions& options) {
     return (server->is_running() && !server->is_stopping()) ||
            options.absent_servers.contains(server->get_endpoint());
   };
+  const auto is_splitting = [](const NodeServer& node) {
+    return node.is_running() && node.get_node().is_booted() &&
+           node.get_metric("node_unsplit_replicas") != 0;
+  };
   start_servers(cluster, options);
-  return cluster.is_clean() && std::ranges::all_of(cluster.get_servers(), is_as_expected) &&
+  return cluster.is_clean() && cluster.get_map().split_count >= cluster.get_map().split_target &&
+         std::ranges::none_of(cluster.get_nodes(), is_splitting) &&
+         std::ranges::all_of(cluster.get_servers(), is_as_expected) &&
          std::ranges::none_of(cluster.get_clients(), &SimulatedClient::get_pending_count);
 }
 

@@ -34,6 +34,7 @@ uint64_t compute_map_hash(const ClusterMap& map) {
     add_members(group.learners);
     add_members(group.former_members);
   }
+  add_number(map.split_count);
   add_number(map.buckets.size());
   return hash;
 }
@@ -71,9 +72,17 @@ void InvariantChecker::on_message(const MessageView& message) {
   }
 }
 
+GroupId InvariantChecker::find_group(uint64_t placement_hash, Epoch epoch) const {
+  const GroupId group = newest_map_.find_group(placement_hash);
+  for (const GroupId ancestor : newest_map_.get_layout().list_ancestors(group)) {
+    if (interval_primaries_.contains({ancestor, epoch})) return ancestor;
+  }
+  return group;
+}
+
 void InvariantChecker::check_acknowledgement(NodeId node, const Write& write,
                                              const proto::ClientReply& reply) {
-  const GroupId group = newest_map_.find_group(write.placement_hash);
+  const GroupId group = find_group(write.placement_hash, Epoch{reply.interval_epoch()});
   const Version version = get_version(reply.object());
   const auto report_violation = [&](std::string_view promise, std::string_view detail) {
     violations_.push_back(
@@ -82,7 +91,8 @@ void InvariantChecker::check_acknowledgement(NodeId node, const Write& write,
                     to_number(group), reply.interval_epoch(), detail));
   };
   // The only member after an accepted loss copies just the newest version of each key.
-  const GroupRecord& newest_record = newest_map_.get_group(group);
+  const GroupRecord& newest_record =
+      newest_map_.get_group(newest_map_.find_group(write.placement_hash));
   const bool may_be_replaced = newest_record.members.size() > 1 &&
                                version.epoch < newest_record.loss_epoch &&
                                key_requests_[write.placement_hash].size() > 1;
@@ -100,7 +110,8 @@ void InvariantChecker::check_acknowledgement(NodeId node, const Write& write,
   if (write.map_epoch < reply.interval_epoch()) {
     report_violation("P3", fmt::format("the stamp {} is stale", write.map_epoch));
   }
-  if (acknowledged_requests_.emplace(std::pair(group, version), write.request_id).first->second !=
+  const GroupId origin = find_group(write.placement_hash, version.epoch);
+  if (acknowledged_requests_.emplace(std::pair(origin, version), write.request_id).first->second !=
       write.request_id) {
     report_violation("P3", "another request has that version");
   }
@@ -109,20 +120,25 @@ void InvariantChecker::check_acknowledgement(NodeId node, const Write& write,
 }
 
 void InvariantChecker::check_new_entries(const proto::GroupMessage& message) {
+  if (message.append().entries().empty()) return;
   const GroupId group{message.group()};
+  // An operator who accepts the loss of a group gives up its earlier writes.
+  const Epoch first_epoch = newest_map_.get_group(group).loss_epoch;
+  std::vector<GroupId> lineage = newest_map_.get_layout().list_ancestors(group);
+  lineage.push_back(group);
   for (const proto::LogEntry& entry : message.append().entries()) {
     const Version version = get_version(entry.object());
-    // An operator who accepts the loss of a group gives up its earlier writes.
-    const Epoch first_epoch = newest_map_.get_group(group).loss_epoch;
-    for (auto earlier = acknowledged_sequences_.lower_bound({group, first_epoch});
-         earlier != acknowledged_sequences_.end() &&
-         earlier->first < std::pair(group, version.epoch);
-         ++earlier) {
-      if (version.sequence <= earlier->second && violations_.empty()) {
-        violations_.push_back(fmt::format(
-            "P1: entry {}.{} of group {} replaces a write that was acknowledged in interval {}",
-            to_number(version.epoch), version.sequence, to_number(group),
-            to_number(earlier->first.second)));
+    for (const GroupId id : lineage) {
+      for (auto earlier = acknowledged_sequences_.lower_bound({id, first_epoch});
+           earlier != acknowledged_sequences_.end() &&
+           earlier->first < std::pair(id, version.epoch);
+           ++earlier) {
+        if (version.sequence <= earlier->second && violations_.empty()) {
+          violations_.push_back(fmt::format(
+              "P1: entry {}.{} of group {} replaces a write that was acknowledged in interval {}",
+              to_number(version.epoch), version.sequence, to_number(group),
+              to_number(earlier->first.second)));
+        }
       }
     }
   }
@@ -142,14 +158,15 @@ bool InvariantChecker::on_map(const ClusterMap& map) {
   if (entry->second != hash) {
     violations_.push_back(fmt::format("S16: epoch {} was issued twice", to_number(map.epoch)));
   }
-  for (uint32_t index = 0; is_new && index < map.groups.size(); ++index) {
-    const GroupRecord& group = map.groups[index];
+  for (const GroupId id : map.get_group_ids()) {
+    if (!is_new) break;
+    const GroupRecord& group = map.get_group(id);
     const std::pair process(group.primary, map.get_node(group.primary).boot_id);
     const auto primary =
-        interval_primaries_.emplace(std::pair(GroupId{index}, group.interval_epoch), process).first;
+        interval_primaries_.emplace(std::pair(id, group.interval_epoch), process).first;
     if (primary->second != process) {
       violations_.push_back(fmt::format("P3: interval {} of group {} has two primary processes",
-                                        to_number(group.interval_epoch), index));
+                                        to_number(group.interval_epoch), to_number(id)));
     }
   }
   if (map.epoch <= newest_map_.epoch) {

@@ -1,7 +1,8 @@
 // Checks, from the messages, the disks' bytes and the maps alone, what no client can see:
 //
 //   P1  when a node acknowledges a put, two disks have synced its entry and its body; every later
-//       primary appends after the acknowledged entry, never over it;
+//       primary appends after the acknowledged entry, never over it, also in the group's
+//       descendants;
 //   P3  only the primary process of an interval acknowledges writes in it, never for a stale stamp,
 //       and no version is acknowledged for two requests;
 //   S16 no epoch names two different maps.
@@ -45,6 +46,8 @@ class InvariantChecker {
     std::vector<std::string> tokens;
   };
 
+  // The group that had the hash in the interval of `epoch`.
+  [[nodiscard]] GroupId find_group(uint64_t placement_hash, Epoch epoch) const;
   void check_acknowledgement(NodeId node, const Write& write, const proto::ClientReply& reply);
   void check_new_entries(const proto::GroupMessage& message);
 

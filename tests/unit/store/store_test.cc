@@ -318,20 +318,20 @@ TEST_F(StoreTest, UnknownFormatVersionsAreRefused) {
   for (const std::string& name : {original.begin()->first, std::string("store-state")}) {
     sim::DiskImage image = original;
     std::string block(image[name].blocks.at(0).view());
-    block[16] = 3;
+    block[16] = 99;
     const uint64_t checksum =
         XXH3_64bits_withSeed(&block[8], get_sealed_length(block) - 8,
                              parse_segment_name(name).value_or(SegmentName{}).salt);
     std::memcpy(block.data(), &checksum, sizeof(checksum));
     image[name].blocks[0] = Buffer::from_string(block);
     disk.restore_image(image);
-    EXPECT_THAT(try_open().message(), HasSubstr(name + " has format version 3"));
+    EXPECT_THAT(try_open().message(), HasSubstr(name + " has format version 99"));
   }
   disk.restore_image(original);
   disk_format::Checkpoint checkpoint;
-  checkpoint.set_format_version(3);
+  checkpoint.set_format_version(99);
   index_state.entries[make_row_key(RowKind::kCheckpoint, 0)] = checkpoint.SerializeAsString();
-  EXPECT_THAT(try_open().message(), HasSubstr("the index has format version 3"));
+  EXPECT_THAT(try_open().message(), HasSubstr("the index has format version 99"));
 }
 
 TEST_F(StoreTest, CompactionBoundsSpaceAndKeepsAnUnappliedEntry) {
