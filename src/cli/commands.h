@@ -16,7 +16,8 @@ void add_status_commands(Command& program, Session& session);
 // accept-loss, check-chunks, read-copy, discard-copies
 void add_loss_commands(Command& program, Session& session);
 void add_copy_command(Command& program, Session& session);
-// maintenance, recovery, primary-affinity, and the commands about losses
+void add_split_command(Command& program, Session& session);
+// maintenance, recovery, primary-affinity, split, and the commands about losses
 void add_maintenance_commands(Command& program, Session& session);
 void add_settings_commands(Command& program, Session& session);
 void add_access_key_commands(Command& program, Session& session);

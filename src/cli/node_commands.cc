@@ -131,6 +131,7 @@ void add_maintenance_commands(Command& program, Session& session) {
   builder.add_value_change(program, "primary-affinity", "Make nodes primary more or less often",
                            proto::NODE_SET_PRIMARY_AFFINITY,
                            "From 0 (only as a last resort) over 1 (the default) to 100 (always)");
+  add_split_command(program, session);
   add_loss_commands(program, session);
 }
 

@@ -130,6 +130,13 @@ void print_other_servers(const proto::ClusterStatus& status) {
   print_table(rows);
 }
 
+std::string describe_splits(const proto::ClusterStatus& status) {
+  const proto::SplitStatus& splits = status.splits();
+  if (splits.target_group_count() <= status.groups().total()) return {};
+  return fmt::format("; splitting into {}{}{}", splits.target_group_count(),
+                     splits.blocked_reason().empty() ? "" : ", but ", splits.blocked_reason());
+}
+
 void print_status(const proto::ClusterStatus& status) {
   const proto::GroupCounts& groups = status.groups();
   const auto count_nodes = [&](auto test) { return std::ranges::count_if(status.nodes(), test); };
@@ -143,8 +150,9 @@ void print_status(const proto::ClusterStatus& status) {
         fmt::format("{} of {} up",
                     std::ranges::count_if(status.gateways(), &proto::GatewayStatus::up),
                     status.gateways_size())},
-       {"Groups:", fmt::format("{} of {} active, {} clean, {} degraded, {} moving", groups.active(),
-                               groups.total(), groups.clean(), groups.degraded(), groups.moving())},
+       {"Groups:", fmt::format("{} of {} active, {} clean, {} degraded, {} moving{}",
+                               groups.active(), groups.total(), groups.clean(), groups.degraded(),
+                               groups.moving(), describe_splits(status))},
        {"Data:", describe_data(status)},
        {"Recovery:", describe_recovery(status.recovery())},
        {"Versions:", describe_versions(status)}});

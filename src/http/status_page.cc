@@ -169,6 +169,14 @@ std::string render_space(const proto::SpaceStatus& space) {
                          {"Capacity", format_bytes(capacity_bytes)}});
 }
 
+std::string render_splits(const proto::ClusterStatus& status) {
+  const proto::SplitStatus& splits = status.splits();
+  if (splits.target_group_count() <= status.groups().total()) return {};
+  return fmt::format("<p id=\"splits\">Splitting into {} groups{}{}.</p>",
+                     splits.target_group_count(), splits.blocked_reason().empty() ? "" : ", but ",
+                     escape_html(splits.blocked_reason()));
+}
+
 std::string render_groups(const proto::GroupCounts& groups) {
   return "<h2>Groups</h2>" + render_figures({{"Total", fmt::to_string(groups.total())},
                                              {"Active", fmt::to_string(groups.active())},
@@ -316,16 +324,17 @@ std::string render_gateways(const proto::ClusterStatus& status) {
 std::string render_status_page(const proto::ClusterStatus& status) {
   const bool has_reports = !status.is_from_map();
   // The script relies on a fixed sequence of sections. The one whose height varies most is first.
-  const std::array sections{render_summary(status) + render_unhealthy_nodes(status),
-                            has_reports ? render_groups(status.groups()) : "",
-                            has_reports ? render_recovery(status.recovery()) : "",
-                            has_reports ? render_space(status.space()) : "",
-                            render_load_plots(status),
-                            render_zones(status),
-                            render_racks(status),
-                            render_monitors(status),
-                            render_gateways(status),
-                            render_nodes(status)};
+  const std::array sections{
+      render_summary(status) + render_unhealthy_nodes(status),
+      has_reports ? render_groups(status.groups()) + render_splits(status) : "",
+      has_reports ? render_recovery(status.recovery()) : "",
+      has_reports ? render_space(status.space()) : "",
+      render_load_plots(status),
+      render_zones(status),
+      render_racks(status),
+      render_monitors(status),
+      render_gateways(status),
+      render_nodes(status)};
   return fmt::format("{}{}\n<main data-age-ms=\"{}\"><section>{}</section></main></body></html>\n",
                      kHead, render_age(status), status.age_ms(),
                      fmt::join(sections, "</section><section>"));

@@ -73,6 +73,7 @@ void Leader::add_periodic_tasks() {
   add_task(PrimaryPolicy::kReturnInterval, [this] { primary_policy_.return_primaries(); });
   add_task(250ms, [this] { run_node_timers(view_); });
   add_task(250ms, [this] { raise_feature_version(view_, context_.log.get_min_feature_version()); });
+  add_task(1s, [this] { split_policy_.update_target(); });
   add_task(1s, [this] { buckets_.expire_marks(); });
   add_task(1s, [this] { backup_transfers_.expire_transfers(); });
   add_task(1s, [this] { status_reporter_.sample_progress(); });

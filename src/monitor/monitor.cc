@@ -368,7 +368,8 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   void report_old_client() {
     const std::optional<uint32_t> leader = log_->get_leader();
     if (!old_client_address_ || !leader) return;
-    const std::string address = *std::exchange(old_client_address_, std::nullopt);
+    std::string address = *std::exchange(old_client_address_, std::nullopt);
+    if (address.empty()) address = "an unknown address";
     if (leader_) return leader_->on_old_client(address);
     proto::MonitorMessage message;
     message.set_old_client_address(address);

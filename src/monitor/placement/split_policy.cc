@@ -15,7 +15,7 @@ constexpr std::chrono::seconds kOldClientLifetime = 24h;
 constexpr std::chrono::seconds kOldClientRecordInterval = 60s;
 // Relative to min_replicas_per_node: the share of the smallest node, and the most on any node.
 constexpr double kMinShareFactor = 0.2;
-constexpr double kMaxReplicaFactor = 8;
+constexpr uint64_t kMaxReplicaFactor = 8;
 // A node splits several groups in one epoch only while they have this many rows together.
 constexpr uint64_t kMaxRowsPerEpoch = 20'000;
 constexpr uint64_t kMaxSplitsPerEpoch = 4;
@@ -33,6 +33,19 @@ uint32_t get_doubled_split_count(const ClusterMap& map) {
 uint64_t get_max_split_count(const NodeObservation& node) {
   const uint64_t row_count = node.disk.object_count() / std::max<size_t>(node.groups.size(), 1);
   return std::clamp<uint64_t>(kMaxRowsPerEpoch / (row_count + 1), 1, kMaxSplitsPerEpoch);
+}
+
+Status check_replica_count(const ClusterView& view, uint32_t group_count) {
+  const auto node_count = std::ranges::count_if(view.get_map().nodes, &NodeRecord::in);
+  const size_t replica_count = group_count * kReplicaCount / std::max<size_t>(node_count, 1);
+  const uint64_t max_count =
+      kMaxReplicaFactor * std::max(view.get_settings().min_replicas_per_node,
+                                   MonitorSettings::kDefaultMinReplicasPerNode);
+  if (replica_count <= max_count) return {};
+  return {StatusCode::kConditionFailed,
+          fmt::format("{} groups would put {} replicas on each node, and more than {} slow down "
+                      "listings and failovers for good: pass --force if that is intended",
+                      group_count, replica_count, max_count)};
 }
 
 }  // namespace
@@ -137,13 +150,12 @@ std::string SplitPolicy::explain_node_wait(GroupId group, NodeId id) const {
                        : node.map_epoch < node.split_epoch || !node.unsplit_groups.empty()) {
     return "is splitting another group";
   }
-  if (node.first_unprepared_group && *node.first_unprepared_group <= group) {
-    return "is copying its index in advance";
-  }
   if (node.disk.capacity_bytes() != 0 && node.disk.free_bytes() < kMaxBodyBytes) return "is full";
   if (view_.has_hung_disk(id)) return "has a hung disk";
   const proto::ReplicaPosition* replica = view_.find_idle_replica(group, id);
-  return replica != nullptr && replica->has_failed_check() ? "has a wrong index" : "";
+  if (replica != nullptr && replica->has_failed_check()) return "has a wrong index";
+  const bool is_unprepared = node.first_unprepared_group && *node.first_unprepared_group <= group;
+  return is_unprepared ? "is copying its index in advance" : "";
 }
 
 std::string SplitPolicy::explain_group_wait(GroupId group) const {
@@ -205,8 +217,9 @@ CommandResult SplitPolicy::run_command(const proto::SplitRequest& request) {
   }
   const uint32_t split_target = group_count - initial_count;
   const bool has_work = map.split_count < split_target;
-  if (Status status = check_old_clients(view_); has_work && !status.ok() && !request.force()) {
-    return status;
+  if (has_work && !request.force()) {
+    if (Status status = check_old_clients(view_); !status.ok()) return status;
+    if (Status status = check_replica_count(view_, group_count); !status.ok()) return status;
   }
   if (split_target != std::max(map.split_target, map.split_count)) set_target(split_target);
   if (has_work && request.force()) split_next_group();

@@ -24,9 +24,9 @@ Cluster::Cluster(const ClusterOptions& options)
                                                                       const ClusterMap& map) {
     if ((role == Role::kMonitor || check_node_maps) && invariants_.on_map(map)) {
       transcript_.print_map(map);
-      for (uint32_t index = 0; index < map.groups.size(); ++index) {
-        if (map.groups[index].loss_epoch != Epoch{}) {
-          loss_times_.emplace(GroupId{index}, world_->get_time());
+      for (const GroupId group : map.get_group_ids()) {
+        if (map.get_group(group).loss_epoch != Epoch{}) {
+          loss_times_.emplace(group, world_->get_time());
         }
       }
       if (on_new_epoch) {
@@ -164,8 +164,11 @@ bool Cluster::is_clean() {
       return false;
     }
   }
-  const proto::GroupCounts counts = leader->get_monitor().get_status().groups();
-  return counts.total() > 0 && counts.clean() == counts.total();
+  const proto::ClusterStatus status = leader->get_monitor().get_status();
+  const proto::GroupCounts& counts = status.groups();
+  return counts.total() > 0 && counts.clean() == counts.total() &&
+         status.splits().split_count() >= get_map().split_target &&
+         status.splits().unsplit_replica_count() == 0;
 }
 
 bool Cluster::wait_until(const std::function<bool()>& condition, Duration timeout,
@@ -185,7 +188,9 @@ bool Cluster::wait_until_clean(Duration timeout) {
 }
 
 std::optional<Duration> Cluster::find_loss_time(GroupId group) const {
-  const auto found = loss_times_.find(group);
+  const auto found = std::ranges::find_if(loss_times_, [&](const auto& loss) {
+    return get_map().get_layout().overlaps(loss.first, group);
+  });
   return found == loss_times_.end() ? std::nullopt : std::optional(found->second);
 }
 
@@ -193,6 +198,13 @@ std::vector<std::string> Cluster::find_violations() const {
   std::vector<std::string> violations = invariants_.get_violations();
   std::ranges::move(history_.find_violations(), std::back_inserter(violations));
   return violations;
+}
+
+proto::AdminRequest make_split_command(uint32_t group_count, bool force) {
+  proto::AdminRequest request;
+  request.mutable_split_groups()->set_group_count(group_count);
+  request.mutable_split_groups()->set_force(force);
+  return request;
 }
 
 proto::AdminRequest make_node_command(NodeId node, proto::NodeAction action, double value) {

@@ -78,7 +78,8 @@ class Cluster {
   // Whether the primary of the newest map serves `group` in that map's interval.
   bool is_active(GroupId group);
   bool are_all_groups_active();
-  // Whether the leader calls every group clean, and knows every running node's current process.
+  // Whether the leader calls every group clean, knows every running node's current process, and has
+  // no split left to do.
   bool is_clean();
 
   // Evaluates `condition` every `poll_interval`. Returns false if `timeout` passes first.
@@ -86,7 +87,7 @@ class Cluster {
                                 Duration poll_interval = std::chrono::milliseconds(10));
   [[nodiscard]] bool wait_until_clean(Duration timeout = std::chrono::minutes(2));
 
-  // When a server first applied a map in which the group has an accepted loss.
+  // When a server first applied a map in which the group or an ancestor has an accepted loss.
   [[nodiscard]] std::optional<Duration> find_loss_time(GroupId group) const;
 
   // Returns every violation of P1 to P4 so far. convergence.h checks P5.
@@ -109,6 +110,7 @@ class Cluster {
 };
 
 proto::AdminRequest make_node_command(NodeId node, proto::NodeAction action, double value = 0);
+proto::AdminRequest make_split_command(uint32_t group_count, bool force);
 // An empty `address` removes the monitor.
 proto::AdminRequest make_monitor_command(const Server& monitor, const std::string& address);
 

@@ -48,15 +48,11 @@ std::string describe_endpoint(const Endpoint& endpoint) {
   return fmt::format("{}{}", kRoleNames[to_number(endpoint.role)], endpoint.id);
 }
 
-template <class Record>
-void print_changes(Epoch epoch, std::string_view kind, const std::vector<Record>& records,
-                   std::string (*describe_record)(const Record&), std::vector<std::string>& lines) {
-  lines.resize(records.size());
-  for (size_t index = 0; index < records.size(); ++index) {
-    const std::string line = describe_record(records[index]);
-    if (std::exchange(lines[index], line) != line) {
-      log(LogLevel::kInfo, "=== epoch {}: {} {}: {}", to_number(epoch), kind, index, line);
-    }
+void print_change(Epoch epoch, std::string_view kind, size_t id, const std::string& line,
+                  std::vector<std::string>& lines) {
+  lines.resize(std::max(lines.size(), id + 1));
+  if (std::exchange(lines[id], line) != line) {
+    log(LogLevel::kInfo, "=== epoch {}: {} {}: {}", to_number(epoch), kind, id, line);
   }
 }
 
@@ -93,8 +89,13 @@ Transcript::~Transcript() { spdlog::set_default_logger(previous_logger_); }
 
 void Transcript::print_map(const ClusterMap& map) {
   if (level_ != TranscriptLevel::kOff) {
-    print_changes(map.epoch, "node", map.nodes, describe_node, node_lines_);
-    print_changes(map.epoch, "group", map.groups, describe_group, group_lines_);
+    for (size_t id = 0; id < map.nodes.size(); ++id) {
+      print_change(map.epoch, "node", id, describe_node(map.nodes[id]), node_lines_);
+    }
+    for (const GroupId id : map.get_group_ids()) {
+      print_change(map.epoch, "group", to_number(id), describe_group(map.get_group(id)),
+                   group_lines_);
+    }
   }
 }
 

@@ -161,7 +161,7 @@ bool FaultInjector::corrupt_recent_entry(const Target& target) {
   std::vector<Value> values;
   for (const Call& call : cluster_.get_history().get_calls() | std::views::reverse) {
     if (call.type == CallType::kPut && call.is_ok() && values.size() < kRecentPutCount &&
-        cluster_.find_group(call.key) == target.group) {
+        cluster_.get_map().get_layout().overlaps(cluster_.find_group(call.key), target.group)) {
       values.push_back(call.value);
     }
   }

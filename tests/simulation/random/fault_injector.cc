@@ -82,7 +82,7 @@ void FaultInjector::draw_fault_kinds() {
       {"add node", &Self::add_node, 2},
       {"mark out", &Self::mark_node_out, 3},
       {"remove node", &Self::remove_node, 1},
-      {"split during a move", &Self::split_moving_group, 6},
+      {"partition during a move", &Self::partition_moving_group, 6},
       {"replace monitor", &Self::replace_monitor, 4},
       {"weight", &Self::change_weight, 1},
       {"primary affinity", &Self::move_primaries, 2},
@@ -95,7 +95,7 @@ void FaultInjector::draw_fault_kinds() {
   const double probability = fails_quorums_often ? 0.05 : random_.draw_choice({0.15, 0.4, 0.9});
   for (const FaultKind& kind : all_kinds) {
     const bool moves_replicas =
-        kind.inject == &Self::mark_node_out || kind.inject == &Self::split_moving_group;
+        kind.inject == &Self::mark_node_out || kind.inject == &Self::partition_moving_group;
     if (random_.draw_bool(probability) || (moves_replicas && plan_.moves_replicas_often) ||
         (kind.inject == &Self::fail_quorum_while_one_lags && fails_quorums_often)) {
       fault_kinds_.insert(fault_kinds_.end(), kind.weight, kind);
@@ -105,12 +105,17 @@ void FaultInjector::draw_fault_kinds() {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,
                         {"several damaged disks", &Self::damage_several_disks});
   }
+  if (plan_.splits_groups) {
+    fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,
+                        {"group split", &Self::split_groups});
+  }
 }
 
 ConvergenceOptions FaultInjector::stop() {
   is_stopped_ = true;
   cluster_.on_new_epoch = nullptr;
   cluster_.on_message = nullptr;
+  cluster_.get_settings().monitor.min_replicas_per_node = 0;
   cluster_.get_network().set_filter({});
   // The recovery must not need the link between the leader and any node or client.
   MonitorServer* const leader = cluster_.find_leader();
@@ -153,13 +158,14 @@ void FaultInjector::schedule_next_fault() {
 
 void FaultInjector::on_new_epoch(const ClusterMap& map) {
   const Duration now = cluster_.get_world().get_time();
+  on_split(map);
   const auto first_index = random_.draw_index(map.groups.size());
   for (size_t offset = 0; offset < map.groups.size(); ++offset) {
-    const GroupId group{static_cast<uint32_t>((first_index + offset) % map.groups.size())};
+    const GroupId group = map.get_layout().get_id((first_index + offset) % map.groups.size());
     const GroupRecord& record = map.get_group(group);
     if (!record.learners.empty() && plan_.moves_replicas_often && random_.draw_bool(0.3)) {
       schedule({}, [this, group] {
-        apply_fault({"split during a move", &FaultInjector::split_moving_group},
+        apply_fault({"partition during a move", &FaultInjector::partition_moving_group},
                     {group, cluster_.get_primary(group)});
       });
     }
@@ -206,6 +212,7 @@ bool FaultInjector::apply_fault(const FaultKind& kind, const Target& target) {
   log(LogLevel::kInfo, "*** injected {}, aimed at {} and group {}", kind.name,
       target.server.get_name(), to_number(target.group));
   ++fault_count_;
+  schedule_split(target);
   return true;
 }
 
@@ -239,7 +246,8 @@ Duration FaultInjector::draw_fault_duration() {
 }
 
 GroupId FaultInjector::draw_group() {
-  return GroupId{static_cast<uint32_t>(random_.draw_index(cluster_.get_map().groups.size()))};
+  const GroupLayout layout = cluster_.get_map().get_layout();
+  return layout.get_id(random_.draw_index(layout.count_live_groups()));
 }
 
 // Never returns the administrator's.

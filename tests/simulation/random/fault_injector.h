@@ -152,11 +152,16 @@ class FaultInjector {
   bool mark_node_out(const Target& target);
   bool remove_node(const Target& target);
   void retire_drained_node(NodeId node);
-  bool split_moving_group(const Target& target);
+  bool partition_moving_group(const Target& target);
   bool replace_monitor(const Target& target);
   bool change_weight(const Target& target);
   bool move_primaries(const Target& target);
   bool start_scrub(const Target& target);
+
+  // split_faults.cc
+  bool split_groups(const Target& target);
+  void schedule_split(const Target& target);
+  void on_split(const ClusterMap& map);
 
   Cluster& cluster_;
   const SeedPlan& plan_;
@@ -178,6 +183,7 @@ class FaultInjector {
   std::set<NodeId> out_nodes_;  // May be marked out, now or by a command in flight.
   ConvergenceOptions convergence_;
   size_t fault_count_ = 0;
+  uint32_t split_count_ = 0;
   bool is_stopped_ = false;
   std::vector<std::string> violations_;
 };

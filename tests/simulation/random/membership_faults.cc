@@ -94,7 +94,7 @@ void FaultInjector::retire_drained_node(NodeId node) {
 
 // The primary, one member and a client miss the next maps of a change of members, and are then cut
 // off from the other replicas.
-bool FaultInjector::split_moving_group(const Target& target) {
+bool FaultInjector::partition_moving_group(const Target& target) {
   const GroupRecord& record = cluster_.get_map().get_group(target.group);
   if (record.learners.empty() && record.next_members.empty()) {
     return false;

@@ -30,7 +30,10 @@ void accept_losses(Cluster& cluster, std::vector<std::string>& violations) {
   for (const NodeServer& node : cluster.get_nodes()) {
     if (node.is_running() && cluster.get_map().get_node(node.get_id()).up) {
       for (const ReplicaStatus& replica : node.get_node().get_replica_statuses()) {
-        copies[replica.group][node.get_id()] = replica;
+        for (const GroupId group :
+             cluster.get_map().get_layout().list_live_descendants(replica.group)) {
+          copies[group][node.get_id()] = replica;
+        }
       }
     }
   }

@@ -142,6 +142,12 @@ SeedPlan draw_seed_plan(uint64_t seed) {
     plan.cluster.settings["zone_mark_out_delay_ms"] = random.draw_choice({"0", "4000", "10000"});
   }
   plan.cluster.settings["spread_interval_ms"] = random.draw_choice({"500", "600000"});
+  plan.splits_groups = random.draw_bool(0.45);
+  if (plan.splits_groups) {
+    plan.cluster.settings["split_delay_ms"] = random.draw_choice({"0", "0", "1000"});
+    plan.cluster.settings["min_replicas_per_node"] = "1";
+    if (random.draw_bool(0.2)) plan.cluster.group_count = 0;
+  }
   // Equal bodies share one token, so P1's check cannot tell which of their puts a read returned.
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
   return plan;

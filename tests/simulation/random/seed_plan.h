@@ -34,6 +34,7 @@ struct SeedPlan {
   std::optional<Duration> upgrade_delay;
   bool adds_clients = false;  // New clients join during the run.
   bool moves_replicas_often = false;
+  bool splits_groups = false;  // On command, and without `cluster.group_count` by themselves too.
   // The run is long enough for request ids to expire and for chunks to be reclaimed.
   bool is_long = false;
   bool has_small_disks = false;  // They fill up during the run.
