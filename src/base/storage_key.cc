@@ -67,6 +67,17 @@ std::string_view get_user_key(std::string_view storage_key) {
   return storage_key.substr(kStorageKeyPrefixBytes);
 }
 
+std::string make_age_key(uint64_t placement_hash, GroupId group) {
+  std::string key = make_storage_key(KeySpace::kPart, BucketId{}, {&kExplicitPlacementByte, 1});
+  append_number(key, placement_hash);
+  append_number(key, to_number(group));
+  return key;
+}
+
+bool is_age_key(std::string_view storage_key) {
+  return get_key_space(storage_key) == KeySpace::kPart && get_bucket_id(storage_key) == BucketId{};
+}
+
 bool is_valid_storage_key(std::string_view storage_key) {
   if (storage_key.size() <= kStorageKeyPrefixBytes || storage_key.size() > kMaxStorageKeyBytes) {
     return false;

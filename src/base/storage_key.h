@@ -62,6 +62,10 @@ std::string make_current_key(std::string_view storage_key);
 Version get_history_version(std::string_view storage_key);
 // Returns the user's key in a valid key of kObject, kHistory, kNullPointer or kUpload.
 std::string_view get_user_key(std::string_view storage_key);
+// Returns the key of a group's age row (jobs/expiry/group_ages.h): a kPart key of bucket 0, which
+// never exists. `placement_hash` must be in the group's range.
+std::string make_age_key(uint64_t placement_hash, GroupId group);
+bool is_age_key(std::string_view storage_key);
 
 bool is_valid_storage_key(std::string_view storage_key);
 

@@ -5,7 +5,6 @@
 
 #include "base/thread_scheduling.h"
 #include "gateway/configuration/document_import.h"
-#include "gateway/lifecycle/lifecycle_runner.h"
 #include "gateway/protocol/xml.h"
 #include "gateway/server/worker.h"
 #include "monitor_client/server_report.h"
@@ -57,7 +56,6 @@ class ThreadedGateway final : public Gateway {
         cache_(loop, *client_),
         configuration_(loop, *client_, cache_),
         migration_(gateway::keep_documents_migrated(loop, *client_, cache_)),
-        lifecycle_runner_(loop, *client_, shared_.settings, shared_.access_log, configuration_),
         timer_(loop.get_reactor()) {
     const uint64_t thread_count = options.settings.thread_count != 0 ? options.settings.thread_count
                                                                      : get_default_thread_count();
@@ -130,7 +128,6 @@ class ThreadedGateway final : public Gateway {
       key_age = std::max(key_age, worker->get_access_key_age());
     }
     totals.copy_to(sink);
-    lifecycle_runner_.collect_metrics(sink);
     shared_.access_log.collect_metrics(sink);
     sink.add_gauge("gateway_threads", "Threads that serve S3 requests.",
                    static_cast<double>(workers_.size()), {});
@@ -199,7 +196,6 @@ class ThreadedGateway final : public Gateway {
   gateway::ConfigurationCache cache_;
   gateway::BucketConfiguration configuration_;
   gateway::Task<> migration_;
-  gateway::LifecycleRunner lifecycle_runner_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::optional<Listener> listener_;
   ScopedTimer timer_;

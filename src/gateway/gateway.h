@@ -1,6 +1,5 @@
 // The S3 gateway. It keeps no state of its own, so any number of them can serve one cluster.
-// The main loop accepts connections, and hands each to the worker thread that has the fewest. It
-// also applies the lifecycle rules.
+// The main loop accepts connections, and hands each to the worker thread that has the fewest.
 #pragma once
 
 #include <functional>

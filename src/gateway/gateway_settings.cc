@@ -49,9 +49,10 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
   add("shutdown_timeout_ms", shutdown_timeout, 0, kMaxTimeoutMs,
       "Time that requests in progress get after SIGTERM.");
   add("lifecycle_interval_ms", lifecycle_interval, 10, kDayMs,
-      "Time between two steps of the lifecycle rules, and the longest step.");
+      "For nodes: time between two passes of the lifecycle rules, and between two updates of a "
+      "group's ages.");
   add("lifecycle_day_ms", lifecycle_day, 10, kDayMs,
-      "The length of a lifecycle rule's day. Shorten it only in a test cluster.");
+      "For nodes: the length of a lifecycle rule's day. Shorten it only in a test cluster.");
 }
 
 }  // namespace picket

@@ -69,6 +69,8 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
           get_unapplied_limit(environment.settings)) {
     return proto::REPLY_OVERLOADED;
   }
+  // An age row has no bucket and no body. Full disks admit it, since expiry frees their space.
+  if (is_age_key(request.object().key()) && request.object().size() == 0) return proto::REPLY_OK;
   // The lifecycle rule behind this delete may have been removed. The reply has this map's epoch.
   if (request.access_key_version() != 0 &&
       request.access_key_version() < environment.map.access_key_version &&

@@ -1,1 +1,2 @@
 picket_add_library(jobs picket_client)
+add_subdirectory(expiry)

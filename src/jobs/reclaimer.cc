@@ -19,22 +19,17 @@ constexpr size_t kMaxTrackedCount = 65'536;
 constexpr size_t kParallelGroupCount = 4;
 constexpr Duration kFirstPassDelay = std::chrono::seconds(1);  // For the map to arrive.
 
-class NodeReclaimer final : public Reclaimer, public MessageHandler {
+class NodeReclaimer final : public Reclaimer {
  public:
   NodeReclaimer(Runtime& runtime, const ClientSettings& settings,
                 std::vector<std::string> monitor_addresses, NodeId node)
-      : dispatcher_(runtime, adapt_settings(settings), std::move(monitor_addresses)), node_(node) {
-    runtime.set_handler(this);
+      : client_(
+            ClientCore::create(runtime, adapt_settings(settings), std::move(monitor_addresses))),
+        node_(node) {
     runtime.start_timer(kFirstPassDelay, [this] { start_pass(); });
   }
 
-  void on_message(const Endpoint& sender, const proto::Envelope& envelope,
-                  std::span<const Buffer> bodies) override {
-    dispatcher_.on_message(sender, envelope, bodies);
-  }
-  void on_connection_lost(const Endpoint& peer, bool refused) override {
-    dispatcher_.on_connection_lost(peer, refused);
-  }
+  ClientCore& get_client() override { return *client_; }
 
   void collect_metrics(MetricSink& sink) const override {
     size_t record_count = 0;
@@ -52,6 +47,8 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
  private:
   static ClientSettings adapt_settings(ClientSettings settings) {
     settings.hedged_reads = false;
+    settings.cache_bytes = 0;
+    settings.warm_connections = false;
     settings.max_in_flight = ClientSettings().max_in_flight;
     return settings;
   }
@@ -92,7 +89,8 @@ class NodeReclaimer final : public Reclaimer, public MessageHandler {
     start_groups();
   }
 
-  Dispatcher dispatcher_;
+  std::unique_ptr<ClientCore> client_;
+  Dispatcher& dispatcher_ = client_->get_dispatcher();
   const NodeId node_;
   JobCounters counters_;
   uint64_t failure_count_ = 0;

@@ -8,7 +8,7 @@
 
 #include "base/metrics.h"
 #include "base/runtime.h"
-#include "client/client_settings.h"
+#include "client/client_core.h"
 
 namespace picket {
 
@@ -19,12 +19,14 @@ class Reclaimer {
   static constexpr const char* kWorkStartKey = "q";
 
   // The reclaimer is a client of the cluster: `runtime` is a client's runtime of its own, not the
-  // node's, and gets the reclaimer as its handler. It must run no callback after the reclaimer is
+  // node's, and gets that client as its handler. It must run no callback after the reclaimer is
   // destroyed.
   static std::unique_ptr<Reclaimer> start(Runtime& runtime, const ClientSettings& settings,
                                           std::vector<std::string> monitor_addresses, NodeId node);
   virtual ~Reclaimer() = default;
 
+  // The node's other jobs share it.
+  virtual ClientCore& get_client() = 0;
   virtual void collect_metrics(MetricSink& sink) const = 0;
 };
 

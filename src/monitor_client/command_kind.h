@@ -8,8 +8,8 @@
 
 namespace picket {
 
-// Release 0.2.0 stored the buckets' documents in this bucket, where lifecycle rules also keep their
-// progress. No access key reaches it.
+// Release 0.2.0 stored the buckets' documents in this bucket, and releases up to 0.4.0 the
+// progress of lifecycle rules. No access key reaches it.
 inline constexpr std::string_view kConfigurationBucket = "picket.gateway";
 
 // A backup is no larger than a snapshot of the monitors' log, which has this limit too.
@@ -24,7 +24,8 @@ inline bool is_query(const proto::AdminRequest& request) {
   return request.has_sync_map() || request.has_get_status() || request.has_get_group() ||
          request.has_list_events() || request.has_get_scrub() || request.has_check_stop() ||
          request.has_list_access_keys() || request.has_get_backup() || request.has_preview_loss() ||
-         request.has_list_public_keys() || request.has_upload_backup();
+         request.has_list_public_keys() || request.has_upload_backup() ||
+         request.has_list_lifecycle_rules();
 }
 
 }  // namespace picket

@@ -56,6 +56,7 @@ class BootedNode {
                      std::span<const Buffer> bodies);
   void on_connection_lost(NodeId node) { forwarder_.on_connection_lost(node); }
   void on_connection_refused(NodeId node) { watcher_.on_connection_refused(node); }
+  BackgroundBudget& get_budget() { return budget_; }
   void shut_down();
   // The node only waits for the monitors to store its StopRecord. It must get no more events.
   [[nodiscard]] bool has_stopped() const { return stop_record_.has_value(); }

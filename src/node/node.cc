@@ -96,6 +96,14 @@ class NodeProcess final : public Node {
     }
   }
 
+  void acquire_budget(uint64_t size_bytes, std::function<void()> start) override {
+    booted_->get_budget().acquire(size_bytes, std::move(start));
+  }
+  void run_query(const proto::AdminRequest& request, Duration timeout,
+                 std::function<void(Result<proto::AdminResult>)> done) override {
+    monitors_->run_command(request, timeout, std::move(done));
+  }
+
   [[nodiscard]] bool is_booted() const override { return booted_ != nullptr; }
   [[nodiscard]] const ClusterMap& get_map() const override { return monitors_->get_map(); }
 

@@ -15,6 +15,11 @@
 
 namespace picket {
 
+namespace proto {
+class AdminRequest;
+class AdminResult;
+}  // namespace proto
+
 struct NodeIdentity {
   NodeId id{};
   std::string address;  // As others reach it.
@@ -54,6 +59,12 @@ class Node : public MessageHandler {
 
   // Hands over the node's primaries, waits (bounded) for the other members, then stops the runtime.
   virtual void shut_down() = 0;
+
+  // For the background jobs of this process. Both require is_booted(). They are as
+  // BackgroundBudget::acquire() and MonitorClient::run_command().
+  virtual void acquire_budget(uint64_t size_bytes, std::function<void()> start) = 0;
+  virtual void run_query(const proto::AdminRequest& request, Duration timeout,
+                         std::function<void(Result<proto::AdminResult>)> done) = 0;
 
   [[nodiscard]] virtual bool is_booted() const = 0;
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;

@@ -89,7 +89,7 @@ void run_node(ServerConfig& config) {
     if (Status status = disk->watch_file(kIndexLockFileName); !status.ok()) return status;
     node = Node::start(*loop, *store, disk->get_marker(), config.node, identity,
                        [&](const ClusterMap& map) { config.apply_overrides(map.settings); });
-    reclaimer.emplace(process, *loop, *node, *store, identity.id, config.client);
+    reclaimer.emplace(process, *loop, *node, *store, identity.id, config);
     return {};
   };
   const auto read_epochs = [&] {
@@ -100,6 +100,7 @@ void run_node(ServerConfig& config) {
   throw_if_failed(start.start_server());
   const auto collect_metrics = [&](MetricSink& sink) {
     if (node) node->collect_metrics(sink);
+    if (reclaimer) reclaimer->collect_metrics(sink);
     disk->collect_metrics(sink);
   };
   const auto get_unready_reason = [&]() -> std::string {

@@ -207,6 +207,11 @@ def make_public_policy(*resources):
         "Resource": [f"arn:aws:s3:::{resource}" for resource in resources]}]})
 
 
+def format_expiry_rule(filter_element):
+    return (f"<LifecycleConfiguration><Rule>{filter_element}<Status>Enabled</Status><Expiration>"
+            "<Days>1</Days></Expiration></Rule></LifecycleConfiguration>").encode()
+
+
 def send_unsigned_request(method, url, body=b"", headers=None):
     """Requests a presigned URL, as a browser would."""
     parts = urllib.parse.urlsplit(url)

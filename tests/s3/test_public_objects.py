@@ -1,13 +1,12 @@
 """Who may publish, what operators see of it, and public reads while servers are down."""
 
-import re
 import subprocess
 import time
 
 import pytest
 
 from harness import PICKET, run_picket, wait_until
-from s3_harness import (Gateway, create_key, make_public_policy, read_response,
+from s3_harness import (Gateway, create_key, format_expiry_rule, make_public_policy, read_response,
                         send_unsigned_request, start_small_cluster)
 
 CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
@@ -26,11 +25,6 @@ def get_anonymously(gateway, key):
 
 def read_events(cluster):
     return cluster.run("events", "--limit", 0).stdout.decode()
-
-
-def format_expiry_rule(filter_element):
-    return (f"<LifecycleConfiguration><Rule>{filter_element}<Status>Enabled</Status><Expiration>"
-            "<Days>1</Days></Expiration></Rule></LifecycleConfiguration>").encode()
 
 
 def test_publishing_needs_its_own_right_and_is_shown(s3_cluster, bucket):
@@ -148,41 +142,15 @@ def test_rebuild_suspends_the_documents_of_an_old_backup(start_cluster, tmp_path
 
 
 @pytest.mark.fault
-def test_suspended_lifecycle_rule_keeps_its_progress(start_cluster, tmp_path):
-    cluster, gateway = start_small_cluster(start_cluster, gateway_lifecycle_interval_ms=50)
-    rule = format_expiry_rule("<Prefix>new/</Prefix>")
-    assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
-    listing = wait_until(lambda: re.search(rb"expiry/\S+",
-                                           cluster.run("list", "picket.gateway").stdout),
-                         "the rule's progress is stored")
-    cluster.run("monitor", "backup", tmp_path / "backup")
-    create_key(cluster, "--read=bucket")
-    cluster.inject_fault("wipe_disk", "monitor:0")
-    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
-    cluster.inject_fault("restart", "monitor:0")
-    output = cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup").stdout
-    assert b"are suspended" in output
-    cluster.wait_until_clean()
-    records = set()
-
-    def count_records():
-        records.add(cluster.get(f"picket.gateway/{listing[0].decode()}"))
-        return len(records)
-
-    wait_until(lambda: count_records() > 3, "several rounds have advanced the rule's clock")
-
-
-@pytest.mark.fault
 def test_name_of_a_recovered_bucket_gets_503_until_it_is_restored(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=3, monitors=1, settings={"gateway_lifecycle_interval_ms": 50})
+    cluster = start_cluster(nodes=3, monitors=1)
     gateway = Gateway.from_cluster(cluster)
     cluster.run("monitor", "backup", tmp_path / "backup")
     for path in ("/bucket", "/bucket/a"):
         assert gateway.send_request("PUT", path).status == 200
-    rule = format_expiry_rule("<Prefix>new/</Prefix>")
-    assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
-    wait_until(lambda: b"expiry/" in cluster.run("list", "picket.gateway").stdout,
-               "the rule's progress is stored")
+    # Gateways of release 0.4.0 store the ages of objects there.
+    cluster.run("bucket", "create", "picket.gateway")
+    cluster.put("picket.gateway/expiry/1", b"")
     cluster.inject_fault("kill", "all")
     cluster.inject_fault("wipe_disk", "monitor:0")
     run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
@@ -202,9 +170,8 @@ def test_name_of_a_recovered_bucket_gets_503_until_it_is_restored(start_cluster,
     cluster.wait_for_status(
         lambda status: "restore-bucket picket.gateway" in " ".join(status["problems"]),
         "the status names the gateways' bucket")
-    response = gateway.send_request("PUT", "/bucket?lifecycle", rule)
-    assert response.status == 503 and b"restore-bucket picket.gateway" in response.body
     cluster.run("monitor", "restore-bucket", "picket.gateway")
+    rule = format_expiry_rule("<Prefix>new/</Prefix>")
     assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
     assert get_anonymously(gateway, "a").status == 403
 

@@ -62,6 +62,7 @@ struct WriteSpec {
   bool consumed_key_may_be_absent = false;
   std::string required_key;
   Version required_version;
+  uint64_t access_key_version = 0;
   bool is_repeatable = false;          // Applying it a second time would change nothing.
   std::function<bool()> is_cancelled;  // As in WriteOptions.
   std::shared_ptr<Transfer> transfer;  // If set, the body's share of the write window.

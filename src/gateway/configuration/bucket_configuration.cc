@@ -1,7 +1,8 @@
 #include "gateway/configuration/bucket_configuration.h"
 
+#include <ranges>
+
 #include "base/test_hooks.h"
-#include "gateway/configuration/configuration_bucket.h"
 #include "gateway/configuration/document_import.h"
 #include "gateway/protocol/s3_error.h"
 #include "map/recovered_names.h"
@@ -31,7 +32,7 @@ Task<> BucketConfiguration::wait_for_import() {
 }
 
 void BucketConfiguration::require_fresh_copy() const {
-  if (cache_.is_fresh() || PICKET_WEAKENED("stale_documents")) return;
+  if (cache_.is_fresh()) return;
   cache_.refuse_request();
 }
 
@@ -70,22 +71,10 @@ Task<DocumentPointer> BucketConfiguration::get_stored_document(BucketId bucket,
   const bool may_be_stale =
       kind == proto::DOCUMENT_CORS ? cache_.is_loaded() : !is_lifecycle && cache_.is_usable();
   if (!may_be_stale) require_fresh_copy();
-  if (is_lifecycle && cache_.is_outdated() && !PICKET_WEAKENED("stale_documents")) {
-    cache_.refuse_request();
-  }
+  if (is_lifecycle && cache_.is_outdated()) cache_.refuse_request();
   const ConfigurationCache::Documents& documents = get_imported_documents(cache_);
   const auto found = documents.find({bucket, kind});
   co_return found == documents.end() ? parse_document(kind, {}) : found->second.document;
-}
-
-Task<std::vector<BucketId>> BucketConfiguration::list_lifecycle_buckets() {
-  co_await cache_.wait_for_refresh(true);
-  require_fresh_copy();
-  std::vector<BucketId> buckets;
-  for (const auto& [key, document] : get_imported_documents(cache_)) {
-    if (key.second == proto::DOCUMENT_LIFECYCLE) buckets.push_back(key.first);
-  }
-  co_return buckets;
 }
 
 std::string BucketConfiguration::describe_problem() const {
@@ -93,19 +82,12 @@ std::string BucketConfiguration::describe_problem() const {
   const std::optional<ConfigurationCache::Documents>& documents = cache_.get_documents();
   if (!documents) return "";
   const ClusterMap& map = client_.get_map();
-  const bool lacks_bucket =
-      map.buckets.size() >= kMaxBucketCount && !find_bucket_id(client_, kConfigurationBucket);
   for (const auto& [key, stored] : *documents) {
     const Document& document = *stored.document;
     if (document.parse_error && map.buckets.contains(key.first)) {
       return fmt::format(
           "cannot parse the policy or rules of bucket {:?}, so put them again or delete them: {:?}",
           map.buckets.at(key.first).name, document.parse_error->substr(0, kMaxErrorBytes));
-    }
-    if (lacks_bucket && !document.lifecycle_rules.empty()) {
-      return fmt::format(
-          "applies no lifecycle rule: delete one of the {} buckets, so that it can create {:?}",
-          kMaxBucketCount, kConfigurationBucket);
     }
   }
   return "";
@@ -119,10 +101,6 @@ Task<> BucketConfiguration::write_document(const Write& write) {
   Document document = *parse_document(write.key.second, write.text);
   document.has_varying_transition_size = write.has_varying_transition_size;
   require_document_support(client_.get_map(), write.key.second, document);
-  // This fails at the limit of buckets, where the rules could never be applied.
-  if (std::ranges::any_of(document.lifecycle_rules, &LifecycleRule::is_enabled)) {
-    co_await create_configuration_bucket(client_);
-  }
   if (!cache_.get_documents()) co_await import_documents(client_);
   co_await send_change(write, document);
   if (write.key.second == proto::DOCUMENT_LIFECYCLE) co_await fence_expiry(write.key.first);
@@ -136,7 +114,9 @@ Task<> BucketConfiguration::send_change(const Write& write, const Document& docu
   change = make_document_change(write.key, document);
   change.set_access_key_id(write.access_key_id);
   for (int attempt = 0; attempt < kMaxChangeAttemptCount; ++attempt) {
+    if (!document.lifecycle_rules.empty()) co_await cache_.wait_for_refresh(true);
     change.set_known_epoch(to_number(client_.get_map().epoch));
+    if (!document.lifecycle_rules.empty()) inherit_age_origins(write.key, document, change);
     if (write.options.is_cancelled()) {
       throw_s3_error(kRequestTimeout, "the write was cancelled, because its client disconnected");
     }
@@ -145,6 +125,26 @@ Task<> BucketConfiguration::send_change(const Write& write, const Document& docu
   }
   throw_s3_error(kSlowDown, "other changes of the document came first {} times",
                  kMaxChangeAttemptCount);
+}
+
+// The change then fails unless it replaces the document that the origins came from.
+void BucketConfiguration::inherit_age_origins(DocumentKey key, const Document& document,
+                                              proto::DocumentChange& change) const {
+  require_fresh_copy();
+  const ConfigurationCache::Documents& documents = get_imported_documents(cache_);
+  AgeOrigins former_origins;
+  if (const auto former = documents.find(key); former != documents.end()) {
+    former_origins = former->second.document->age_origins;
+    change.set_known_epoch(former->second.epoch);
+  }
+  change.mutable_document()->clear_age_origins();
+  for (const uint64_t scope_hash : document.age_origins | std::views::keys) {
+    const AgeOrigin& origin = former_origins[scope_hash];
+    proto::AgeOrigin& encoded = *change.mutable_document()->add_age_origins();
+    encoded.set_scope_hash(scope_hash);
+    encoded.set_epoch(to_number(origin.epoch));
+    encoded.set_has_gateway_ages(origin.has_gateway_ages);
+  }
 }
 
 // A primary answers a usage query only once it has the client's map, by which it refuses the

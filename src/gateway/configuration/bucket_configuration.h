@@ -23,9 +23,6 @@ class BucketConfiguration {
   // The same, but it also returns a document that cannot be parsed, which has no rules.
   Task<DocumentPointer> get_stored_document(BucketId bucket, proto::DocumentKind kind);
   void require_fresh_copy() const;
-  ConfigurationLease& get_lease() { return cache_.get_lease(); }
-  // Returns the buckets that have lifecycle rules. It may include deleted ones.
-  Task<std::vector<BucketId>> list_lifecycle_buckets();
   // Names a stored document that cannot be applied, for the cluster's status. Empty if there is
   // none.
   [[nodiscard]] std::string describe_problem() const;
@@ -44,6 +41,8 @@ class BucketConfiguration {
   // Waits a few seconds at most for the import of document_import.h.
   Task<> wait_for_import();
   Task<> send_change(const Write& write, const Document& document);
+  void inherit_age_origins(DocumentKey key, const Document& document,
+                           proto::DocumentChange& change) const;
   // Returns once no group accepts a delete under the bucket's former lifecycle rules.
   Task<> fence_expiry(BucketId bucket);
 

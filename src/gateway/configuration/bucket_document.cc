@@ -5,6 +5,23 @@
 #include "gateway/protocol/s3_error.h"
 
 namespace picket::gateway {
+namespace {
+
+AgeOrigins resolve_age_origins(const proto::BucketDocument& stored, const LifecycleRules& rules) {
+  const Epoch store_epoch{stored.epoch_before_suspension() != 0 ? stored.epoch_before_suspension()
+                                                                : stored.epoch()};
+  AgeOrigins origins;
+  for (const proto::AgeOrigin& origin : stored.age_origins()) {
+    origins[origin.scope_hash()] = {origin.epoch() != 0 ? Epoch{origin.epoch()} : store_epoch,
+                                    origin.has_gateway_ages()};
+  }
+  for (const LifecycleRule& rule : rules) {
+    for (const uint64_t hash : list_age_scopes(rule)) origins.insert({hash, {store_epoch, true}});
+  }
+  return origins;
+}
+
+}  // namespace
 
 DocumentPointer parse_document(const proto::BucketDocument& stored) {
   const proto::DocumentKind kind = stored.kind();
@@ -22,6 +39,7 @@ DocumentPointer parse_document(const proto::BucketDocument& stored) {
     if (kind == proto::DOCUMENT_PUBLIC_ACCESS_BLOCK) {
       document->public_access_block = parse_public_access_block(text);
     }
+    document->age_origins = resolve_age_origins(stored, document->lifecycle_rules);
     if (stored.is_suspended()) {
       for (LifecycleRule& rule : document->lifecycle_rules) rule.is_enabled = false;
     }

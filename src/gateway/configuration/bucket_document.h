@@ -1,6 +1,7 @@
 // A document that configures a bucket, such as its policy or its lifecycle rules.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,6 +21,13 @@ inline constexpr size_t kMaxStoredDocumentBytes = size_t{768} << 10;
 
 using DocumentKey = std::pair<BucketId, proto::DocumentKind>;
 
+// As in proto::AgeOrigin.
+struct AgeOrigin {
+  Epoch epoch{};
+  bool has_gateway_ages = false;
+};
+using AgeOrigins = std::map<uint64_t, AgeOrigin>;  // By hash_age_scope().
+
 // Only the member for the document's kind is set. An absent document is empty.
 struct Document {
   std::string text;
@@ -31,6 +39,7 @@ struct Document {
   BucketPolicy policy;
   PublicAccessBlock public_access_block;
   LifecycleRules lifecycle_rules;
+  AgeOrigins age_origins;  // Of every action of those rules.
 };
 using DocumentPointer = std::shared_ptr<const Document>;
 

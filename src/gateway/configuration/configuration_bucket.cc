@@ -5,14 +5,6 @@
 
 namespace picket::gateway {
 
-Task<> create_configuration_bucket(ClientCore& client) {
-  if (find_bucket_id(client, kConfigurationBucket)) co_return;
-  Completion<Status> creation;
-  client.create_bucket(std::string(kConfigurationBucket), creation.get_callback());
-  const Status status = co_await creation;
-  if (status.code() != StatusCode::kAlreadyExists) check_status(status);
-}
-
 Task<std::vector<std::string>> list_configuration_keys(ClientCore& client,
                                                        std::string_view prefix) {
   std::vector<std::string> keys;

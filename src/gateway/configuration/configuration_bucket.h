@@ -1,4 +1,4 @@
-// The bucket kConfigurationBucket, which holds the gateways' own records. The tasks throw S3Error.
+// The bucket kConfigurationBucket, which earlier releases wrote. The tasks throw S3Error.
 #pragma once
 
 #include <string>
@@ -9,8 +9,6 @@
 
 namespace picket::gateway {
 
-// Succeeds if the bucket exists.
-Task<> create_configuration_bucket(ClientCore& client);
 // Lists the keys with `prefix` in kConfigurationBucket, if the client's map has that.
 Task<std::vector<std::string>> list_configuration_keys(ClientCore& client, std::string_view prefix);
 

@@ -36,7 +36,6 @@ class ConfigurationCache {
   Task<> verify_copy();
   // Verifies the copy. Throws S3Error for an unknown id. `id` must stay valid.
   Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
-  ConfigurationLease& get_lease() { return lease_; }
   // Empty until the monitors have imported the documents of release 0.2.0.
   [[nodiscard]] const std::optional<Documents>& get_documents() const { return documents_; }
 

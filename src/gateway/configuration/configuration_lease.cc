@@ -92,28 +92,6 @@ Task<bool> ConfigurationLease::finish_check(uint64_t sequence) {
   co_return has_evidence;
 }
 
-Task<std::vector<proto::NodeClockSample>> ConfigurationLease::sample_clocks(
-    std::span<const NodeId> nodes) {
-  constexpr Duration kSampleTimeout = 100ms;
-  const TimePoint deadline = runtime_.get_time() + kSampleTimeout;
-  const auto has_answered = [this, sequence = allocate_sequence()](NodeId node) {
-    return replies_[node].sequence > sequence;
-  };
-  send_probes(nodes);
-  while (!std::ranges::all_of(nodes, has_answered) && runtime_.get_time() < deadline) {
-    co_await sleep_for(runtime_, 1ms);
-  }
-  std::vector<proto::NodeClockSample> samples;
-  for (const NodeId node : nodes) {
-    if (!has_answered(node) || replies_[node].boot_id == 0) continue;
-    proto::NodeClockSample& sample = samples.emplace_back();
-    sample.set_node(to_number(node));
-    sample.set_boot_id(replies_[node].boot_id);
-    sample.set_time_ns(replies_[node].monotonic_time_ns);
-  }
-  co_return samples;
-}
-
 void ConfigurationLease::on_message(const Endpoint& sender, const proto::Envelope& envelope,
                                     std::span<const Buffer> bodies) {
   const proto::ClientReply& reply = envelope.client_reply();
@@ -136,7 +114,7 @@ void ConfigurationLease::on_node_reply(NodeId node, uint64_t sequence,
   if ((reply.tag() & kProbeTagBit) != 0) {
     client_.note_epoch(epoch, make_endpoint(node));
     if (ProbeReply& latest = replies_[node]; sequence > latest.sequence) {
-      latest = {sequence, epoch, reply.boot_id(), reply.clock_ns() - reply.clock_correction_ns()};
+      latest = {sequence, epoch};
     }
   }
   if (sequence <= verified_sequence_ || is_verified(last_check_sequence_) ||

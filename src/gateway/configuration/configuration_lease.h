@@ -22,7 +22,6 @@
 #include "client/client_core.h"
 #include "gateway/server/task.h"
 #include "monitor_client/command_kind.h"
-#include "proto/lifecycle.pb.h"
 
 namespace picket::proto {
 class ClientReply;
@@ -73,8 +72,6 @@ class ConfigurationLease final : public MessageHandler {
   // Waits for that evidence. Returns false if that takes longer than kDuration.
   Task<bool> finish_check(uint64_t sequence);
   Task<bool> verify_request() { return finish_check(start_check()); }
-  // Probes `nodes`, and returns the clocks of those that answer in time, as read during the call.
-  Task<std::vector<proto::NodeClockSample>> sample_clocks(std::span<const NodeId> nodes);
 
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override;
@@ -91,8 +88,6 @@ class ConfigurationLease final : public MessageHandler {
   struct ProbeReply {
     uint64_t sequence = 0;
     Epoch map_epoch{};
-    uint64_t boot_id = 0;
-    int64_t monotonic_time_ns = 0;
   };
 
   // The latest request that a node has answered.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "config/config_file.h"
 #include "gateway/protocol/request.h"
 #include "gateway/protocol/s3_error.h"
@@ -57,10 +58,6 @@ LifecycleRule parse_rule(const XmlElement& element) {
   return rule;
 }
 
-void lower_age(std::optional<uint32_t>& days, std::optional<uint32_t> other_days) {
-  if (other_days) days = std::min(days.value_or(*other_days), *other_days);
-}
-
 }  // namespace
 
 LifecycleRules parse_lifecycle_rules(std::string_view document) {
@@ -96,14 +93,15 @@ std::string format_lifecycle_rules(const LifecycleRules& rules) {
   return document.finish_document();
 }
 
-ExpiryAges find_expiry_ages(const LifecycleRules& rules, std::string_view prefix) {
-  ExpiryAges ages;
-  for (const LifecycleRule& rule : rules) {
-    if (!rule.is_enabled || rule.prefix != prefix) continue;
-    lower_age(ages.object_days, rule.ages.object_days);
-    lower_age(ages.upload_days, rule.ages.upload_days);
-  }
-  return ages;
+uint64_t hash_age_scope(const LifecycleRule& rule, ExpiryAction action) {
+  return compute_checksum(to_number(action) + rule.prefix);
+}
+
+std::vector<uint64_t> list_age_scopes(const LifecycleRule& rule) {
+  std::vector<uint64_t> hashes;
+  if (rule.ages.object_days) hashes.push_back(hash_age_scope(rule, ExpiryAction::kObjects));
+  if (rule.ages.upload_days) hashes.push_back(hash_age_scope(rule, ExpiryAction::kUploads));
+  return hashes;
 }
 
 }  // namespace picket::gateway

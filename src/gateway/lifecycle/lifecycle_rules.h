@@ -24,6 +24,8 @@ struct LifecycleRule {
   bool has_filter = true;  // The older syntax has the prefix directly in the rule.
   bool is_enabled = false;
   ExpiryAges ages;
+
+  [[nodiscard]] bool deletes_objects() const { return ages.object_days.has_value(); }
 };
 
 inline bool expires_whole_bucket(const LifecycleRule& rule) {
@@ -36,7 +38,12 @@ using LifecycleRules = std::vector<LifecycleRule>;
 LifecycleRules parse_lifecycle_rules(std::string_view document);
 std::string format_lifecycle_rules(const LifecycleRules& rules);
 
-// Returns the lowest ages of the enabled rules with exactly this prefix.
-ExpiryAges find_expiry_ages(const LifecycleRules& rules, std::string_view prefix);
+// The values are stored.
+enum class ExpiryAction : char { kObjects = 'o', kUploads = 'u', kNoncurrentVersions = 'n' };
+
+// Identifies an action and the rule's filter. Ages count from when the rules first had both.
+uint64_t hash_age_scope(const LifecycleRule& rule, ExpiryAction action);
+// Returns that hash for each of the rule's actions that has an age.
+std::vector<uint64_t> list_age_scopes(const LifecycleRule& rule);
 
 }  // namespace picket::gateway

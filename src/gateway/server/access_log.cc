@@ -94,12 +94,14 @@ void AccessLog::add_record(const AccessRecord& record) {
   }
 }
 
+uint64_t AccessLog::get_dropped_count() const {
+  const std::lock_guard lock(mutex_);
+  return dropped_count_;
+}
+
 void AccessLog::collect_metrics(MetricSink& sink) const {
-  std::unique_lock lock(mutex_);
-  const uint64_t dropped_count = dropped_count_;
-  lock.unlock();
   sink.add_counter("gateway_access_log_dropped_total", "Lines of the access log that were lost.",
-                   static_cast<double>(dropped_count), {});
+                   static_cast<double>(get_dropped_count()), {});
 }
 
 void AccessLog::write_batches() {

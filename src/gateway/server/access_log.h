@@ -50,6 +50,7 @@ class AccessLog {
 
   [[nodiscard]] bool is_enabled() const { return !path_.empty(); }
   void add_record(const AccessRecord& record);
+  [[nodiscard]] uint64_t get_dropped_count() const;
   void collect_metrics(MetricSink& sink) const;
 
  private:

@@ -76,6 +76,35 @@ std::string describe_change(const proto::DocumentChange& change, const std::stri
   return text;
 }
 
+void list_documents(const MonitorTables& tables, const proto::ConfigurationQuery& query,
+                    bool is_paged, const std::function<bool(const DocumentKey&)>& is_listed,
+                    proto::AdminResult& result) {
+  proto::DocumentList& list = *result.mutable_documents();
+  const proto::BucketDocument& last = query.start_after_document();
+  const auto first = query.has_start_after_document()
+                         ? tables.documents.upper_bound({BucketId{last.bucket_id()}, last.kind()})
+                         : tables.documents.begin();
+  size_t byte_count = 0;
+  for (const auto& [key, document] : std::ranges::subrange(first, tables.documents.end())) {
+    if (document.text().empty() || !is_listed(key)) continue;
+    if (is_paged && byte_count >= kConfigurationPageBytes) return list.set_has_more_documents(true);
+    proto::BucketDocument& entry = *list.add_documents();
+    entry.set_bucket_id(document.bucket_id());
+    entry.set_kind(document.kind());
+    entry.set_epoch(document.epoch());
+    entry.set_is_suspended(document.is_suspended() || document.is_blocked());
+    // The block of a suspended policy may be outdated too.
+    entry.set_is_blocked(document.is_blocked() && !document.is_suspended());
+    entry.set_has_varying_transition_size(document.has_varying_transition_size());
+    if (document.epoch() > query.known_epoch()) {
+      entry.set_text(document.text());
+      *entry.mutable_age_origins() = document.age_origins();
+      entry.set_epoch_before_suspension(document.epoch_before_suspension());
+    }
+    byte_count += entry.ByteSizeLong();
+  }
+}
+
 }  // namespace
 
 CommandResult change_document(ClusterView& view, const proto::DocumentChange& change) {
@@ -161,6 +190,9 @@ std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
   for (auto& [key, document] : tables.documents) {
     if (document.text().empty() || !is_suspendable(key.second)) continue;
     document.set_is_suspended(true);
+    if (document.epoch_before_suspension() == 0) {
+      document.set_epoch_before_suspension(document.epoch());
+    }
     document.set_epoch(to_number(epoch));
     ++count;
   }
@@ -191,27 +223,18 @@ void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
   const MonitorTables& tables = draft.get_tables();
   if (tables.document_import != proto::IMPORT_FINISHED)
     return result.set_suspends_document_objects(!tables.trusts_document_objects);
-  proto::DocumentList& list = *result.mutable_documents();
-  const proto::BucketDocument& last = query.start_after_document();
-  const auto first = query.has_start_after_document()
-                         ? tables.documents.upper_bound({BucketId{last.bucket_id()}, last.kind()})
-                         : tables.documents.begin();
-  size_t byte_count = 0;
-  for (const auto& [key, document] : std::ranges::subrange(first, tables.documents.end())) {
-    if (document.text().empty()) continue;
-    if (query.has_start_after_key_id() && byte_count >= kConfigurationPageBytes)
-      return list.set_has_more_documents(true);
-    proto::BucketDocument& entry = *list.add_documents();
-    entry.set_bucket_id(document.bucket_id());
-    entry.set_kind(document.kind());
-    entry.set_epoch(document.epoch());
-    entry.set_is_suspended(document.is_suspended() || document.is_blocked());
-    // The block of a suspended policy may be outdated too.
-    entry.set_is_blocked(document.is_blocked() && !document.is_suspended());
-    entry.set_has_varying_transition_size(document.has_varying_transition_size());
-    if (document.epoch() > query.known_epoch()) entry.set_text(document.text());
-    byte_count += entry.ByteSizeLong();
-  }
+  list_documents(
+      tables, query, query.has_start_after_key_id(), [](const DocumentKey&) { return true; },
+      result);
+}
+
+void add_lifecycle_rules(const Draft& draft, const proto::ConfigurationQuery& query,
+                         proto::AdminResult& result) {
+  if (draft.get_tables().document_import != proto::IMPORT_FINISHED) return;
+  const auto is_listed = [&](const DocumentKey& key) {
+    return key.second == proto::DOCUMENT_LIFECYCLE && draft.get_map().buckets.contains(key.first);
+  };
+  list_documents(draft.get_tables(), query, true, is_listed, result);
 }
 
 void add_public_keys(const MonitorTables& tables, proto::AdminResult& result) {

@@ -16,9 +16,11 @@ CommandResult advance_document_import(ClusterView& view, proto::DocumentImport s
 std::string suspend_documents(MonitorTables& tables, Epoch epoch);
 void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& status);
 
-// These two add no document before the import has finished.
+// These add no document before the import has finished.
 void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
                    proto::AdminResult& result);
+void add_lifecycle_rules(const Draft& draft, const proto::ConfigurationQuery& query,
+                         proto::AdminResult& result);
 void add_public_keys(const MonitorTables& tables, proto::AdminResult& result);
 
 // For monitors that start without tables. They import nothing, because any client can write the

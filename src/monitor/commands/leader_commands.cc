@@ -134,6 +134,9 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
     case Command::kListPublicKeys:
       add_public_keys(view_.get_draft().get_tables(), result);
       return result;
+    case Command::kListLifecycleRules:
+      add_lifecycle_rules(view_.get_draft(), request.list_lifecycle_rules(), result);
+      return result;
     case Command::kPreviewLoss:
       return preview_loss(view_, request.preview_loss());
     case Command::kGetBackup:

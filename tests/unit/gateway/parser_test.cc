@@ -53,7 +53,7 @@ TEST(LifecycleRulesTest, RefusesEveryRuleThatItCannotApplyExactly) {
       "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>\n<Prefix>tmp/</Prefix></"
       "Filter>"
       "<Expiration><Days>7</Days></Expiration></Rule></LifecycleConfiguration>";
-  EXPECT_EQ(find_expiry_ages(parse_lifecycle_rules(valid), "tmp/").object_days, 7);
+  EXPECT_EQ(parse_lifecycle_rules(valid).at(0).ages.object_days, 7);
   const std::string prefix = "<Prefix>tmp/</Prefix>";
   const std::vector<std::array<std::string, 3>> edits{
       {prefix, "tmp/", "MalformedXML"},

@@ -35,7 +35,9 @@ class DocumentTest : public GatewayTest {
   }
 
   void write_object(proto::DocumentKind kind, const std::string& text) {
-    finish_task(create_configuration_bucket(calls->core));
+    const Status status =
+        UploadCalls{{world, calls->core, std::string(kConfigurationBucket)}}.create_bucket();
+    ASSERT_TRUE(status.ok() || status.code() == StatusCode::kAlreadyExists);
     Completion<Result<Version>> write;
     calls->core.put(std::string(kConfigurationBucket), make_document_object_key({bucket_id, kind}),
                     Buffer::copy_from(text), {}, write.get_callback());
