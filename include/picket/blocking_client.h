@@ -42,8 +42,8 @@ class BlockingClient {
   Result<std::vector<BucketInfo>> list_buckets();
   Result<BucketUsage> get_bucket_usage(const std::string& bucket);
 
-  Result<Version> put(const std::string& bucket, const std::string& key, const Buffer& body,
-                      const WriteOptions& options = {});
+  Result<WriteInfo> put(const std::string& bucket, const std::string& key, const Buffer& body,
+                        const WriteOptions& options = {});
   Result<Object> get(const std::string& bucket, const std::string& key,
                      const ReadOptions& options = {});
   Result<ObjectInfo> stat(const std::string& bucket, const std::string& key);
@@ -52,9 +52,23 @@ class BlockingClient {
   Result<ListPage> list(const std::string& bucket, const ListOptions& options = {});
   Result<Location> locate(const std::string& bucket, const std::string& key);
 
+  Status set_versioning(const std::string& bucket, Versioning versioning);
+  Result<VersionPage> list_versions(const std::string& bucket,
+                                    const VersionListOptions& options = {});
+  Result<ObjectInfo> stat_version(const std::string& bucket, const std::string& key,
+                                  const std::string& version_id);
+  Result<WriteInfo> remove_current(const std::string& bucket, const std::string& key,
+                                   const WriteOptions& options = {});
+  Result<WriteInfo> remove_version(const std::string& bucket, const std::string& key,
+                                   const std::string& version_id,
+                                   const VersionWriteOptions& options = {});
+  Result<WriteInfo> set_tags(const std::string& bucket, const std::string& key,
+                             const std::string& version_id, const Tags& tags,
+                             const VersionWriteOptions& options = {});
+
   // These take objects of any size in bounded memory. `source` and `sink` run on this thread.
-  Result<Version> put_stream(const std::string& bucket, const std::string& key,
-                             const ByteSource& source, const WriteOptions& options = {});
+  Result<WriteInfo> put_stream(const std::string& bucket, const std::string& key,
+                               const ByteSource& source, const WriteOptions& options = {});
   Result<ObjectInfo> get_stream(const std::string& bucket, const std::string& key,
                                 const ByteSink& sink, const ReadOptions& options = {});
 

@@ -26,8 +26,22 @@ using StatusCallback = std::function<void(Status)>;
 // Limits. Keys are 1 to 1,024 bytes. Metadata counts its names, its values and the etag.
 inline constexpr size_t kMaxMetadataBytes = size_t{8} << 10;
 inline constexpr size_t kMaxMetadataEntryCount = 256;
+inline constexpr size_t kMaxTagCount = 10;
+inline constexpr size_t kMaxTagBytes = size_t{15} << 10;  // Of all names and values.
 inline constexpr uint32_t kMaxPartCount = 10'000;
 inline constexpr uint64_t kMaxObjectBytes = uint64_t{5} << 40;
+
+using Tags = std::map<std::string, std::string>;
+
+// The id of a version that was written while its bucket's versioning was off or suspended. Every
+// other version id has 32 hexadecimal digits.
+inline constexpr char kNullVersionId[] = "null";
+
+// The version that a write added, removed or tagged.
+struct WriteInfo : Version {
+  std::string version_id = kNullVersionId;
+  bool is_delete_marker = false;
+};
 
 struct ObjectInfo {
   std::string key;
@@ -39,6 +53,15 @@ struct ObjectInfo {
   uint32_t part_count = 0;  // 0 unless complete_upload() made the object.
   // An earlier version of the key may have a modified_time in the same whole second.
   bool is_second_shared = false;
+  std::string version_id = kNullVersionId;
+  bool is_delete_marker = false;  // Only from stat_version() and list_versions().
+  bool is_latest = true;          // For a marker, only list_versions() sets it.
+  // It became current again when a newer version, with a later modified_time, was removed.
+  bool is_promoted = false;
+  Tags tags;
+  // The latest write that added this version, changed its tags, or made the object noncurrent or
+  // current again.
+  Version change_version;
 };
 
 struct Object {
@@ -55,6 +78,22 @@ struct WriteOptions {
   // Once it returns true, no further attempt is sent. An attempt of such a write expires 1 s after
   // that check (0.8 s more for each MiB that it carries), or twice as late after one has expired.
   std::function<bool()> is_cancelled;
+  Tags tags;  // Stored with a put.
+};
+
+// A call fails with kConditionFailed unless the version exists and meets each of these that is set.
+struct VersionCondition {
+  std::optional<Version> change_version;  // As in ObjectInfo.
+  bool is_noncurrent = false;             // The key has a newer object or marker.
+  bool is_only_version = false;           // The key has no other object or marker.
+  uint32_t min_newer_count = 0;           // Of the noncurrent objects that are newer: up to 1,000.
+
+  bool operator==(const VersionCondition&) const = default;
+};
+
+struct VersionWriteOptions {
+  VersionCondition condition;
+  std::function<bool()> is_cancelled;  // As in WriteOptions.
 };
 
 struct ByteRange {
@@ -62,12 +101,13 @@ struct ByteRange {
   uint64_t length = 0;
 };
 
-// At most one field may be set. A range is cut at the end of the object; one that starts at or
-// after the end fails with kInvalidRange, as does a part that the object does not have.
+// At most one of the first three fields may be set. A range is cut at the end of the object; one
+// that starts at or after the end fails with kInvalidRange, as does a part that the object lacks.
 struct ReadOptions {
   std::optional<ByteRange> range;
   std::optional<uint64_t> suffix_length;  // The last bytes of the object.
   std::optional<uint32_t> part_number;    // Counted from 1. An object without parts has one.
+  std::string version_id;  // If empty, the current object. That of a delete marker is kNotFound.
 };
 
 struct ListOptions {
@@ -81,6 +121,23 @@ struct ListPage {
   std::vector<ObjectInfo> objects;  // In byte order of their keys.
   std::vector<std::string> common_prefixes;
   std::optional<std::string> next_start_after;  // Set if more may follow.
+};
+
+struct VersionListOptions {
+  std::string prefix;
+  bool is_whole_key = false;  // Lists only the key `prefix`, and asks only its group.
+  std::string delimiter;
+  std::string start_after_key;
+  std::string start_after_version_id;  // If empty, all versions of `start_after_key` are skipped.
+  uint32_t limit = 1000;               // Versions and common prefixes together: 1 to 1,000.
+};
+
+struct VersionPage {
+  std::vector<ObjectInfo> versions;  // Objects and delete markers: by key, then newest first.
+  std::vector<std::string> common_prefixes;
+  bool truncated = false;  // If set, the next two fields continue the listing.
+  std::string next_key;
+  std::string next_version_id;  // Never "null", so it stays valid if that version is replaced.
 };
 
 // Names one multipart upload.
@@ -143,7 +200,7 @@ class ObjectWriter {
   // `done` runs when the writer has room for more. After a failure, every later call fails.
   virtual void write(Buffer bytes, StatusCallback done) = 0;
   // Conditions are evaluated atomically with the commit. A part takes no conditions.
-  virtual void commit(WriteOptions options, Callback<Version> done) = 0;
+  virtual void commit(WriteOptions options, Callback<WriteInfo> done) = 0;
 };
 
 // Reads a range of one version of an object, in bounded memory.
@@ -164,12 +221,14 @@ class ObjectReader {
 struct BucketInfo {
   std::string name;
   std::chrono::system_clock::time_point creation_time;
+  Versioning versioning = Versioning::kOff;
 };
 
 struct BucketUsage {
   uint64_t object_count = 0;
-  // One copy of every body: objects, open uploads, and chunks that are not yet reclaimed.
+  // One copy of every body: all versions, open uploads, and chunks that are not yet reclaimed.
   uint64_t body_bytes = 0;
+  uint64_t history_count = 0;  // Noncurrent objects and delete markers.
 };
 
 struct Location {
@@ -204,7 +263,7 @@ class Client {
 
   // put() and get() take objects of any size that fits in memory.
   virtual void put(std::string bucket, std::string key, Buffer body, WriteOptions options,
-                   Callback<Version> done) = 0;
+                   Callback<WriteInfo> done) = 0;
   virtual void get(std::string bucket, std::string key, ReadOptions options,
                    Callback<Object> done) = 0;
   virtual void stat(std::string bucket, std::string key, Callback<ObjectInfo> done) = 0;
@@ -213,6 +272,26 @@ class Client {
                       StatusCallback done) = 0;
   virtual void list(std::string bucket, ListOptions options, Callback<ListPage> done) = 0;
   virtual void locate(std::string bucket, std::string key, Callback<Location> done) = 0;
+
+  // Versions. Once set_versioning() has succeeded, every later write follows the new state. After
+  // kOutcomeUnknown, repeat it.
+  virtual void set_versioning(std::string bucket, Versioning versioning, StatusCallback done) = 0;
+  virtual void list_versions(std::string bucket, VersionListOptions options,
+                             Callback<VersionPage> done) = 0;
+  // Also describes a delete marker.
+  virtual void stat_version(std::string bucket, std::string key, std::string version_id,
+                            Callback<ObjectInfo> done) = 0;
+  // Like remove(), and reports the delete marker that it added, if any.
+  virtual void remove_current(std::string bucket, std::string key, WriteOptions options,
+                              Callback<WriteInfo> done) = 0;
+  // Permanently removes an object or a marker. If the newest remaining version is an object, that
+  // becomes current. Without a condition, an absent version is kNotFound.
+  virtual void remove_version(std::string bucket, std::string key, std::string version_id,
+                              VersionWriteOptions options, Callback<WriteInfo> done) = 0;
+  // Replaces the tags of a version, or of the current object if `version_id` is empty. Its id, body
+  // and modified_time stay. Without a condition, an absent version or a marker is kNotFound.
+  virtual void set_tags(std::string bucket, std::string key, std::string version_id, Tags tags,
+                        VersionWriteOptions options, Callback<WriteInfo> done) = 0;
 
   // Invalid arguments and a missing bucket are reported by write() or commit().
   virtual std::shared_ptr<ObjectWriter> open_writer(std::string bucket, std::string key) = 0;
@@ -237,7 +316,7 @@ class Client {
   // The object gets the etag and metadata of `options`, not those of create_upload(). A part that
   // is missing or has another version is kInvalidArgument. A failed condition keeps the upload.
   virtual void complete_upload(UploadRef upload, std::vector<PartRef> parts, WriteOptions options,
-                               Callback<Version> done) = 0;
+                               Callback<WriteInfo> done) = 0;
   virtual void abort_upload(UploadRef upload, StatusCallback done) = 0;
 };
 

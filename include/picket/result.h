@@ -1,6 +1,7 @@
 // Status and Result: how every Picket call reports an expected failure.
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -46,6 +47,9 @@ class [[nodiscard]] Result {
  public:
   Result(T value) : state_(std::move(value)) {}
   Result(Status status) : state_(std::move(status)) {}
+  template <std::derived_from<T> Derived>
+  Result(const Result<Derived>& other)
+      : Result(other.ok() ? Result(static_cast<const T&>(*other)) : Result(other.status())) {}
 
   [[nodiscard]] bool ok() const { return state_.index() == 0; }
   [[nodiscard]] Status status() const { return ok() ? Status() : std::get<1>(state_); }

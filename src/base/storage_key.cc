@@ -37,13 +37,17 @@ std::string make_reclaim_key(std::string_view storage_key, Version version) {
   return key;
 }
 
+std::string make_history_suffix(Version version) {
+  std::string suffix(1, '\0');
+  append_number(suffix, ~to_number(version.epoch));
+  append_number(suffix, ~version.sequence);
+  return suffix;
+}
+
 std::string make_history_key(std::string_view storage_key, Version version) {
   std::string key = make_current_key(storage_key);
   key.front() = to_number(KeySpace::kHistory);
-  key.push_back('\0');
-  append_number(key, ~to_number(version.epoch));
-  append_number(key, ~version.sequence);
-  return key;
+  return key + make_history_suffix(version);
 }
 
 std::string make_null_pointer_key(std::string_view storage_key) {

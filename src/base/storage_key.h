@@ -48,6 +48,7 @@ std::string make_reclaim_key(std::string_view storage_key, Version version);
 inline constexpr Version kNullVersionSelector{};
 inline constexpr Version kCurrentVersionSelector{Epoch{UINT64_MAX}, UINT64_MAX};
 
+std::string make_history_suffix(Version version);
 // `storage_key` is a valid key in kObject or kHistory. The results are for the same user's key.
 std::string make_history_key(std::string_view storage_key, Version version);
 std::string make_null_pointer_key(std::string_view storage_key);

@@ -9,21 +9,22 @@ namespace picket {
 
 inline constexpr size_t kMaxEncodedTagBytes = size_t{16} << 10;
 
+// The entry that last changed a row with `version` and `state`. Unlike the version of a key's
+// current row, which a promotion lowers, this always increases.
+template <class State>
+Version get_change_version(Version version, const State& state) {
+  return std::max({version, Version{Epoch{state.move_epoch()}, state.move_sequence()},
+                   Version{Epoch{state.tag_epoch()}, state.tag_sequence()}});
+}
+
+template <class Row>
+Version get_change_version(const Row& row) {
+  return get_change_version(get_version(row), row.version_state());
+}
+
 template <class Row>
 Version get_move_version(const Row& row) {
   return {Epoch{row.version_state().move_epoch()}, row.version_state().move_sequence()};
-}
-
-template <class Row>
-Version get_tag_version(const Row& row) {
-  return {Epoch{row.version_state().tag_epoch()}, row.version_state().tag_sequence()};
-}
-
-// The entry that last changed the row. Unlike the version of a key's current row, which a promotion
-// lowers, this always increases.
-template <class Row>
-Version get_change_version(const Row& row) {
-  return std::max({get_version(row), get_move_version(row), get_tag_version(row)});
 }
 
 // The bytes of the row's variable fields, without its key.

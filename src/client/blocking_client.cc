@@ -26,9 +26,9 @@ Result<BucketUsage> BlockingClient::get_bucket_usage(const std::string& bucket) 
       [&](auto done) { client_->get_bucket_usage(bucket, done); });
 }
 
-Result<Version> BlockingClient::put(const std::string& bucket, const std::string& key,
-                                    const Buffer& body, const WriteOptions& options) {
-  return wait_for_result<Result<Version>>(
+Result<WriteInfo> BlockingClient::put(const std::string& bucket, const std::string& key,
+                                      const Buffer& body, const WriteOptions& options) {
+  return wait_for_result<Result<WriteInfo>>(
       [&](auto done) { client_->put(bucket, key, body, options, done); });
 }
 
@@ -56,8 +56,46 @@ Result<Location> BlockingClient::locate(const std::string& bucket, const std::st
   return wait_for_result<Result<Location>>([&](auto done) { client_->locate(bucket, key, done); });
 }
 
-Result<Version> BlockingClient::put_stream(const std::string& bucket, const std::string& key,
-                                           const ByteSource& source, const WriteOptions& options) {
+Status BlockingClient::set_versioning(const std::string& bucket, Versioning versioning) {
+  return wait_for_result<Status>(
+      [&](auto done) { client_->set_versioning(bucket, versioning, done); });
+}
+
+Result<VersionPage> BlockingClient::list_versions(const std::string& bucket,
+                                                  const VersionListOptions& options) {
+  return wait_for_result<Result<VersionPage>>(
+      [&](auto done) { client_->list_versions(bucket, options, done); });
+}
+
+Result<ObjectInfo> BlockingClient::stat_version(const std::string& bucket, const std::string& key,
+                                                const std::string& version_id) {
+  return wait_for_result<Result<ObjectInfo>>(
+      [&](auto done) { client_->stat_version(bucket, key, version_id, done); });
+}
+
+Result<WriteInfo> BlockingClient::remove_current(const std::string& bucket, const std::string& key,
+                                                 const WriteOptions& options) {
+  return wait_for_result<Result<WriteInfo>>(
+      [&](auto done) { client_->remove_current(bucket, key, options, done); });
+}
+
+Result<WriteInfo> BlockingClient::remove_version(const std::string& bucket, const std::string& key,
+                                                 const std::string& version_id,
+                                                 const VersionWriteOptions& options) {
+  return wait_for_result<Result<WriteInfo>>(
+      [&](auto done) { client_->remove_version(bucket, key, version_id, options, done); });
+}
+
+Result<WriteInfo> BlockingClient::set_tags(const std::string& bucket, const std::string& key,
+                                           const std::string& version_id, const Tags& tags,
+                                           const VersionWriteOptions& options) {
+  return wait_for_result<Result<WriteInfo>>(
+      [&](auto done) { client_->set_tags(bucket, key, version_id, tags, options, done); });
+}
+
+Result<WriteInfo> BlockingClient::put_stream(const std::string& bucket, const std::string& key,
+                                             const ByteSource& source,
+                                             const WriteOptions& options) {
   const std::shared_ptr<ObjectWriter> writer = client_->open_writer(bucket, key);
   while (true) {
     const Result<Buffer> bytes = source();
@@ -66,7 +104,7 @@ Result<Version> BlockingClient::put_stream(const std::string& bucket, const std:
     auto status = wait_for_result<Status>([&](auto done) { writer->write(*bytes, done); });
     if (!status.ok()) return status;
   }
-  return wait_for_result<Result<Version>>([&](auto done) { writer->commit(options, done); });
+  return wait_for_result<Result<WriteInfo>>([&](auto done) { writer->commit(options, done); });
 }
 
 Result<ObjectInfo> BlockingClient::get_stream(const std::string& bucket, const std::string& key,

@@ -53,13 +53,16 @@ class ClientCore : public Client, public MessageHandler {
   // Like abort_upload(), with `is_cancelled` as in WriteOptions.
   virtual void abort_upload_unless(UploadRef upload, std::function<bool()> is_cancelled,
                                    StatusCallback done) = 0;
-  // Like list() and list_uploads(), which hold the nodes' pages until the last one arrives. They
+  // Like the listings of Client, which hold the nodes' pages until the last one arrives. They
   // fail with kOverloaded if `reserve_memory` refuses a page. It is not called after `done`.
   virtual void list_within_budget(std::string bucket, ListOptions options,
                                   MemoryReserver reserve_memory, Callback<ListPage> done) = 0;
   virtual void list_uploads_within_budget(std::string bucket, UploadListOptions options,
                                           MemoryReserver reserve_memory,
                                           Callback<UploadPage> done) = 0;
+  virtual void list_versions_within_budget(std::string bucket, VersionListOptions options,
+                                           MemoryReserver reserve_memory,
+                                           Callback<VersionPage> done) = 0;
 
   // For the calls of records/record.h.
   virtual Dispatcher& get_dispatcher() = 0;

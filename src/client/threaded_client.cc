@@ -59,7 +59,7 @@ class ThreadedWriter final : public ObjectWriter {
       writer.write(bytes, std::move(callback));
     });
   }
-  void commit(WriteOptions options, Callback<Version> done) override {
+  void commit(WriteOptions options, Callback<WriteInfo> done) override {
     erase_gateway_metadata(options);
     stream_.call(std::move(done),
                  [options = std::move(options)](ObjectWriter& writer, auto callback) {
@@ -123,14 +123,14 @@ class ForwardingClient final : public ThreadedClient {
   }
 
   void put(std::string bucket, std::string key, Buffer body, WriteOptions options,
-           Callback<Version> done) override {
+           Callback<WriteInfo> done) override {
     erase_gateway_metadata(options);
     forward(&Client::put, std::move(done), std::move(bucket), std::move(key), std::move(body),
             std::move(options));
   }
   void get(std::string bucket, std::string key, ReadOptions options,
            Callback<Object> done) override {
-    forward(&Client::get, std::move(done), std::move(bucket), std::move(key), options);
+    forward(&Client::get, std::move(done), std::move(bucket), std::move(key), std::move(options));
   }
   void stat(std::string bucket, std::string key, Callback<ObjectInfo> done) override {
     forward(&Client::stat, std::move(done), std::move(bucket), std::move(key));
@@ -147,6 +147,34 @@ class ForwardingClient final : public ThreadedClient {
     forward(&Client::locate, std::move(done), std::move(bucket), std::move(key));
   }
 
+  void set_versioning(std::string bucket, Versioning versioning, StatusCallback done) override {
+    forward(&Client::set_versioning, std::move(done), std::move(bucket), versioning);
+  }
+  void list_versions(std::string bucket, VersionListOptions options,
+                     Callback<VersionPage> done) override {
+    forward(&Client::list_versions, std::move(done), std::move(bucket), std::move(options));
+  }
+  void stat_version(std::string bucket, std::string key, std::string version_id,
+                    Callback<ObjectInfo> done) override {
+    forward(&Client::stat_version, std::move(done), std::move(bucket), std::move(key),
+            std::move(version_id));
+  }
+  void remove_current(std::string bucket, std::string key, WriteOptions options,
+                      Callback<WriteInfo> done) override {
+    forward(&Client::remove_current, std::move(done), std::move(bucket), std::move(key),
+            std::move(options));
+  }
+  void remove_version(std::string bucket, std::string key, std::string version_id,
+                      VersionWriteOptions options, Callback<WriteInfo> done) override {
+    forward(&Client::remove_version, std::move(done), std::move(bucket), std::move(key),
+            std::move(version_id), std::move(options));
+  }
+  void set_tags(std::string bucket, std::string key, std::string version_id, Tags tags,
+                VersionWriteOptions options, Callback<WriteInfo> done) override {
+    forward(&Client::set_tags, std::move(done), std::move(bucket), std::move(key),
+            std::move(version_id), std::move(tags), std::move(options));
+  }
+
   std::shared_ptr<ObjectWriter> open_writer(std::string bucket, std::string key) override {
     return std::make_shared<ThreadedWriter>(
         thread_, [bucket = std::move(bucket), key = std::move(key)](ClientCore& core) {
@@ -160,7 +188,8 @@ class ForwardingClient final : public ThreadedClient {
           if (reader.ok()) *reader = std::make_shared<ThreadedReader>(thread_, std::move(*reader));
           done(std::move(reader));
         };
-    forward(&Client::open_reader, std::move(on_opened), std::move(bucket), std::move(key), options);
+    forward(&Client::open_reader, std::move(on_opened), std::move(bucket), std::move(key),
+            std::move(options));
   }
 
   void create_upload(std::string bucket, std::string key,
@@ -187,7 +216,7 @@ class ForwardingClient final : public ThreadedClient {
     forward(&Client::list_uploads, std::move(done), std::move(bucket), std::move(options));
   }
   void complete_upload(UploadRef upload, std::vector<PartRef> parts, WriteOptions options,
-                       Callback<Version> done) override {
+                       Callback<WriteInfo> done) override {
     erase_gateway_metadata(options);
     forward(&Client::complete_upload, std::move(done), std::move(upload), std::move(parts),
             std::move(options));

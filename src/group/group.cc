@@ -120,6 +120,11 @@ void Group::on_lookup(Ticket ticket, const Result<std::optional<Version>>& versi
   if (WriteHandler* writes = find_writes()) writes->on_lookup(ticket, version);
 }
 
+void Group::on_version_found(Ticket ticket,
+                             const Result<std::optional<VersionPosition>>& position) {
+  if (WriteHandler* writes = find_writes()) writes->on_version_found(ticket, position);
+}
+
 LogSource* Group::find_source() const {
   if (primary_) return primary_->find_source();
   return backup_ ? &backup_->get_source() : nullptr;

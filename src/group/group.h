@@ -67,6 +67,7 @@ class Group {
   void on_durable(Ticket ticket);
   void on_body_staged(Ticket ticket, const Buffer& body);
   void on_lookup(Ticket ticket, const Result<std::optional<Version>>& version);
+  void on_version_found(Ticket ticket, const Result<std::optional<VersionPosition>>& position);
   void on_digest(uint64_t sequence, const GroupDigest& digest) {
     replica_.on_digest(sequence, digest);
   }

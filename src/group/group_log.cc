@@ -5,6 +5,9 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/numbers.h"
+#include "base/storage_key.h"
+#include "base/version_state.h"
+#include "store/version_entries.h"
 
 namespace picket {
 namespace {
@@ -52,12 +55,18 @@ bool GroupLog::contains(Version version) const {
 const LogSlot* GroupLog::find_newest(std::string_view key, uint64_t after_sequence,
                                      uint64_t last_sequence) const {
   if (last_sequence <= after_sequence) return nullptr;
+  const bool includes_history = is_history_key(key);
+  const std::string current_key = includes_history ? make_current_key(key) : std::string();
+  if (includes_history) key = current_key;
   const uint64_t key_hash = compute_checksum(key);
   if (after_sequence >= applied_sequence_ && !unapplied_key_counts_.contains(key_hash))
     return nullptr;
   for (uint64_t sequence = last_sequence; sequence > after_sequence; --sequence) {
     const LogSlot& slot = get_slot(sequence);
-    if (slot.key_hash == key_hash && slot.entry.object().key() == key) return &slot;
+    if (slot.key_hash == key_hash && slot.entry.object().key() == key &&
+        (includes_history || changes_current_row(slot.entry))) {
+      return &slot;
+    }
     if (slot.entry.consumed_key() == key) return &slot;
   }
   return nullptr;
@@ -79,7 +88,7 @@ void GroupLog::append(LogSlot slot) {
   if (!slots_.empty()) {
     const proto::ObjectRecord& previous = slots_.back().entry.object();
     slot.metadata_offset =
-        slots_.back().metadata_offset + previous.key().size() + previous.attributes().size();
+        slots_.back().metadata_offset + previous.key().size() + get_metadata_bytes(previous);
   }
   slots_.push_back(std::move(slot));
 }

@@ -26,7 +26,7 @@ struct LogSlot {
   uint64_t key_hash = 0;         // These two are set by GroupLog::append().
   uint64_t metadata_offset = 0;  // The bytes of the keys and attributes of all earlier entries.
 
-  // For a slot that GroupLog::find_newest() returned: whether `key` exists after it.
+  // For a slot that GroupLog::find_newest() returned: whether it has the row of `key`.
   [[nodiscard]] bool stores_key(std::string_view key) const {
     return entry.type() == proto::ENTRY_PUT && entry.object().key() == key;
   }
@@ -55,7 +55,8 @@ class GroupLog {
   [[nodiscard]] const LogSlot& get_slot(uint64_t sequence) const;
 
   [[nodiscard]] bool contains(Version version) const;
-  // Returns the newest entry in (after_sequence, last_sequence] that writes or removes `key`.
+  // Returns the newest entry in (after_sequence, last_sequence] that writes or removes `key`. For a
+  // history key, that is any entry that changes a version of its object.
   [[nodiscard]] const LogSlot* find_newest(std::string_view key, uint64_t after_sequence,
                                            uint64_t last_sequence) const;
 

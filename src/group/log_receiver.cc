@@ -6,6 +6,8 @@
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/storage_key.h"
+#include "base/version_state.h"
+#include "store/version_entries.h"
 
 namespace picket {
 namespace {
@@ -15,17 +17,23 @@ constexpr uint64_t kSequenceLimit = uint64_t{1} << 62;  // Arithmetic below it c
 
 bool is_valid_record(const proto::ObjectRecord& record) {
   return is_valid_storage_key(record.key()) && record.size() <= kMaxBodyBytes &&
-         record.attributes().size() <= kMaxAttributeBytes;
+         record.attributes().size() <= kMaxAttributeBytes &&
+         record.version_state().tags().size() <= kMaxEncodedTagBytes;
 }
 
 bool is_valid_entry(const proto::LogEntry& entry) {
+  const proto::ObjectRecord& object = entry.object();
+  const bool has_versioning =
+      object.has_version_state() || entry.replaces_null_version() || is_version_change(entry);
+  if (has_versioning && !object.key().starts_with(to_number(KeySpace::kObject))) return false;
   if (entry.type() == proto::ENTRY_PUT) {
     return is_valid_record(entry.object()) &&
            (entry.consumed_key().empty() || is_valid_storage_key(entry.consumed_key()));
   }
   if (!entry.consumed_key().empty() || !proto::EntryType_IsValid(entry.type())) return false;
-  return entry.type() == proto::ENTRY_DELETE ? is_valid_record(entry.object())
-                                             : entry.object().key().empty();
+  return entry.type() == proto::ENTRY_DELETE || is_version_change(entry)
+             ? is_valid_record(entry.object())
+             : entry.object().key().empty();
 }
 
 bool is_valid_page(const proto::SnapshotPage& page, Epoch interval_epoch) {

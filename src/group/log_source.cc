@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/version_state.h"
+
 namespace picket {
 namespace {
 
@@ -60,7 +62,7 @@ proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequen
   while (end_sequence < last_sequence && entry_bytes + body_bytes < kAppendBytes) {
     const LogSlot& slot = log.get_slot(++end_sequence);
     const proto::ObjectRecord& object = slot.entry.object();
-    entry_bytes += kEntryOverheadBytes + object.key().size() + object.attributes().size() +
+    entry_bytes += kEntryOverheadBytes + object.key().size() + get_metadata_bytes(object) +
                    slot.entry.consumed_key().size();
     if (slot.body && !omits_bodies) {
       bodies_.push_back(*slot.body);

@@ -23,8 +23,8 @@ class ModificationClock {
   // Beyond this many keys in one second, all further versions of that second are marked.
   static constexpr size_t kMaxKeyCount = 1024;
 
-  // Sets the time in the put `entry`, and in the attributes of its record if that is an object.
-  // `latest_time_us` is the time in the log's last entry.
+  // Sets the time in `entry`, a put or a marker, and in the attributes of its record if that is an
+  // object. `latest_time_us` is the time in the log's last entry.
   void assign_time(proto::LogEntry& entry, int64_t latest_time_us,
                    std::chrono::system_clock::time_point now);
 

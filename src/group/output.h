@@ -66,6 +66,9 @@ class Output {
   virtual void trim_requests(GroupId group, uint64_t sequence) = 0;
   // Answered by Group::on_lookup().
   virtual void look_up_version(GroupId group, Ticket ticket, const std::string& key) = 0;
+  // Answered by Group::on_version_found().
+  virtual void find_version(GroupId group, Ticket ticket, const std::string& history_key,
+                            uint32_t max_newer_count) = 0;
   // Of the index as it is now, which is at `sequence`. Answered by Group::on_digest().
   virtual void compute_digest(GroupId group, uint64_t sequence) = 0;
   virtual void accept_scan(GroupId group) = 0;

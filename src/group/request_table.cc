@@ -2,12 +2,30 @@
 
 #include <algorithm>
 
+#include "store/version_entries.h"
+
 namespace picket {
+namespace {
+
+WriteResult make_result(Version version, bool condition_failed,
+                        const proto::VersionResult& result) {
+  return {version, condition_failed, result.is_versioned(), result.is_delete_marker(),
+          get_version(result)};
+}
+
+}  // namespace
+
+WriteResult make_write_result(const proto::LogEntry& entry) {
+  const Version version = get_version(entry.object());
+  const std::optional<proto::VersionResult> result = make_version_result(entry);
+  return result ? make_result(version, false, *result)
+                : WriteResult{version, entry.type() == proto::ENTRY_CONDITION_FAILED};
+}
 
 void RequestTable::add_entry(const proto::LogEntry& entry, TimePoint now) {
   if (entry.type() == proto::ENTRY_NO_OP) return;
   add_record({{entry.client_id(), entry.request_sequence()},
-              {get_version(entry.object()), entry.type() == proto::ENTRY_CONDITION_FAILED},
+              make_write_result(entry),
               entry.origin_bound_ns(),
               now});
 }
@@ -16,10 +34,11 @@ void RequestTable::reset(const std::vector<proto::RequestRecord>& records, TimeP
   records_.clear();
   index_.clear();
   for (const proto::RequestRecord& record : records) {
-    add_record({{record.client_id(), record.request_sequence()},
-                {get_version(record), record.condition_failed()},
-                record.origin_bound_ns(),
-                now});
+    add_record(
+        {{record.client_id(), record.request_sequence()},
+         make_result(get_version(record), record.condition_failed(), record.version_result()),
+         record.origin_bound_ns(),
+         now});
   }
   forget_expired_sequences();
 }
@@ -90,6 +109,12 @@ std::vector<proto::RequestRecord> RequestTable::export_records(uint64_t last_seq
     set_version(output, record.result.version);
     output.set_condition_failed(record.result.condition_failed);
     output.set_origin_bound_ns(record.origin_bound_ns);
+    const WriteResult& result = record.result;
+    if (result.is_versioned || result.is_delete_marker || result.changed_version != Version{}) {
+      output.mutable_version_result()->set_is_versioned(result.is_versioned);
+      output.mutable_version_result()->set_is_delete_marker(result.is_delete_marker);
+      set_version(*output.mutable_version_result(), result.changed_version);
+    }
   }
   return exported;
 }

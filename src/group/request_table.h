@@ -23,7 +23,13 @@ namespace picket {
 struct WriteResult {
   Version version;
   bool condition_failed = false;
+  // As in proto::VersionResult.
+  bool is_versioned = false;
+  bool is_delete_marker = false;
+  Version changed_version;
 };
+
+WriteResult make_write_result(const proto::LogEntry& entry);
 
 // An interval, and a time on the deadline clock of its primary.
 using WriteOrigin = std::pair<Epoch, int64_t>;

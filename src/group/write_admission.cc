@@ -78,12 +78,23 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
     return proto::REPLY_UNAVAILABLE;
   }
   const std::string& key = request.object().key();
+  // A backup of an earlier release would drop the entry, or its tags.
+  if ((is_history_key(key) || request.object().has_version_state()) &&
+      environment.map.feature_version < kVersioningFeatureVersion) {
+    return proto::REPLY_UNAVAILABLE;
+  }
+  const bool is_object = get_key_space(key) == KeySpace::kObject;
   // Chunks and reclaim records may outlive their bucket.
-  if (request.is_delete() && get_key_space(key) != KeySpace::kObject) return proto::REPLY_OK;
+  if (request.is_delete() && !is_object && !is_history_key(key)) return proto::REPLY_OK;
   const auto bucket = environment.map.buckets.find(get_bucket_id(key));
   if (bucket == environment.map.buckets.end() || bucket->second.deleting)
     return proto::REPLY_NO_BUCKET;
-  if (request.is_delete()) return proto::REPLY_OK;
+  if (request.is_delete()) {
+    // V8: a marker frees nothing. That of an expiry lets a rule for noncurrent versions do so.
+    const bool needs_space = is_object && bucket->second.versioning != Versioning::kOff &&
+                             request.access_key_version() == 0;
+    return needs_space && !has_space(replica, 0) ? proto::REPLY_NO_SPACE : proto::REPLY_OK;
+  }
   if (!has_space(replica, request.object().size())) return proto::REPLY_NO_SPACE;
   const uint64_t queue_bytes = environment.settings.write_queue_bytes;
   if (environment.gauges.get_queued_bytes() > queue_bytes ||

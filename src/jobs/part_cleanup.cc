@@ -6,6 +6,7 @@
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "client/objects/bucket_directory.h"
+#include "client/objects/listing.h"
 #include "client/records/dispatcher.h"
 
 namespace picket {
@@ -117,22 +118,62 @@ void visit_records(Dispatcher& dispatcher, const Upload& upload, std::string sta
 // The key prefixes of the chunks that a manifest names, one for each writer.
 using UsedPrefixes = std::set<std::string>;
 
-// The body is read only if it is the extent list of this upload: another may have 4 MiB.
-void find_used_prefixes(Dispatcher& dispatcher, const Upload& upload, bool include_body,
-                        const Callback<UsedPrefixes>& done) {
-  if (upload.key.empty()) return done(UsedPrefixes());
-  auto on_object = [&dispatcher, upload, include_body, done](const Result<Record>& object) {
-    const StatusCode code = get_status_code(object);
-    if (code == StatusCode::kNotFound || code == StatusCode::kNoBucket) return done(UsedPrefixes());
-    if (!object.ok()) return done(object.status());
-    const Result<proto::Attributes> attributes = decode_attributes(object->attributes);
+bool is_absent(const Status& status) {
+  return status.code() == StatusCode::kNotFound || status.code() == StatusCode::kNoBucket;
+}
+
+void read_manifest(Dispatcher& dispatcher, const Upload& upload, const std::string& key,
+                   bool include_body, const Callback<UsedPrefixes>& done);
+
+// V7: a manifest keeps its position in this scan when it becomes noncurrent or current again.
+void search_versions(Dispatcher& dispatcher, const Upload& upload, std::string start_after,
+                     const Callback<UsedPrefixes>& done) {
+  struct Search {
+    size_t record_count = 0;
+    std::string last_key;
+    proto::Attributes attributes;
+    Status failure;
+  };
+  const auto search = std::make_shared<Search>();
+  ScanSpec spec{.start_after = std::move(start_after),
+                .visit = [search, id = upload.id](const proto::ObjectRecord& record) {
+                  search->last_key = record.key();
+                  search->failure = decode_attributes(record.attributes(), search->attributes);
+                  return ScanStep{.stop = !search->failure.ok() ||
+                                          search->attributes.upload().upload_id() == id ||
+                                          ++search->record_count == kMaxListLimit};
+                }};
+  select_versions(dispatcher.get_map(), upload.bucket, upload.key, spec);
+  scan_records(dispatcher, std::move(spec), dispatcher.make_deadline(),
+               [&dispatcher, upload, search, done](const Result<ScanEnd>& end) {
+                 if (end.ok() ? *end == ScanEnd::kExhausted : is_absent(end.status()))
+                   return done(UsedPrefixes());
+                 if (!end.ok()) return done(end.status());
+                 if (!search->failure.ok()) return done(search->failure);
+                 if (search->attributes.upload().upload_id() != upload.id)
+                   return search_versions(dispatcher, upload, search->last_key, done);
+                 read_manifest(dispatcher, upload, search->last_key, true, done);
+               });
+}
+
+// `key` is the object's, or the history key of the upload's manifest. The body is read only if it
+// is the extent list of this upload: another may have 4 MiB.
+void read_manifest(Dispatcher& dispatcher, const Upload& upload, const std::string& key,
+                   bool include_body, const Callback<UsedPrefixes>& done) {
+  auto on_object = [&dispatcher, upload, key, include_body, done](const Result<Record>& object) {
+    if (!object.ok() && !is_absent(object.status())) return done(object.status());
+    const Result<proto::Attributes> attributes =
+        decode_attributes(object.ok() ? object->attributes : "");
     if (!attributes.ok()) return done(attributes.status());
-    if (attributes->upload().upload_id() != upload.id ||
-        PICKET_WEAKENED("reclaim_ignores_manifest")) {
-      return done(UsedPrefixes());
+    if (PICKET_WEAKENED("reclaim_ignores_manifest")) return done(UsedPrefixes());
+    if (attributes->upload().upload_id() != upload.id) {
+      // This client's map may not show yet that the bucket has versioning.
+      if (is_history_key(key) || PICKET_WEAKENED("reclaim_ignores_history"))
+        return done(UsedPrefixes());
+      return search_versions(dispatcher, upload, {}, done);
     }
     if (object->body.size() != object->size && !include_body) {
-      return find_used_prefixes(dispatcher, upload, true, done);
+      return read_manifest(dispatcher, upload, key, true, done);
     }
     const Result<std::vector<proto::Extent>> extents = decode_extents(*attributes, object->body);
     if (!extents.ok()) return done(extents.status());
@@ -143,8 +184,14 @@ void find_used_prefixes(Dispatcher& dispatcher, const Upload& upload, bool inclu
     }
     done(std::move(prefixes));
   };
-  read_record(dispatcher, {.key = upload.make_object_key(), .include_body = include_body},
-              dispatcher.make_deadline(), std::move(on_object));
+  read_record(dispatcher, {.key = key, .include_body = include_body}, dispatcher.make_deadline(),
+              std::move(on_object));
+}
+
+void find_used_prefixes(Dispatcher& dispatcher, const Upload& upload,
+                        const Callback<UsedPrefixes>& done) {
+  if (upload.key.empty()) return done(UsedPrefixes());
+  read_manifest(dispatcher, upload, upload.make_object_key(), false, done);
 }
 
 // Adds the chunks that `attributes` name to `garbage`, and returns true, unless they are in use.
@@ -208,11 +255,11 @@ void delete_unused_parts(Dispatcher& dispatcher, const Upload& upload,
               visit_records(dispatcher, upload, {}, finder, handler, done);
             });
   };
-  find_used_prefixes(dispatcher, upload, false, on_used);
+  find_used_prefixes(dispatcher, upload, on_used);
 }
 
 void check_manifest(Dispatcher& dispatcher, const Upload& upload, Callback<bool> done) {
-  find_used_prefixes(dispatcher, upload, false,
+  find_used_prefixes(dispatcher, upload,
                      [done = std::move(done)](const Result<UsedPrefixes>& used) {
                        used.ok() ? done(!used->empty()) : done(used.status());
                      });

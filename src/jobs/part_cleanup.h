@@ -8,8 +8,8 @@
 
 namespace picket {
 
-// Deletes the kPart records of `upload`, except for those of the writers that the object's current
-// manifest names. The upload record must have been gone for kUploadLease. `attributes` are those of
+// Deletes the kPart records of `upload`, except for those of the writers that its manifest names,
+// current or not. The upload record must have been gone for kUploadLease. `attributes` are those of
 // the reclaim record or the sweep record. An empty `upload.key` means that no manifest names it.
 // With `requires_manifest`, it fails with kConditionFailed and deletes nothing if none does.
 // It adds the group of each failed delete to `failed_groups`, and sends those groups no further
@@ -18,7 +18,7 @@ void delete_unused_parts(Dispatcher& dispatcher, const Upload& upload,
                          const proto::Attributes& attributes, bool requires_manifest,
                          std::set<GroupId>& failed_groups, StatusCallback done);
 
-// Returns whether the object's current version is the manifest of `upload`.
+// Returns whether a version of the object is the manifest of `upload`.
 void check_manifest(Dispatcher& dispatcher, const Upload& upload, Callback<bool> done);
 
 // Returns a number that changes while the upload gets chunks or parts.

@@ -34,6 +34,14 @@ Status check_bucket_name(std::string_view name) {
                       name.substr(0, 2 * kMaxNameBytes))};
 }
 
+Status check_version_support(const ClusterMap& map) {
+  if (map.feature_version >= kVersioningFeatureVersion) return {};
+  return {StatusCode::kUnavailable,
+          fmt::format("versions and tags need feature version {}, and the cluster has {}: finish "
+                      "the upgrade of all servers",
+                      kVersioningFeatureVersion, map.feature_version)};
+}
+
 void encode_group_record(GroupId group, const GroupRecord& record, proto::GroupRecord& output) {
   output.Clear();
   output.set_group(to_number(group));

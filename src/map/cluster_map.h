@@ -144,6 +144,8 @@ struct MapChange {
 };
 
 Status check_bucket_name(std::string_view name);
+// Fails with kUnavailable during an upgrade from a release without versions and tags.
+Status check_version_support(const ClusterMap& map);
 
 void encode_group_record(GroupId group, const GroupRecord& record, proto::GroupRecord& output);
 

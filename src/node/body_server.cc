@@ -13,21 +13,29 @@ constexpr uint64_t kSliceBytes = uint64_t{32} << 10;
 constexpr size_t kMaxQueuedSliceCount = 8192;
 constexpr Duration kHungReadTime = std::chrono::seconds(2);
 
+// V5: the requester's row may be current while this node's is not. A history key finds either.
+void read_stored_body(Store& store, GroupId group, const std::string& key, Version version,
+                      const std::function<void(std::optional<Buffer>)>& done) {
+  store.read_once(group, key, [&store, group, key, version, done](Result<ReadResult> result) {
+    if (!result.ok()) return done(std::nullopt);
+    const std::optional<proto::ObjectRecord>& record = result->record;
+    if (record && get_version(*record) == version) return done(result->body);
+    if (get_key_space(key) != KeySpace::kObject || PICKET_WEAKENED("serve_body_by_key_alone"))
+      return done(std::nullopt);
+    read_stored_body(store, group, make_history_key(key, version), version, done);
+  });
+}
+
 // Reads the body of exactly `version`; empty if it is not here. May call back at once.
 void read_body(Store& store, const Replica& replica, std::string_view key, Version version,
-               std::function<void(std::optional<Buffer>)> done) {
+               const std::function<void(std::optional<Buffer>)>& done) {
   const GroupLog& log = replica.get_log();
   if (version.sequence > log.get_applied_sequence() && log.contains(version)) {
     const LogSlot& slot = log.get_slot(version.sequence);
-    done(slot.stores_key(key) ? slot.body : std::nullopt);
+    done(slot.stores_key(make_current_key(key)) ? slot.body : std::nullopt);
     return;
   }
-  auto on_read = [version, done = std::move(done)](Result<ReadResult> result) {
-    if (!result.ok()) return done(std::nullopt);
-    const std::optional<proto::ObjectRecord>& record = result->record;
-    done(record && get_version(*record) == version ? result->body : std::nullopt);
-  };
-  store.read_once(replica.get_id(), key, std::move(on_read));
+  read_stored_body(store, replica.get_id(), std::string(key), version, done);
 }
 
 }  // namespace

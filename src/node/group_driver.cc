@@ -38,7 +38,11 @@ void GroupDriver::send_result(const ClientCall& call, Epoch interval_epoch,
                               const WriteResult& result) {
   proto::ClientReply& reply = context_.clients.begin_reply(
       result.condition_failed ? proto::REPLY_CONDITION_FAILED : proto::REPLY_OK, interval_epoch);
-  set_version(*reply.mutable_object(), result.version);
+  proto::ObjectRecord& object = *reply.mutable_object();
+  set_version(object,
+              result.changed_version == Version{} ? result.version : result.changed_version);
+  if (result.is_versioned) object.mutable_version_state()->set_is_versioned(true);
+  if (result.is_delete_marker) object.mutable_version_state()->set_is_delete_marker(true);
   context_.clients.send_reply(call);
 }
 
@@ -84,6 +88,15 @@ void GroupDriver::look_up_version(GroupId group, Ticket ticket, const std::strin
         }
         context_.runtime.defer(bind_event(
             group, [ticket, version](Group& target) { target.on_lookup(ticket, version); }));
+      });
+}
+
+void GroupDriver::find_version(GroupId group, Ticket ticket, const std::string& history_key,
+                               uint32_t max_newer_count) {
+  context_.store.find_version(
+      group, history_key, max_newer_count,
+      [this, group, ticket](const Result<std::optional<VersionPosition>>& position) {
+        if (Group* target = groups_.find_group(group)) target->on_version_found(ticket, position);
       });
 }
 

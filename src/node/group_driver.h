@@ -35,6 +35,8 @@ class GroupDriver final : public Output, public Gauges {
   void persist_needs_snapshot(GroupId group) override;
   void apply_entry(GroupId group, const proto::LogEntry& entry, const Buffer& body) override;
   void trim_requests(GroupId group, uint64_t sequence) override;
+  void find_version(GroupId group, Ticket ticket, const std::string& history_key,
+                    uint32_t max_newer_count) override;
   void look_up_version(GroupId group, Ticket ticket, const std::string& key) override;
   void compute_digest(GroupId group, uint64_t sequence) override;
   void accept_scan(GroupId group) override;

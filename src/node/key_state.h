@@ -6,8 +6,10 @@
 #include <string_view>
 #include <utility>
 
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "group/replica.h"
+#include "store/version_entries.h"
 
 namespace picket {
 
@@ -26,17 +28,25 @@ struct KeyState {
   const Buffer* body = nullptr;                 // The whole body, or the query's range of it.
   Version delete_version;  // Set if the key is absent because of a delete that is not applied yet.
   bool is_from_index = false;
+  // If not 0, the state is unknown until this entry is applied, because it depends on the index.
+  uint64_t unresolved_sequence = 0;
 };
 
-// Calls `done(const KeyState&)`, possibly at once.
+// Calls `done(const KeyState&)`, possibly at once. A state with `unresolved_sequence` comes at
+// once.
 template <class Done>
 void read_key_state(Store& store, const Replica& replica, const KeyQuery& query, Done done) {
   const GroupLog& log = replica.get_log();
   if (const LogSlot* slot =
           log.find_newest(query.key, log.get_applied_sequence(), query.last_sequence)) {
     const proto::ObjectRecord& record = slot->entry.object();
-    if (!slot->stores_key(query.key)) return done(KeyState{.delete_version = get_version(record)});
-    return done(KeyState{.record = &record, .body = slot->body ? &*slot->body : nullptr});
+    if (!is_history_key(query.key) && !is_version_change(slot->entry)) {
+      if (!slot->stores_key(query.key))
+        return done(KeyState{.delete_version = get_version(record)});
+      return done(KeyState{.record = &record, .body = slot->body ? &*slot->body : nullptr});
+    }
+    if (!PICKET_WEAKENED("read_before_version_change"))
+      return done(KeyState{.unresolved_sequence = record.sequence()});
   }
   auto on_read = [done = std::move(done),
                   token = replica.get_lifetime().get_token()](const Result<ReadResult>& result) {

@@ -15,6 +15,8 @@ proto::ClientReply& begin_object_reply(ClientOutbox& clients, const ReadCall& re
   object.set_checksum(record.checksum());
   object.set_attributes(record.attributes());
   object.set_needs_reclaim(record.needs_reclaim());
+  if (record.has_version_state()) *object.mutable_version_state() = record.version_state();
+  object.set_is_current(record.is_current());
   return reply;
 }
 

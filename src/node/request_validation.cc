@@ -2,11 +2,41 @@
 
 #include "base/checksum.h"
 #include "base/storage_key.h"
+#include "base/version_state.h"
 
 namespace picket {
 namespace {
 
 constexpr std::string_view kInvalidKey = "the storage key is malformed or too long";
+
+bool is_version_row_key(std::string_view key) {
+  return key.starts_with(to_number(KeySpace::kHistory)) ||
+         key.starts_with(to_number(KeySpace::kNullPointer));
+}
+
+std::string_view find_version_error(const proto::WriteRequest& write) {
+  const proto::ObjectRecord& object = write.object();
+  const KeySpace space = get_key_space(object.key());
+  if (space == KeySpace::kNullPointer || is_version_row_key(write.consumed_key()) ||
+      is_version_row_key(write.required().key())) {
+    return "the write names a row that only nodes maintain";
+  }
+  if (object.version_state().tags().size() > kMaxEncodedTagBytes) return "the tags exceed 16 KiB";
+  if (space != KeySpace::kHistory && !write.has_version_condition()) {
+    return object.has_version_state() && space != KeySpace::kObject ? "only an object has tags"
+                                                                    : "";
+  }
+  if (space != KeySpace::kHistory && (space != KeySpace::kObject || !write.is_delete())) {
+    return "version_condition needs a history key, or the delete of an object";
+  }
+  if (write.condition() != proto::CONDITION_NONE || !write.consumed_key().empty() ||
+      write.has_required() || object.size() != 0) {
+    return "a write of one version takes no body, no other key and only version_condition";
+  }
+  return write.version_condition().min_newer_count() > kMaxListLimit
+             ? "min_newer_count exceeds 1000"
+             : "";
+}
 
 std::string_view find_write_error(const proto::WriteRequest& write,
                                   std::span<const Buffer> bodies) {
@@ -16,6 +46,7 @@ std::string_view find_write_error(const proto::WriteRequest& write,
     return "the write has no stamp: upgrade the program's library to release 0.4.0 or later";
   }
   if (!proto::Condition_IsValid(write.condition())) return "the condition is unknown";
+  if (const std::string_view error = find_version_error(write); !error.empty()) return error;
   if (write.is_delete() && write.has_required()) return "a delete cannot require a key";
   if (write.is_delete()) return write.consumed_key().empty() ? "" : "a delete cannot consume a key";
   if (get_key_space(object.key()) == KeySpace::kReclaim) return "a reclaim record cannot be put";

@@ -4,18 +4,23 @@
 //
 // - Its *row writes* follow from the entry alone. They pass through the cache, so reads see them at
 //   once.
-// - Its *derived rows* also depend on the row that a write replaces, which only the index batch
-//   knows. Snapshots include them at once, and reads and scans once the batch is written.
+// - Its *derived rows* also depend on rows that only the index batch knows. Snapshots include them
+//   at once, and reads and scans once the batch is written.
+//
+// A key's versions are its current row, if it has one, and its older history rows. The newest
+// version is current unless it is a delete marker. A row that moves keeps its body's location.
 //
 // Every replica must get the same rows, so these functions depend on their arguments alone.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/types.h"
 #include "proto/object.pb.h"
 #include "proto/store.pb.h"
 
@@ -23,8 +28,12 @@ namespace picket {
 
 // Which rows are derived from a write. It is a value, because the batch outlives the entry.
 struct Derivation {
-  // A replaced row with `needs_reclaim` leaves a reclaim record.
+  // A removed row with `needs_reclaim` leaves a reclaim record.
   bool creates_reclaim_record = false;
+  Versioning versioning = Versioning::kOff;
+  Version version;  // Of the entry.
+  // Only for a delete that adds a marker, and for a change of a version.
+  std::shared_ptr<const proto::LogEntry> entry;
 };
 
 // Its views are valid as long as the entry.
@@ -34,20 +43,29 @@ struct RowWrite {
   Derivation derivation;
 };
 
-struct DerivedRow {
-  std::string storage_key;                    // Satisfies is_derived_key().
-  std::optional<disk_format::ObjectRow> row;  // Empty: removes the row.
+using RowWrites = boost::container::small_vector<RowWrite, 2>;
+
+// One table's rows in an index batch, by storage key.
+class RowEditor {
+ public:
+  using Row = std::optional<disk_format::ObjectRow>;
+
+  virtual ~RowEditor() = default;
+  // The result is valid until the batch is written.
+  virtual const Row& get_row(std::string_view storage_key) = 0;
+  virtual void set_row(std::string_view storage_key, Row row) = 0;
 };
 
-using RowWrites = boost::container::small_vector<RowWrite, 2>;
-using DerivedRows = boost::container::small_vector<DerivedRow, 1>;
-
-// The keys of the result are distinct.
+// The keys of the result are distinct. A change of a version has no row write.
 RowWrites list_row_writes(const proto::LogEntry& entry);
 
-// `replaced` is the row that `storage_key` had before the write, if any.
-DerivedRows derive_rows(const Derivation& derivation, std::string_view storage_key,
-                        const std::optional<disk_format::ObjectRow>& replaced);
+// `replaced` is the row that `storage_key` had before the write. Every row that this sets satisfies
+// is_derived_key().
+void derive_rows(const Derivation& derivation, std::string_view storage_key,
+                 RowEditor::Row replaced, RowEditor& rows);
+
+// Requires is_version_change(entry). It may set the key's current row too.
+void change_version(const proto::LogEntry& entry, RowEditor& rows);
 
 // Whether the key is in a key space that derive_rows() writes. The cache must not keep its row.
 bool is_derived_key(std::string_view storage_key);

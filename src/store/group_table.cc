@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "store/key_groups.h"
+#include "store/version_entries.h"
 
 namespace picket {
 namespace {
@@ -17,7 +18,7 @@ uint64_t get_live_bytes(const disk_format::EntryRow& row) {
 
 template <class Request>
 void add_request(disk_format::RequestRow& row, const Request& request, Version version,
-                 bool condition_failed) {
+                 bool condition_failed, const std::optional<proto::VersionResult>& version_result) {
   if (PICKET_WEAKENED("store_forget_requests")) return;
   row.add_client_ids(request.client_id());
   row.add_request_sequences(request.request_sequence());
@@ -25,6 +26,9 @@ void add_request(disk_format::RequestRow& row, const Request& request, Version v
   row.add_sequences(version.sequence);
   row.add_conditions_failed(condition_failed);
   row.add_origin_bounds_ns(request.origin_bound_ns());
+  if (!version_result || PICKET_WEAKENED("store_forget_version_result")) return;
+  while (row.version_results_size() + 1 < row.sequences_size()) row.add_version_results();
+  *row.add_version_results() = *version_result;
 }
 
 }  // namespace
@@ -285,9 +289,12 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
       write_row(group.row.table(), write, get_location(stored.row), body);
     }
   }
+  if (is_version_change(entry) && is_key_in_group(get_layout(), id, object.key())) {
+    change_version(group.row.table(), entry);
+  }
   if (entry.client_id() != 0) {
     add_request(group.new_requests, entry, get_version(object),
-                entry.type() == proto::ENTRY_CONDITION_FAILED);
+                entry.type() == proto::ENTRY_CONDITION_FAILED, make_version_result(entry));
   }
   if (group.row.has_archive_start()) archive_entry(group, group.row.base().epoch(), entry);
   set_version(*group.row.mutable_base(), get_version(object));
@@ -321,6 +328,17 @@ void GroupTable::write_row(TableId table, const RowWrite& write, BodyLocation lo
   writer_.add_operation(std::move(operation));
 }
 
+void GroupTable::change_version(TableId table, const proto::LogEntry& entry) {
+  ObjectOperation operation{.type = ObjectOperation::Type::kChangeVersion,
+                            .row_key = make_row_key(RowKind::kObject, table, entry.object().key()),
+                            .derivation = {.entry = std::make_shared<proto::LogEntry>(entry)}};
+  if (changes_current_row(entry)) {
+    operation.pinned_entry = &cache_.pin_entry(operation.row_key);
+    cache_.begin_change(*operation.pinned_entry);
+  }
+  writer_.add_operation(std::move(operation));
+}
+
 void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> done) {
   const bool has_file = pool_.find_readable(body.location, body.object.size()) != nullptr;
   update_body(body.group,
@@ -350,10 +368,11 @@ void GroupTable::update_body(GroupId id, ObjectOperation::Type type,
                              const proto::ObjectRecord& object, BodyLocation location,
                              std::function<void(bool)> done) {
   const auto update_table = [&](TableId table, std::function<void(bool)> table_done) {
-    writer_.add_operation({.type = type,
-                           .row_key = make_row_key(RowKind::kObject, table, object.key()),
-                           .row = make_object_row(object, location),
-                           .done = std::move(table_done)});
+    writer_.add_operation(
+        {.type = type,
+         .row_key = make_row_key(RowKind::kObject, table, make_current_key(object.key())),
+         .row = make_object_row(object, location),
+         .done = std::move(table_done)});
   };
   const std::vector<GroupId> ids = list_body_groups(get_layout(), id, object.key());
   for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
@@ -449,7 +468,9 @@ void GroupTable::finish_install(GroupId id, TableId table, const proto::LogBase&
 
 void GroupTable::add_requests(Group& group, const std::vector<proto::RequestRecord>& requests) {
   for (const proto::RequestRecord& request : requests) {
-    add_request(group.new_requests, request, get_version(request), request.condition_failed());
+    add_request(
+        group.new_requests, request, get_version(request), request.condition_failed(),
+        request.has_version_result() ? std::optional(request.version_result()) : std::nullopt);
     if (group.new_requests.sequences_size() == kMaxRequestsPerRow) write_requests(group);
   }
 }

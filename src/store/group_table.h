@@ -160,6 +160,7 @@ class GroupTable {
                          const proto::ObjectRecord& object, BodyLocation location);
   void write_row(TableId table, const RowWrite& write, BodyLocation location, const Buffer& body);
   void add_requests(Group& group, const std::vector<proto::RequestRecord>& requests);
+  void change_version(TableId table, const proto::LogEntry& entry);
   void write_requests(Group& group);
   void archive_entry(Group& group, uint64_t previous_epoch, const proto::LogEntry& entry);
   void write_archive_row(Group& group);

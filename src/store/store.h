@@ -124,6 +124,19 @@ struct ScanRequest {
   // If set, keys that are equal up to and including the first delimiter after `prefix` count as
   // one: the scan returns the first of them and skips the others.
   std::string delimiter;
+  // With a prefix in KeySpace::kHistory: the scan also returns the current objects, under their
+  // history keys, from the same instant.
+  bool includes_current = false;
+};
+
+// One version among those of its key.
+struct VersionPosition {
+  proto::ObjectRecord record;  // With `is_current`.
+  bool is_newest = false;
+  bool is_only_version = false;
+  // If it is the newest: the next version, unless that is a delete marker.
+  std::optional<Version> previous_object;
+  uint32_t newer_count = 0;  // Of the noncurrent objects that are newer.
 };
 
 // At most about 1 MiB. `truncated` implies that `records` is not empty.
@@ -140,13 +153,15 @@ struct ArchivePage {
 };
 
 struct BucketTotals {
-  uint64_t object_count = 0;  // Records in KeySpace::kObject.
-  uint64_t body_bytes = 0;    // Of the bucket's records in every key space, missing bodies too.
+  uint64_t object_count = 0;   // Records in KeySpace::kObject.
+  uint64_t body_bytes = 0;     // Of the bucket's records in every key space, missing bodies too.
+  uint64_t history_count = 0;  // Records in KeySpace::kHistory.
 
   bool operator==(const BucketTotals&) const = default;
   BucketTotals& operator+=(const BucketTotals& other) {
     object_count += other.object_count;
     body_bytes += other.body_bytes;
+    history_count += other.history_count;
     return *this;
   }
 };
@@ -262,7 +277,8 @@ class Store {
   // Reads the first entries after `sequence`, or none if a snapshot is far smaller than the rest.
   virtual void read_archive(GroupId group, uint64_t sequence, Done<ArchivePage> done) = 0;
 
-  // Reads. Each reflects the index at one instant between the call and its callback.
+  // Reads. Each reflects the index at one instant between the call and its callback. A history key
+  // reads the version that it names, whether current or not.
 
   // If the record's version equals `known_version`, the body is not read.
   virtual void read(GroupId group, std::string_view key, bool include_body, Version known_version,
@@ -273,6 +289,9 @@ class Store {
                           Version known_version, Done<ReadResult> done) = 0;
   // Reads the record and its body, and adds the body to no cache.
   virtual void read_once(GroupId group, std::string_view key, Done<ReadResult> done) = 0;
+  // Finds the version that `history_key` names. It stops counting at `max_newer_count`.
+  virtual void find_version(GroupId group, std::string history_key, uint32_t max_newer_count,
+                            Done<std::optional<VersionPosition>> done) = 0;
   // Merges the groups. Each key reflects one instant between the call and its callback.
   virtual void scan(ScanRequest request, Done<RecordPage> done) = 0;
   // Sums over `groups`, which are distinct, with one lookup for each.
@@ -326,7 +345,7 @@ class Store {
   [[nodiscard]] virtual bool is_missing_body_count_exact(GroupId group) const = 0;
   virtual void list_missing_bodies(GroupId group, std::string start_after, uint32_t limit,
                                    Done<RecordPage> done) = 0;
-  // Stores a body whose checksum the caller verified, unless the key has another version by now.
+  // Stores a body whose checksum the caller verified, unless its version has been removed by now.
   // The body stops counting as missing, and `done` runs, only once it would survive a power loss.
   virtual void restore_body(GroupId group, const proto::ObjectRecord& record, Buffer body,
                             std::function<void()> done) = 0;

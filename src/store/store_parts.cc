@@ -70,8 +70,8 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
                     update_state_file().write_state({});
                   }}),
       groups(pool, cache, writer),
-      reader(context, pool, cache, groups),
       scanner(context, writer, groups),
+      reader(context, pool, cache, writer, groups, scanner),
       snapshots(context, sequencer, writer, groups,
                 [this](GroupId group) { report_missing_bodies(group); }),
       copies(context, pool, sequencer, writer,

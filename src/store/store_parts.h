@@ -40,8 +40,8 @@ struct StoreParts {
   IndexWriter writer;
   GroupTable groups;
   LogArchive archive{context, pool, writer, groups};
-  CachedObjectReader reader;
   TableScanner scanner;
+  CachedObjectReader reader;
   SnapshotManager snapshots;
   SplitManager splits{context, pool, sequencer, writer, groups, snapshots};
   CopyWriter copies;

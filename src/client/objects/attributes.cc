@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/storage_key.h"
+#include "base/version_state.h"
+#include "client/records/version_id.h"
 
 namespace picket {
 namespace {
@@ -16,6 +18,24 @@ bool is_valid_extent(const proto::Extent& extent) {
          extent.chunk_bytes() <= kMaxBodyBytes;
 }
 
+using Entries = google::protobuf::RepeatedPtrField<proto::MetadataEntry>;
+
+void encode_entries(const Metadata& values, Entries& entries) {
+  for (const auto& [name, value] : values) {
+    proto::MetadataEntry& entry = *entries.Add();
+    entry.set_name(name);
+    entry.set_value(value);
+  }
+}
+
+Metadata decode_entries(const Entries& entries) {
+  Metadata values;
+  for (const proto::MetadataEntry& entry : entries) {
+    values.emplace_hint(values.end(), entry.name(), entry.value());
+  }
+  return values;
+}
+
 }  // namespace
 
 proto::Attributes make_attributes(WallTime time, const std::string& etag,
@@ -24,11 +44,7 @@ proto::Attributes make_attributes(WallTime time, const std::string& etag,
   attributes.set_modified_time_us(
       std::chrono::duration_cast<microseconds>(time.time_since_epoch()).count());
   if (!etag.empty()) attributes.set_etag(etag);
-  for (const auto& [name, value] : metadata) {
-    proto::MetadataEntry& entry = *attributes.add_metadata();
-    entry.set_name(name);
-    entry.set_value(value);
-  }
+  encode_entries(metadata, *attributes.mutable_metadata());
   return attributes;
 }
 
@@ -61,11 +77,7 @@ WallTime get_modified_time(const proto::Attributes& attributes) {
 }
 
 Metadata get_metadata(const proto::Attributes& attributes) {
-  Metadata metadata;
-  for (const proto::MetadataEntry& entry : attributes.metadata()) {
-    metadata.emplace_hint(metadata.end(), entry.name(), entry.value());
-  }
-  return metadata;
+  return decode_entries(attributes.metadata());
 }
 
 ObjectInfo make_object_info(std::string key, Version version, uint32_t body_size,
@@ -81,7 +93,35 @@ ObjectInfo make_object_info(std::string key, Version version, uint32_t body_size
           .etag = attributes.etag(),
           .metadata = get_metadata(attributes),
           .part_count = attributes.part_count(),
-          .is_second_shared = attributes.is_second_shared()};
+          .is_second_shared = attributes.is_second_shared(),
+          .change_version = version};
+}
+
+Status add_version_state(const proto::VersionState& state, bool is_current, ObjectInfo& info) {
+  if (state.is_versioned()) info.version_id = format_version_id(info.version);
+  info.is_delete_marker = state.is_delete_marker();
+  info.is_latest = is_current;
+  info.is_promoted = is_current && state.move_sequence() != 0;
+  info.change_version = get_change_version(info.version, state);
+  if (state.tags().empty()) return {};
+  Result<Tags> tags = decode_tags(state.tags());
+  if (tags.ok()) info.tags = std::move(*tags);
+  return tags.status();
+}
+
+std::string encode_tags(const Tags& tags) {
+  if (tags.empty()) return {};
+  proto::TagSet tag_set;
+  encode_entries(tags, *tag_set.mutable_tags());
+  return tag_set.SerializeAsString();
+}
+
+Result<Tags> decode_tags(std::string_view bytes) {
+  proto::TagSet tag_set;
+  if (!tag_set.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return Status(StatusCode::kCorruption, "the tags of a record are malformed");
+  }
+  return decode_entries(tag_set.tags());
 }
 
 Result<std::vector<proto::Extent>> decode_extents(const proto::Attributes& attributes,

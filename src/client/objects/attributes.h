@@ -27,6 +27,13 @@ Metadata get_metadata(const proto::Attributes& attributes);
 ObjectInfo make_object_info(std::string key, Version version, uint32_t body_size,
                             const proto::Attributes& attributes);
 
+// Sets the fields of `info` that a record's version_state determines, or fails with kCorruption.
+Status add_version_state(const proto::VersionState& state, bool is_current, ObjectInfo& info);
+
+// For VersionState.tags.
+std::string encode_tags(const Tags& tags);
+Result<Tags> decode_tags(std::string_view bytes);
+
 // Returns the extents of the manifest that has `attributes` and `body`, or kCorruption.
 Result<std::vector<proto::Extent>> decode_extents(const proto::Attributes& attributes,
                                                   const Buffer& body);

@@ -86,7 +86,7 @@ void BucketDirectory::list_buckets(Callback<std::vector<BucketInfo>> done) {
     if (!status.ok()) return done(status);
     std::vector<BucketInfo> buckets;
     for (const auto& [id, bucket] : dispatcher_.get_map().buckets) {
-      buckets.push_back({bucket.name, bucket.creation_time});
+      buckets.push_back({bucket.name, bucket.creation_time, bucket.versioning});
     }
     std::ranges::sort(buckets, {}, &BucketInfo::name);
     done(std::move(buckets));
@@ -97,21 +97,30 @@ void BucketDirectory::stat_bucket(const std::string& name, Callback<BucketInfo> 
   resolve_bucket(name, dispatcher_.make_deadline(),
                  [this, name, done = std::move(done)](const Result<BucketId>& id) {
                    if (!id.ok()) return done(id.status());
-                   done(BucketInfo{name, dispatcher_.get_map().buckets.at(*id).creation_time});
+                   const BucketRecord& bucket = dispatcher_.get_map().buckets.at(*id);
+                   done(BucketInfo{name, bucket.creation_time, bucket.versioning});
                  });
 }
 
 void BucketDirectory::check_empty(const std::string& name, BucketId id, StatusCallback done) {
-  scan_records(dispatcher_,
-               {.prefix = make_storage_key(KeySpace::kObject, id, {}),
-                .expected_count = 1,
-                .visit = [](const proto::ObjectRecord&) { return ScanStep{.stop = true}; }},
-               dispatcher_.make_deadline(),
-               [this, name, id, done = std::move(done)](const Result<ScanEnd>& end) {
-                 if (!end.ok()) return done(end.status());
-                 if (*end == ScanEnd::kExhausted) return check_zero_usage(name, id, done);
-                 done({StatusCode::kNotEmpty, fmt::format("bucket {:?} is not empty", name)});
-               });
+  const auto bucket = dispatcher_.get_map().buckets.find(id);
+  const bool has_versioning = bucket != dispatcher_.get_map().buckets.end() &&
+                              bucket->second.versioning != Versioning::kOff &&
+                              !PICKET_WEAKENED("delete_bucket_with_history");
+  scan_records(
+      dispatcher_,
+      {.prefix = make_storage_key(has_versioning ? KeySpace::kHistory : KeySpace::kObject, id, {}),
+       .expected_count = 1,
+       .visit = [](const proto::ObjectRecord&) { return ScanStep{.stop = true}; }},
+      dispatcher_.make_deadline(),
+      [this, name, id, has_versioning, done = std::move(done)](const Result<ScanEnd>& end) {
+        if (!end.ok()) return done(end.status());
+        if (*end == ScanEnd::kExhausted) return check_zero_usage(name, id, done);
+        done({StatusCode::kNotEmpty,
+              fmt::format(
+                  "bucket {:?} is not empty{}", name,
+                  has_versioning ? ": it has objects, older versions or delete markers" : "")});
+      });
 }
 
 // S21: no checksum covers a listing's page. The usage comes from other index rows.
@@ -122,13 +131,17 @@ void BucketDirectory::check_zero_usage(const std::string& name, BucketId id, Sta
       {.prefix = make_storage_key(KeySpace::kObject, id, {}),
        .expected_count = 1,
        .visit_usage =
-           [object_count](const BucketUsage& usage) { *object_count += usage.object_count; }},
+           [object_count](const BucketUsage& usage) {
+             *object_count += usage.object_count;
+             if (!PICKET_WEAKENED("delete_bucket_with_history"))
+               *object_count += usage.history_count;
+           }},
       dispatcher_.make_deadline(),
       [name, object_count, done = std::move(done)](const Result<ScanEnd>& end) {
         if (!end.ok() || *object_count == 0 || PICKET_WEAKENED("trust_empty_listing"))
           return done(end.status());
         done({StatusCode::kNotEmpty,
-              fmt::format("bucket {:?} is not empty: its usage counts {} objects. If a "
+              fmt::format("bucket {:?} is not empty: its usage counts {} objects or versions. If a "
                           "listing shows none, run `picket scrub --wait`",
                           name, *object_count)});
       });
@@ -182,6 +195,7 @@ void BucketDirectory::remove_marked(const std::string& name, const proto::Bucket
     *is_checking = false;
     proto::AdminRequest request;
     *(check.ok() ? request.mutable_remove_bucket() : request.mutable_unmark_bucket()) = mark;
+    if (check.ok()) request.mutable_remove_bucket()->set_has_checked_history(true);
     dispatcher_.run_command(request, [name, check, done](const Result<proto::AdminResult>& result) {
       if (!check.ok()) return done(check);
       if (get_status_code(result) != StatusCode::kConditionFailed) return done(result.status());

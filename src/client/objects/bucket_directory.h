@@ -86,7 +86,7 @@ class BucketDirectory {
   void resolve_bucket(const std::string& name, TimePoint deadline, Callback<BucketId> done);
   void sync_map(TimePoint deadline, StatusCallback done);
   void send_sync();
-  // Fails with kNotEmpty if the bucket has an object.
+  // Fails with kNotEmpty if the bucket has an object, or any version.
   void check_empty(const std::string& name, BucketId id, StatusCallback done);
   void check_zero_usage(const std::string& name, BucketId id, StatusCallback done);
   void mark_and_remove(const std::string& name, StatusCallback done);

@@ -147,7 +147,7 @@ Result<Buffer> build_manifest(const std::vector<PartRef>& parts, const PartScan&
 class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
  public:
   UploadCompletion(Dispatcher& dispatcher, Upload upload, std::vector<PartRef> parts,
-                   WriteOptions options, Callback<Version> done)
+                   WriteOptions options, Callback<WriteInfo> done)
       : dispatcher_(dispatcher),
         upload_(std::move(upload)),
         parts_(std::move(parts)),
@@ -161,7 +161,7 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
         {.key = sweep_.make_record_key(),
          .attributes = make_upload_attributes(dispatcher_, upload_, {}, {}).SerializeAsString(),
          .if_absent = true},
-        dispatcher_.make_deadline(), [self = shared_from_this()](const Result<Version>& version) {
+        dispatcher_.make_deadline(), [self = shared_from_this()](const Result<WriteInfo>& version) {
           if (version.ok()) return self->list_parts(*version);
           if (version.status().code() == StatusCode::kConditionFailed) {
             return self->check_sweep_record(std::nullopt, version.status());
@@ -200,9 +200,9 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
     proto::Attributes attributes =
         make_upload_attributes(dispatcher_, upload_, options_.etag, options_.metadata);
     const Result<Buffer> body = build_manifest(parts_, scan, attributes);
-    if (!body.ok()) return report_if_open<Version>(dispatcher_, upload_, body.status(), done_);
+    if (!body.ok()) return report_if_open<WriteInfo>(dispatcher_, upload_, body.status(), done_);
     commit_manifest(dispatcher_, upload_, sweep_version, attributes, *body, options_,
-                    [self = shared_from_this(), sweep_version](const Result<Version>& version) {
+                    [self = shared_from_this(), sweep_version](const Result<WriteInfo>& version) {
                       if (get_status_code(version) != StatusCode::kConditionFailed) {
                         return self->done_(version);
                       }
@@ -215,7 +215,7 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
   const Upload sweep_ = upload_.make_completion_sweep();
   const std::vector<PartRef> parts_;
   const WriteOptions options_;
-  const Callback<Version> done_;
+  const Callback<WriteInfo> done_;
   const TimePoint restart_deadline_ = dispatcher_.make_deadline();
 };
 
@@ -268,7 +268,7 @@ void list_upload_parts(ClientContext& context, UploadRef reference, uint32_t sta
 
 void complete_multipart_upload(ClientContext& context, UploadRef reference,
                                std::vector<PartRef> parts, WriteOptions options,
-                               Callback<Version> done) {
+                               Callback<WriteInfo> done) {
   const Status validation =
       find_failure({validate_part_list(parts), validate_write_options(options)});
   auto proceed = [&dispatcher = context.dispatcher, parts = std::move(parts),
@@ -289,7 +289,7 @@ void abort_multipart_upload(ClientContext& context, UploadRef reference,
                   .is_delete = true,
                   .if_version = record.version,
                   .is_cancelled = is_cancelled},
-                 dispatcher.make_deadline(), [callback](const Result<Version>& version) {
+                 dispatcher.make_deadline(), [callback](const Result<WriteInfo>& version) {
                    const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;
                    callback(has_ended ? make_upload_not_found() : version.status());
                  });

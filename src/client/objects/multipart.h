@@ -20,7 +20,7 @@ void list_upload_parts(ClientContext& context, UploadRef reference, uint32_t sta
                        uint32_t limit, Callback<PartPage> done);
 void complete_multipart_upload(ClientContext& context, UploadRef reference,
                                std::vector<PartRef> parts, WriteOptions options,
-                               Callback<Version> done);
+                               Callback<WriteInfo> done);
 void abort_multipart_upload(ClientContext& context, UploadRef reference,
                             std::function<bool()> is_cancelled, StatusCallback done);
 

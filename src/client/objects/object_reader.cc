@@ -10,6 +10,7 @@
 #include "client/objects/chunk_reader.h"
 #include "client/objects/upload.h"
 #include "client/objects/validation.h"
+#include "client/objects/versions.h"
 
 namespace picket {
 namespace {
@@ -42,11 +43,24 @@ Result<ByteRange> resolve_range(const ReadOptions& options, const OpenedObject& 
   return ByteRange{range.offset, std::min(range.length, size - range.offset)};
 }
 
+Result<ObjectInfo> describe_object(std::string key, const std::string& version_id,
+                                   const Record& record, const proto::Attributes& attributes) {
+  ObjectInfo info = make_object_info(std::move(key), record.version, record.size, attributes);
+  Status status =
+      add_version_state(record.version_state, version_id.empty() || record.is_current, info);
+  if (!status.ok()) return status;
+  return info;
+}
+
 // `is_cut` says that the record's body has been cut to `options.range`.
 Result<OpenedObject> make_opened_object(std::string key, const ReadOptions& options, Record record,
                                         const proto::Attributes& attributes, bool is_cut) {
-  OpenedObject object{
-      .info = make_object_info(std::move(key), record.version, record.size, attributes)};
+  if (record.version_state.is_delete_marker()) {
+    return Status(StatusCode::kNotFound, "the version is a delete marker");
+  }
+  Result<ObjectInfo> info = describe_object(std::move(key), options.version_id, record, attributes);
+  if (!info.ok()) return info.status();
+  OpenedObject object{.info = *std::move(info)};
   if (attributes.has_upload()) {
     Result<std::vector<proto::Extent>> extents = decode_extents(attributes, record.body);
     if (!extents.ok()) return extents.status();
@@ -69,7 +83,11 @@ Result<OpenedObject> make_opened_object(std::string key, const ReadOptions& opti
 template <class Done>
 void open_object(ClientContext& context, BucketId bucket, const std::string& key,
                  const ReadOptions& options, bool cut_body, TimePoint deadline, Done done) {
-  ReadSpec spec{.key = make_storage_key(KeySpace::kObject, bucket, key),
+  Result<std::string> storage_key =
+      make_version_key(context.dispatcher.get_map(), bucket, key, options.version_id);
+  if (!storage_key.ok())
+    return context.dispatcher.defer_result(std::move(done), storage_key.status());
+  ReadSpec spec{.key = *std::move(storage_key),
                 .include_body = true,
                 .range = cut_body ? options.range : std::nullopt};
   const bool is_cut = spec.range.has_value();
@@ -191,24 +209,30 @@ void read_part_sizes(Dispatcher& dispatcher, BucketId bucket, const ObjectInfo& 
     std::ranges::transform(*extents, sizes.begin(), &proto::Extent::size);
     done(std::move(sizes));
   };
-  read_record(dispatcher,
-              {.key = make_storage_key(KeySpace::kObject, bucket, info.key), .include_body = true},
-              dispatcher.make_deadline(), std::move(on_record));
+  std::string key = make_storage_key(KeySpace::kObject, bucket, info.key);
+  if (check_version_support(dispatcher.get_map()).ok()) key = make_history_key(key, info.version);
+  read_record(dispatcher, {.key = std::move(key), .include_body = true}, dispatcher.make_deadline(),
+              std::move(on_record));
 }
 
 void stat_object(ClientContext& context, std::string bucket, std::string key,
-                 Callback<ObjectInfo> done) {
+                 std::string version_id, Callback<ObjectInfo> done) {
   Status validation = validate_key(key);
-  // `callback` owns this function, and so `key`.
-  auto start = [&context, key = std::move(key)](BucketId id, TimePoint deadline, auto callback) {
-    auto on_record = [&key, callback = std::move(callback)](const Result<Record>& record) {
+  // `callback` owns this function, and so `key` and `version_id`.
+  auto start = [&context, key = std::move(key), version_id = std::move(version_id)](
+                   BucketId id, TimePoint deadline, auto callback) {
+    Result<std::string> storage_key =
+        make_version_key(context.dispatcher.get_map(), id, key, version_id);
+    if (!storage_key.ok())
+      return context.dispatcher.defer_result(std::move(callback), storage_key.status());
+    auto on_record = [&key, &version_id,
+                      callback = std::move(callback)](const Result<Record>& record) {
       if (!record.ok()) return callback(record.status());
       const Result<proto::Attributes> attributes = decode_attributes(record->attributes);
       if (!attributes.ok()) return callback(attributes.status());
-      callback(make_object_info(key, record->version, record->size, *attributes));
+      callback(describe_object(key, version_id, *record, *attributes));
     };
-    context.cache.read({.key = make_storage_key(KeySpace::kObject, id, key)}, deadline,
-                       std::move(on_record));
+    context.cache.read({.key = *std::move(storage_key)}, deadline, std::move(on_record));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),
                                 std::move(start));

@@ -14,13 +14,14 @@ namespace picket {
 
 void get_object(ClientContext& context, std::string bucket, std::string key,
                 const ReadOptions& options, Callback<Object> done);
+// If `version_id` is empty, of the current object.
 void stat_object(ClientContext& context, std::string bucket, std::string key,
-                 Callback<ObjectInfo> done);
+                 std::string version_id, Callback<ObjectInfo> done);
 void open_object_reader(ClientContext& context, std::string bucket, std::string key,
                         const ReadOptions& options, Callback<std::shared_ptr<ObjectReader>> done);
 
-// Returns the sizes of the parts of a multipart object. Fails with kConditionFailed unless it still
-// has the version of `info`.
+// Returns the sizes of the parts of a multipart object. Fails with kConditionFailed unless the
+// version of `info` still exists.
 void read_part_sizes(Dispatcher& dispatcher, BucketId bucket, const ObjectInfo& info,
                      Callback<std::vector<uint64_t>> done);
 

@@ -17,11 +17,14 @@ constexpr uint64_t kReservedChunkCount = 16;
 constexpr Duration kReservationInterval = std::chrono::seconds(1);
 
 void put_small_object(ClientContext& context, std::string bucket, std::string key, Buffer body,
-                      WriteOptions options, Callback<Version> done) {
+                      WriteOptions options, Callback<WriteInfo> done) {
   Status validation = find_failure({validate_key(key), validate_write_options(options)});
   Dispatcher& dispatcher = context.dispatcher;
   auto start = [&dispatcher, key = std::move(key), body = std::move(body),
                 options = std::move(options)](BucketId id, TimePoint deadline, auto callback) {
+    if (Status status = check_tag_support(dispatcher.get_map(), options.tags); !status.ok()) {
+      return dispatcher.defer_result(std::move(callback), std::move(status));
+    }
     const WallTime now = dispatcher.get_runtime().get_wall_time();
     write_record(
         dispatcher,
@@ -30,7 +33,8 @@ void put_small_object(ClientContext& context, std::string bucket, std::string ke
          .attributes = make_attributes(now, options.etag, options.metadata).SerializeAsString(),
          .if_absent = options.if_absent,
          .if_version = options.if_version,
-         .is_cancelled = options.is_cancelled},
+         .is_cancelled = options.is_cancelled,
+         .tags = encode_tags(options.tags)},
         deadline, std::move(callback));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),
@@ -70,12 +74,12 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
   }
 
   // Unlike write() and commit(), this does not copy the last chunk.
-  void put(Buffer body, WriteOptions options, Callback<Version> done) {
+  void put(Buffer body, WriteOptions options, Callback<WriteInfo> done) {
     set_input(std::move(body));
     commit(std::move(options), std::move(done));
   }
 
-  void commit(WriteOptions options, Callback<Version> done) {
+  void commit(WriteOptions options, Callback<WriteInfo> done) {
     if (Status status = check_idle(); !status.ok()) {
       return dispatcher_.defer_result(std::move(done), std::move(status));
     }
@@ -83,8 +87,10 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     commit_done_ = std::move(done);
     options_ = std::move(options);
     set_failure(validate_write_options(options_));
-    if (part_number_ != 0 && (options_.if_absent || options_.if_version)) {
-      set_failure({StatusCode::kInvalidArgument, "the commit of a part takes no conditions"});
+    if (part_number_ != 0 &&
+        (options_.if_absent || options_.if_version || !options_.tags.empty())) {
+      set_failure(
+          {StatusCode::kInvalidArgument, "the commit of a part takes no conditions or tags"});
     }
     // A part's commit reports an upload that ended while the part was written.
     if (part_number_ != 0) lease_end_ = TimePoint::min();
@@ -280,18 +286,18 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     has_upload_record_ = true;
     proto::Attributes attributes;
     reserve_chunks(attributes);
-    write_record(
-        dispatcher_,
-        {.key = upload_.make_part_key(part_number_, extent_.writer_id()),
-         .attributes = attributes.SerializeAsString(),
-         .lease = make_write_lease()},
-        deadline,
-        [self = shared_from_this(), exemption = exempt_request()](const Result<Version>& version) {
-          self->is_busy_ = false;
-          self->postpone_renewal();
-          self->set_failure(self->translate_failure(make_definite(version.status())));
-          self->advance();
-        });
+    write_record(dispatcher_,
+                 {.key = upload_.make_part_key(part_number_, extent_.writer_id()),
+                  .attributes = attributes.SerializeAsString(),
+                  .lease = make_write_lease()},
+                 deadline,
+                 [self = shared_from_this(),
+                  exemption = exempt_request()](const Result<WriteInfo>& version) {
+                   self->is_busy_ = false;
+                   self->postpone_renewal();
+                   self->set_failure(self->translate_failure(make_definite(version.status())));
+                   self->advance();
+                 });
   }
 
   // The interval is fixed, because this client does not know the nodes' client_stream_expiry_ms.
@@ -313,19 +319,19 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     reservation_end_ = std::min(reservation_end_, dispatcher_.get_time() + kReservationInterval);
     postpone_renewal();
     ++chunks_in_flight_;
-    write_record(
-        dispatcher_,
-        {.key = make_chunk_key(make_upload_prefix(upload_.bucket, upload_.id), extent_.writer_id(),
-                               chunk_count_),
-         .body = take_chunk(),
-         .transfer = std::move(transfer_),
-         .lease = make_write_lease()},
-        deadline,
-        [self = shared_from_this(), exemption = exempt_request()](const Result<Version>& version) {
-          --self->chunks_in_flight_;
-          self->set_failure(self->translate_failure(make_definite(version.status())));
-          self->advance();
-        });
+    write_record(dispatcher_,
+                 {.key = make_chunk_key(make_upload_prefix(upload_.bucket, upload_.id),
+                                        extent_.writer_id(), chunk_count_),
+                  .body = take_chunk(),
+                  .transfer = std::move(transfer_),
+                  .lease = make_write_lease()},
+                 deadline,
+                 [self = shared_from_this(),
+                  exemption = exempt_request()](const Result<WriteInfo>& version) {
+                   --self->chunks_in_flight_;
+                   self->set_failure(self->translate_failure(make_definite(version.status())));
+                   self->advance();
+                 });
     ++chunk_count_;
   }
 
@@ -339,13 +345,13 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
         make_upload_attributes(dispatcher_, upload_, options_.etag, options_.metadata);
     *attributes.mutable_extent() = extent_;
     is_busy_ = true;
-    commit_manifest(
-        dispatcher_, upload_, std::nullopt, attributes, {}, options_,
-        [self = shared_from_this(), exemption = exempt_request()](const Result<Version>& version) {
-          if (version.ok()) return std::exchange(self->commit_done_, {})(version);
-          self->set_failure(self->translate_failure(version.status()));
-          self->report_failure();
-        });
+    commit_manifest(dispatcher_, upload_, std::nullopt, attributes, {}, options_,
+                    [self = shared_from_this(),
+                     exemption = exempt_request()](const Result<WriteInfo>& version) {
+                      if (version.ok()) return std::exchange(self->commit_done_, {})(version);
+                      self->set_failure(self->translate_failure(version.status()));
+                      self->report_failure();
+                    });
   }
 
   void send_part_record() {
@@ -365,7 +371,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     write_record(
         dispatcher_, std::move(spec), *deadline,
         [&dispatcher = dispatcher_, upload = upload_, done = std::exchange(commit_done_, {}),
-         exemption = exempt_request()](const Result<Version>& version) {
+         exemption = exempt_request()](const Result<WriteInfo>& version) {
           if (version.ok() && !upload.is_indexed()) {
             return fence_completions(dispatcher, upload, *version, done);
           }
@@ -376,7 +382,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
 
   // If these writes fail too, the upload expires. The chunks of a failed part go with their upload.
   void discard_chunks() {
-    const auto ignore_result = [](const Result<Version>&) {};
+    const auto ignore_result = [](const Result<WriteInfo>&) {};
     if (part_number_ == 0) {
       write_record(dispatcher_, {.key = upload_.make_record_key(), .is_delete = true},
                    dispatcher_.make_deadline(), ignore_result);
@@ -424,7 +430,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
   uint64_t lease_clock_jump_count_ = 0;
   WriteOptions options_;
   StatusCallback write_done_;
-  Callback<Version> commit_done_;
+  Callback<WriteInfo> commit_done_;
   bool has_upload_record_ = false;  // A kPart record has been sent, so `upload_` is fixed.
   bool is_busy_ = false;            // Waits for something other than a chunk.
   bool is_committing_ = false;
@@ -445,7 +451,7 @@ class WriterHandle final : public ObjectWriter {
   void write(Buffer bytes, StatusCallback done) override {
     writer_->write(std::move(bytes), std::move(done));
   }
-  void commit(WriteOptions options, Callback<Version> done) override {
+  void commit(WriteOptions options, Callback<WriteInfo> done) override {
     writer_->commit(std::move(options), std::move(done));
   }
 
@@ -457,7 +463,7 @@ class WriterHandle final : public ObjectWriter {
 }  // namespace
 
 void put_object(ClientContext& context, std::string bucket, std::string key, Buffer body,
-                WriteOptions options, Callback<Version> done) {
+                WriteOptions options, Callback<WriteInfo> done) {
   if (body.size() <= context.dispatcher.get_settings().chunk_bytes ||
       !validate_write_options(options).ok()) {
     return put_small_object(context, std::move(bucket), std::move(key), std::move(body),
@@ -470,7 +476,7 @@ void put_object(ClientContext& context, std::string bucket, std::string key, Buf
 }
 
 void remove_object(ClientContext& context, std::string bucket, std::string key,
-                   const WriteOptions& options, StatusCallback done) {
+                   const WriteOptions& options, Callback<WriteInfo> done) {
   Status validation = find_failure({validate_key(key), validate_write_options(options)});
   auto start = [&dispatcher = context.dispatcher, key = std::move(key), options](
                    BucketId id, TimePoint deadline, auto callback) {
@@ -480,9 +486,7 @@ void remove_object(ClientContext& context, std::string bucket, std::string key,
                   .if_absent = options.if_absent,
                   .if_version = options.if_version,
                   .is_cancelled = options.is_cancelled},
-                 deadline, [callback = std::move(callback)](const Result<Version>& version) {
-                   callback(version.status());
-                 });
+                 deadline, std::move(callback));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),
                                 std::move(start));

@@ -13,9 +13,9 @@
 namespace picket {
 
 void put_object(ClientContext& context, std::string bucket, std::string key, Buffer body,
-                WriteOptions options, Callback<Version> done);
+                WriteOptions options, Callback<WriteInfo> done);
 void remove_object(ClientContext& context, std::string bucket, std::string key,
-                   const WriteOptions& options, StatusCallback done);
+                   const WriteOptions& options, Callback<WriteInfo> done);
 std::shared_ptr<ObjectWriter> open_object_writer(ClientContext& context, std::string bucket,
                                                  std::string key);
 std::shared_ptr<ObjectWriter> open_upload_part_writer(ClientContext& context, UploadRef upload,

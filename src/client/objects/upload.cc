@@ -5,6 +5,7 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "client/objects/validation.h"
 #include "client/records/dispatcher.h"
 
 namespace picket {
@@ -158,7 +159,7 @@ void create_upload_record(Dispatcher& dispatcher, const Upload& upload,
                 .needs_reclaim = true,
                 .if_absent = true,
                 .is_repeatable = true},
-               deadline, [done = std::move(done)](const Result<Version>& version) {
+               deadline, [done = std::move(done)](const Result<WriteInfo>& version) {
                  // The id is random, so only an earlier attempt of this call can have put it.
                  const bool exists = version.status().code() == StatusCode::kConditionFailed;
                  done(exists ? Status() : version.status());
@@ -173,15 +174,15 @@ void read_upload_record(Dispatcher& dispatcher, const Upload& upload, Callback<R
               });
 }
 
-void fence_completions(Dispatcher& dispatcher, const Upload& upload, Version part_version,
-                       Callback<Version> done) {
+void fence_completions(Dispatcher& dispatcher, const Upload& upload, const WriteInfo& part_version,
+                       Callback<WriteInfo> done) {
   write_record(
       dispatcher,
       {.key = upload.make_completion_sweep().make_record_key(),
        .attributes = make_upload_attributes(dispatcher, upload, {}, {}).SerializeAsString(),
        .required_key = upload.make_record_key()},
       dispatcher.make_deadline(),
-      [part_version, done = std::move(done)](const Result<Version>& version) {
+      [part_version, done = std::move(done)](const Result<WriteInfo>& version) {
         if (version.ok()) return done(part_version);
         const bool has_ended = version.status().code() == StatusCode::kConditionFailed;
         const Status cause = has_ended ? make_upload_not_found() : version.status();
@@ -192,7 +193,10 @@ void fence_completions(Dispatcher& dispatcher, const Upload& upload, Version par
 
 void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                      std::optional<Version> sweep_version, const proto::Attributes& attributes,
-                     Buffer body, const WriteOptions& options, Callback<Version> done) {
+                     Buffer body, const WriteOptions& options, Callback<WriteInfo> done) {
+  if (Status status = check_tag_support(dispatcher.get_map(), options.tags); !status.ok()) {
+    return dispatcher.defer_result(std::move(done), std::move(status));
+  }
   WriteSpec spec{.key = upload.make_object_key(),
                  .body = std::move(body),
                  .attributes = attributes.SerializeAsString(),
@@ -200,12 +204,14 @@ void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                  .if_absent = options.if_absent,
                  .if_version = options.if_version,
                  .consumed_key = upload.make_record_key(),
-                 .is_cancelled = options.is_cancelled};
+                 .is_cancelled = options.is_cancelled,
+                 .tags = encode_tags(options.tags)};
   if (sweep_version) {
     spec.required_key = upload.make_completion_sweep().make_record_key();
     spec.required_version = *sweep_version;
   }
-  auto on_written = [&dispatcher, upload, done = std::move(done)](const Result<Version>& version) {
+  auto on_written = [&dispatcher, upload,
+                     done = std::move(done)](const Result<WriteInfo>& version) {
     if (version.status().code() != StatusCode::kConditionFailed) return done(version);
     // Either the caller's condition failed, or the upload record was gone. Only the first is a
     // statement about the object, so it is reported only if the upload record still exists.

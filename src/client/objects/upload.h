@@ -99,12 +99,12 @@ void read_upload_record(Dispatcher& dispatcher, const Upload& upload, Callback<R
 // upload has ended. If `sweep_version` is set, it is a condition on the upload's sweep record.
 void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                      std::optional<Version> sweep_version, const proto::Attributes& attributes,
-                     Buffer body, const WriteOptions& options, Callback<Version> done);
+                     Buffer body, const WriteOptions& options, Callback<WriteInfo> done);
 // Follows the commit of a part of an unindexed `upload`, whose record is in another group. It puts
 // the sweep record, so that each completion in progress lists the parts again. Reports
 // `part_version`, or kOutcomeUnknown.
-void fence_completions(Dispatcher& dispatcher, const Upload& upload, Version part_version,
-                       Callback<Version> done);
+void fence_completions(Dispatcher& dispatcher, const Upload& upload, const WriteInfo& part_version,
+                       Callback<WriteInfo> done);
 
 // For the failure of a step that leaves the object as it was, whether or not it took effect.
 Status make_definite(const Status& failure);

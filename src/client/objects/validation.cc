@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "base/utf8.h"
+#include "client/records/version_id.h"
 
 namespace picket {
 namespace {
@@ -52,11 +53,26 @@ Status validate_metadata(const std::map<std::string, std::string>& metadata,
   return {};
 }
 
+Status validate_tags(const Tags& tags) {
+  if (tags.size() > kMaxTagCount) {
+    return reject("there are {} tags; the limit is {}", tags.size(), kMaxTagCount);
+  }
+  size_t bytes = 0;
+  for (const auto& [name, value] : tags) bytes += name.size() + value.size();
+  if (bytes <= kMaxTagBytes) return {};
+  return reject("the tags have {} bytes; the limit is {}", bytes, kMaxTagBytes);
+}
+
+Status check_tag_support(const ClusterMap& map, const Tags& tags) {
+  return tags.empty() ? Status() : check_version_support(map);
+}
+
 Status validate_write_options(const WriteOptions& options) {
   if (options.if_absent && options.if_version) {
     return reject("if_absent and if_version exclude each other");
   }
-  return validate_metadata(options.metadata, options.etag);
+  return find_failure(
+      {validate_metadata(options.metadata, options.etag), validate_tags(options.tags)});
 }
 
 Status validate_read_options(const ReadOptions& options) {
@@ -64,6 +80,9 @@ Status validate_read_options(const ReadOptions& options) {
           options.part_number.has_value() >
       1) {
     return reject("range, suffix_length and part_number exclude each other");
+  }
+  if (!options.version_id.empty()) {
+    if (Status status = parse_version_id(options.version_id).status(); !status.ok()) return status;
   }
   return options.part_number ? validate_part_number(*options.part_number) : Status();
 }

@@ -6,12 +6,16 @@
 #include <string>
 #include <string_view>
 
+#include "map/cluster_map.h"
 #include "picket/client.h"
 
 namespace picket {
 
 Status validate_key(std::string_view key);
 Status validate_metadata(const std::map<std::string, std::string>& metadata, std::string_view etag);
+Status validate_tags(const Tags& tags);
+// As check_version_support(), unless `tags` is empty.
+Status check_tag_support(const ClusterMap& map, const Tags& tags);
 Status validate_write_options(const WriteOptions& options);
 Status validate_read_options(const ReadOptions& options);
 Status validate_part_number(uint32_t number);

@@ -10,15 +10,12 @@
 
 #include "base/types.h"
 #include "picket/client.h"
+#include "proto/object.pb.h"
 
 namespace picket {
 
 class Dispatcher;
 class Transfer;
-
-namespace proto {
-class ObjectRecord;
-}
 
 struct Record {
   Version version;
@@ -26,6 +23,8 @@ struct Record {
   uint64_t checksum = 0;
   std::string attributes;
   Buffer body;  // Verified. Cut to the requested range, and empty if it was not requested.
+  proto::VersionState version_state;
+  bool is_current = false;  // As in ObjectRecord.
 };
 
 struct ReadSpec {
@@ -67,11 +66,13 @@ struct WriteSpec {
   std::function<bool()> is_cancelled;  // As in WriteOptions.
   std::shared_ptr<Transfer> transfer;  // If set, the body's share of the write window.
   std::optional<WriteLease> lease;
+  std::string tags;  // As in VersionState.
+  VersionCondition version_condition;
 };
 
 // No attempt is assigned a version after `deadline`, which is at most kMaxRequestTimeout away.
 void write_record(Dispatcher& dispatcher, WriteSpec spec, TimePoint deadline,
-                  Callback<Version> done);
+                  Callback<WriteInfo> done);
 
 struct ScanStep {
   bool stop = false;

@@ -26,6 +26,7 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "base/version_state.h"
 #include "client/records/epoch_witnesses.h"
 #include "client/records/key_operation.h"
 #include "client/records/record.h"
@@ -267,7 +268,8 @@ class ScanOperation final : public Operation {
                                   "the listings in progress exceed their memory budget"));
     }
     highest_page_epoch_ = std::max(highest_page_epoch_, Epoch{reply.map_epoch()});
-    source.usage = {reply.usage().object_count(), reply.usage().body_bytes()};
+    source.usage = {reply.usage().object_count(), reply.usage().body_bytes(),
+                    reply.usage().history_count()};
     if (source.retry_count > 1 || source.is_primary_late) forget_attempts(attempt.context);
     if (reply.is_unconfirmed() && !PICKET_WEAKENED("accept_unconfirmed_page")) {
       source.unconfirmed_page = {source.cursor, reply.objects_size(),
@@ -513,7 +515,7 @@ class ScanOperation final : public Operation {
 
 size_t estimate_record_bytes(const proto::ObjectRecord& record) {
   constexpr size_t kRecordOverheadBytes = 200;
-  return kRecordOverheadBytes + record.key().size() + record.attributes().size();
+  return kRecordOverheadBytes + record.key().size() + get_metadata_bytes(record);
 }
 
 void scan_records(Dispatcher& dispatcher, ScanSpec spec, TimePoint deadline,

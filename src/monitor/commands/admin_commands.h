@@ -34,6 +34,7 @@ class BucketCommands {
   CommandResult remove_bucket(const proto::BucketMark& mark);
   CommandResult unmark_bucket(const proto::BucketMark& mark);
   CommandResult renew_mark(const proto::BucketMark& mark);
+  CommandResult set_versioning(const proto::VersioningChange& change);
   // Abandons the deletions whose client has gone.
   void expire_marks();
 

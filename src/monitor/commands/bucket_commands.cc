@@ -96,6 +96,12 @@ CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
     return Status(StatusCode::kConditionFailed,
                   "the bucket has accepted puts since it was found empty; delete it again");
   }
+  if (view_.get_map().buckets.at(id).versioning != Versioning::kOff &&
+      !mark.has_checked_history()) {
+    clear_mark(id);
+    return Status(StatusCode::kNotEmpty,
+                  "the bucket may hold versions, which this client cannot see: upgrade the client");
+  }
   ClusterMap& map = view_.get_draft().edit_bucket(id);
   const std::string name = map.buckets.at(id).name;
   map.buckets.erase(id);
@@ -113,6 +119,28 @@ CommandResult BucketCommands::unmark_bucket(const proto::BucketMark& mark) {
 
 CommandResult BucketCommands::renew_mark(const proto::BucketMark& mark) {
   if (is_in_force(mark)) mark_times_[BucketId{mark.bucket_id()}] = view_.get_time();
+  return proto::AdminResult();
+}
+
+CommandResult BucketCommands::set_versioning(const proto::VersioningChange& change) {
+  const std::string& name = change.name();
+  if (Status status = check_bucket_name(name); !status.ok()) return status;
+  if (change.versioning() != proto::VERSIONING_ENABLED &&
+      change.versioning() != proto::VERSIONING_SUSPENDED) {
+    return Status(StatusCode::kInvalidArgument,
+                  "versioning can be enabled or suspended, but not turned off");
+  }
+  const auto found = view_.get_map().bucket_ids.find(name);
+  if (found == view_.get_map().bucket_ids.end())
+    return make_missing_bucket_error(view_.get_map(), name);
+  if (Status status = check_version_support(view_.get_map()); !status.ok()) return status;
+  const BucketId id = found->second;
+  const auto versioning = static_cast<Versioning>(change.versioning());
+  if (view_.get_map().buckets.at(id).versioning == versioning) return proto::AdminResult();
+  view_.get_draft().edit_bucket(id).buckets.at(id).versioning = versioning;
+  view_.get_draft().add_event(
+      fmt::format("{} the versioning of bucket {:?}",
+                  versioning == Versioning::kEnabled ? "enabled" : "suspended", name));
   return proto::AdminResult();
 }
 

@@ -19,6 +19,8 @@ std::optional<std::string_view> find_subject(const ClusterMap& map,
       return request.create_bucket().name();
     case Command::kMarkBucket:
       return request.mark_bucket().name();
+    case Command::kSetVersioning:
+      return request.set_versioning().name();
     case Command::kRestoreBucketName:
       return request.restore_bucket_name().name();
     case Command::kRemoveBucket:

@@ -11,7 +11,7 @@ bool needs_administrator(const proto::AdminRequest& request) {
   if (is_query(request)) return request.has_list_access_keys() || request.has_get_backup();
   return !request.has_create_bucket() && !request.has_mark_bucket() &&
          !request.has_remove_bucket() && !request.has_unmark_bucket() &&
-         !request.has_renew_bucket_mark();
+         !request.has_renew_bucket_mark() && !request.has_set_versioning();
 }
 
 }  // namespace

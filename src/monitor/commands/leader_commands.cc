@@ -165,6 +165,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return buckets_.unmark_bucket(request.unmark_bucket());
     case Command::kRenewBucketMark:
       return buckets_.renew_mark(request.renew_bucket_mark());
+    case Command::kSetVersioning:
+      return buckets_.set_versioning(request.set_versioning());
     case Command::kRestoreBucketName:
       return restore_bucket_name(view_, request.restore_bucket_name().name());
     case Command::kChangeNodes:

@@ -210,7 +210,10 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   const std::string bucket_text = add_recovered_buckets(evidence.list_stored_buckets(),
                                                         view_.get_runtime().get_wall_time(), map);
   skip_bucket_ids(map);
-  for (auto& [id, bucket] : map.buckets) bucket = {bucket.name, bucket.creation_time};
+  for (auto& [id, bucket] : map.buckets) {
+    bucket.deleting = false;
+    bucket.mark_epoch = {};
+  }
   map.access_key_version = to_number(next_epoch);
   MonitorTables tables = backup_.get_tables();
   update_node_details(map, tables);

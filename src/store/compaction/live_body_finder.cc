@@ -56,19 +56,18 @@ Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWind
   std::vector<size_t> key_counts;  // For each body.
   for (const LiveBody& body : found.bodies) {
     const std::string& key = body.reference.object.key();
+    const auto add_row_keys = [&](TableId table, std::vector<std::string>& keys) {
+      std::ranges::move(list_body_row_keys(table, key, get_version(body.reference.object)),
+                        std::back_inserter(keys));
+    };
     const size_t first_index = row_keys.size();
     for (const GroupId group : list_body_groups(layout, body.reference.group, key)) {
       const auto tables = group_tables.find(group);
       if (tables == group_tables.end()) continue;
-      for (const TableId table : tables->second) {
-        row_keys.push_back(make_row_key(RowKind::kObject, table, key));
-      }
+      for (const TableId table : tables->second) add_row_keys(table, row_keys);
     }
     key_counts.push_back(row_keys.size() - first_index);
-    for (const TableId table : dropped_tables) {
-      found.dropped_row_keys.push_back(
-          make_row_key(RowKind::kObject, table, body.reference.object.key()));
-    }
+    for (const TableId table : dropped_tables) add_row_keys(table, found.dropped_row_keys);
   }
   const Result<IndexReader::Values> values =
       index.get_values(std::vector<std::string_view>(row_keys.begin(), row_keys.end()));

@@ -19,7 +19,7 @@ Result<std::vector<BucketTotals>> read_bucket_rows(IndexReader& index,
     disk_format::BucketRow row;
     const Status status = value ? parse_row(*value, row) : Status();
     if (!status.ok()) return status;
-    totals.push_back({row.object_count(), row.body_bytes()});
+    totals.push_back({row.object_count(), row.body_bytes(), row.history_count()});
   }
   return totals;
 }
@@ -31,9 +31,10 @@ void BucketCounter::count_change(std::string_view row_key, const disk_format::Ob
   const std::string_view key = get_row_suffix(row_key);
   if (!is_valid_storage_key(key) || get_key_space(key) == KeySpace::kReclaim) return;
   const uint64_t weight = get_key_space(key) == KeySpace::kObject ? 1 : 0;
+  const uint64_t history_weight = get_key_space(key) == KeySpace::kHistory ? 1 : 0;
   BucketTotals delta;
-  if (after != nullptr) delta = {weight, after->size()};
-  if (before != nullptr) delta = {delta.object_count - weight, delta.body_bytes - before->size()};
+  if (after != nullptr) delta = {weight, after->size(), history_weight};
+  if (before != nullptr) delta += {0 - weight, 0 - uint64_t{before->size()}, 0 - history_weight};
   if (delta != BucketTotals{}) deltas_[{get_row_owner(row_key), get_bucket_id(key)}] += delta;
 }
 
@@ -42,7 +43,8 @@ Status BucketCounter::subtract_stored_totals(TableId table) {
       index_, make_row_range(RowKind::kBucket, table),
       [&](std::string_view row_key, const disk_format::BucketRow& row) {
         const auto bucket = static_cast<BucketId>(get_row_number(row_key));
-        deltas_[{table, bucket}] += {0 - row.object_count(), 0 - row.body_bytes()};
+        deltas_[{table, bucket}] +=
+            {0 - row.object_count(), 0 - row.body_bytes(), 0 - row.history_count()};
         return true;
       });
 }
@@ -76,6 +78,7 @@ Status BucketCounter::collect_changes(std::vector<IndexChange>& changes) {
     disk_format::BucketRow row;
     row.set_object_count(totals.object_count);
     row.set_body_bytes(totals.body_bytes);
+    row.set_history_count(totals.history_count);
     std::string row_key = make_bucket_row_key(key.first, key.second);
     changes.push_back(totals == BucketTotals{} ? make_removal(std::move(row_key))
                                                : make_put(std::move(row_key), row));

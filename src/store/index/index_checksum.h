@@ -10,16 +10,24 @@
 
 namespace picket {
 
+template <size_t kCount>
+uint64_t hash_numbers(std::array<uint64_t, kCount> numbers) {
+  for (uint64_t& number : numbers) boost::endian::native_to_little_inplace(number);
+  return compute_checksum({reinterpret_cast<const char*>(numbers.data()), sizeof(numbers)});
+}
+
 // `row` is an ObjectRow or an ObjectRecord. The hash omits the body's location, so all replicas
 // compute the same one. It is part of the disk and wire formats.
 template <class Row>
 uint64_t hash_row(std::string_view key, const Row& row) {
-  std::array<uint64_t, 7> fields{compute_checksum(key), row.epoch(),
-                                 row.sequence(),        row.size(),
-                                 row.checksum(),        compute_checksum(row.attributes()),
-                                 row.needs_reclaim()};
-  for (uint64_t& field : fields) boost::endian::native_to_little_inplace(field);
-  return compute_checksum({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
+  const uint64_t hash =
+      hash_numbers<7>({compute_checksum(key), row.epoch(), row.sequence(), row.size(),
+                       row.checksum(), compute_checksum(row.attributes()), row.needs_reclaim()});
+  if (!row.has_version_state()) return hash;
+  const auto& state = row.version_state();
+  return hash_numbers<8>({hash, state.is_versioned(), state.is_delete_marker(), state.move_epoch(),
+                          state.move_sequence(), state.tag_epoch(), state.tag_sequence(),
+                          compute_checksum(state.tags())});
 }
 
 struct IndexChecksum {

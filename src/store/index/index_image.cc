@@ -39,6 +39,8 @@ bool add_requests(GroupImage& group, uint64_t number, const disk_format::Request
     request.set_condition_failed(row.conditions_failed(index));
     if (index < row.origin_bounds_ns_size())
       request.set_origin_bound_ns(row.origin_bounds_ns(index));
+    if (index < row.version_results_size())
+      *request.mutable_version_result() = row.version_results(index);
     info.last_sequence = std::max(info.last_sequence, request.sequence());
   }
   return true;

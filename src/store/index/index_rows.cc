@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/numbers.h"
+#include "base/test_hooks.h"
 
 namespace picket {
 
@@ -53,6 +54,24 @@ RowRange make_row_range(RowKind kind, TableId table, std::string_view start_afte
   return range;
 }
 
+std::optional<std::string> make_other_body_key(std::string_view storage_key, Version version) {
+  if (PICKET_WEAKENED("find_body_by_key_alone")) return std::nullopt;
+  if (is_history_key(storage_key)) return make_current_key(storage_key);
+  if (!is_valid_storage_key(storage_key) || get_key_space(storage_key) != KeySpace::kObject) {
+    return std::nullopt;
+  }
+  return make_history_key(storage_key, version);
+}
+
+std::vector<std::string> list_body_row_keys(TableId table, std::string_view storage_key,
+                                            Version version) {
+  std::vector<std::string> row_keys{make_row_key(RowKind::kObject, table, storage_key)};
+  if (const std::optional<std::string> other_key = make_other_body_key(storage_key, version)) {
+    row_keys.push_back(make_row_key(RowKind::kObject, table, *other_key));
+  }
+  return row_keys;
+}
+
 Status parse_row(std::string_view value, google::protobuf::MessageLite& row) {
   if (row.ParseFromArray(value.data(), static_cast<int>(value.size()))) return {};
   return {StatusCode::kCorruption, "the index holds a malformed " + row.GetTypeName()};
@@ -73,6 +92,7 @@ disk_format::ObjectRow make_object_row(const proto::ObjectRecord& record, BodyLo
   row.set_checksum(record.checksum());
   if (!record.attributes().empty()) row.set_attributes(record.attributes());
   row.set_needs_reclaim(record.needs_reclaim());
+  if (record.has_version_state()) *row.mutable_version_state() = record.version_state();
   set_location(row, location);
   return row;
 }
@@ -87,6 +107,7 @@ proto::ObjectRecord make_object_record(std::string_view row_key,
   record.set_checksum(row.checksum());
   if (!row.attributes().empty()) record.set_attributes(row.attributes());
   record.set_needs_reclaim(row.needs_reclaim());
+  if (row.has_version_state()) *record.mutable_version_state() = row.version_state();
   return record;
 }
 

@@ -60,6 +60,13 @@ RowRange make_row_range(RowKind kind);
 RowRange make_row_range(RowKind kind, TableId table, std::string_view start_after = {},
                         std::string_view prefix = {});
 
+// V5: an object's body belongs to its current row or to a history row. Returns the storage key of
+// the one that `storage_key` is not, or nothing in any other key space.
+std::optional<std::string> make_other_body_key(std::string_view storage_key, Version version);
+// Returns the row keys in `table` for `storage_key` and that other key.
+std::vector<std::string> list_body_row_keys(TableId table, std::string_view storage_key,
+                                            Version version);
+
 Status parse_row(std::string_view value, google::protobuf::MessageLite& row);
 IndexChange make_put(std::string row_key, const google::protobuf::MessageLite& row);
 IndexChange make_removal(std::string row_key);
@@ -98,8 +105,10 @@ inline bool is_body_missing(const disk_format::ObjectRow& row) {
   return row.size() != 0 && (row.segment() == 0 || row.is_unreadable());
 }
 
+// The same for a current row and its history row, because the segment has the key of the first.
 inline uint64_t get_live_bytes(std::string_view row_key, const disk_format::ObjectRow& row) {
-  return get_live_bytes(row_key.size() - kRowPrefixBytes, row.size());
+  const std::string_view key = get_row_suffix(row_key);
+  return get_live_bytes(key.size() - (is_history_key(key) ? kHistorySuffixBytes : 0), row.size());
 }
 
 // Compares any two messages that describe a body.

@@ -14,6 +14,23 @@ std::string make_missing_key(std::string row_key) {
   return row_key;
 }
 
+// `row` is for the body of `operation`. Returns whether it has changed.
+bool update_body(ObjectOperation& operation, disk_format::ObjectRow& row) {
+  using Type = ObjectOperation::Type;
+  const BodyLocation location = get_location(operation.row);
+  const bool is_unreadable = operation.type == Type::kMarkUnreadable;
+  if (operation.type == Type::kSetBody ||
+      (get_location(row) == location &&
+       (operation.type == Type::kDropBody || row.is_unreadable() != is_unreadable))) {
+    set_location(row, operation.type == Type::kDropBody ? BodyLocation{} : location);
+    row.set_is_unreadable(is_unreadable);
+    operation.has_changed_row = true;
+  }
+  operation.is_unreadable = row.is_unreadable();
+  operation.final_location = get_location(row);
+  return operation.has_changed_row;
+}
+
 }  // namespace
 
 Result<IndexUpdate> IndexUpdater::write_batch(std::span<ObjectOperation> operations,
@@ -58,49 +75,64 @@ Status IndexUpdater::fetch_rows(RowChanges& rows) {
   return {};
 }
 
+// After a failed lookup, every further row reads as absent, and the batch must not be written.
+class IndexUpdater::Editor final : public RowEditor {
+ public:
+  Editor(IndexUpdater& updater, TableId table, RowChanges& rows)
+      : updater_(updater), table_(table), rows_(rows) {}
+
+  const Row& get_row(std::string_view storage_key) override { return fetch_row(storage_key).after; }
+
+  void set_row(std::string_view storage_key, Row row) override {
+    RowChange& change = fetch_row(storage_key);
+    change.after = std::move(row);
+    change.is_changed = true;
+  }
+
+  // V5: returns the row for the body of `row`, whether current or not, or null.
+  RowChange* find_body(std::string_view storage_key, const disk_format::ObjectRow& row) {
+    const auto find_row = [&](std::string_view key) {
+      RowChange& change = fetch_row(key);
+      return change.after && is_same_body(*change.after, row) ? &change : nullptr;
+    };
+    if (RowChange* const match = find_row(storage_key)) return match;
+    const std::optional<std::string> other_key = make_other_body_key(storage_key, get_version(row));
+    return other_key ? find_row(*other_key) : nullptr;
+  }
+
+  [[nodiscard]] const Status& get_status() const { return status_; }
+
+ private:
+  RowChange& fetch_row(std::string_view storage_key) {
+    std::string row_key = make_row_key(RowKind::kObject, table_, storage_key);
+    if (const auto found = rows_.find(row_key); found != rows_.end()) return found->second;
+    RowChanges fetched{{std::move(row_key), {}}};
+    if (status_.ok()) status_ = updater_.fetch_rows(fetched);
+    return rows_.insert(fetched.extract(fetched.begin())).position->second;
+  }
+
+  IndexUpdater& updater_;
+  TableId table_;
+  RowChanges& rows_;
+  Status status_;
+};
+
 Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& change,
                                        RowChanges& rows) {
   using Type = ObjectOperation::Type;
-  Row& row = change.after;
+  Editor editor(*this, get_row_owner(operation.row_key), rows);
+  const std::string_view key = get_row_suffix(operation.row_key);
   if (operation.type == Type::kPut || operation.type == Type::kRemove) {
-    Status status = write_derived_rows(operation, row, rows);
-    if (!status.ok()) return status;
-    row = operation.type == Type::kPut ? Row(operation.row) : std::nullopt;
+    Row replaced = std::exchange(change.after,
+                                 operation.type == Type::kPut ? Row(operation.row) : std::nullopt);
     change.is_changed = true;
-  } else if (row && is_same_body(*row, operation.row)) {
-    const BodyLocation location = get_location(operation.row);
-    const bool is_unreadable = operation.type == Type::kMarkUnreadable;
-    if (operation.type == Type::kSetBody ||
-        (get_location(*row) == location &&
-         (operation.type == Type::kDropBody || row->is_unreadable() != is_unreadable))) {
-      set_location(*row, operation.type == Type::kDropBody ? BodyLocation{} : location);
-      row->set_is_unreadable(is_unreadable);
-      change.is_changed = operation.has_changed_row = true;
-    }
-    operation.is_unreadable = row->is_unreadable();
-    operation.final_location = get_location(*row);
+    derive_rows(operation.derivation, key, std::move(replaced), editor);
+  } else if (operation.type == Type::kChangeVersion) {
+    change_version(*operation.derivation.entry, editor);
+  } else if (RowChange* const match = editor.find_body(key, operation.row)) {
+    match->is_changed |= update_body(operation, *match->after);
   }
-  return {};
-}
-
-Status IndexUpdater::write_derived_rows(const ObjectOperation& operation, const Row& replaced,
-                                        RowChanges& rows) {
-  const std::string_view source_key = operation.row_key;
-  for (DerivedRow& derived :
-       derive_rows(operation.derivation, get_row_suffix(source_key), replaced)) {
-    const std::string row_key =
-        make_row_key(RowKind::kObject, get_row_owner(source_key), derived.storage_key);
-    if (!rows.contains(row_key)) {
-      RowChanges fetched{{row_key, {}}};
-      Status status = fetch_rows(fetched);
-      if (!status.ok()) return status;
-      rows.merge(fetched);
-    }
-    RowChange& change = rows[row_key];
-    change.after = std::move(derived.row);
-    change.is_changed = true;
-  }
-  return {};
+  return editor.get_status();
 }
 
 Result<IndexUpdate> IndexUpdater::read_rows(const TableStep& step, RowChanges& rows) {
@@ -109,9 +141,13 @@ Result<IndexUpdate> IndexUpdater::read_rows(const TableStep& step, RowChanges& r
       index_, make_row_range(RowKind::kObject, step.key_table, step.start_after),
       [&](std::string_view row_key, const disk_format::ObjectRow& row) {
         const std::string_view key = get_row_suffix(row_key);
-        rows.emplace_hint(rows.end(), make_row_key(RowKind::kObject, step.table, key),
-                          step.key_table == step.table ? RowChange{.before = row, .is_known = true}
-                                                       : RowChange{});
+        if (step.key_table == step.table) {
+          rows.emplace_hint(rows.end(), row_key, RowChange{.before = row, .is_known = true});
+        } else {
+          for (std::string& candidate : list_body_row_keys(step.table, key, get_version(row))) {
+            rows.try_emplace(std::move(candidate));
+          }
+        }
         if (rows.size() >= step.row_limit) update.next_start_after = key;
         return !update.next_start_after;
       });
@@ -134,21 +170,24 @@ Result<IndexUpdate> IndexUpdater::link_bodies(const TableStep& source, TableId t
   Status status = fetch_rows(rows);
   if (!status.ok()) return status;
   RowChanges retained_rows;
-  auto source_row = source_rows.begin();
-  for (auto& [row_key, change] : rows) {
-    const disk_format::ObjectRow& held = (source_row++)->second.before.value();
-    if (!change.after && copies_absent_rows) {
-      change = {.after = held, .is_changed = true};
-    } else if (!change.after || !is_same_body(*change.after, held)) {
+  Editor editor(*this, target, rows);
+  for (const auto& [row_key, source_row] : source_rows) {
+    const std::string_view key = get_row_suffix(row_key);
+    const disk_format::ObjectRow& held = source_row.before.value();
+    RowChange* const match = editor.find_body(key, held);
+    if (!editor.get_row(key) && copies_absent_rows) {
+      editor.set_row(key, held);
+    } else if (match == nullptr) {
       if (retained == 0) continue;
-      retained_rows[make_row_key(RowKind::kObject, retained, get_row_suffix(row_key))] = {
-          .after = held, .is_changed = true};
-    } else if (is_body_missing(*change.after) && held.segment() != 0) {
-      set_location(*change.after, get_location(held));
-      change.after->set_is_unreadable(held.is_unreadable());
-      change.is_changed = true;
+      retained_rows[make_row_key(RowKind::kObject, retained, key)] = {.after = held,
+                                                                      .is_changed = true};
+    } else if (is_body_missing(*match->after) && held.segment() != 0) {
+      set_location(*match->after, get_location(held));
+      match->after->set_is_unreadable(held.is_unreadable());
+      match->is_changed = true;
     }
   }
+  if (!editor.get_status().ok()) return editor.get_status();
   // An earlier pass may have retained them.
   status = fetch_rows(retained_rows);
   if (!status.ok()) return status;

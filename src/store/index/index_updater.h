@@ -27,7 +27,9 @@ struct ObjectOperation {
   enum class Type : uint8_t {
     kPut,
     kRemove,
-    kSetBody,  // If the row is for the same body as `row`, it takes the location of `row`.
+    kChangeVersion,  // Of `derivation.entry`.
+    // If the key has a row for the same body as `row`, current or not, it takes that location.
+    kSetBody,
     // The others apply only if it also has that location.
     kDropBody,        // Its body becomes missing, and loses the location.
     kMarkUnreadable,  // Its body becomes missing, and keeps the location.
@@ -36,7 +38,7 @@ struct ObjectOperation {
   Type type = Type::kPut;
   std::string row_key;
   disk_format::ObjectRow row;
-  Derivation derivation;  // Of kPut and kRemove.
+  Derivation derivation;
   // The row that the operation replaces, if the cache had it. That saves a lookup.
   bool is_previous_row_known = false;
   std::optional<disk_format::ObjectRow> previous_row;
@@ -111,8 +113,8 @@ class IndexUpdater {
   }
   Result<IndexUpdate> write_batch(std::span<ObjectOperation> operations,
                                   std::vector<IndexChange> changes);
-  // Gives the rows of `target` the bodies that `source` has for them. The other rows of `source`
-  // are copied to `retained`, unless that is 0.
+  // Gives the rows of `target` the bodies that `source` has for them, whether current or not. The
+  // other rows of `source` are copied to `retained`, unless that is 0.
   Result<IndexUpdate> link_bodies(const TableStep& source, TableId target, TableId retained,
                                   bool copies_absent_rows);
   Result<IndexUpdate> correct_totals(const TotalsCorrection& correction);
@@ -136,11 +138,11 @@ class IndexUpdater {
     bool is_complete = false;
   };
 
+  class Editor;
+
   Status fetch_rows(RowChanges& rows);
   Status repeat_changes(RowChanges& rows);
   Status execute_operation(ObjectOperation& operation, RowChange& change, RowChanges& rows);
-  Status write_derived_rows(const ObjectOperation& operation, const Row& replaced,
-                            RowChanges& rows);
   Result<IndexUpdate> read_rows(const TableStep& step, RowChanges& rows);
   void count_row(std::string_view row_key, const Row& row, bool is_added, IndexTotals& changed);
   Result<IndexUpdate> write_rows(const RowChanges& rows, std::vector<IndexChange> changes,

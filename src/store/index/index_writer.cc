@@ -19,7 +19,8 @@ bool is_uncounted_put(const ObjectOperation& operation) {
 
 bool is_body_change(const ObjectOperation& operation) {
   return operation.type != ObjectOperation::Type::kPut &&
-         operation.type != ObjectOperation::Type::kRemove;
+         operation.type != ObjectOperation::Type::kRemove &&
+         operation.type != ObjectOperation::Type::kChangeVersion;
 }
 
 BodyLocation get_pinned_location(const ObjectOperation& operation) {
@@ -152,7 +153,11 @@ void IndexWriter::finish_operation(const ObjectOperation& operation,
                                    std::vector<TableId>& changed_tables) {
   pool_.unpin_body(get_pinned_location(operation),
                    get_live_bytes(operation.row_key, operation.row));
-  if (operation.pinned_entry != nullptr) cache_.unpin_entry(*operation.pinned_entry);
+  if (operation.pinned_entry != nullptr) {
+    if (operation.type == ObjectOperation::Type::kChangeVersion)
+      cache_.finish_change(*operation.pinned_entry);
+    cache_.unpin_entry(*operation.pinned_entry);
+  }
   if (is_body_change(operation)) {
     const auto count = body_change_counts_.find(compute_checksum(operation.row_key));
     if (--count->second == 0) body_change_counts_.erase(count);

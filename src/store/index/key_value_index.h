@@ -72,6 +72,8 @@ class KeyValueIndex : public IndexReader {
   }
   // The result must not outlive the index. Destroying it does not block.
   virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
+  // The same, for scans that need scan_verified_range().
+  virtual std::shared_ptr<IndexReader> create_verified_snapshot() { return create_snapshot(); }
   // Does not block. It may lag behind the truth.
   [[nodiscard]] virtual uint64_t get_disk_bytes() const = 0;
   // Whether the index uses the space that it keeps for deletes on a full file system.

@@ -104,6 +104,10 @@ class MemoryIndex final : public KeyValueIndex {
     return std::make_shared<MemoryReader>(state_, entries_, true);
   }
 
+  std::shared_ptr<IndexReader> create_verified_snapshot() override {
+    return std::make_shared<MemoryReader>(state_, entries_);
+  }
+
   [[nodiscard]] uint64_t get_disk_bytes() const override { return 0; }
   [[nodiscard]] bool is_space_short() const override { return state_.is_space_short; }
 

@@ -463,6 +463,9 @@ class RocksDbIndex final : public KeyValueIndex {
   }
 
   std::shared_ptr<IndexReader> create_snapshot() override { return create_reader(true); }
+  std::shared_ptr<IndexReader> create_verified_snapshot() override {
+    return create_reader(true, /*verifies_scans=*/true);
+  }
 
   [[nodiscard]] uint64_t get_disk_bytes() const override {
     return table_bytes_ + journal_.get_file_bytes();

@@ -20,6 +20,7 @@ bool may_read_body(const disk_format::ObjectRow& row, const ReadRequest& request
 }  // namespace
 
 void CachedObjectReader::read_object(std::string_view key, ReadRequest request) {
+  if (is_history_key(key)) return read_version(key, std::move(request));
   const TableId table = groups_.find_table(request.group);
   if (table == 0) return request.done(ReadResult{});
   assign_row_key(row_key_, RowKind::kObject, table, key);
@@ -29,11 +30,42 @@ void CachedObjectReader::read_object(std::string_view key, ReadRequest request) 
     queued_entries_.push_back(entry);
     schedule_lookups();
   }
+  if (entry->state == CacheEntry::State::kLoading && entry->pending_change_count != 0) {
+    PICKET_COVER("store_read_waits_for_version_change");
+    return writer_.wait_until_written([this, key = std::string(key), request = std::move(request)] {
+      read_object(key, request);
+    });
+  }
   if (entry->state == CacheEntry::State::kLoading) {
     return entry->waiting_reads.push_back(std::move(request));
   }
   if (request.caching == Caching::kOn) entry->was_used = true;
   answer_read(*entry, std::move(request));
+}
+
+void CachedObjectReader::read_version(std::string_view history_key, ReadRequest request) {
+  request.history_key = std::string(history_key);
+  const std::string& key = request.history_key;
+  assign_row_key(row_key_, RowKind::kObject, groups_.find_table(request.group),
+                 make_current_key(key));
+  CacheEntry* current = cache_.find_entry(row_key_);
+  if (current != nullptr && current->state == CacheEntry::State::kPresent &&
+      names_current_row(key, current->row)) {
+    if (request.caching == Caching::kOn) current->was_used = true;
+    return answer_read(*current, std::move(request));
+  }
+  ++lookup_count_;
+  scanner_.find_version_row(request.group, key,
+                            [this, request](Result<std::optional<VersionRow>> result) {
+                              if (!result.ok()) return request.done(result.status());
+                              std::optional<VersionRow>& found = *result;
+                              if (!found) return request.done(ReadResult{});
+                              CacheEntry uncached;
+                              uncached.row_key = std::move(found->row_key);
+                              uncached.state = CacheEntry::State::kPresent;
+                              uncached.row = std::move(found->row);
+                              answer_read(uncached, request);
+                            });
 }
 
 void CachedObjectReader::schedule_lookups() {
@@ -76,7 +108,7 @@ void CachedObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
                                        const std::optional<std::string>& value) {
   Status failure;
   // An entry that is no longer loading was applied meanwhile, and is newer than `value`.
-  if (entry.state == CacheEntry::State::kLoading) {
+  if (entry.state == CacheEntry::State::kLoading && entry.pending_change_count == 0) {
     if (entry.needs_reload) {
       PICKET_COVER("store_repeated_lookup");
       return queued_entries_.push_back(&entry);
@@ -94,8 +126,9 @@ void CachedObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
   }
   for (ReadRequest& request : requests) {
     // The rows of a table that was replaced are being removed, so `value` means nothing.
-    if (groups_.find_table(request.group) != get_row_owner(entry.row_key)) {
-      PICKET_COVER("store_read_raced_with_install");
+    const bool is_replaced = groups_.find_table(request.group) != get_row_owner(entry.row_key);
+    if (is_replaced) PICKET_COVER("store_read_raced_with_install");
+    if (is_replaced || entry.state == CacheEntry::State::kLoading) {
       read_object(get_row_suffix(entry.row_key), std::move(request));
     } else {
       answer_read(entry, std::move(request));
@@ -107,7 +140,8 @@ void CachedObjectReader::finish_lookup(CacheEntry& entry, const Status& status,
 void CachedObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
   ReadResult result;
   if (entry.state == CacheEntry::State::kPresent) {
-    result.record = make_object_record(entry.row_key, entry.row);
+    result.record = request.history_key.empty() ? make_object_record(entry.row_key, entry.row)
+                                                : make_version_record(entry.row_key, entry.row);
     if (request.include_body && get_version(entry.row) != request.known_version &&
         may_read_body(entry.row, request) &&
         request.range.get_length_within(entry.row.size()) <= request.range.max_bytes) {
@@ -154,7 +188,9 @@ void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) 
       // The body is unreadable, or has moved and its segment was recycled. The index knows which.
       read->request.failed_location = read->reference.location;
       return groups_.drop_body(read->reference, [this, read](bool) {
-        read_object(read->reference.object.key(), std::move(read->request));
+        const std::string key = read->request.history_key.empty() ? read->reference.object.key()
+                                                                  : read->request.history_key;
+        read_object(key, std::move(read->request));
       });
     }
     groups_.mark_body_readable(read->reference);

@@ -1,5 +1,6 @@
 // Reads one object: from the cache at once, or else with one index lookup and one read of the body.
-// Lookups that arrive together share one handoff to a background thread.
+// Lookups that arrive together share one handoff to a background thread. Only current rows are
+// cached, so a read of a noncurrent version waits until the index has every applied entry.
 #pragma once
 
 #include <cstddef>
@@ -9,14 +10,20 @@
 #include <vector>
 
 #include "store/group_table.h"
+#include "store/read/table_scanner.h"
 
 namespace picket {
 
 class CachedObjectReader {
  public:
   CachedObjectReader(StoreContext& context, SegmentPool& pool, ObjectCache& cache,
-                     GroupTable& groups)
-      : context_(context), pool_(pool), cache_(cache), groups_(groups) {}
+                     IndexWriter& writer, GroupTable& groups, TableScanner& scanner)
+      : context_(context),
+        pool_(pool),
+        cache_(cache),
+        writer_(writer),
+        groups_(groups),
+        scanner_(scanner) {}
 
   void read_object(std::string_view key, ReadRequest request);
   [[nodiscard]] uint64_t get_lookup_count() const { return lookup_count_; }
@@ -28,6 +35,7 @@ class CachedObjectReader {
     ReadRequest request;
   };
 
+  void read_version(std::string_view history_key, ReadRequest request);
   void schedule_lookups();
   void start_lookups();
   void finish_lookup(CacheEntry& entry, const Status& status,
@@ -39,7 +47,9 @@ class CachedObjectReader {
   StoreContext& context_;
   SegmentPool& pool_;
   ObjectCache& cache_;
+  IndexWriter& writer_;
   GroupTable& groups_;
+  TableScanner& scanner_;
   std::string row_key_;                     // Reused, to save an allocation for each read.
   std::deque<CacheEntry*> queued_entries_;  // Pinned.
   size_t running_job_count_ = 0;

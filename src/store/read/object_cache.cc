@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "base/test_hooks.h"
+#include "base/version_state.h"
 #include "store/entry_effects.h"
 
 namespace picket {
@@ -64,6 +66,18 @@ void ObjectCache::set_row(CacheEntry& entry, const disk_format::ObjectRow* row) 
   entry.row = row == nullptr ? disk_format::ObjectRow() : *row;
   remove_body(entry);
   list_entry(entry);
+}
+
+void ObjectCache::begin_change(CacheEntry& entry) {
+  ++entry.pending_change_count;
+  if (PICKET_WEAKENED("cache_ignores_version_change")) return;
+  set_row(entry, nullptr);
+  entry.state = CacheEntry::State::kLoading;
+}
+
+void ObjectCache::finish_change(CacheEntry& entry) {
+  --entry.pending_change_count;
+  entry.needs_reload = entry.state == CacheEntry::State::kLoading;
 }
 
 void ObjectCache::set_body(CacheEntry& entry, const Buffer& body) {
@@ -150,7 +164,8 @@ void ObjectCache::unlist_entry(CacheEntry& entry) {
 
 void ObjectCache::update_charge(CacheEntry& entry) {
   uint64_t bytes = kEntryOverheadBytes + entry.row_key.size();
-  for (const size_t size : {entry.row.attributes().size(), entry.body.size()}) {
+  if (entry.row.has_version_state()) bytes += sizeof(proto::VersionState);
+  for (const size_t size : {get_metadata_bytes(entry.row), entry.body.size()}) {
     bytes += size == 0 ? 0 : size + kAllocationOverheadBytes;
   }
   bytes_ += bytes - std::exchange(entry.charged_bytes, static_cast<uint32_t>(bytes));

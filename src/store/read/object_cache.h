@@ -32,6 +32,7 @@ struct ReadRequest {
   Caching caching = Caching::kOn;
   BodyRange range;
   BodyLocation failed_location;  // This request could not read the body there.
+  std::string history_key;       // Set once the request is known to be for one.
 };
 
 using CacheLinkMode = boost::intrusive::link_mode<boost::intrusive::normal_link>;
@@ -46,6 +47,8 @@ struct CacheEntry : boost::intrusive::list_base_hook<CacheLinkMode> {
   State state = State::kLoading;
   bool was_used = false;
   bool needs_reload = false;  // The row changed while a lookup was in flight.
+  // Unwritten changes of a version that change this row. While it is loading, the index is stale.
+  uint32_t pending_change_count = 0;
   uint32_t pin_count = 0;
   disk_format::ObjectRow row;
   Buffer body;  // Empty unless it is cached.
@@ -79,6 +82,9 @@ class ObjectCache {
   void unpin_entry(CacheEntry& entry);
   // These require a pinned entry. A null `row` means that the key is absent.
   void set_row(CacheEntry& entry, const disk_format::ObjectRow* row);
+  // Forgets the row until the index has a change that only the batch can compute.
+  void begin_change(CacheEntry& entry);
+  void finish_change(CacheEntry& entry);
   void set_body(CacheEntry& entry, const Buffer& body);
   void mark_body_used(CacheEntry& entry);
   // Records that the index now has this location for the body that `row` describes.

@@ -36,6 +36,9 @@ void TableScanner::scan_groups(RowKind kind, ScanRequest request, Store::Done<Re
       std::move(groups), kind == RowKind::kObject ? Runtime::kUnorderedQueue : kMaintenanceQueue,
       [this, kind, request = std::move(request),
        byte_limit = context_.settings.page_bytes](const std::vector<TableId>& tables) {
+        if (request.includes_current)
+          return read_version_page(*context_.index->create_verified_snapshot(), tables, request,
+                                   byte_limit);
         return read_page(*context_.index, kind, tables, request, byte_limit);
       },
       std::move(done));
@@ -47,6 +50,28 @@ void TableScanner::sum_bucket_totals(std::vector<GroupId> groups, BucketId bucke
       std::move(groups), Runtime::kUnorderedQueue,
       [this, bucket](const std::vector<TableId>& tables) {
         return read_bucket_totals(*context_.index, tables, bucket);
+      },
+      std::move(done));
+}
+
+void TableScanner::find_version_row(GroupId group, std::string history_key,
+                                    Store::Done<std::optional<VersionRow>> done) {
+  query_tables(
+      {group}, Runtime::kUnorderedQueue,
+      [this, key = std::move(history_key)](const std::vector<TableId>& tables) {
+        return picket::find_version_row(*context_.index->create_snapshot(), tables.front(), key);
+      },
+      std::move(done));
+}
+
+void TableScanner::find_version_position(GroupId group, std::string history_key,
+                                         uint32_t max_newer_count,
+                                         Store::Done<std::optional<VersionPosition>> done) {
+  query_tables(
+      {group}, Runtime::kUnorderedQueue,
+      [this, key = std::move(history_key), max_newer_count](const std::vector<TableId>& tables) {
+        return picket::find_version_position(*context_.index->create_verified_snapshot(),
+                                             tables.front(), key, max_newer_count);
       },
       std::move(done));
 }

@@ -9,6 +9,7 @@
 #include <charconv>
 
 #include "base/checksum.h"
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "base/types.h"
 
@@ -123,7 +124,7 @@ disk_format::Record make_body_record(uint32_t group, const proto::ObjectRecord& 
   record.set_type(disk_format::RECORD_BODY);
   record.set_group(group);
   proto::ObjectRecord& identity = *record.mutable_entry()->mutable_object();
-  identity.set_key(object.key());
+  identity.set_key(make_current_key(object.key()));
   set_version(identity, get_version(object));
   identity.set_size(object.size());
   identity.set_checksum(object.checksum());

@@ -125,6 +125,12 @@ class SegmentStore final : public Store {
     parts_->reader.read_object(key, {group, true, {}, std::move(done), Caching::kOff});
   }
 
+  void find_version(GroupId group, std::string history_key, uint32_t max_newer_count,
+                    Done<std::optional<VersionPosition>> done) override {
+    parts_->scanner.find_version_position(group, std::move(history_key), max_newer_count,
+                                          std::move(done));
+  }
+
   void scan(ScanRequest request, Done<RecordPage> done) override {
     parts_->scanner.scan_groups(RowKind::kObject, std::move(request), std::move(done));
   }

@@ -45,6 +45,8 @@ void InvariantChecker::on_message(const MessageView& message) {
   for (const proto::GroupMessage& group_message : message.envelope.peer().messages()) {
     check_new_entries(group_message);
   }
+  // The reply to a write of one version has that version, not its entry's.
+  if (is_history_key(message.envelope.client_request().write().object().key())) return;
   if (message.envelope.client_request().has_write()) {
     const proto::ClientRequest& request = message.envelope.client_request();
     const proto::ObjectRecord& object = request.write().object();

@@ -61,6 +61,9 @@ class SelfFlushingIndex final : public KeyValueIndex {
     return index_->scan_range(begin, end, visit);
   }
   std::shared_ptr<IndexReader> create_snapshot() override { return index_->create_snapshot(); }
+  std::shared_ptr<IndexReader> create_verified_snapshot() override {
+    return index_->create_verified_snapshot();
+  }
   [[nodiscard]] uint64_t get_disk_bytes() const override { return index_->get_disk_bytes(); }
 
  private:

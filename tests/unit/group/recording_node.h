@@ -58,6 +58,9 @@ class RecordingNode final : public Output, public Gauges {
   void clear_rolled_back(GroupId id, Ticket ticket) override;
   void persist_needs_snapshot(GroupId /*id*/) override { add_line("marks its index as wrong"); }
   void apply_entry(GroupId id, const proto::LogEntry& entry, const Buffer& body) override;
+  void find_version(GroupId, Ticket, const std::string&, uint32_t) override {
+    ADD_FAILURE() << "no transcript has a write of one version";
+  }
   void look_up_version(GroupId id, Ticket ticket, const std::string& key) override;
   void read_snapshot(GroupId id, Ticket snapshot, const std::string& start_after) override;
   void stage_records(GroupId id, Ticket ticket, std::vector<proto::ObjectRecord> records) override;

@@ -1,0 +1,63 @@
+#include "client/records/version_id.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/storage_key.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kDigitsPerNumber = 16;
+
+uint64_t parse_hexadecimal(std::string_view digits) {
+  uint64_t number = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), number, 16);
+  return number;
+}
+
+}  // namespace
+
+std::string format_version_id(Version version) {
+  return fmt::format("{:016x}{:016x}", to_number(version.epoch), version.sequence);
+}
+
+Result<Version> parse_version_id(std::string_view version_id) {
+  if (version_id == kNullVersionId) return kNullVersionSelector;
+  if (version_id.size() == 2 * kDigitsPerNumber) {
+    const Version version{Epoch{parse_hexadecimal(version_id.substr(0, kDigitsPerNumber))},
+                          parse_hexadecimal(version_id.substr(kDigitsPerNumber))};
+    if (version != kNullVersionSelector && version != kCurrentVersionSelector &&
+        format_version_id(version) == version_id) {
+      return version;
+    }
+  }
+  return Status(StatusCode::kInvalidArgument,
+                fmt::format("{:?} is not a version id, which is \"null\" or the 32 hexadecimal "
+                            "digits that a write or a listing returned",
+                            version_id.substr(0, 4 * kDigitsPerNumber)));
+}
+
+WriteInfo make_write_info(const proto::ObjectRecord& object) {
+  const Version version = get_version(object);
+  return {version,
+          object.version_state().is_versioned() ? format_version_id(version) : kNullVersionId,
+          object.version_state().is_delete_marker()};
+}
+
+proto::VersionCondition encode_version_condition(const VersionCondition& condition) {
+  proto::VersionCondition encoded;
+  // No row has this change version, whereas 0 would mean that any will do.
+  const Version change_version = condition.change_version == Version{}
+                                     ? kCurrentVersionSelector
+                                     : condition.change_version.value_or(Version{});
+  encoded.set_change_epoch(to_number(change_version.epoch));
+  encoded.set_change_sequence(change_version.sequence);
+  encoded.set_is_noncurrent(condition.is_noncurrent);
+  encoded.set_is_only_version(condition.is_only_version);
+  encoded.set_min_newer_count(condition.min_newer_count);
+  return encoded;
+}
+
+}  // namespace picket

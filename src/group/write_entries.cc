@@ -1,0 +1,92 @@
+#include "group/write_entries.h"
+
+#include "base/checksum.h"
+#include "base/storage_key.h"
+#include "base/test_hooks.h"
+#include "base/version_state.h"
+#include "proto/attributes.pb.h"
+
+namespace picket {
+namespace {
+
+void set_versioning(Versioning versioning, proto::LogEntry& entry) {
+  if (versioning == Versioning::kEnabled) {
+    entry.mutable_object()->mutable_version_state()->set_is_versioned(true);
+  }
+  entry.set_replaces_null_version(versioning == Versioning::kSuspended);
+}
+
+}  // namespace
+
+bool needs_version_position(const proto::WriteRequest& request) {
+  return request.has_version_condition() || is_history_key(request.object().key());
+}
+
+std::string make_target_key(const proto::WriteRequest& request) {
+  const std::string& key = request.object().key();
+  return is_history_key(key) ? key : make_history_key(key, kCurrentVersionSelector);
+}
+
+bool is_target_acceptable(const proto::WriteRequest& request,
+                          const std::optional<VersionPosition>& target) {
+  if (!target || (!request.is_delete() && target->record.version_state().is_delete_marker())) {
+    return false;
+  }
+  const proto::VersionCondition& condition = request.version_condition();
+  const Version change_version{Epoch{condition.change_epoch()}, condition.change_sequence()};
+  return PICKET_WEAKENED("ignore_version_condition") ||
+         ((change_version == Version{} || change_version == get_change_version(target->record)) &&
+          (!condition.is_noncurrent() || !target->is_newest) &&
+          (!condition.is_only_version() || target->is_only_version) &&
+          target->newer_count >= condition.min_newer_count());
+}
+
+void fill_put(const proto::WriteRequest& request, Versioning versioning, proto::LogEntry& entry) {
+  entry.set_type(proto::ENTRY_PUT);
+  proto::ObjectRecord& object = *entry.mutable_object();
+  object = request.object();
+  object.DiscardUnknownFields();
+  object.clear_is_current();
+  object.clear_version_state();
+  if (const std::string& tags = request.object().version_state().tags(); !tags.empty()) {
+    object.mutable_version_state()->set_tags(tags);
+  }
+  set_versioning(versioning, entry);
+  if (!request.consumed_key().empty()) entry.set_consumed_key(request.consumed_key());
+}
+
+void fill_delete(const proto::WriteRequest& request, Versioning versioning,
+                 proto::LogEntry& entry) {
+  entry.set_type(proto::ENTRY_DELETE);
+  proto::ObjectRecord& object = *entry.mutable_object();
+  object.set_key(request.object().key());
+  if (versioning == Versioning::kOff) return;
+  set_versioning(versioning, entry);
+  object.mutable_version_state()->set_is_delete_marker(true);
+  object.set_checksum(compute_checksum({}));
+  // A delete has no writer's time, so the marker gets the primary's.
+  proto::Attributes attributes;
+  attributes.set_modified_time_us(INT64_MAX);
+  attributes.SerializeToString(object.mutable_attributes());
+}
+
+void fill_version_change(const proto::WriteRequest& request, const VersionPosition& target,
+                         proto::LogEntry& entry) {
+  entry.set_type(request.is_delete() ? proto::ENTRY_REMOVE_VERSION : proto::ENTRY_SET_TAGS);
+  entry.mutable_object()->set_key(make_current_key(request.object().key()));
+  proto::VersionState& state = *entry.mutable_object()->mutable_version_state();
+  state.set_is_versioned(target.record.version_state().is_versioned());
+  state.set_is_delete_marker(target.record.version_state().is_delete_marker());
+  proto::VersionChange& change = *entry.mutable_version_change();
+  set_version(change, get_version(target.record));
+  std::optional<Version> current = target.previous_object;
+  if (!request.is_delete()) {
+    state.set_tags(request.object().version_state().tags());
+    current = target.record.is_current() ? std::optional(get_version(target.record)) : std::nullopt;
+  }
+  change.set_changes_current(target.record.is_current() || current.has_value());
+  change.set_current_epoch(to_number(current.value_or(Version{}).epoch));
+  change.set_current_sequence(current.value_or(Version{}).sequence);
+}
+
+}  // namespace picket

@@ -1,0 +1,27 @@
+// Builds the log entry for a write whose conditions on the current row hold.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "proto/client.pb.h"
+#include "store/store.h"
+
+namespace picket {
+
+// Whether the write depends on a VersionPosition.
+bool needs_version_position(const proto::WriteRequest& request);
+// The history key that names the version of such a write.
+std::string make_target_key(const proto::WriteRequest& request);
+// Whether that version exists, and meets the write's conditions on it.
+bool is_target_acceptable(const proto::WriteRequest& request,
+                          const std::optional<VersionPosition>& target);
+
+// These set the entry's type and record, but no time. `versioning` is that of the key's bucket.
+void fill_put(const proto::WriteRequest& request, Versioning versioning, proto::LogEntry& entry);
+void fill_delete(const proto::WriteRequest& request, Versioning versioning, proto::LogEntry& entry);
+// For a write with a history key.
+void fill_version_change(const proto::WriteRequest& request, const VersionPosition& target,
+                         proto::LogEntry& entry);
+
+}  // namespace picket
