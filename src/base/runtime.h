@@ -99,7 +99,7 @@ class Runtime {
   // Runs `work` on another thread, then `done` on the loop. Work of one `queue` (below
   // kWorkQueueCount) runs and completes in order; that of kUnorderedQueue runs in parallel.
   static constexpr uint32_t kUnorderedQueue = 0;
-  static constexpr uint32_t kWorkQueueCount = 4;
+  static constexpr uint32_t kWorkQueueCount = 5;
   virtual void run_in_background(uint32_t queue, std::function<void()> work,
                                  std::function<void()> done) = 0;
 

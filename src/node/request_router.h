@@ -10,6 +10,7 @@
 #include <span>
 
 #include "node/hosted_groups.h"
+#include "node/listing_handler.h"
 #include "node/node_settings.h"
 #include "node/peer_watcher.h"
 #include "node/read_handler.h"
@@ -24,7 +25,8 @@ class RequestRouter {
         settings_(settings),
         groups_(groups),
         watcher_(watcher),
-        reads_(context, groups, recovery) {}
+        reads_(context, groups, recovery),
+        listings_(context, settings, groups) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
                   std::span<const Buffer> bodies);
@@ -44,6 +46,15 @@ class RequestRouter {
     size_t size_bytes = 0;
   };
 
+  struct HeldTotals {
+    uint64_t request_count = 0;
+    uint64_t size_bytes = 0;
+  };
+
+  HeldTotals& get_held_totals(const proto::ClientRequest& request) {
+    return request.has_list() ? held_listings_ : held_keyed_requests_;
+  }
+  void hold_request(HeldRequest held);
   // Each returns false if the request must wait.
   bool route_request(const ClientCall& call, const proto::ClientRequest& request,
                      const Buffer& body);
@@ -67,8 +78,11 @@ class RequestRouter {
   HostedGroups& groups_;
   PeerWatcher& watcher_;
   ReadHandler reads_;
+  ListingHandler listings_;
   std::deque<HeldRequest> held_;
-  uint64_t held_bytes_ = 0;
+  // Of `held_`. Listings have their own limits, so that they displace no other request.
+  HeldTotals held_keyed_requests_;
+  HeldTotals held_listings_;
   bool is_retry_scheduled_ = false;
   std::array<uint64_t, proto::ClientRequest::kList + 1> request_counts_{};
 };

@@ -15,10 +15,11 @@
 
 namespace picket {
 
-// Background queues. Lookups and scans, which clients wait for, use the unordered one.
+// Background queues. Lookups use the unordered one.
 inline constexpr uint32_t kIndexWriteQueue = 1;
 inline constexpr uint32_t kIndexFlushQueue = 2;
 inline constexpr uint32_t kMaintenanceQueue = 3;
+inline constexpr uint32_t kListingQueue = 4;
 
 // Hashing or copying this much takes 15 to 70 us, about as long as a handoff to another thread.
 inline constexpr uint64_t kMaxLoopBodyBytes = uint64_t{1} << 20;

@@ -70,6 +70,7 @@ class ScanOperation final : public Operation {
     uint64_t page_tag = 0;       // Likewise, for the page.
     std::optional<UnconfirmedPage> unconfirmed_page;
     bool needs_quorum = false;  // Its primary must confirm its pages.
+    std::string last_error;     // Of the latest refusal since the last page.
   };
 
   void start() override {
@@ -280,6 +281,7 @@ class ScanOperation final : public Operation {
     source.is_exhausted = !reply.truncated();
     source.is_fetching = false;
     source.retry_count = 0;
+    source.last_error.clear();
     if (--fetching_count_ != 0) return;
     refetch_unconfirmed_pages();
     fetching_count_ == 0 ? merge_records() : update_timer();
@@ -322,6 +324,7 @@ class ScanOperation final : public Operation {
       return finish(done_, Status(StatusCode::kOverloaded,
                                   fmt::format("node {} is overloaded", to_number(source.node))));
     }
+    source.last_error = reply.error();
     retry_soon(source);
     update_timer();
   }
@@ -463,8 +466,9 @@ class ScanOperation final : public Operation {
     if (is_confirming_bucket_) return "the bucket is empty, and may have been deleted";
     const auto source = std::ranges::find_if(sources_, &Source::is_fetching);
     if (source == sources_.end()) return "the cluster has no placement groups yet";
-    return fmt::format("node {} has not listed its {} groups", to_number(source->node),
-                       source->groups.size());
+    return fmt::format("node {} has not listed its {} groups{}", to_number(source->node),
+                       source->groups.size(),
+                       source->last_error.empty() ? "" : fmt::format(": {:?}", source->last_error));
   }
 
   [[nodiscard]] Status describe_timeout() const {

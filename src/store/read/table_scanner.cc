@@ -33,7 +33,7 @@ void TableScanner::query_tables(std::vector<GroupId> groups, uint32_t queue, Que
 void TableScanner::scan_groups(RowKind kind, ScanRequest request, Store::Done<RecordPage> done) {
   std::vector<GroupId> groups = std::exchange(request.groups, {});
   query_tables(
-      std::move(groups), kind == RowKind::kObject ? Runtime::kUnorderedQueue : kMaintenanceQueue,
+      std::move(groups), kind == RowKind::kObject ? kListingQueue : kMaintenanceQueue,
       [this, kind, request = std::move(request),
        byte_limit = context_.settings.page_bytes](const std::vector<TableId>& tables) {
         if (request.includes_current)
@@ -47,7 +47,7 @@ void TableScanner::scan_groups(RowKind kind, ScanRequest request, Store::Done<Re
 void TableScanner::sum_bucket_totals(std::vector<GroupId> groups, BucketId bucket,
                                      Store::Done<BucketTotals> done) {
   query_tables(
-      std::move(groups), Runtime::kUnorderedQueue,
+      std::move(groups), kListingQueue,
       [this, bucket](const std::vector<TableId>& tables) {
         return read_bucket_totals(*context_.index, tables, bucket);
       },

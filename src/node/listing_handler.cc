@@ -1,0 +1,128 @@
+#include "node/listing_handler.h"
+
+#include <algorithm>
+
+#include "base/storage_key.h"
+
+namespace picket {
+namespace {
+
+// The store runs one scan at a time. A second one hides the handoff between the threads.
+constexpr size_t kMaxRunningCount = 2;
+// A seek takes about 10 us, so the queue holds about kMaxQueueTime of work.
+constexpr size_t kMaxPendingGroupCount = 200'000;
+constexpr Duration kMaxQueueTime = std::chrono::seconds(2);
+// A listing lets later ones overtake it for this long for each of its groups.
+constexpr Duration kDelayPerGroup = std::chrono::microseconds(100);
+
+}  // namespace
+
+// REPLY_OVERLOADED would also make the client hold back its reads and writes.
+void ListingHandler::refuse_as_overloaded(const ClientCall& call) {
+  context_.clients.send_status(call, proto::REPLY_UNAVAILABLE, "too many listings are waiting");
+}
+
+bool ListingHandler::refuse_if_full(const ClientCall& call, const proto::ListRequest& request) {
+  const bool is_full =
+      pending_count_ >= settings_.max_pending_reads ||
+      (pending_count_ > 0 && pending_group_count_ + request.groups_size() > kMaxPendingGroupCount);
+  if (is_full) refuse_as_overloaded(call);
+  return is_full;
+}
+
+void ListingHandler::list_objects(const ClientCall& call, const proto::ListRequest& request,
+                                  std::vector<GroupId> groups, Epoch mark_epoch) {
+  ++pending_count_;
+  pending_group_count_ += groups.size();
+  const auto listing = std::make_shared<Listing>(
+      call, ScanRequest{std::move(groups), request.prefix(), request.start_after(), request.limit(),
+                        request.delimiter()});
+  listing->scan.includes_current = request.prefix().starts_with(to_number(KeySpace::kHistory));
+  listing->asks_usage = request.asks_usage();
+  listing->replica_tokens.reserve(listing->scan.groups.size());
+  for (const GroupId id : listing->scan.groups) {
+    Group& group = *groups_.find_group(id);
+    listing->replica_tokens.push_back(group.get_replica().get_lifetime().get_token());
+    ++listing->pending_count;
+    listing->is_unconfirmed = group.wait_for_listing(
+        call, request, mark_epoch,
+        [this, listing](bool is_ready) { on_group_listable(listing, is_ready); });
+  }
+  on_group_listable(listing, true);
+}
+
+void ListingHandler::on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable) {
+  listing->failed = listing->failed || !is_readable;
+  if (--listing->pending_count != 0) return;
+  if (listing->failed) {
+    refuse_if_failed(*listing, Status(StatusCode::kUnavailable, "a group cannot be read"));
+    return;
+  }
+  listing->queue_time = context_.runtime.get_time();
+  queue_.emplace(listing->queue_time + kDelayPerGroup * std::ssize(listing->scan.groups), listing);
+  start_scans();
+}
+
+void ListingHandler::start_scans() {
+  while (running_count_ < kMaxRunningCount && !queue_.empty()) {
+    const std::shared_ptr<Listing> listing = std::move(queue_.extract(queue_.begin()).mapped());
+    if (context_.runtime.get_time() - listing->queue_time > kMaxQueueTime) {
+      release_listing(*listing);
+      refuse_as_overloaded(listing->call);
+    } else if (!refuse_if_failed(*listing, {})) {
+      start_scan(listing);
+    }
+  }
+}
+
+void ListingHandler::release_listing(const Listing& listing) {
+  --pending_count_;
+  pending_group_count_ -= listing.replica_tokens.size();
+}
+
+bool ListingHandler::refuse_if_failed(const Listing& listing, const Status& status) {
+  if (status.ok() && std::ranges::none_of(listing.replica_tokens, &std::weak_ptr<void>::expired)) {
+    return false;
+  }
+  release_listing(listing);
+  context_.clients.send_status(listing.call, proto::REPLY_UNAVAILABLE, status.message());
+  return true;
+}
+
+template <class FillReply>
+void ListingHandler::finish_scan(const Listing& listing, const Status& status,
+                                 const FillReply& fill_reply) {
+  --running_count_;
+  if (!refuse_if_failed(listing, status)) {
+    release_listing(listing);
+    proto::ClientReply& reply = context_.clients.begin_reply(proto::REPLY_OK);
+    reply.set_is_unconfirmed(listing.is_unconfirmed);
+    fill_reply(reply);
+    context_.clients.send_reply(listing.call);
+  }
+  start_scans();
+}
+
+void ListingHandler::start_scan(const std::shared_ptr<Listing>& listing) {
+  ++running_count_;
+  if (listing->asks_usage) {
+    context_.store.read_bucket_totals(
+        std::move(listing->scan.groups), get_bucket_id(listing->scan.prefix),
+        [this, listing](const Result<BucketTotals>& totals) {
+          finish_scan(*listing, totals.status(), [&](proto::ClientReply& reply) {
+            reply.mutable_usage()->set_object_count(totals->object_count);
+            reply.mutable_usage()->set_body_bytes(totals->body_bytes);
+            reply.mutable_usage()->set_history_count(totals->history_count);
+          });
+        });
+    return;
+  }
+  context_.store.scan(std::move(listing->scan), [this, listing](Result<RecordPage> page) {
+    finish_scan(*listing, page.status(), [&](proto::ClientReply& reply) {
+      reply.set_truncated(page->truncated);
+      for (proto::ObjectRecord& record : page->records) *reply.add_objects() = std::move(record);
+    });
+  });
+}
+
+}  // namespace picket

@@ -1,0 +1,64 @@
+// Answers the listings that the request router has admitted.
+//
+// A listing seeks once in each of its groups, so it can cost as much as thousands of reads. It
+// therefore shares no limit and no thread with them. Listings wait in a bounded queue, in which one
+// with few groups overtakes one with many, and are refused once they have waited too long.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "node/hosted_groups.h"
+#include "node/node_settings.h"
+
+namespace picket {
+
+class ListingHandler {
+ public:
+  ListingHandler(NodeContext& context, const NodeSettings& settings, HostedGroups& groups)
+      : context_(context), settings_(settings), groups_(groups) {}
+
+  // Returns whether it has refused `request`, because the queue is full.
+  bool refuse_if_full(const ClientCall& call, const proto::ListRequest& request);
+  // Each of `groups` has an active primary here, or a backup that has applied the request's
+  // min_sequences. `mark_epoch` is that of the listed bucket, or 0.
+  void list_objects(const ClientCall& call, const proto::ListRequest& request,
+                    std::vector<GroupId> groups, Epoch mark_epoch);
+  void refuse_as_overloaded(const ClientCall& call);
+
+ private:
+  struct Listing {
+    ClientCall call;
+    ScanRequest scan;
+    // One for each group. A token expires when its replica is erased or split.
+    std::vector<std::weak_ptr<void>> replica_tokens;
+    size_t pending_count = 1;
+    TimePoint queue_time;
+    bool failed = false;
+    bool is_unconfirmed = false;
+    bool asks_usage = false;
+  };
+
+  void on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable);
+  void start_scans();
+  void start_scan(const std::shared_ptr<Listing>& listing);
+  void release_listing(const Listing& listing);
+  // Returns whether it has refused `listing`, because of `status` or a replica that is gone.
+  bool refuse_if_failed(const Listing& listing, const Status& status);
+  // Sends the reply that `fill_reply` completes, unless the scan has failed, and starts the next.
+  template <class FillReply>
+  void finish_scan(const Listing& listing, const Status& status, const FillReply& fill_reply);
+
+  NodeContext& context_;
+  const NodeSettings& settings_;
+  HostedGroups& groups_;
+  std::multimap<TimePoint, std::shared_ptr<Listing>> queue_;  // By the time at which each is due.
+  size_t running_count_ = 0;
+  // Of the listings that wait for their groups, are queued, or run.
+  size_t pending_count_ = 0;
+  size_t pending_group_count_ = 0;
+};
+
+}  // namespace picket
