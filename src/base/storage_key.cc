@@ -9,16 +9,26 @@ namespace picket {
 namespace {
 
 constexpr size_t kReclaimKeyBytes = kStorageKeyPrefixBytes + 16;
-constexpr size_t kNameHashBytes = 3;
-constexpr size_t kNameHashBits = 8 * kNameHashBytes;
+
+// Returns `storage_key` through the last '/' of its partition, or nothing if it has none.
+std::optional<std::string_view> find_partition(std::string_view storage_key) {
+  const uint32_t depth = get_partition_depth(get_bucket_id(storage_key));
+  if (depth == 0) return std::nullopt;
+  size_t end = kStorageKeyPrefixBytes;
+  for (uint32_t index = 0; index < depth; ++index, ++end) {
+    end = storage_key.find('/', end);
+    if (end == std::string_view::npos) return std::nullopt;
+  }
+  return storage_key.substr(0, end);
+}
+
+// The shards are evenly spaced, so they lie in different groups if there are enough.
+uint64_t get_shard_hash(std::string_view partition, uint64_t shard) {
+  constexpr uint64_t kShardDistance = UINT64_MAX / kShardsPerPartition + 1;
+  return hash_object_key(partition) + shard * kShardDistance;
+}
 
 }  // namespace
-
-std::optional<BucketId> make_bucket_id(std::string_view name, BucketId previous, uint64_t step) {
-  const uint64_t serial = (to_number(previous) >> kNameHashBits) + step;
-  if (serial >> (64 - kNameHashBits) != 0) return std::nullopt;
-  return BucketId{(serial << kNameHashBits) | (compute_checksum(name) >> (64 - kNameHashBits))};
-}
 
 std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name) {
   std::string key;
@@ -118,7 +128,24 @@ uint64_t get_placement_hash(std::string_view storage_key) {
   }
   if (space == KeySpace::kUpload) storage_key.remove_suffix(kUploadIdBytes);
   if (space == KeySpace::kHistory) storage_key.remove_suffix(kHistorySuffixBytes);
-  return compute_checksum(storage_key.substr(kStorageKeyPrefixBytes - kNameHashBytes));
+  const uint64_t hash = hash_object_key(storage_key);
+  const auto partition = space == KeySpace::kPart ? std::nullopt : find_partition(storage_key);
+  return partition ? get_shard_hash(*partition, hash % kShardsPerPartition) : hash;
+}
+
+uint64_t hash_object_key(std::string_view storage_key) {
+  return compute_checksum(storage_key.substr(kStorageKeyPrefixBytes - kBucketNameHashBytes));
+}
+
+std::optional<ShardHashes> find_shard_hashes(BucketId bucket, std::string_view prefix) {
+  const std::string storage_key = make_storage_key(KeySpace::kObject, bucket, prefix);
+  const std::optional<std::string_view> partition = find_partition(storage_key);
+  if (!partition) return std::nullopt;
+  ShardHashes hashes{};
+  for (size_t shard = 0; shard < kShardsPerPartition; ++shard) {
+    hashes[shard] = get_shard_hash(*partition, shard);
+  }
+  return hashes;
 }
 
 }  // namespace picket

@@ -8,13 +8,18 @@
 //             or a delete marker. It lives in the object's group.
 //   kNullPointer  bucket id, the user's key. It has the version of the key's null history row.
 //   kReclaim  placement hash (8 bytes) and version (16 bytes) of the record that was removed
+//
+// In a partitioned bucket, a key's partition is its prefix through the Nth '/'. Its placement hash
+// is one of the partition's kShardsPerPartition, so a placement hash does not identify a key.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/bucket_id.h"
 #include "base/types.h"
 
 namespace picket {
@@ -32,12 +37,7 @@ inline constexpr size_t kStorageKeyPrefixBytes = 9;
 inline constexpr size_t kUploadIdBytes = 16;
 inline constexpr size_t kHistorySuffixBytes = 17;
 inline constexpr char kExplicitPlacementByte = 1;
-
-// Returns an id whose serial number is `step` above that of `previous`, or nothing if that needs
-// more than its 5 bytes. The last 3 bytes are a hash of `name`, and placement ignores the rest. A
-// key of a bucket that is created again thus stays in its group, where its versions keep
-// increasing.
-std::optional<BucketId> make_bucket_id(std::string_view name, BucketId previous, uint64_t step = 1);
+inline constexpr size_t kShardsPerPartition = 8;
 
 std::string make_storage_key(KeySpace space, BucketId bucket, std::string_view name);
 // Returns the key of the reclaim record for `version` of `storage_key`, which is in the same group.
@@ -74,5 +74,12 @@ bool is_valid_storage_key(std::string_view storage_key);
 KeySpace get_key_space(std::string_view storage_key);
 BucketId get_bucket_id(std::string_view storage_key);
 uint64_t get_placement_hash(std::string_view storage_key);
+// The hash of a whole key of KeySpace::kObject. It is the same in a bucket that is created again.
+uint64_t hash_object_key(std::string_view storage_key);
+
+using ShardHashes = std::array<uint64_t, kShardsPerPartition>;
+// Returns the placement hashes that the objects whose keys start with `prefix` can have, or nothing
+// if `prefix` does not contain a whole partition.
+std::optional<ShardHashes> find_shard_hashes(BucketId bucket, std::string_view prefix);
 
 }  // namespace picket

@@ -20,9 +20,8 @@ void ModificationClock::assign_time(proto::LogEntry& entry, int64_t latest_time_
   const int64_t time_us = std::max(std::min(latest_time_us, INT64_MAX - 1) + 1,
                                    std::min(attributes.modified_time_us(), now_us));
   attributes.set_modified_time_us(time_us);
-  // This hash of a key is the same in a re-created bucket.
-  attributes.set_is_second_shared(record_key(
-      get_placement_hash(object.key()), time_us / kUsPerSecond, latest_time_us / kUsPerSecond));
+  attributes.set_is_second_shared(record_key(hash_object_key(object.key()), time_us / kUsPerSecond,
+                                             latest_time_us / kUsPerSecond));
   attributes.SerializeToString(object.mutable_attributes());
   entry.set_modified_time_us(time_us);
 }

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/storage_key.h"
-
 namespace picket {
 
 std::string make_recovered_name(BucketId id, std::string_view prefix) {
@@ -17,10 +15,6 @@ std::vector<BucketId> list_recovered_buckets(const ClusterMap& map, std::string_
     if (item->first == make_recovered_name(item->second, prefix)) ids.push_back(item->second);
   }
   return ids;
-}
-
-bool matches_name(BucketId id, std::string_view name) {
-  return make_bucket_id(name, id, /*step=*/0) == id;
 }
 
 Status make_missing_bucket_error(const ClusterMap& map, std::string_view name) {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bucket_id.h"
 #include "map/cluster_map.h"
 #include "picket/result.h"
 
@@ -17,9 +18,6 @@ std::string make_recovered_name(BucketId id, std::string_view prefix = kRecovere
 // Oldest first.
 std::vector<BucketId> list_recovered_buckets(const ClusterMap& map,
                                              std::string_view prefix = kRecoveredPrefix);
-
-// Whether `id` is one that a bucket called `name` can get.
-bool matches_name(BucketId id, std::string_view name);
 
 // For a `name` that `map` lacks. Returns kUnavailable if a recovered bucket may have had `name`,
 // and otherwise kNoBucket.

@@ -32,7 +32,7 @@ TEST(StorageKey, KeyKeepsItsPlacementWhenItsBucketIsCreatedAgain) {
 }
 
 TEST(StorageKey, BucketIdDoesNotOverflow) {
-  const BucketId last = make_bucket_id("photos", BucketId{}, (uint64_t{1} << 40) - 1).value();
+  const BucketId last = make_bucket_id("photos", BucketId{}, (uint64_t{1} << 39) - 1).value();
   EXPECT_EQ(make_bucket_id("photos", last), std::nullopt);
 }
 
