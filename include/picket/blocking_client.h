@@ -38,6 +38,7 @@ class BlockingClient {
   [[nodiscard]] Client& get_async_client() const { return *client_; }
 
   Status create_bucket(const std::string& bucket);
+  Status create_partitioned_bucket(const std::string& bucket, uint32_t partition_depth);
   Status delete_bucket(const std::string& bucket);
   Result<std::vector<BucketInfo>> list_buckets();
   Result<BucketUsage> get_bucket_usage(const std::string& bucket);

@@ -222,6 +222,7 @@ struct BucketInfo {
   std::string name;
   std::chrono::system_clock::time_point creation_time;
   Versioning versioning = Versioning::kOff;
+  uint32_t partition_depth = 0;  // 0 if the bucket is not partitioned.
 };
 
 struct BucketUsage {
@@ -254,6 +255,10 @@ class Client {
   virtual ~Client() = default;
 
   virtual void create_bucket(std::string bucket, StatusCallback done) = 0;
+  // Keys that are equal through their `partition_depth`-th '/' (1 to 7) share 8 groups, so a
+  // listing with such a prefix costs the same in a cluster of any size. 0 is an ordinary bucket.
+  virtual void create_partitioned_bucket(std::string bucket, uint32_t partition_depth,
+                                         StatusCallback done) = 0;
   virtual void delete_bucket(std::string bucket, StatusCallback done) = 0;
   virtual void list_buckets(Callback<std::vector<BucketInfo>> done) = 0;
   virtual void stat_bucket(std::string bucket, Callback<BucketInfo> done) = 0;

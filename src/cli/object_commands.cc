@@ -31,6 +31,7 @@ struct ObjectArguments {
   std::string delimiter;
   std::string start_after;
   uint32_t limit = 0;
+  uint32_t partition_depth = 0;
   bool is_long = false;
 };
 
@@ -191,7 +192,8 @@ void locate_object(Session& session, const ObjectArguments& arguments) {
 }
 
 void create_bucket(Session& session, const ObjectArguments& arguments) {
-  throw_if_failed(session.get_client().create_bucket(arguments.bucket));
+  throw_if_failed(
+      session.get_client().create_partitioned_bucket(arguments.bucket, arguments.partition_depth));
   if (session.is_json()) print_json({{"name", arguments.bucket}});
 }
 
@@ -232,6 +234,7 @@ void list_buckets(Session& session, const ObjectArguments& arguments) {
     const auto keys = public_keys ? (*public_keys)[bucket.name] : std::vector<std::string>();
     buckets.push_back({{"name", bucket.name},
                        {"creation_time", format_time(bucket.creation_time)},
+                       {"partition_depth", bucket.partition_depth},
                        {"public", public_keys ? Json(keys) : Json()}});
     if (session.is_json()) continue;
     fmt::print("{}{}{:?}\n", bucket.name, keys.empty() ? "" : "  public: ", fmt::join(keys, " "));
@@ -265,6 +268,8 @@ void add_object_commands(Command& program, Session& session) {
       session.add_command(program, "bucket", "Create, delete, list or measure buckets");
   session.add_command(bucket, "create", "Create a bucket")
       .add("BUCKET", arguments->bucket, "3 to 63 characters: a-z, 0-9, '.' and '-'")
+      .add("--partition-depth", arguments->partition_depth,
+           "1 to 7: a listing whose prefix contains this many '/' asks at most 8 groups")
       .set_action(bind(create_bucket));
   session.add_command(bucket, "delete", "Delete an empty bucket")
       .add("BUCKET", arguments->bucket, "Its name")

@@ -12,6 +12,12 @@ Status BlockingClient::create_bucket(const std::string& bucket) {
   return wait_for_result<Status>([&](auto done) { client_->create_bucket(bucket, done); });
 }
 
+Status BlockingClient::create_partitioned_bucket(const std::string& bucket,
+                                                 uint32_t partition_depth) {
+  return wait_for_result<Status>(
+      [&](auto done) { client_->create_partitioned_bucket(bucket, partition_depth, done); });
+}
+
 Status BlockingClient::delete_bucket(const std::string& bucket) {
   return wait_for_result<Status>([&](auto done) { client_->delete_bucket(bucket, done); });
 }

@@ -109,6 +109,11 @@ class ForwardingClient final : public ThreadedClient {
   void create_bucket(std::string bucket, StatusCallback done) override {
     forward(&Client::create_bucket, std::move(done), std::move(bucket));
   }
+  void create_partitioned_bucket(std::string bucket, uint32_t partition_depth,
+                                 StatusCallback done) override {
+    forward(&Client::create_partitioned_bucket, std::move(done), std::move(bucket),
+            partition_depth);
+  }
   void delete_bucket(std::string bucket, StatusCallback done) override {
     forward(&Client::delete_bucket, std::move(done), std::move(bucket));
   }

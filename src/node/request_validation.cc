@@ -81,11 +81,23 @@ std::string_view find_list_error(const proto::ListRequest& list) {
   return {};
 }
 
+// A client without partitions may have chosen the wrong group, and so the wrong witnesses (S9).
+bool is_partition_unsupported(const proto::ClientRequest& request) {
+  if (request.supports_partitions() || request.has_list()) return false;
+  const std::string& key =
+      request.has_read() ? request.read().key() : request.write().object().key();
+  return is_valid_storage_key(key) && get_key_space(key) != KeySpace::kReclaim &&
+         get_key_space(key) != KeySpace::kPart && get_partition_depth(get_bucket_id(key)) != 0;
+}
+
 }  // namespace
 
 std::string_view find_request_error(const proto::ClientRequest& request,
                                     std::span<const Buffer> bodies) {
   if (bodies.size() > (request.has_write() ? 1 : 0)) return "the request has too many bodies";
+  if (is_partition_unsupported(request)) {
+    return "the bucket is partitioned: upgrade the program's library to release 0.5.0 or later";
+  }
   if (request.has_write()) return find_write_error(request.write(), bodies);
   if (request.has_list()) return find_list_error(request.list());
   if (!request.has_read()) return {};

@@ -71,14 +71,26 @@ void BucketDirectory::send_sync() {
   dispatcher_.get_monitors().run_command(request, timeout, std::move(on_result));
 }
 
-void BucketDirectory::create_bucket(const std::string& name, StatusCallback done) {
+void BucketDirectory::create_bucket(const std::string& name, uint32_t partition_depth,
+                                    StatusCallback done) {
   if (Status status = check_bucket_name(name); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   proto::AdminRequest request;
   request.mutable_create_bucket()->set_name(name);
-  dispatcher_.run_command(request,
-                          [done = std::move(done)](const auto& result) { done(result.status()); });
+  request.mutable_create_bucket()->set_partition_depth(partition_depth);
+  const auto send_command = [this, request, done] {
+    dispatcher_.run_command(request, [done](const auto& result) { done(result.status()); });
+  };
+  if (partition_depth == 0) return send_command();
+  // A monitor of release 0.4.0 would ignore the depth.
+  sync_map(dispatcher_.make_deadline(), [this, partition_depth, send_command,
+                                         done = std::move(done)](Status status) {
+    if (status.ok()) {
+      status = check_partition_depth(partition_depth, dispatcher_.get_map().feature_version);
+    }
+    status.ok() ? send_command() : done(status);
+  });
 }
 
 void BucketDirectory::list_buckets(Callback<std::vector<BucketInfo>> done) {
@@ -86,7 +98,8 @@ void BucketDirectory::list_buckets(Callback<std::vector<BucketInfo>> done) {
     if (!status.ok()) return done(status);
     std::vector<BucketInfo> buckets;
     for (const auto& [id, bucket] : dispatcher_.get_map().buckets) {
-      buckets.push_back({bucket.name, bucket.creation_time, bucket.versioning});
+      buckets.push_back(
+          {bucket.name, bucket.creation_time, bucket.versioning, get_partition_depth(id)});
     }
     std::ranges::sort(buckets, {}, &BucketInfo::name);
     done(std::move(buckets));
@@ -94,12 +107,13 @@ void BucketDirectory::list_buckets(Callback<std::vector<BucketInfo>> done) {
 }
 
 void BucketDirectory::stat_bucket(const std::string& name, Callback<BucketInfo> done) {
-  resolve_bucket(name, dispatcher_.make_deadline(),
-                 [this, name, done = std::move(done)](const Result<BucketId>& id) {
-                   if (!id.ok()) return done(id.status());
-                   const BucketRecord& bucket = dispatcher_.get_map().buckets.at(*id);
-                   done(BucketInfo{name, bucket.creation_time, bucket.versioning});
-                 });
+  resolve_bucket(
+      name, dispatcher_.make_deadline(),
+      [this, name, done = std::move(done)](const Result<BucketId>& id) {
+        if (!id.ok()) return done(id.status());
+        const BucketRecord& bucket = dispatcher_.get_map().buckets.at(*id);
+        done(BucketInfo{name, bucket.creation_time, bucket.versioning, get_partition_depth(*id)});
+      });
 }
 
 void BucketDirectory::check_empty(const std::string& name, BucketId id, StatusCallback done) {

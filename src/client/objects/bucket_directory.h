@@ -36,7 +36,7 @@ class BucketDirectory {
     id ? start_call(call, *id) : resolve_call(call, std::nullopt);
   }
 
-  void create_bucket(const std::string& name, StatusCallback done);
+  void create_bucket(const std::string& name, uint32_t partition_depth, StatusCallback done);
   void delete_bucket(const std::string& name, StatusCallback done);
   void list_buckets(Callback<std::vector<BucketInfo>> done);
   void stat_bucket(const std::string& name, Callback<BucketInfo> done);

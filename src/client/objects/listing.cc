@@ -1,5 +1,7 @@
 #include "client/objects/listing.h"
 
+#include <set>
+
 #include "base/storage_key.h"
 #include "client/objects/object_reader.h"
 #include "client/objects/upload.h"
@@ -11,6 +13,16 @@ namespace {
 
 // A page that has needed this many rounds is returned short, rather than late.
 constexpr uint32_t kRoundLimit = 24;
+
+// Returns the groups that can hold a key with `prefix`, or nothing if all can.
+std::optional<std::vector<GroupId>> find_prefix_groups(const ClusterMap& map, BucketId bucket,
+                                                       std::string_view prefix) {
+  const std::optional<ShardHashes> hashes = find_shard_hashes(bucket, prefix);
+  if (!hashes) return std::nullopt;
+  std::set<GroupId> groups;
+  for (const uint64_t hash : *hashes) groups.insert(map.find_group(hash));
+  return std::vector(groups.begin(), groups.end());
+}
 
 // Groups the keys of a scan by the delimiter, and ends the scan when the page is full.
 class Pager : public std::enable_shared_from_this<Pager> {
@@ -24,6 +36,7 @@ class Pager : public std::enable_shared_from_this<Pager> {
     ScanSpec spec{.prefix = make_key(options_.prefix),
                   .start_after = make_key(options_.start_after + start_suffix),
                   .delimiter = space_ != KeySpace::kUpload ? options_.delimiter : std::string(),
+                  .groups = find_prefix_groups(dispatcher.get_map(), bucket_, options_.prefix),
                   .expected_count = options_.limit + 1,
                   .round_limit = kRoundLimit,
                   .can_end_early = [this] { return !last_key.empty(); },

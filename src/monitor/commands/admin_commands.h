@@ -29,7 +29,7 @@ class BucketCommands {
  public:
   explicit BucketCommands(ClusterView& view) : view_(view) {}
 
-  CommandResult create_bucket(const std::string& name);
+  CommandResult create_bucket(const std::string& name, uint32_t partition_depth);
   CommandResult mark_bucket(const std::string& name);
   CommandResult remove_bucket(const proto::BucketMark& mark);
   CommandResult unmark_bucket(const proto::BucketMark& mark);
@@ -41,6 +41,7 @@ class BucketCommands {
  private:
   [[nodiscard]] bool is_in_force(const proto::BucketMark& mark) const;
   void clear_mark(BucketId id);
+  void restart_intervals();
 
   ClusterView& view_;
   std::map<BucketId, TimePoint> mark_times_;

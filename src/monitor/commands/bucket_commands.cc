@@ -28,8 +28,11 @@ void erase_documents(Draft& draft, BucketId id) {
 
 }  // namespace
 
-CommandResult BucketCommands::create_bucket(const std::string& name) {
+CommandResult BucketCommands::create_bucket(const std::string& name, uint32_t partition_depth) {
   if (Status status = check_bucket_name(name); !status.ok()) return status;
+  if (Status status = check_partition_depth(partition_depth, view_.get_map().feature_version);
+      !status.ok())
+    return status;
   if (view_.get_map().groups.empty()) {
     return Status(StatusCode::kUnavailable,
                   fmt::format("cannot create a bucket before the groups exist, which takes {} "
@@ -51,9 +54,13 @@ CommandResult BucketCommands::create_bucket(const std::string& name) {
     return Status(StatusCode::kNoSpace,
                   fmt::format("the cluster has {} buckets, which is the limit", kMaxBucketCount));
   }
-  const std::optional<BucketId> next_id = make_bucket_id(name, view_.get_map().last_bucket_id);
+  const std::optional<BucketId> next_id =
+      make_bucket_id(name, view_.get_map().last_bucket_id, /*step=*/1, partition_depth);
   if (!next_id) return Status(StatusCode::kNoSpace, "the cluster has used every bucket id");
   const BucketId id = *next_id;
+  const bool has_deleted_buckets =
+      get_serial_number(view_.get_map().last_bucket_id) != view_.get_map().buckets.size();
+  if (partition_depth != 0 && has_deleted_buckets) restart_intervals();
   Draft& draft = view_.get_draft();
   ClusterMap& map = draft.edit_bucket(id);
   // No earlier release can have stored an object without a bucket.
@@ -107,6 +114,7 @@ CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
   map.buckets.erase(id);
   map.bucket_ids.erase(name);
   mark_times_.erase(id);
+  if (get_partition_depth(id) != 0) restart_intervals();
   erase_documents(view_.get_draft(), id);
   view_.get_draft().add_event(fmt::format("deleted bucket {:?}", name));
   return proto::AdminResult();
@@ -142,6 +150,15 @@ CommandResult BucketCommands::set_versioning(const proto::VersioningChange& chan
       fmt::format("{} the versioning of bucket {:?}",
                   versioning == Versioning::kEnabled ? "enabled" : "suspended", name));
   return proto::AdminResult();
+}
+
+// A bucket that reuses a name with another partition depth has its keys in other groups. Their
+// versions still increase, because a version begins with the epoch of its group's interval.
+void BucketCommands::restart_intervals() {
+  if (PICKET_WEAKENED("keep_intervals_across_partition_depths")) return;
+  for (const GroupId group : view_.get_map().get_group_ids()) {
+    view_.update_group(group, view_.get_map().get_group(group), /*restarts_interval=*/true);
+  }
 }
 
 void BucketCommands::clear_mark(BucketId id) {

@@ -156,7 +156,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
   }
   switch (request.command_case()) {
     case Command::kCreateBucket:
-      return buckets_.create_bucket(request.create_bucket().name());
+      return buckets_.create_bucket(request.create_bucket().name(),
+                                    request.create_bucket().partition_depth());
     case Command::kMarkBucket:
       return buckets_.mark_bucket(request.mark_bucket().name());
     case Command::kRemoveBucket:
