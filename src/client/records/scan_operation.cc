@@ -13,6 +13,8 @@
 // has taken a multiple of the latency of the node's last page. A late primary is asked for the same
 // page again only after it has answered the request for positions.
 //
+// S20i: a group that has split is replaced by its descendants, which continue at the same cursor.
+//
 // A scan for usage gets one page without records from each source. The sources partition the groups
 // at all times, and a source's latest page replaces its earlier one, so each group counts once.
 #include <fmt/format.h>
@@ -36,7 +38,10 @@ namespace picket {
 namespace {
 
 constexpr Duration kRefusalBackoff = std::chrono::milliseconds(10);
-constexpr int64_t kBurstRequestCount = 4;
+constexpr int64_t kMinBurstRequestCount = 4;
+constexpr int64_t kMaxBurstCount = 500;  // Each one costs a pass over the sources.
+// Sending the first requests takes at most this share of the timeout.
+constexpr int64_t kTimeoutShareDivisor = 4;
 constexpr int kLatePageFactor = 3;
 
 class ScanOperation final : public Operation {
@@ -81,7 +86,7 @@ class ScanOperation final : public Operation {
   void create_sources() {
     std::vector<GroupId> groups;
     if (spec_.groups) {
-      groups = *std::move(spec_.groups);
+      groups = replace_split_groups(*spec_.groups);
     } else {
       for (const GroupId group : dispatcher_.get_map().get_group_ids()) groups.push_back(group);
     }
@@ -91,6 +96,23 @@ class ScanOperation final : public Operation {
                         .cursor = spec_.start_after,
                         .needs_quorum = spec_.groups.has_value()});
     fetch_records(0);
+  }
+
+  [[nodiscard]] std::vector<GroupId> replace_split_groups(std::span<const GroupId> groups) const {
+    const GroupLayout layout = dispatcher_.get_map().get_layout();
+    std::vector<GroupId> live_groups;
+    live_groups.reserve(groups.size());
+    for (const GroupId group : groups) {
+      if (!layout.has_split(group)) {
+        live_groups.push_back(group);
+        continue;
+      }
+      PICKET_COVER("client_scan_follows_split");
+      std::vector<GroupId> descendants = layout.list_live_descendants(group);
+      if (PICKET_WEAKENED("scan_only_first_descendant")) descendants.resize(1);
+      live_groups.insert(live_groups.end(), descendants.begin(), descendants.end());
+    }
+    return live_groups;
   }
 
   // A source's share of the records is binomial. Four standard deviations make a second round rare.
@@ -135,19 +157,20 @@ class ScanOperation final : public Operation {
   void fetch_records(size_t source_index) {
     const ClusterMap& map = dispatcher_.get_map();
     std::map<NodeId, std::vector<GroupId>> groups_by_primary;
-    for (const GroupId group : sources_[source_index].groups) {
+    for (const GroupId group : replace_split_groups(sources_[source_index].groups)) {
       groups_by_primary[map.get_group(group).primary].push_back(group);
     }
+    const auto primary_count = std::ssize(groups_by_primary);
     int64_t request_count = 0;
     split_source(source_index, std::move(groups_by_primary), [&](size_t index) {
       Source& source = sources_[index];
       source.stamp = map.epoch;
       source.page_tag = 0;
-      const int64_t burst_index = request_count++ / kBurstRequestCount;
-      if (burst_index == 0 || source.retry_count > 0) {
+      const Duration delay = get_request_delay(request_count++, primary_count);
+      if (delay == Duration::zero() || source.retry_count > 0) {
         ask_primary(index);
       } else {
-        source.retry_time = dispatcher_.get_time() + get_burst_interval() * burst_index;
+        source.retry_time = dispatcher_.get_time() + delay;
       }
     });
   }
@@ -190,9 +213,13 @@ class ScanOperation final : public Operation {
 
   // One round trip costs a small host 250 microseconds of CPU. Asking 600 primaries at once would
   // delay the client's other requests by 150 ms.
-  [[nodiscard]] Duration get_burst_interval() const {
-    return Duration(std::chrono::seconds(kBurstRequestCount)) /
-           static_cast<int64_t>(dispatcher_.get_settings().list_requests_per_s);
+  [[nodiscard]] Duration get_request_delay(int64_t index, int64_t request_count) const {
+    const ClientSettings& settings = dispatcher_.get_settings();
+    const Duration interval = std::min(
+        Duration(std::chrono::seconds(1)) / static_cast<int64_t>(settings.list_requests_per_s),
+        settings.request_timeout / kTimeoutShareDivisor / request_count);
+    const int64_t burst_size = std::max(kMinBurstRequestCount, request_count / kMaxBurstCount);
+    return interval * (index - index % burst_size);
   }
 
   void forget_attempts(size_t index) {
@@ -483,6 +510,11 @@ class ScanOperation final : public Operation {
     if (is_confirming_bucket_) return confirm_bucket();
     const ClusterMap& map = dispatcher_.get_map();
     if (map.groups.empty()) return;
+    // S20j: the sources may name groups that no longer exist.
+    if (std::exchange(split_count_, map.split_count) > map.split_count) {
+      return finish(done_, Status(StatusCode::kUnavailable,
+                                  "the monitors were rebuilt with fewer groups during the scan"));
+    }
     if (!std::exchange(has_started_, true)) create_sources();
     refetch_if([&](const Source& source) {
       return std::ranges::any_of(source.groups, [&](GroupId group) {
@@ -509,6 +541,7 @@ class ScanOperation final : public Operation {
   size_t fetching_count_ = 0;
   size_t held_bytes_ = 0;  // In the sources' buffers, and retained by the visitor.
   uint32_t round_count_ = 0;
+  uint32_t split_count_ = 0;  // Of the latest map.
   Epoch highest_page_epoch_{};
   bool has_records_ = false;
   bool is_confirming_bucket_ = false;  // Every source is exhausted, and the scan waits for a map.

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/test_hooks.h"
 #include "unit/client/fake/fake_cluster.h"
 #include "unit/client/simulated_calls.h"
 
@@ -96,6 +97,87 @@ TEST(ListingTest, PageOn600NodesTakesLittleMoreThanOneRequestForEach) {
   EXPECT_EQ(page->next_start_after, "01999");
   EXPECT_LT(cluster.requests.size(), 610);
   EXPECT_LE(cluster.requests.front().message.list().limit(), 10);
+}
+
+TEST(ListingTest, PageOn9000NodesAsksAllWithinAQuarterOfTheTimeout) {
+  FakeCluster cluster({.node_count = 9000, .group_count = 9000});
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  cluster.store_object("a", "a");
+  ASSERT_EQ(list_all(calls, {}), Names{"a"});
+  EXPECT_LE(cluster.requests.back().arrival_time - cluster.requests.front().arrival_time,
+            ClientSettings().request_timeout / 4 + 10ms);
+}
+
+// S20i. The groups split while the n-th request of each scan is in flight.
+class ScanAcrossSplits : public testing::TestWithParam<int> {
+ protected:
+  static constexpr size_t kObjectCount = 400;
+
+  ScanAcrossSplits() {
+    // One large common prefix makes a listing with a delimiter take several rounds.
+    for (size_t index = 0; index < kObjectCount; ++index) {
+      const std::string key = fmt::format("{:03}/{}", index < 300 ? index / 3 : 100, index);
+      keys.insert(key);
+      cluster.store_object(key, "");
+    }
+    cluster.handler = [this](const FakeRequest& request) {
+      if (++request_count == GetParam()) {
+        cluster.split_groups(cluster.map.groups.size() + 2);
+        cluster.world.schedule(30ms, [this] { cluster.publish_map(); });
+      }
+      FakeResponse response = cluster.serve(request);
+      // Short pages make every source continue from a cursor.
+      auto& objects = *response.reply.mutable_objects();
+      if (objects.size() > 20) {
+        objects.DeleteSubrange(20, objects.size() - 20);
+        response.reply.set_truncated(true);
+      }
+      return response;
+    };
+  }
+  ~ScanAcrossSplits() override { test_hooks.weakened_rule.clear(); }
+
+  FakeCluster cluster{{.node_count = 5, .group_count = 5}};
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  std::set<std::string> keys;
+  int request_count = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(AtRequest, ScanAcrossSplits, testing::Values(1, 3, 5, 6, 9, 14));
+
+TEST_P(ScanAcrossSplits, ListsEachKeyOnce) {
+  for (const ListOptions& options : {ListOptions{}, ListOptions{.delimiter = "/", .limit = 70}}) {
+    request_count = 0;
+    EXPECT_EQ(list_all(calls, options), compute_expected_names(keys, options));
+  }
+  EXPECT_GT(cluster.map.split_count, 0);
+}
+
+TEST_P(ScanAcrossSplits, CountsEachObjectOnce) {
+  while (cluster.map.split_count == 0) EXPECT_EQ(calls.get_usage()->object_count, kObjectCount);
+}
+
+TEST_P(ScanAcrossSplits, LosesKeysIfItFollowsOnlyOneDescendant) {
+  test_hooks.weakened_rule = "scan_only_first_descendant";
+  EXPECT_LT(list_all(calls, {}).size(), kObjectCount);
+}
+
+TEST(ListingTest, FailsIfRebuiltMonitorsHaveFewerGroups) {
+  FakeCluster cluster({.group_count = 3});
+  BucketCalls calls{cluster.world, *cluster.client, FakeCluster::kBucket};
+  ClusterMap unsplit_map = cluster.map;
+  cluster.split_groups(3);
+  cluster.publish_map();
+  cluster.world.run_for(10ms);
+  cluster.handler = [](const FakeRequest&) { return std::nullopt; };
+  cluster.world.schedule(50ms, [&] {
+    unsplit_map.epoch = Epoch{100};
+    cluster.map = unsplit_map;
+    cluster.publish_map();
+  });
+  const Status status = calls.list().status();
+  EXPECT_EQ(status.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(status.message(), testing::HasSubstr("rebuilt"));
 }
 
 TEST(ListingTest, FullLastPageHasNoContinuation) {

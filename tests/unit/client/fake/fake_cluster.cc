@@ -148,6 +148,23 @@ void FakeCluster::change_primary(uint32_t node) {
   map.groups[0].interval_epoch = map.epoch;
 }
 
+void FakeCluster::split_groups(uint32_t count) {
+  map.epoch = Epoch{to_number(map.epoch) + 1};
+  for (; count > 0; --count) {
+    const GroupId parent{map.split_count};
+    GroupRecord& record = map.groups[map.get_layout().get_index(parent)];
+    record.interval_epoch = map.epoch;
+    GroupRecord second_record = record;
+    second_record.primary = record.members[(to_number(parent) + 1) % kReplicaCount].node;
+    map.groups.push_back(second_record);
+    ++map.split_count;
+    records_.resize(map.get_layout().get_end_id());
+    for (auto& [key, stored] : std::exchange(records_[to_number(parent)], {})) {
+      records_[to_number(map.find_group(get_placement_hash(key)))][key] = std::move(stored);
+    }
+  }
+}
+
 void FakeCluster::publish_map() { monitor_->publish_map(map); }
 
 size_t FakeCluster::count_requests(const std::function<bool(const FakeRequest&)>& filter) const {
@@ -249,6 +266,10 @@ FakeResponse FakeCluster::serve_list(const proto::ListRequest& request) {
     }
   }
   FakeResponse response;
+  if (request.asks_usage()) {
+    response.reply.mutable_usage()->set_object_count(matches.size());
+    return response;
+  }
   std::string_view common_prefix;
   for (const auto& [key, record] : matches) {
     if (!common_prefix.empty() && key.starts_with(common_prefix)) continue;

@@ -55,6 +55,8 @@ class FakeCluster {
   void store_object(const std::string& key, const std::string& body);
   // Starts a new interval of group 0 in the next epoch.
   void change_primary(uint32_t node);
+  // Splits the next `count` groups in the next epoch. Each second child gets another primary.
+  void split_groups(uint32_t count);
   // Sends `map` to the client. Without this call, only the nodes know of a change.
   void publish_map();
   void restart_node(uint32_t node);
