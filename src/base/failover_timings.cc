@@ -24,6 +24,9 @@ void FailoverTimings::register_timings(SettingRegistry& registry) {
       "report_timeout_ms", report_timeout, 200, kMinuteMs,
       "Time without a report after which the leader counts a node as silent. Nodes report twice "
       "within it, and at least every 400 ms.");
+  own.add("max_reports_per_s", max_reports_per_s, 1, 1'000'000,
+          "Periodic reports that all nodes together send to the leader. Beyond it, nodes with no "
+          "news report less often, and report_timeout_ms grows by the same factor.");
   own.add("epoch_interval_ms", epoch_interval, 0, 10'000,
           "Least time between two epochs, except for a fast handover. Changes within it are "
           "batched.");

@@ -23,6 +23,7 @@ struct FailoverTimings {
   Duration peer_timeout = std::chrono::milliseconds(800);
   Duration first_contact_timeout = std::chrono::seconds(5);
   Duration report_timeout = std::chrono::milliseconds(800);
+  uint64_t max_reports_per_s = 5000;  // See map/report_divisor.h.
   // Set one of these to 0 only to measure what it gains: see journal/failure-detection.md.
   Duration epoch_interval = std::chrono::milliseconds(100);  // 0: a rack costs an epoch per node.
   Duration start_grace = std::chrono::seconds(10);  // 0: a cold start marks healthy nodes down.

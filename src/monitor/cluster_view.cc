@@ -92,6 +92,7 @@ void ClusterView::grow_nodes() {
 
 void ClusterView::advance_time() {
   const TimePoint now = runtime_.get_time();
+  report_divisor_.update_divisor(settings_, get_map());
   const Duration gap = now - std::exchange(time_, now);
   if (gap < settings_.get_leader_stall_threshold()) return;
   PICKET_COVER("monitor_leader_stalled");
@@ -372,10 +373,10 @@ bool ClusterView::is_active(GroupId id) const {
   const GroupRecord& record = get_map().get_group(id);
   const GroupObservation& group = get_group(id);
   return group.interval_epoch == record.interval_epoch && group.phase == proto::GROUP_ACTIVE &&
-         time_ - group.report_time < settings_.get_group_report_lifetime() &&
+         time_ - group.report_time < get_group_report_lifetime() &&
          get_map().get_node(record.primary).up &&
          group.map_epoch >= get_node(record.primary).up_epoch &&
-         get_silence(record.primary) < 2 * settings_.report_timeout &&
+         get_silence(record.primary) < 2 * get_report_timeout() &&
          has_available_majority(record.members) && has_available_majority(record.next_members);
 }
 

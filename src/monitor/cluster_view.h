@@ -15,6 +15,7 @@
 
 #include "map/members.h"
 #include "map/placement.h"
+#include "map/report_divisor.h"
 #include "monitor/draft.h"
 #include "monitor/monitor_settings.h"
 
@@ -127,6 +128,12 @@ class ClusterView {
  public:
   ClusterView(Runtime& runtime, const MonitorSettings& settings, const MonitorState& state);
 
+  [[nodiscard]] Duration get_report_timeout() const {
+    return settings_.report_timeout * report_divisor_.get_divisor();
+  }
+  [[nodiscard]] Duration get_group_report_lifetime() const {
+    return settings_.get_group_report_lifetime() * report_divisor_.get_divisor();
+  }
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] const MonitorSettings& get_settings() const { return settings_; }
   [[nodiscard]] const ClusterMap& get_map() const { return draft_.get_map(); }
@@ -170,7 +177,7 @@ class ClusterView {
 
   [[nodiscard]] Duration get_silence(NodeId node) const;
   [[nodiscard]] bool is_heard(NodeId node) const {
-    return get_silence(node) < settings_.report_timeout;
+    return get_silence(node) < get_report_timeout();
   }
   // Whether `node` is up, and its current process has reported to this leader recently.
   [[nodiscard]] bool has_recent_report(NodeId node) const {
@@ -277,6 +284,7 @@ class ClusterView {
   const MonitorSettings& settings_;
   Draft draft_;
   TimePoint time_;
+  ReportDivisor report_divisor_;  // As of `time_`.
   std::optional<TimePoint> boot_time_;
   bool is_cold_start_ = false;
   std::vector<NodeObservation> nodes_;

@@ -11,6 +11,7 @@
 #include "node/boot.h"
 #include "node/hosted_groups.h"
 #include "node/peer_router.h"
+#include "node/report_pacer.h"
 #include "node/request_forwarder.h"
 #include "node/request_router.h"
 #include "node/scrubber.h"
@@ -75,7 +76,7 @@ class BootedNode {
   void send_heartbeats();
   void update_background_work();
   void send_report_if_due();
-  void send_report(bool include_groups);
+  void send_report(bool include_groups, bool is_periodic = false);
   void exit_if_safe();
   void finish_shutdown();
   void repeat_stop_notice();
@@ -96,6 +97,7 @@ class BootedNode {
   PeerRouter peer_router_;
   RequestRouter request_router_;
   RequestForwarder forwarder_;
+  ReportPacer report_pacer_{settings_.timings, context_.map};
 
   const TimePoint start_time_ = context_.runtime.get_time();
   GroupLayout layout_ = context_.map.get_layout();

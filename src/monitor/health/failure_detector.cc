@@ -25,8 +25,7 @@ bool is_in_grace(const ClusterView& view, NodeId node) {
 }
 
 bool is_accusation_current(const ClusterView& view, NodeId accuser, NodeId suspect) {
-  return view.get_silence(accuser) < 2 * view.get_settings().report_timeout &&
-         !view.is_starting(suspect);
+  return view.get_silence(accuser) < 2 * view.get_report_timeout() && !view.is_starting(suspect);
 }
 
 // Links are slow while they are cold, so neither end's start marks a live node down.
@@ -173,7 +172,7 @@ bool FailureDetector::is_confirmed_by_a_peer(NodeId id) const {
   const Duration timeout =
       std::max(settings.first_contact_timeout, 2 * settings.get_peer_timeout());
   return view_.get_time() - unconfirmed_times_[to_number(id)] >=
-         timeout + 2 * settings.report_timeout;
+         timeout + 2 * view_.get_report_timeout();
 }
 
 // No request waits for a stalled node without primary roles. So it is marked down one report
@@ -220,7 +219,7 @@ std::optional<std::string> FailureDetector::find_failure(NodeId id) const {
 std::optional<std::string> FailureDetector::find_silent_failure(NodeId id) const {
   const NodeObservation& node = view_.get_node(id);
   if (node.is_stopping) return "it stopped on request";
-  const Duration timeout = view_.get_settings().report_timeout;
+  const Duration timeout = view_.get_report_timeout();
   const Duration silence = view_.get_silence(id);
   const char* evidence = node.is_refusing ? "its host refuses connections" : "its reports stopped";
   if (!has_peers(view_, id)) {

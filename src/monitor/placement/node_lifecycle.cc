@@ -273,7 +273,7 @@ Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
   const NodeId id{request.node()};
   const NodeRecord& record = view.get_map().get_node(id);
   const std::string& host = view.get_draft().get_details(id).host();
-  const Duration timeout = 2 * view.get_settings().report_timeout;
+  const Duration timeout = 2 * view.get_report_timeout();
   // Only one process at a time can listen at an address.
   const bool has_exited = (request.address() == record.address && request.host() == host) ||
                           view.get_silence(id) >= timeout;

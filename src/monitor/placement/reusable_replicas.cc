@@ -90,7 +90,7 @@ bool awaits_replica_list(const ClusterView& view) {
     const NodeObservation& node = view.get_node(id);
     if (!map.get_node(id).up) return false;
     const Duration up_time = view.get_time() - node.transition_time;
-    return (node.is_returning && up_time < view.get_settings().get_group_report_lifetime()) ||
+    return (node.is_returning && up_time < view.get_group_report_lifetime()) ||
            (up_time < kRackReturnInterval && incomplete_racks.contains(map.get_node(id).rack));
   });
 }

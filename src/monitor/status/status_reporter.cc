@@ -38,7 +38,7 @@ void add_node_problem(const ClusterView& view, std::string_view state, const Pre
 }
 
 bool is_silent(const ClusterView& view, NodeId id) {
-  return view.get_time() - view.get_node(id).heard_time >= 2 * view.get_settings().report_timeout;
+  return view.get_time() - view.get_node(id).heard_time >= 2 * view.get_report_timeout();
 }
 
 bool has_only_silent_members(const ClusterView& view, GroupId group) {
@@ -268,7 +268,7 @@ bool StatusReporter::is_blocked(GroupId group) const {
 
 bool StatusReporter::holds_copy(GroupId group, Member member) const {
   return view_.is_complete(group, member) && view_.get_node(member.node).has_reported &&
-         view_.get_silence(member.node) < 2 * view_.get_settings().report_timeout;
+         view_.get_silence(member.node) < 2 * view_.get_report_timeout();
 }
 
 size_t StatusReporter::count_copies(GroupId group) const {
