@@ -20,12 +20,15 @@ struct Scale {
   // Detection follows traffic, and a node of the full scale gets only two requests a second here.
   Duration failover_limit{};
   uint32_t zone_count = 0;  // If set, zone 0 fails in place of rack 0.
+  uint32_t max_reports_per_s = 5000;
 };
 
 constexpr uint32_t kRackCount = 15;
 constexpr Duration kSampleInterval = 50ms;
 constexpr Duration kOperationInterval = 1ms;
 constexpr size_t kMaxPeerCount = 64;
+// 30 nodes then omit as many reports as 9,000 do by default.
+constexpr uint32_t kFewReportsPerS = 15;
 
 class RackFailure : public testing::TestWithParam<Scale> {
  protected:
@@ -39,6 +42,7 @@ class RackFailure : public testing::TestWithParam<Scale> {
                            .zone_count = GetParam().zone_count,
                            .group_count = GetParam().group_count,
                            .check_node_maps = false};
+    options.settings["max_reports_per_s"] = std::to_string(GetParam().max_reports_per_s);
     if (GetParam().zone_count != 0) options.settings["mark_out_delay_ms"] = "3000";
     for (uint32_t rack_index = 0; rack_index < kRackCount; ++rack_index) {
       // The racks of a zone are adjacent.
@@ -189,8 +193,12 @@ INSTANTIATE_TEST_SUITE_P(Small, RackFailure, testing::Values(Scale{2, 2000, 250m
 INSTANTIATE_TEST_SUITE_P(Full, RackFailure, testing::Values(Scale{40, 40'000, 1500ms}));
 
 class ZoneFailure : public RackFailure {};
-INSTANTIATE_TEST_SUITE_P(Small, ZoneFailure, testing::Values(Scale{2, 2000, 250ms, 3}));
+INSTANTIATE_TEST_SUITE_P(Small, ZoneFailure,
+                         testing::Values(Scale{2, 2000, 250ms, 3},
+                                         Scale{2, 2000, 250ms, 3, kFewReportsPerS}));
 INSTANTIATE_TEST_SUITE_P(Full, ZoneFailure, testing::Values(Scale{40, 40'000, 1500ms, 3}));
+// Each simulated node holds a map, so the usual 260,000 groups would not fit in memory.
+INSTANTIATE_TEST_SUITE_P(Huge, ZoneFailure, testing::Values(Scale{600, 18'000, 3s, 3}));
 
 TEST_P(ZoneFailure, ZoneGoesSilentAndNothingIsRecopied) {
   const std::vector<GroupRecord> groups = cluster->get_map().groups;
