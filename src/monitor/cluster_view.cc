@@ -154,6 +154,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.map_epoch = Epoch{report.map_epoch()};
   node.load = report.load();
   node.scrub = report.scrub();
+  if (report.has_groups()) node.largest_partition = report.largest_partition();
   if (std::exchange(node.is_stopping, report.stopping()) != report.stopping() || !was_heard) {
     mark_groups_dirty(id);
   }

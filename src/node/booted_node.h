@@ -10,6 +10,7 @@
 #include "node/body_recovery.h"
 #include "node/boot.h"
 #include "node/hosted_groups.h"
+#include "node/partition_survey.h"
 #include "node/peer_router.h"
 #include "node/report_pacer.h"
 #include "node/request_forwarder.h"
@@ -97,6 +98,7 @@ class BootedNode {
   PeerRouter peer_router_;
   RequestRouter request_router_;
   RequestForwarder forwarder_;
+  PartitionSurvey partition_survey_{context_, groups_};
   ReportPacer report_pacer_{settings_.timings, context_.map};
 
   const TimePoint start_time_ = context_.runtime.get_time();

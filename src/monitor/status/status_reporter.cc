@@ -11,6 +11,7 @@
 #include "monitor/recovery/loss_commands.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
+#include "monitor/status/large_partitions.h"
 
 namespace picket {
 namespace {
@@ -344,6 +345,7 @@ void StatusReporter::add_nodes(proto::ClusterStatus& status) const {
     add_condition(view_, node);
   }
   add_node_problems(view_, status);
+  add_large_partition_problem(view_, status);
 }
 
 void StatusReporter::add_groups(proto::ClusterStatus& status) const {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/storage_key.h"
 #include "proto/envelope.pb.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
@@ -101,6 +102,34 @@ TEST_F(PartitionTest, CreationStartsNoIntervalIfNoBucketWasEverDeleted) {
   const std::vector<GroupRecord> groups = cluster.get_map().groups;
   ASSERT_TRUE(create_bucket(3).ok());
   EXPECT_EQ(cluster.get_map().groups, groups);
+}
+
+TEST_F(PartitionTest, HealthWarnsOfALargePartitionUntilItShrinks) {
+  ASSERT_TRUE(create_bucket(1).ok());
+  const BucketId bucket = cluster.get_map().bucket_ids.at(calls->bucket);
+  const auto get_problems = [&] {
+    world.run_for(std::chrono::seconds(15));
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    const auto problems = cluster.get_admin().run_command(request)->status().problems();
+    return std::vector(problems.begin(), problems.end());
+  };
+  // Filling one shard is enough.
+  const uint64_t shard_hash = find_shard_hashes(bucket, "user/").value()[0];
+  std::string key;
+  for (int index = 0, count = 0; count < 10'000; ++index) {
+    key = fmt::format("user/{}", index);
+    if (get_placement_hash(make_storage_key(KeySpace::kObject, bucket, key)) != shard_hash)
+      continue;
+    const auto call = calls->start_put(key, "");
+    if (++count % 50 != 0) continue;
+    ASSERT_TRUE(finish_call(world, call).ok());
+  }
+  EXPECT_THAT(
+      get_problems(),
+      testing::ElementsAre(testing::HasSubstr("bucket \"videos\" has 10000 objects in group")));
+  ASSERT_TRUE(calls->remove(key).ok());
+  EXPECT_THAT(get_problems(), testing::IsEmpty());
 }
 
 TEST_F(PartitionTest, RefusesADepthAboveSeven) {
