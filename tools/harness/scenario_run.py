@@ -31,6 +31,7 @@ PARAMETERS: dict[str, float] = {
     "overload_cores": 6,
     "hot_fraction": 0.2,
     "scale_nodes": 1000,
+    "idle_clients": 10_000,
     "density_replicas_per_node": 12_500_000,
     "density_absence_hours": 24,
 }

@@ -1,9 +1,11 @@
 """The scenarios of targets T1 to T8. Each runs the cinderlane workload in an open loop."""
 
+import contextlib
 import math
 import os
 import random
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from functools import partial
@@ -13,7 +15,7 @@ from harness.density import run_density
 from harness.figures import Figure
 from harness.picket_cluster import PicketCluster, is_clean, signal_processes
 from harness.scenario_run import KINDS, STEADY_S, ScenarioRun, get_min_recovery_rate
-from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, wait_until
+from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, make_command, wait_until
 
 FAILED_RACK = 1
 SLOW_NODE = 0
@@ -332,6 +334,39 @@ def run_scale(run: ScenarioRun) -> None:
         measure_silent_rack(run, "pause", has_latency_targets=False)
 
 
+def run_idle_clients(run: ScenarioRun) -> None:
+    idle_s = 20
+    clients_per_process = 250
+    client_count = int(run.parameters["idle_clients"])
+    run.node_count = run.rack_count = 3
+    with run.start_cluster() as cluster, contextlib.ExitStack() as stack:
+        run.write_objects(1)
+        pids = cluster.list_pids(role="node")
+        start_mib = get_mean_private_mib(pids)
+        command: list[object] = [run.program, "bench", "--config", cluster.config_path]
+        command += ["--phase", "run", "--objects", 1, "--rate", 0.001, "--duration", 3600]
+        command += ["--clients", clients_per_process, "--set", "client_warm_connections=true"]
+        for count in range(clients_per_process, client_count + 1, clients_per_process):
+            process = stack.enter_context(subprocess.Popen(make_command(command)))
+            stack.callback(process.kill)
+            wait_until(
+                lambda: len(os.listdir(f"/proc/{pids[0]}/fd")) > count,
+                60,
+                f"{count} clients are connected",
+            )
+        time.sleep(idle_s)
+        monitors = cluster.list_pids(role="monitor")
+        start_cpu_s = get_cpu_seconds(pids)
+        monitor_cpu_s = -get_cpu_seconds(monitors)
+        time.sleep(idle_s)
+        monitor_cpu_s += get_cpu_seconds(monitors)
+        cpu_share = (get_cpu_seconds(pids) - start_cpu_s) / idle_s / len(pids)
+        run.add_figure("CPU of a node (% of a core)", 100 * cpu_share, 5)
+        run.add_figure("added memory of a node (MiB)", get_mean_private_mib(pids) - start_mib, 300)
+        run.add_figure("descriptors of a node", len(os.listdir(f"/proc/{pids[0]}/fd")))
+        run.add_figure("CPU of the monitors (% of a core)", 100 * monitor_cpu_s / idle_s)
+
+
 SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
     "t1-steady": run_steady,
     "t2-sync-1": partial(run_slow_disk, fsync_delay_ms=300, probability=0.01),
@@ -350,5 +385,6 @@ SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
     "t6-overload": run_overload,
     "t7-hot": run_hot_object,
     "t8-scale": run_scale,
+    "t8-clients": run_idle_clients,
     "t12-density": run_density,
 }
