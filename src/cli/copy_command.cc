@@ -77,13 +77,18 @@ bool predates_imprecise_loss(const GroupRecord& group, Version version) {
   });
 }
 
+bool may_be_lost(const GroupRecord& group, Version version) {
+  return exceeds_loss(group, version) || may_have_unrecorded_loss(group, version) ||
+         predates_imprecise_loss(group, version);
+}
+
 class CopyReader {
  public:
   CopyReader(Session& session, const CopyArguments& arguments)
       : arguments_(arguments),
         client_(session.get_threaded_client()),
         map_(fetch_map(session)),
-        copy_(arguments.data_directory, group_, arguments.retained_number),
+        copy_(arguments.data_directory, map_.get_layout(), group_, arguments.retained_number),
         assembler_(copy_, client_, map_, arguments.output_directory + "/chunks") {
     if (copy_.get_cluster_id() != map_.cluster_id ||
         arguments.group >= map_.get_layout().get_end_id()) {
@@ -98,10 +103,9 @@ class CopyReader {
 
  private:
   [[nodiscard]] bool saves_objects() const { return !arguments_.output_directory.empty(); }
-  [[nodiscard]] bool may_be_lost(Version version) const {
-    const GroupRecord& record = map_.get_group(group_);
-    return exceeds_loss(record, version) || may_have_unrecorded_loss(record, version) ||
-           predates_imprecise_loss(record, version);
+  // For a `record` of the copy, this is a descendant if the copy's group has split.
+  [[nodiscard]] const GroupRecord& get_group(const proto::ObjectRecord& record) const {
+    return map_.get_group(map_.find_group(get_placement_hash(record.key())));
   }
   void add_lost_deletes(const std::set<std::string>& copy_keys);
   void add_cluster_objects(BucketId bucket);
@@ -137,7 +141,8 @@ void CopyReader::read_objects() {
   if (saves_objects()) std::filesystem::create_directories(arguments_.output_directory);
   copy_.visit_records([&](const proto::ObjectRecord& record) {
     const std::optional<std::string_view> upload_prefix = find_upload_prefix(record.key());
-    if (upload_prefix && (arguments_.retained_number != 0 || may_be_lost(get_version(record)))) {
+    if (upload_prefix &&
+        (arguments_.retained_number != 0 || may_be_lost(get_group(record), get_version(record)))) {
       lost_chunks_[std::string(*upload_prefix)].push_back(record);
       unmatched_uploads_[get_bucket_id(record.key())].emplace(*upload_prefix);
     }
@@ -170,15 +175,20 @@ void CopyReader::read_objects() {
 // lacks although its log included that version.
 void CopyReader::add_lost_deletes(const std::set<std::string>& copy_keys) {
   const std::optional<Version> last_version = copy_.get_last_version();
-  if (!last_version || !may_be_lost(*last_version)) return;
+  if (!last_version) return;
+  std::vector<GroupId> groups = map_.get_layout().list_live_descendants(group_);
+  std::erase_if(groups,
+                [&](GroupId group) { return !may_be_lost(map_.get_group(group), *last_version); });
+  if (groups.empty()) return;
   const Status status = scan_cluster_records(
-      client_, {to_number(KeySpace::kObject)}, {{group_}}, [&](const proto::ObjectRecord& record) {
+      client_, {to_number(KeySpace::kObject)}, std::move(groups),
+      [&](const proto::ObjectRecord& record) {
         if (get_version(record) > last_version || copy_keys.contains(record.key())) return true;
         const std::string bucket = get_bucket_name(map_, get_bucket_id(record.key()));
         const std::string key = record.key().substr(kStorageKeyPrefixBytes);
         const std::string version = format_version(get_version(record));
         const bool is_unknown =
-            may_have_skipped_entry(map_.get_group(group_), get_version(record), *last_version);
+            may_have_skipped_entry(get_group(record), get_version(record), *last_version);
         Json& list = is_unknown ? absent_objects_ : lost_deletes_;
         list.push_back({{"bucket", bucket}, {"key", key}, {"version", version}});
         rows_.push_back({version, is_unknown ? "unknown" : "yes", is_unknown ? "absent" : "deleted",
@@ -217,15 +227,15 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
   const bool has_lost_chunk =
       attributes.has_upload() && unmatched_uploads_.contains(bucket) &&
       unmatched_uploads_.at(bucket).erase(make_upload_prefix(attributes.upload())) > 0;
-  const GroupRecord& group = map_.get_group(group_);
-  bool is_lost = is_in_copy && is_known_lost(group, info.version);
+  bool is_lost = is_in_copy && is_known_lost(get_group(record), info.version);
   if (has_lost_chunk) {
     for (const proto::ObjectRecord& chunk :
          lost_chunks_.at(make_upload_prefix(attributes.upload()))) {
-      is_lost = is_lost || is_known_lost(group, get_version(chunk));
+      is_lost = is_lost || is_known_lost(get_group(chunk), get_version(chunk));
     }
   }
-  const bool is_unknown = !is_lost && (has_lost_chunk || may_be_lost(info.version));
+  const bool is_unknown =
+      !is_lost && (has_lost_chunk || may_be_lost(get_group(record), info.version));
   // Keys may be any bytes, and a version is unique only within its group.
   const std::string file =
       fmt::format("{}-{}", to_number(map_.find_group(get_placement_hash(record.key()))),

@@ -1,10 +1,12 @@
 #include "cli/stored_copy.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "config/status_error.h"
 #include "store/index/rocksdb_index.h"
+#include "store/key_groups.h"
 #include "store/startup/open_store.h"
 
 namespace picket {
@@ -26,8 +28,9 @@ void check_data_directory(const std::string& path) {
 
 }  // namespace
 
-StoredCopy::StoredCopy(const std::string& data_directory, GroupId group, uint32_t retained_number)
-    : group_(group), loop_(get_or_throw(EventLoop::create({}))) {
+StoredCopy::StoredCopy(const std::string& data_directory, GroupLayout layout, GroupId group,
+                       uint32_t retained_number)
+    : layout_(layout), group_(group), loop_(get_or_throw(EventLoop::create({}))) {
   check_data_directory(data_directory);
   store_settings_.runs_maintenance = false;
   disk_ = get_or_throw(FileDisk::open(*loop_, data_directory, disk_settings_));
@@ -52,8 +55,17 @@ StoredCopy::StoredCopy(const std::string& data_directory, GroupId group, uint32_
     }
     group_ = aliases[aliases.size() - retained_number];
   } else if (!has_copy) {
-    throw_error(StatusCode::kNotFound, "{} holds no copy of group {}", data_directory,
-                to_number(group));
+    std::vector<uint32_t> relatives;
+    for (const RecoveredGroup& other : state_.groups) {
+      if (layout.initial_count != 0 && layout.overlaps(group, other.group))
+        relatives.push_back(to_number(other.group));
+    }
+    throw_error(StatusCode::kNotFound, "{} holds no copy of group {}{}", data_directory,
+                to_number(group),
+                relatives.empty()
+                    ? ""
+                    : fmt::format(". Because of splits, its keys are in the copies of groups {}",
+                                  relatives));
   }
 }
 
@@ -86,6 +98,8 @@ const StoredCopy::Changes& StoredCopy::replay_log(GroupId group) {
     const proto::LogEntry& entry = item.entry;
     if (entry.object().sequence() <= recovered->commit_sequence) {
       store_->apply(group, entry, {});
+    } else if (!is_key_in_group(layout_, group, entry.object().key())) {
+      continue;  // S20e: it is the sibling's.
     } else if (entry.type() == proto::ENTRY_PUT) {
       changes[entry.object().key()] = item;
     } else if (entry.type() == proto::ENTRY_DELETE) {
@@ -137,9 +151,11 @@ std::optional<Buffer> StoredCopy::read_body(const proto::ObjectRecord& record) {
 }
 
 std::optional<Buffer> StoredCopy::find_body(GroupId group, const std::string& key) {
-  std::vector<GroupId> copies = list_aliases(group);
-  if (std::ranges::count(state_.groups, group, &RecoveredGroup::group) != 0)
-    copies.push_back(group);
+  std::vector<GroupId> copies;
+  for (std::optional<GroupId> id = group; id; id = layout_.find_parent(*id)) {
+    std::ranges::copy(list_aliases(*id), std::back_inserter(copies));
+    if (std::ranges::count(state_.groups, *id, &RecoveredGroup::group) != 0) copies.push_back(*id);
+  }
   for (const GroupId copy : copies) {
     if (std::optional<Buffer> body = read_key(copy, key)) return body;
   }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "base/group_layout.h"
 #include "disk/file_disk.h"
 #include "net/event_loop.h"
 #include "store/store.h"
@@ -20,7 +21,8 @@ class StoredCopy {
  public:
   // Recovers the store as a starting node does. A `retained_number` above 0 selects what that
   // rebuild of the replica removed (S21) instead, counted from the newest.
-  StoredCopy(const std::string& data_directory, GroupId group, uint32_t retained_number);
+  StoredCopy(const std::string& data_directory, GroupLayout layout, GroupId group,
+             uint32_t retained_number);
 
   [[nodiscard]] uint64_t get_cluster_id() const { return state_.boot.cluster_id; }
   // The version of the log's last entry. Empty for a retained copy, which has no log.
@@ -31,7 +33,8 @@ class StoredCopy {
   void visit_records(const std::function<void(const proto::ObjectRecord&)>& visit);
   // Empty if the disk lacks the body of `record`, or if that is damaged.
   std::optional<Buffer> read_body(const proto::ObjectRecord& record);
-  // Looks in every copy of `group` on this disk, for a key that has only one possible body.
+  // Looks in every copy of `group` and its ancestors on this disk, for a key that has only one
+  // possible body.
   std::optional<Buffer> find_body(GroupId group, const std::string& key);
 
  private:
@@ -45,6 +48,7 @@ class StoredCopy {
   template <class T>
   T call_store(const std::function<void(Store::Done<T>)>& start_call);
 
+  GroupLayout layout_;
   GroupId group_;
   DiskSettings disk_settings_;
   StoreSettings store_settings_;

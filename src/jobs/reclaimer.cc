@@ -55,15 +55,16 @@ class NodeReclaimer final : public Reclaimer {
 
   void start_pass() {
     const ClusterMap& map = dispatcher_.get_map();
+    const auto is_own = [&](GroupId group) {
+      return map.is_live(group) && map.get_group(group).primary == node_;
+    };
+    std::erase_if(jobs_, [&](const auto& item) {
+      return !is_own(item.first) && !pending_groups_.contains(item.first);
+    });
     for (const GroupId group : map.get_group_ids()) {
-      if (pending_groups_.contains(group)) continue;
-      if (map.get_group(group).primary == node_) {
-        jobs_.try_emplace(group, dispatcher_, group, counters_);
-        pending_groups_.insert(group);
-        queue_.push_back(group);
-      } else {
-        jobs_.erase(group);
-      }
+      if (!is_own(group) || !pending_groups_.insert(group).second) continue;
+      jobs_.try_emplace(group, dispatcher_, group, counters_);
+      queue_.push_back(group);
     }
     start_groups();
     const Duration delay = dispatcher_.add_jitter(dispatcher_.get_settings().reclaim_interval);
