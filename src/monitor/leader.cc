@@ -92,6 +92,14 @@ void Leader::schedule_step(Duration delay) {
   });
 }
 
+// Lets the reports of one failure gather, so that they share an epoch. A step visits every node, so
+// a large cluster has fewer steps.
+Duration Leader::get_batch_delay() const {
+  constexpr Duration kMinDelay = 2ms;
+  constexpr Duration kDelayPerNode = 3us;
+  return std::max(kMinDelay, kDelayPerNode * std::ssize(view_.get_map().nodes));
+}
+
 void Leader::run_step() {
   view_.advance_time();
   release_waiters();
@@ -175,7 +183,7 @@ void Leader::wait_for_commit(std::function<void()> callback) {
     callback();
   } else {
     waiters_.push_back({sequence, std::move(callback)});
-    schedule_step(kBatchDelay);
+    schedule_step(get_batch_delay());
   }
 }
 
@@ -228,7 +236,7 @@ void Leader::on_connection_lost(const Endpoint& peer, bool refused) {
   if (!view_.get_map().get_node(id).up) return;
   if (refused) {
     view_.get_node(id).is_refusing = true;
-    schedule_step(kBatchDelay);
+    schedule_step(get_batch_delay());
   } else if (view_.is_heard(id)) {
     context_.publisher.send_notice(peer);
   }
@@ -242,7 +250,7 @@ void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& rep
   } else if (view_.get_draft().get_latest_epoch() != Epoch{}) {
     withdrawals_.on_node_report(report);
     apply_reported_attributes(view_, report);
-    if (view_.accept_report(report)) schedule_step(kBatchDelay);
+    if (view_.accept_report(report)) schedule_step(get_batch_delay());
     if (!report.has_groups() || !view_.has_node(report.node())) return;
     proto::MonitorMessage reply;
     *reply.mutable_replica_release() =

@@ -76,6 +76,7 @@ class Leader {
 
   void add_periodic_tasks();
   void schedule_step(Duration delay);
+  [[nodiscard]] Duration get_batch_delay() const;
   void run_step();
   void propose_change();
   [[nodiscard]] Duration get_epoch_interval() const;
@@ -98,8 +99,6 @@ class Leader {
 
   // Bounds the requests that wait for a commit. Their senders retry.
   static constexpr size_t kMaxWaiterCount = 8192;
-  // Lets the reports of one failure gather, so that they share an epoch.
-  static constexpr Duration kBatchDelay = std::chrono::milliseconds(2);
 
   Context context_;
   Runtime& runtime_;

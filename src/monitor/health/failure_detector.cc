@@ -129,6 +129,7 @@ bool FailureDetector::update_nodes() {
 
   bool has_crashed_primary = false;
   reception_times_.resize(view_.get_map().nodes.size(), view_.get_time());
+  suspicion_end_times_.resize(view_.get_map().nodes.size());
   unconfirmed_times_.resize(view_.get_map().nodes.size(), view_.get_time());
   for (const NodeId id : view_.get_node_ids()) {
     NodeObservation& node = view_.get_node(id);
@@ -153,10 +154,20 @@ bool FailureDetector::update_nodes() {
   return has_crashed_primary;
 }
 
+// With a zone down, the searches visit every group, so a large cluster repeats them less often.
+bool FailureDetector::is_suspected_by_every_peer(NodeId id) {
+  constexpr Duration kLifetimePerNode = 100us;
+  TimePoint& end_time = suspicion_end_times_[to_number(id)];
+  if (view_.get_time() < end_time) return true;
+  if (is_unsuspected_by_a_peer(view_, id)) return false;
+  end_time = view_.get_time() + kLifetimePerNode * std::ssize(view_.get_map().nodes);
+  return true;
+}
+
 bool FailureDetector::check_unheard_node(NodeId id) {
   const bool is_up = view_.get_map().get_node(id).up;
   if ((is_up && !view_.get_node(id).is_refusing) || view_.is_heard(id) ||
-      !is_unsuspected_by_a_peer(view_, id)) {
+      is_suspected_by_every_peer(id)) {
     unconfirmed_times_[to_number(id)] = view_.get_time();
     return false;
   }

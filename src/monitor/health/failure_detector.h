@@ -30,6 +30,7 @@ class FailureDetector {
   [[nodiscard]] bool can_wait_for_batch(NodeId node) const;
   // Whether a down node that only its peers hear should be up. Call for each node in each update.
   bool check_unheard_node(NodeId node);
+  bool is_suspected_by_every_peer(NodeId node);
   [[nodiscard]] bool is_confirmed_by_a_peer(NodeId node) const;
   [[nodiscard]] bool is_held_down(NodeId node) const;
   [[nodiscard]] bool is_needed_for_quorum(NodeId node) const;
@@ -40,6 +41,8 @@ class FailureDetector {
   std::vector<TimePoint> reception_times_;
   // By node: when it was last up without a refusal, heard by the leader, or not heard by a peer.
   std::vector<TimePoint> unconfirmed_times_;
+  // By node: until when it counts as suspected by every peer, without another search.
+  std::vector<TimePoint> suspicion_end_times_;
   TimePoint minority_time_;  // When the leader last heard no more than half of the nodes.
 };
 
