@@ -23,7 +23,7 @@ namespace proto {
 class GroupRecord;
 }
 
-inline constexpr size_t kMaxNodeCount = 4096;  // Node ids are below this.
+inline constexpr size_t kMaxNodeCount = 16384;  // Node ids are below this.
 inline constexpr size_t kMaxFormerMemberCount = 15;
 inline constexpr size_t kMaxBucketCount = 10000;
 inline constexpr size_t kMaxAddressBytes = 300;

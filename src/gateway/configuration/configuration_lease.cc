@@ -192,7 +192,7 @@ void ConfigurationLease::probe_quorum(NodeList asked_nodes, NodeList candidates,
                                       size_t extra_count) {
   // A prime above kMaxNodeCount, so that every node has its turn, and neighbors in a rack rarely
   // follow each other.
-  constexpr size_t kNodeStride = 7919;
+  constexpr size_t kNodeStride = 16411;
   if (callbacks_.is_copy_outdated()) return request_confirmation();
   const std::vector<NodeId>& all_nodes = get_node_ids();
   const size_t asked_count = asked_nodes.size();

@@ -167,6 +167,22 @@ void mark_in_if_share_fits(ClusterView& view, NodeId id) {
   }
 }
 
+// Release 0.4.0 rejects a map with more than 4,096 node ids.
+Status check_node_id(const ClusterView& view, const proto::BootRequest& request) {
+  constexpr size_t kOldMaxNodeCount = 4096;
+  const ClusterMap& map = view.get_map();
+  if (request.node() < kOldMaxNodeCount || map.nodes.size() > kOldMaxNodeCount) return {};
+  // The first boot determines a new cluster's feature version.
+  const uint64_t feature_version =
+      map.nodes.empty() ? view.get_settings().max_feature_version : map.feature_version;
+  const Status status = feature_version < kSplitFeatureVersion
+                            ? Status(StatusCode::kConditionFailed, "upgrade every server first")
+                            : check_old_clients(view);
+  if (status.ok()) return {};
+  return {StatusCode::kInvalidArgument, fmt::format("node id {} is above {}: {}", request.node(),
+                                                    kOldMaxNodeCount - 1, status.message())};
+}
+
 }  // namespace
 
 void boot_node(ClusterView& view, const proto::BootRequest& request) {
@@ -265,6 +281,7 @@ Result<bool> admit_boot(ClusterView& view, const proto::BootRequest& request) {
                               required_version, request.feature_version()));
   }
   if (!view.has_node(request.node())) {
+    if (Status status = check_node_id(view, request); !status.ok()) return status;
     if (request.attributes().has_zone() || !Zones(view.get_map()).are_in_force()) return true;
     return Status(StatusCode::kInvalidArgument,
                   fmt::format("the cluster separates copies by zone: set `zone` for node {}",

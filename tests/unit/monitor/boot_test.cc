@@ -100,6 +100,41 @@ TEST_F(BootTest, FeatureVersionRisesWithTheLastNodeAndThenExcludesOlderOnes) {
               HasSubstr("requires feature version " + std::to_string(kFeatureVersion)));
 }
 
+class HighNodeId : public Harness {
+ protected:
+  // Returns the error of the boot of a new node.
+  std::string boot_node(uint32_t id) {
+    ScriptedNode& node = add_node(0);
+    node.boot_request.set_node(id);
+    node.boot_request.set_weight(0);
+    node.start();
+    EXPECT_TRUE(wait_until([&] { return !node.process->boot_replies.empty(); }, 5s));
+    const std::string error = node.process->boot_replies.at(0).error();
+    node.host.cut_power();
+    return error;
+  }
+};
+
+TEST_F(HighNodeId, BootsInANewCluster) {
+  start_cluster(make_racks(3, 1), 6);
+  EXPECT_EQ(boot_node(16'383), "");
+  EXPECT_THAT(boot_node(16'384), HasSubstr("must be below 16384"));
+}
+
+TEST_F(HighNodeId, IsRefusedWhileTheOldReleaseMayBeInUse) {
+  settings.max_feature_version = 4;
+  start_cluster(make_racks(3, 1), 6);
+  EXPECT_THAT(boot_node(4096), HasSubstr("upgrade every server first"));
+  settings.max_feature_version = kFeatureVersion;
+  for (const auto& [id, host] : monitor_hosts) {
+    host->kill_process();
+    start_monitor(id);
+  }
+  ASSERT_TRUE(wait_until([&] { return map.feature_version == kFeatureVersion; }, 30s));
+  EXPECT_THAT(boot_node(4097), HasSubstr("clients of release 0.4.0"));
+  EXPECT_EQ(boot_node(4095), "");
+}
+
 TEST_F(BootTest, ADelayedRequestOfADeadProcessDoesNotReplaceItsSuccessor) {
   start_cluster(make_racks(3, 1), 6);
   nodes[0].host.kill_process();
