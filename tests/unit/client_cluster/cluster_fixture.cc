@@ -116,11 +116,11 @@ void ClusterTest::restart_reclaimer(size_t node) {
 size_t ClusterTest::count_internal_records() {
   world.run_for(1s);
   std::vector<std::string> keys;
-  for (uint32_t group = 0; group < cluster.get_map().groups.size(); ++group) {
-    Store& store = cluster.get_primary(GroupId{group}).get_store();
+  for (const GroupId group : cluster.get_map().get_group_ids()) {
+    Store& store = cluster.get_primary(group).get_store();
     // Objects sort before the other key spaces.
     const auto page = run_call<Result<RecordPage>>(world, [&](auto done) {
-      store.scan({.groups = {GroupId{group}}, .start_after = "p", .limit = kMaxListLimit}, done);
+      store.scan({.groups = {group}, .start_after = "p", .limit = kMaxListLimit}, done);
     });
     EXPECT_FALSE(page->truncated);
     for (const proto::ObjectRecord& record : page->records) keys.push_back(record.key());
