@@ -4,7 +4,6 @@ from harness import EXIT_USAGE, PICKET
 from s3_harness import Gateway, make_bytes
 
 
-
 def test_s3_uses_a_partitioned_bucket_through_a_failure(clients, start_cluster):
     cluster = start_cluster(monitors=1, gateways=1)
     cluster.run("bucket", "create", "photos", "--partition-depth", 2)
