@@ -66,9 +66,13 @@ class PicketCluster:
     def get_status(self) -> Json:
         return self.run_client("status")
 
+    def read_record(self) -> Json:
+        record: Json = json.loads((self.directory / "cluster.json").read_text())
+        return record
+
     def list_processes(self, **fields: object) -> list[Json]:
         """Returns the entries of cluster.json that have the given fields."""
-        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        processes = self.read_record()["processes"]
         return [process for process in processes if fields.items() <= process.items()]
 
     def fetch_node_metrics(self, node: int) -> dict[str, float]:
