@@ -62,6 +62,7 @@ void require_document_support(const ClusterMap& map, proto::DocumentKind kind,
   constexpr uint32_t kPublicAccessFeatureVersion = 5;
   const bool is_new =
       kind > proto::DOCUMENT_LIFECYCLE || document.has_varying_transition_size ||
+      std::ranges::any_of(document.lifecycle_rules, &LifecycleRule::has_new_elements) ||
       std::ranges::any_of(document.policy.statements, &BucketPolicy::Statement::has_condition);
   if (!is_new || map.feature_version >= kPublicAccessFeatureVersion) return;
   throw_s3_error(kServiceUnavailable,

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "picket/client.h"
+
 namespace picket::gateway {
 
 inline constexpr size_t kMaxLifecycleBytes = size_t{256} << 10;
@@ -14,6 +16,9 @@ inline constexpr size_t kMaxLifecycleBytes = size_t{256} << 10;
 struct ExpiryAges {
   std::optional<uint32_t> object_days;
   std::optional<uint32_t> upload_days;
+  std::optional<uint32_t> noncurrent_days;
+  uint32_t retained_count = 0;          // NewerNoncurrentVersions.
+  std::optional<bool> expires_markers;  // ExpiredObjectDeleteMarker.
 
   bool operator==(const ExpiryAges&) const = default;
 };
@@ -24,8 +29,19 @@ struct LifecycleRule {
   bool has_filter = true;  // The older syntax has the prefix directly in the rule.
   bool is_enabled = false;
   ExpiryAges ages;
+  Tags tags;                     // An object must have all of them.
+  bool has_conjunction = false;  // The filter is an And.
 
-  [[nodiscard]] bool deletes_objects() const { return ages.object_days.has_value(); }
+  [[nodiscard]] bool matches_object(std::string_view key, const Tags& object_tags) const;
+  [[nodiscard]] bool expires_sole_markers() const { return ages.expires_markers.value_or(false); }
+  [[nodiscard]] bool removes_versions() const {
+    return ages.noncurrent_days || expires_sole_markers();
+  }
+  [[nodiscard]] bool deletes_objects() const { return ages.object_days || removes_versions(); }
+  // Release 0.4.0 cannot parse such a rule.
+  [[nodiscard]] bool has_new_elements() const {
+    return !tags.empty() || has_conjunction || ages.noncurrent_days || ages.expires_markers;
+  }
 };
 
 inline bool expires_whole_bucket(const LifecycleRule& rule) {
@@ -37,6 +53,10 @@ using LifecycleRules = std::vector<LifecycleRule>;
 // Throws S3Error, also for every filter and action that is not implemented.
 LifecycleRules parse_lifecycle_rules(std::string_view document);
 std::string format_lifecycle_rules(const LifecycleRules& rules);
+
+// Returns the enabled rule that expires the current object first, or null.
+const LifecycleRule* find_first_expiry(const LifecycleRules& rules, std::string_view key,
+                                       const Tags& tags);
 
 // The values are stored.
 enum class ExpiryAction : char { kObjects = 'o', kUploads = 'u', kNoncurrentVersions = 'n' };

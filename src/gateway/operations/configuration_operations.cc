@@ -1,7 +1,7 @@
 // The calls that get, put and delete a bucket's CORS rules, lifecycle rules and tags.
 //
 // A document must not give its author a right that it lacks: a lifecycle rule needs the right to
-// delete or abort what it expires.
+// delete, purge or abort what it expires.
 #include <set>
 
 #include "gateway/auth/authorization.h"
@@ -66,6 +66,7 @@ Task<> put_bucket_lifecycle(Exchange& exchange) {
   const std::string& bucket = exchange.request.bucket;
   for (const LifecycleRule& rule : rules) {
     if (rule.ages.object_days) require_rights(exchange, kDeleteRight, bucket, rule.prefix);
+    if (rule.removes_versions()) require_rights(exchange, kPurgeRight, bucket, rule.prefix);
     if (rule.ages.upload_days) require_rights(exchange, kPutRight, bucket, rule.prefix);
   }
   const std::string normalized_text = format_lifecycle_rules(rules);

@@ -9,6 +9,7 @@ namespace picket::expiry {
 namespace {
 
 constexpr size_t kParallelGroupCount = 4;
+constexpr int kFirstIntervalDivisor = 16;
 constexpr int kMinTicksPerInterval = 8;
 
 }  // namespace
@@ -87,14 +88,16 @@ Task<> Expirer::refresh_gateway_progress() {
 
 Task<> Expirer::update_age_row(GroupPointer group) {
   group->is_updating = true;
-  // A shorter first interval spreads the groups' writes and scans.
-  const Duration interval = group->next_update_time == TimePoint::min()
-                                ? context_.dispatcher.add_jitter(context_.interval * 2 / 3)
-                                : context_.interval;
   const TimePoint start_time = runtime_.get_time();
   try {
     co_await group->ages.update_row();
-    group->next_update_time = start_time + interval;
+    // The intervals start short and double, so a group ages even if no primary lasts for long.
+    // The jitter spreads the groups' writes and scans.
+    group->update_interval =
+        group->update_interval == Duration()
+            ? context_.dispatcher.add_jitter(context_.interval / kFirstIntervalDivisor)
+            : std::min(2 * group->update_interval, context_.interval);
+    group->next_update_time = start_time + group->update_interval;
     if (!std::exchange(group->has_pending_scan, true)) scan_queue_.push_back(group);
     if (running_scan_count_ < kParallelGroupCount) tasks_.push_back(run_queued_scans());
   } catch (const S3Error& error) {

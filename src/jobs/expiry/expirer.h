@@ -32,6 +32,7 @@ class Expirer {
     GroupId id;
     GroupAges ages;
     TimePoint next_update_time = TimePoint::min();
+    Duration update_interval{};
     bool is_updating = false;
     bool has_pending_scan = false;  // Queued or running.
   };

@@ -37,20 +37,22 @@ class RangeScan : ScanScope {
     const uint64_t limits_hash = hash_limits(limits);
     if (limits.empty() || range.scanned_limits[group] == limits_hash) co_return;
     RowSelector selector(std::move(limits));
-    ScanSpec spec{.prefix = make_storage_key(range.space, bucket.bucket, range.prefix),
+    ScanSpec spec{.prefix = make_storage_key(has_history() ? KeySpace::kHistory : range.space,
+                                             bucket.bucket, range.prefix),
                   .groups = {{group}}};
     for (size_t row_count = kMaxListLimit; row_count == kMaxListLimit;) {
       const std::vector<proto::ObjectRecord> rows = co_await context.scan_page(spec, kMaxListLimit);
       row_count = rows.size();
       context.counters.scanned_row_count += row_count;
       for (const proto::ObjectRecord& row : rows) selector.add_row(row);
+      if (row_count < kMaxListLimit) selector.finish_key();
       if (!rows.empty()) spec.start_after = rows.back().key();
       co_await context.wait_for_budget(kPageCostBytes + (row_count * kRowCostBytes));
       const std::vector<Deletion> deletions = selector.take_deletions();
       co_await run_deletions(deletions);
       if (!is_in_force()) co_return;
     }
-    range.scanned_limits[group] = limits_hash;
+    if (!selector.needs_rescan()) range.scanned_limits[group] = limits_hash;
   }
 
  private:
@@ -62,6 +64,11 @@ class RangeScan : ScanScope {
         PICKET_WEAKENED("expiry_ignores_rule_changes");
     return has_same_rules && map.buckets.contains(bucket.bucket) && map.is_live(group) &&
            map.get_group(group).primary == context.node;
+  }
+
+  [[nodiscard]] bool has_history() const {
+    return range.space == KeySpace::kObject &&
+           context.get_map().buckets.at(bucket.bucket).versioning != Versioning::kOff;
   }
 
   [[nodiscard]] const gateway::AgeOrigin& get_origin(const LifecycleRule& rule,
@@ -98,8 +105,13 @@ class RangeScan : ScanScope {
                          .find_expired_version(find_initial_group(context.get_map(), group),
                                                *days * context.get_day_ms()));
       }
+      if (const auto days = rule->ages.noncurrent_days; days && has_history()) {
+        limits.noncurrent_version = find_limit(*rule, ExpiryAction::kNoncurrentVersions, *days);
+      }
       if (limits.upload_progress.record != nullptr ||
-          std::max(limits.object_version, limits.upload_version) != Version()) {
+          (has_history() && rule->expires_sole_markers()) ||
+          std::max({limits.object_version, limits.upload_version, limits.noncurrent_version}) !=
+              Version()) {
         all_limits.push_back(limits);
       }
     }
@@ -116,7 +128,8 @@ class RangeScan : ScanScope {
         append_number(bytes, version.sequence);
       }
       // Under such a rule, a row can expire while the versions stay.
-      if (limits.upload_progress.record != nullptr) {
+      if (limits.upload_progress.record != nullptr || !limits.rule->tags.empty() ||
+          limits.rule->expires_sole_markers() || limits.rule->ages.retained_count != 0) {
         append_number(bytes, context.dispatcher.get_time().time_since_epoch() /
                                  (context.day / kCheckpointsPerAge));
       }

@@ -55,6 +55,7 @@ TEST(LifecycleRulesTest, RefusesEveryRuleThatItCannotApplyExactly) {
       "<Expiration><Days>7</Days></Expiration></Rule></LifecycleConfiguration>";
   EXPECT_EQ(parse_lifecycle_rules(valid).at(0).ages.object_days, 7);
   const std::string prefix = "<Prefix>tmp/</Prefix>";
+  const std::string tag = "<Tag><Key>a</Key><Value>b</Value></Tag>";
   const std::vector<std::array<std::string, 3>> edits{
       {prefix, "tmp/", "MalformedXML"},
       {prefix, "<Prefix/>" + prefix, "MalformedXML"},
@@ -66,8 +67,23 @@ TEST(LifecycleRulesTest, RefusesEveryRuleThatItCannotApplyExactly) {
       {"</Filter>", "</Filter><Prefix/>", "MalformedXML"},
       {"Enabled", "enabled", "MalformedXML"},
       {"<Expiration><Days>7</Days></Expiration>", "", "MalformedXML"},
-      {prefix, "<Tag><Key>a</Key><Value>b</Value></Tag>", "NotImplemented"},
-      {prefix, "<And>" + prefix + "</And>", "NotImplemented"},
+      {prefix, prefix + tag, "MalformedXML"},
+      {prefix, "<And>" + tag + tag + "</And>", "InvalidTag"},
+      {prefix, "<Tag><Key>a</Key></Tag>", "MalformedXML"},
+      {prefix, "<And>" + prefix + "<ObjectSizeLessThan/></And>", "NotImplemented"},
+      {prefix + "</Filter>",
+       tag + "</Filter><AbortIncompleteMultipartUpload><DaysAfterInitiation>1"
+             "</DaysAfterInitiation></AbortIncompleteMultipartUpload>",
+       "InvalidRequest"},
+      {"</Days>", "</Days><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>",
+       "MalformedXML"},
+      {"<Days>7</Days>", "<ExpiredObjectDeleteMarker>1</ExpiredObjectDeleteMarker>",
+       "MalformedXML"},
+      {"</Rule>", "<NoncurrentVersionExpiration/></Rule>", "MalformedXML"},
+      {"</Rule>",
+       "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays><NewerNoncurrentVersions>101"
+       "</NewerNoncurrentVersions></NoncurrentVersionExpiration></Rule>",
+       "InvalidArgument"},
       {"tmp/", "<Prefix>tmp/</Prefix>", "NotImplemented"},
       {"<Days>7</Days>", "<Date>2040-01-01T00:00:00Z</Date>", "NotImplemented"},
       {"</Rule>", "<Transition/></Rule>", "NotImplemented"},

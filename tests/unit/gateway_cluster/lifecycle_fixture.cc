@@ -24,6 +24,7 @@ LifecycleTest::ExpirerHost::ExpirerHost(LifecycleTest& test, NodeId node,
 
 void LifecycleTest::SetUp() {
   GatewayTest::SetUp();
+  version_calls.emplace(VersionCalls{*calls});
   expirers.resize(cluster.get_nodes().size());
   restart_expirers();
   world.run_for(1s);
@@ -45,6 +46,12 @@ void LifecycleTest::put_objects(const std::string& prefix, int count) {
 
 size_t LifecycleTest::count_objects(const std::string& prefix) {
   return calls->list({.prefix = prefix})->objects.size();
+}
+
+void LifecycleTest::split_groups(uint32_t group_count) {
+  ASSERT_TRUE(cluster.get_admin().run_command(sim::make_split_command(group_count, true)).ok());
+  ASSERT_TRUE(cluster.wait_until_clean());
+  ASSERT_EQ(cluster.get_map().groups.size(), group_count);
 }
 
 void LifecycleTest::restart_expirer(size_t node, const std::string& log_path) {

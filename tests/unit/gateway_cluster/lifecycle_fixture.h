@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "jobs/expiry/expirer.h"
+#include "unit/client/version_calls.h"
 #include "unit/gateway_cluster/gateway_fixture.h"
 
 namespace picket::gateway {
@@ -35,6 +36,7 @@ class LifecycleTest : public GatewayTest {
   void put_objects(const std::string& prefix, int count);
   size_t count_objects(const std::string& prefix);
   void run_until_time(Duration time) { world.run_for(time - world.get_time()); }
+  void split_groups(uint32_t group_count);
 
   // The former process stays paused, unless the test resumes it.
   void restart_expirer(size_t node, const std::string& log_path = "");
@@ -50,6 +52,7 @@ class LifecycleTest : public GatewayTest {
   void wait_for_held_deletes();
 
   std::vector<sim::SimulatedClient*> expirers;  // The current process of each node.
+  std::optional<VersionCalls> version_calls;
   expiry::ExpiryCounters counters;
   uint64_t charged_bytes = 0;
 

@@ -114,6 +114,17 @@ TEST_F(LifecycleAgeTest, RestartsCostAtMostTwoIntervalsEach) {
   expect_expiry_at(expiry_time, kMaxLateness + 3 * 2 * kLifecycleInterval);
 }
 
+TEST_F(LifecycleAgeTest, ProcessesThatLastUnderAnIntervalStillAddTime) {
+  put_objects("tmp/", 20);
+  store_rule();
+  while (world.get_time() < 3 * kDay && counters.object_count < 20) {
+    restart_expirers();
+    world.run_for(kLifecycleInterval * 3 / 4);
+  }
+  EXPECT_GT(world.get_time(), kDay);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
 TEST_F(LifecycleAgeTest, FormerProcessesNeitherAddNorTakeAwayTime) {
   const Duration expiry_time = world.get_time() + kDay;
   put_objects("tmp/", 20);

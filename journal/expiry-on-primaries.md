@@ -1,0 +1,36 @@
+# Each primary expires its own objects
+
+## The problem
+
+One gateway applied the rules of a prefix: it listed every node for each page, and had 16 deletes in flight. The issue reported about
+3,300 deletes a second for the whole cluster, against 25,000 writes. Its ages were objects, so full disks could not store them.
+
+## The design, and where it departs from the plan
+
+Each node runs an `Expirer` beside its reclaimer. It is an ordinary client. Running it inside the group's state machine would have saved the
+loopback, but would need its own retries, request ids and fencing. As a client it is safe on a deposed or frozen node without any new rule.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where is a group's age row? | A `p` key of bucket 0 with an explicit hash, and the payload in its attributes. It has no body that could be missing, and the store needed no change. | A new key space, which every user of keys would have to learn. |
+| How does a child inherit it? | The key contains the group's id. A child without a row reads its nearest ancestor's. | The plan: the split copies the row into both children. That is the only row with such a rule, and every replica would need it. One key for the range's start fails: the first child would go on writing it, and its versions say nothing about its sibling's. |
+| Which version does a checkpoint name? | The row's own, which the put returns. | A query for the log's end. |
+| Who knows when a rule first appeared? | The gateway that changes the rules copies each filter's epoch from the former document, on the condition that this is still stored. | The monitors do not parse rules. The age row could have 300,000 filters. |
+| How do 0.4.0's ages go on? | Nodes only read those records. The age row notes when it first saw their present versions, and adds the time since. An old gateway that writes a record resets that sum, because it has added the time itself. | Converting the records needs a moment at which no old gateway runs. Adding the row's whole clock counts twice while one does (`gateway_time_counts_twice`). |
+| In which order do versions go? | Objects in any order, 32 at a time. A marker only once a scan shows no older object. | The plan: oldest first. With 10 ms syncs that is under 100 deletes a second for one key, and tag filters break the order anyway. The order matters only for markers: without its marker, a deleted object could return. |
+| When is a prefix scanned? | When the highest expired version of one of its rules has changed. In the simulator, 240 passes over 100 young objects scanned them under 20 times. | At every pass: 4 million rows on a node would be 7,000 rows a second for ever. |
+| What if the monotonic clock jumps forward? | The clock is read every second, and a step of over 10 s counts as 0. | Trusting it, as the gateways did (`age_counts_clock_jumps`). The price: a paused process loses its pause. |
+| From when does a restored object age? | From its promotion. | From its put, as in S3. The rule would then delete it again at the next pass. |
+
+`x-amz-expiration` is `Last-Modified` plus the days. S3 rounds up to midnight, which here would name a time after the delete.
+
+The first version ran all of a node's groups in one pass, so the slowest delayed the next pass of the others. Each group is now scanned after
+its own age row was written, which also skips a group that is down.
+
+## What it costs
+
+- A change of primary loses the time since the row's last write, up to 10 minutes. The gateways' samples of other nodes' clocks had closed that gap. A new primary's
+  intervals start at a 16th of that and double, so it records about half of a short tenure. Writing the rows every minute would take about 670 writes a second at 40,000 groups.
+- A node keeps the reclaimer's thread and map while any bucket has rules.
+- Between the stop of the last old gateway and feature version 5, nothing ages.
+- The rows of groups that have split stay: one row each.
