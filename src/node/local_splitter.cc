@@ -28,6 +28,7 @@ void remove_discarded_entries(RecoveredGroup& state, const std::vector<Version>&
 
 void LocalSplitter::add_replica(StoppedReplica replica) {
   const GroupId id = replica.state.group;
+  replica.stop_time = context_.runtime.get_time();
   replicas_[id] = std::move(replica);
   if (prepared_group_ != id) return;
   prepared_group_.reset();
@@ -70,10 +71,11 @@ void LocalSplitter::start_split(const StoppedReplica& replica) {
 
 void LocalSplitter::finish_split(GroupId group, const SplitResult& result) {
   if (has_shut_down_) return;
-  log(LogLevel::kDebug, "group {} is split", to_number(group));
   ++split_count_;
   running_groups_.erase(group);
   StoppedReplica child = std::move(replicas_.extract(group).mapped());
+  log(LogLevel::kInfo, "group {} is split, {} ms after it stopped", to_number(group),
+      (context_.runtime.get_time() - child.stop_time) / std::chrono::milliseconds(1));
   RecoveredGroup& state = child.state;
   remove_discarded_entries(state, result.log_versions);
   state.has_failed_check = state.has_failed_check || result.has_failed_check;

@@ -22,6 +22,7 @@ class LocalSplitter {
   struct StoppedReplica {
     RecoveredGroup state;
     InitialTrust trust = InitialTrust::kUnverified;
+    TimePoint stop_time;
   };
 
   // `on_split` gets both children, once they are durable.
