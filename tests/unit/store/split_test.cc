@@ -21,6 +21,19 @@ void restart_with_index(SplitStore& node, const MemoryIndexState& index) {
   node.restart();
 }
 
+void restart_with_wrong_hash_sum(SplitStore& node, bool has_hash_sum) {
+  node.write_checkpoint();
+  node.stop_process();
+  for (auto& [row_key, value] : node.index_state.entries) {
+    disk_format::TableRow row;
+    if (RowKind{row_key.front()} != RowKind::kTable || !row.ParseFromString(value)) continue;
+    row.set_hash_sum(row.hash_sum() + 1);
+    row.set_has_hash_sum(has_hash_sum);
+    value = row.SerializeAsString();
+  }
+  node.restart();
+}
+
 // Scans then end before a row in the middle of the parent's table.
 void shorten_scans(SplitStore& node) {
   node.write_checkpoint();
@@ -334,20 +347,20 @@ TEST(Split, RebuildAfterAShortScanFindsTheBodiesOfOmittedRows) {
 TEST(Split, WrongHashSumFailsTheChecksOfBothChildren) {
   SplitStore node;
   node.put_objects(kParent, 10);
-  node.write_checkpoint();
-  node.stop_process();
-  for (auto& [row_key, value] : node.index_state.entries) {
-    disk_format::TableRow row;
-    if (RowKind{row_key.front()} != RowKind::kTable || !row.ParseFromString(value)) continue;
-    row.set_hash_sum(row.hash_sum() + 1);
-    value = row.SerializeAsString();
-  }
-  node.restart();
+  restart_with_wrong_hash_sum(node, true);
   const SplitResult result = node.split_group(kParent);
   EXPECT_TRUE(result.has_failed_check && !result.lacks_rows);
   for (const RecoveredGroup& child : node.restart().groups) {
     EXPECT_TRUE(child.has_failed_check && !child.rolled_back);
   }
+  node.check_children();
+}
+
+TEST(Split, TableOfAReleaseWithoutHashSumsPassesByItsCount) {
+  SplitStore node;
+  node.put_objects(kParent, 10);
+  restart_with_wrong_hash_sum(node, false);
+  EXPECT_FALSE(node.split_group(kParent).has_failed_check);
   node.check_children();
 }
 
