@@ -72,7 +72,7 @@ def measure_doubling(cluster: PicketCluster, options: argparse.Namespace) -> int
         report = load.wait_for_report()
 
     operations = [json.loads(line) for line in history.read_text().splitlines()]
-    failure_count = sum(operation["outcome"] != "ok" for operation in operations)
+    failure_count: int = sum(operation["outcome"] != "ok" for operation in operations)
     failure_count += count_wrong_results(report)
     print(f"{options.objects} objects, {options.groups} groups: doubled in {duration_s:.1f} s, "
           f"{cpu_s:.1f} CPU s for each node, {failure_count} failures")
