@@ -33,7 +33,9 @@ the reply, any two hosts sufficed as witnesses, and each uncommitted log entry w
 
 - With most nodes down, a single monitor confirms no change of buckets, keys or documents, and after any restart it waits for them or for
   `picket monitor lost`. Before, a restart of its process waited 3 s at most.
-- Nodes that joined before the first bucket existed count as one map. A disk from before the first bucket can therefore lead if only its
-  own nodes answer, and those have been down ever since. The monitor exits at the first ping with a newer epoch.
+- At first, the nodes that joined before the first bucket counted as one map, as they do for revocations. A disk from before that bucket
+  could then lead with its own nodes, if those had been down ever since, and deny every bucket. Now each first boot counts
+  (`first_boot_epoch`). The cost: if a cluster's first node dies before it hears of the second, it must be removed before the first bucket.
+- A disk from before the first node has nobody to wait for. Its map has no groups, and clients take no map without groups as proof that a bucket is absent.
 - An old disk can still lack an exempt command that no node had stored.
 - The replies wait only from feature version 5.

@@ -17,7 +17,13 @@ std::vector<BucketId> list_recovered_buckets(const ClusterMap& map, std::string_
   return ids;
 }
 
+Status check_bucket_list(const ClusterMap& map) {
+  if (!map.groups.empty()) return {};
+  return {StatusCode::kUnavailable, "the cluster has no placement groups yet"};
+}
+
 Status make_missing_bucket_error(const ClusterMap& map, std::string_view name) {
+  if (Status status = check_bucket_list(map); !status.ok()) return status;
   for (const BucketId id : list_recovered_buckets(map)) {
     if (!matches_name(id, name)) continue;
     return {StatusCode::kUnavailable,

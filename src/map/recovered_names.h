@@ -19,8 +19,12 @@ std::string make_recovered_name(BucketId id, std::string_view prefix = kRecovere
 std::vector<BucketId> list_recovered_buckets(const ClusterMap& map,
                                              std::string_view prefix = kRecoveredPrefix);
 
-// For a `name` that `map` lacks. Returns kUnavailable if a recovered bucket may have had `name`,
-// and otherwise kNoBucket.
+// Returns kUnavailable for a map without groups, which proves no bucket absent: a single monitor on
+// a disk from before its first node has such a map, and no node to wait for (S16).
+Status check_bucket_list(const ClusterMap& map);
+
+// For a `name` that `map` lacks. Returns kUnavailable if check_bucket_list() does, or if a
+// recovered bucket may have had `name`, and otherwise kNoBucket.
 Status make_missing_bucket_error(const ClusterMap& map, std::string_view name);
 
 }  // namespace picket

@@ -6,12 +6,13 @@
 namespace picket {
 
 bool can_majority_lack(const ClusterView& view, Epoch epoch,
-                       const std::function<Epoch(NodeId)>& get_node_epoch) {
+                       const std::function<Epoch(NodeId)>& get_node_epoch,
+                       const std::function<Epoch(NodeId)>& get_join_epoch) {
   std::vector<Epoch> node_epochs;
   std::vector<Epoch> join_epochs;
   for (const NodeId id : view.get_node_ids()) {
     node_epochs.push_back(get_node_epoch(id));
-    join_epochs.push_back(Epoch{view.get_draft().get_details(id).join_epoch()});
+    join_epochs.push_back(get_join_epoch(id));
   }
   std::ranges::sort(node_epochs);
   std::ranges::sort(join_epochs);

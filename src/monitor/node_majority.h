@@ -7,8 +7,10 @@
 namespace picket {
 
 // Whether some map before `epoch` has a majority of nodes that know no later one. `get_node_epoch`
-// returns a lower bound for the epoch that a node knows.
+// returns a lower bound for the epoch that a node knows, and `get_join_epoch` the first map that
+// counts it.
 bool can_majority_lack(const ClusterView& view, Epoch epoch,
-                       const std::function<Epoch(NodeId)>& get_node_epoch);
+                       const std::function<Epoch(NodeId)>& get_node_epoch,
+                       const std::function<Epoch(NodeId)>& get_join_epoch);
 
 }  // namespace picket

@@ -96,6 +96,7 @@ void BucketDirectory::create_bucket(const std::string& name, uint32_t partition_
 void BucketDirectory::list_buckets(Callback<std::vector<BucketInfo>> done) {
   sync_map(dispatcher_.make_deadline(), [this, done = std::move(done)](const Status& status) {
     if (!status.ok()) return done(status);
+    if (Status error = check_bucket_list(dispatcher_.get_map()); !error.ok()) return done(error);
     std::vector<BucketInfo> buckets;
     for (const auto& [id, bucket] : dispatcher_.get_map().buckets) {
       buckets.push_back(

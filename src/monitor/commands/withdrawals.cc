@@ -46,8 +46,9 @@ Epoch Withdrawals::get_node_epoch(NodeId id) const {
 
 // A gateway counts the nodes of its own map, and accepts those that have no newer one.
 bool Withdrawals::can_majority_lack(Epoch epoch) const {
-  return picket::can_majority_lack(view_, epoch,
-                                   [this](NodeId id) { return get_node_epoch(id); }) &&
+  return picket::can_majority_lack(
+             view_, epoch, [this](NodeId id) { return get_node_epoch(id); },
+             [this](NodeId id) { return Epoch{view_.get_draft().get_details(id).join_epoch()}; }) &&
          !PICKET_WEAKENED("withdrawal_without_nodes");
 }
 

@@ -219,9 +219,10 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
       details.host() != request.host()) {
     view.request_placement(true);
   }
-  // A map without buckets lets a gateway serve nothing.
-  if (old.incarnation == 0 && !view.get_map().buckets.empty()) {
-    details.set_join_epoch(to_number(record.boot_id));
+  if (old.incarnation == 0) {
+    details.set_first_boot_epoch(to_number(record.boot_id));
+    // A map without buckets lets a gateway serve nothing.
+    if (!view.get_map().buckets.empty()) details.set_join_epoch(to_number(record.boot_id));
   }
   if (old.incarnation == 0 || record.rack != old.rack) {
     details.clear_rack_epoch();

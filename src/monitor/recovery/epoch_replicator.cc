@@ -29,10 +29,16 @@ bool EpochReplicator::is_active() const {
          !PICKET_WEAKENED("sole_monitor_replies_at_once");
 }
 
+// Unlike a gateway, a monitor misleads with a map that has no bucket yet: it denies that one
+// exists.
+Epoch EpochReplicator::get_join_epoch(NodeId id) const {
+  const proto::NodeDetails& details = view_.get_draft().get_details(id);
+  return Epoch{std::max(details.first_boot_epoch(), details.join_epoch())};
+}
+
 // A node that has stored no epoch has stored no cluster id, so SoleMonitorGuard does not count it.
 Epoch EpochReplicator::get_synced_epoch(NodeId id) const {
-  const proto::NodeDetails& details = view_.get_draft().get_details(id);
-  return Epoch{std::max(details.synced_epoch(), details.join_epoch())};
+  return std::max(Epoch{view_.get_draft().get_details(id).synced_epoch()}, get_join_epoch(id));
 }
 
 ReplySender EpochReplicator::delay_reply(const proto::AdminRequest& request,
@@ -67,8 +73,10 @@ void EpochReplicator::send_due_replies() {
   const TimePoint now = view_.get_runtime().get_time();
   std::erase_if(replies_, [&](const auto& entry) {
     const PendingReply& pending = entry.second;
-    if (!is_active() || !can_majority_lack(view_, Epoch{pending.reply.epoch()},
-                                           [this](NodeId id) { return get_synced_epoch(id); })) {
+    if (!is_active() ||
+        !can_majority_lack(
+            view_, Epoch{pending.reply.epoch()}, [this](NodeId id) { return get_synced_epoch(id); },
+            [this](NodeId id) { return get_join_epoch(id); })) {
       pending.send_reply(pending.reply);
       return true;
     }
@@ -88,8 +96,7 @@ void EpochReplicator::send_due_replies() {
 void EpochReplicator::request_syncs() {
   Epoch required_epoch{};
   for (const NodeId id : view_.get_node_ids()) {
-    required_epoch =
-        std::max(required_epoch, Epoch{view_.get_draft().get_details(id).join_epoch()});
+    required_epoch = std::max(required_epoch, get_join_epoch(id));
   }
   for (const auto& [id, pending] : replies_) {
     required_epoch = std::max(required_epoch, Epoch{pending.reply.epoch()});

@@ -32,6 +32,7 @@ class EpochReplicator {
   };
 
   [[nodiscard]] bool is_active() const;
+  [[nodiscard]] Epoch get_join_epoch(NodeId id) const;
   [[nodiscard]] Epoch get_synced_epoch(NodeId id) const;
   void send_due_replies();
   void request_syncs();

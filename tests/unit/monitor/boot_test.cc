@@ -17,6 +17,9 @@ TEST_F(BootTest, CreatesTheGroupsOnceEnoughNodesHaveBooted) {
   proto::AdminRequest request;
   request.mutable_create_bucket()->set_name("photos");
   EXPECT_EQ(run_command(request).status().code(), StatusCode::kUnavailable);
+  // A single monitor on a disk from before its first node has such a map too.
+  request.mutable_mark_bucket()->set_name("photos");
+  EXPECT_EQ(run_command(request).status().code(), StatusCode::kUnavailable);
 
   add_node(3).start();
   ASSERT_TRUE(wait_until_clean());

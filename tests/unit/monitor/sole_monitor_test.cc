@@ -212,6 +212,13 @@ TEST_F(SoleMonitorTest, ConfirmsNoBucketWhileMostNodesOfAnEarlierMapKnowNoLaterO
   EXPECT_EQ(create_bucket("videos").code(), StatusCode::kOutcomeUnknown);
 }
 
+// The same for a disk from before the first bucket, which would answer that none exists.
+TEST_F(SoleMonitorTest, ConfirmsNoFirstBucketWhileMostNodesOfAnEarlierMapKnowNoLaterOne) {
+  for (size_t index = 0; index < 4; ++index) nodes[index].syncs_epochs = false;
+  add_six_nodes();
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kOutcomeUnknown);
+}
+
 TEST_F(SoleMonitorTest, ConfirmsABucketWithoutTheFirstNodesOfAGrownCluster) {
   ASSERT_TRUE(create_bucket("photos").ok());
   add_six_nodes();
