@@ -92,7 +92,9 @@ std::optional<GroupId> HostedGroups::find_group_to_split(uint32_t min_id) const 
 
 // A copy that fails its check stops the group from splitting until its index is repaired (S21).
 void HostedGroups::prepare_split() {
-  std::optional<GroupId> id = splitter_.is_idle() ? find_group_to_split(0) : std::nullopt;
+  std::optional<GroupId> id = find_group_to_split(0);
+  // A new copy would delay the running splits. The monitors may already rely on a complete one.
+  if (!splitter_.is_idle() && id != prepared_group_) id.reset();
   Group* group = id ? groups_.at(*id).get() : nullptr;
   if (group != nullptr &&
       (group->get_replica().needs_snapshot() || group->get_replica().has_failed_check())) {

@@ -412,6 +412,25 @@ TEST_F(CheckedIndex, WrongChecksumsDoNotStopTheReplacementOfALostDisk) {
   expect_values_on_every_member();
 }
 
+// The parameter says whether the group splits without a copy in advance.
+class CheckedSplit : public CheckedIndex, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(CheckedIndex, CheckedSplit, testing::Bool());
+
+TEST_P(CheckedSplit, WrongChecksumsDoNotStopIt) {
+  start_with_objects();
+  corrupt_every_checksum();
+  proto::AdminRequest request;
+  request.mutable_split_groups()->set_force(GetParam());
+  ASSERT_TRUE(client->run_command(request).ok());
+  const auto has_checked_children = [](const NodeServer* node) {
+    const std::vector<ReplicaStatus> replicas = node->get_node().get_replica_statuses();
+    return replicas.size() == 2 && std::ranges::none_of(replicas, &ReplicaStatus::has_failed_check);
+  };
+  wait_until([&] { return std::ranges::all_of(std::array{p, b, c}, has_checked_children); }, 2min);
+  expect_values(values_);
+  EXPECT_EQ(count_scrub_mismatches(), 0);
+}
+
 TEST_F(CheckedIndex, WrongChecksumsDoNotStopAPrimaryThatNeedsASnapshot) {
   start_with_objects({.settings = {{"log_retention_entries", "2"}, kNoArchive}});
   corrupt_every_checksum();
