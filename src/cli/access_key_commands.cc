@@ -82,8 +82,8 @@ void add_rights(const AccessKeyArguments& arguments, proto::AccessKey& key) {
   }
   if (key.grants().empty()) {
     throw_error(StatusCode::kInvalidArgument,
-                "a key needs one of --read, --write, --get, --list, --put, --delete, --configure "
-                "and --publish");
+                "a key needs one of --read, --write, --get, --list, --put, --delete, --configure, "
+                "--publish, --history and --purge");
   }
   if (is_scoped) return;
   // Gateways of every version understand this form.
@@ -211,6 +211,10 @@ void add_right_options(Command& command, AccessKeyArguments& arguments) {
           "it create and delete buckets")
       .add("--publish", scopes[proto::RIGHT_PUBLISH],
            "With --configure and --get, it may set a policy that makes this scope public")
+      .add("--history", scopes[proto::RIGHT_HISTORY],
+           "It may read and list the versions of this scope")
+      .add("--purge", scopes[proto::RIGHT_PURGE],
+           "It may destroy those versions and delete markers")
       .add("--read", arguments.read_scopes, "--get and --list")
       .add("--write", arguments.write_scopes, "--put, --delete and, without a prefix, --configure")
       .add("--expires", arguments.expiry, "A time (2031-05-17T00:00:00Z) or a duration (90d, 12h)")

@@ -301,9 +301,12 @@ void register_with_monitors(LocalCluster& cluster, const proto::ClusterStatus& s
   permission.set_bucket("*");
   permission.set_read(true);
   permission.set_write(true);
-  proto::Grant& grant = *key.add_grants();
-  grant.set_right(proto::RIGHT_PUBLISH);
-  grant.set_bucket("*");
+  for (const proto::Right right :
+       {proto::RIGHT_PUBLISH, proto::RIGHT_HISTORY, proto::RIGHT_PURGE}) {
+    proto::Grant& grant = *key.add_grants();
+    grant.set_right(right);
+    grant.set_bucket("*");
+  }
   get_or_throw(client->run_command(request));
   cluster.key_cluster_id = status.cluster_id();
   cluster.save();

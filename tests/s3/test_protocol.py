@@ -32,23 +32,24 @@ def path(gateway, bucket):
 
 @pytest.mark.parametrize("method, query, headers", [
     *((method, query, {}) for method in ("PUT", "DELETE")
-      for query in ("?tagging", "?retention", "?legal-hold", "?future", "?partNumber=1",
+      for query in ("?annotation", "?retention", "?legal-hold", "?future", "?partNumber=1",
                     "?uploads", "?x-amz-server-side-encryption=AES256")),
     ("DELETE", "?acl", {}), ("POST", "?restore", {}), ("PATCH", "", {}), ("GET", "?torrent", {}),
     *(("PUT", "", {name: value}) for name, value in [
         ("x-amz-server-side-encryption", "AES256"),
-        ("x-amz-server-side-encryption-customer-algorithm", "AES256"), ("x-amz-tagging", "a=b"),
+        ("x-amz-server-side-encryption-customer-algorithm", "AES256"), ("x-amz-mfa", "a 123"),
         ("x-amz-object-lock-mode", "COMPLIANCE"),
         ("x-amz-storage-class", "GLACIER"), ("x-amz-write-offset-bytes", "8"),
         ("x-amz-checksum-future", "AAAA"), ("content-range", "bytes 0-2/8"),
-        ("if-none-match", '"etag"'), ("if-unmodified-since", "Sat, 01 Jan 2000 00:00:00 GMT")]),
+        ("if-unmodified-since", "Sat, 01 Jan 2000 00:00:00 GMT")]),
+    ("PUT", "", {"if-match": "*", "if-none-match": '"etag"'}),
     ("DELETE", "", {"x-amz-if-match-size": "1"}), ("DELETE", "", {"if-none-match": "*"})])
 def test_unsupported_features_change_nothing(gateway, path, method, query, headers):
     response = gateway.send_request(method, path + query, b"new", headers)
     assert (response.status, response.code) == (501, "NotImplemented")
 
 
-@pytest.mark.parametrize("query", ["replication", "versioning", "encryption", "website"])
+@pytest.mark.parametrize("query", ["replication", "logging", "encryption", "website"])
 def test_unsupported_subresource_keeps_the_bucket(gateway, bucket, query):
     for method in ("PUT", "DELETE"):
         assert gateway.send_request(method, f"/{bucket}?{query}").code == "NotImplemented"

@@ -15,12 +15,12 @@ namespace {
                  key, bucket);
 }
 
+}  // namespace
+
 bool has_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
                 std::string_view key) {
   return exchange.access_key && exchange.access_key->has_rights(rights, bucket, key);
 }
-
-}  // namespace
 
 void require_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
                     std::string_view key) {
@@ -43,7 +43,14 @@ void check_expected_owner(const Exchange& exchange, const FieldList& fields) {
 
 Task<> authorize_read(Exchange& exchange) {
   const Request& request = exchange.request;
-  if (has_rights(exchange, kGetRight, request.bucket, request.key)) co_return;
+  const std::optional<std::string_view> version_id = request.query.find_value("versionId");
+  if (has_rights(exchange, get_read_rights(version_id.has_value()), request.bucket, request.key)) {
+    co_return;
+  }
+  // No policy allows reading versions. A bucket that never had versioning has only "null".
+  if (version_id.value_or(kNullVersionId) != kNullVersionId) {
+    refuse_read(exchange, request.bucket, request.key);
+  }
   BucketConfiguration& configuration = exchange.services.configuration;
   const std::string_view bucket = request.bucket;
   const std::optional<BucketId> id = co_await configuration.find_bucket(bucket);

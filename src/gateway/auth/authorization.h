@@ -8,7 +8,14 @@
 
 namespace picket::gateway {
 
-// Requires one of `rights` for `key`. For a listing, `key` is its prefix.
+// Either of the results allows a read, which has a version id or not.
+inline Rights get_read_rights(bool has_version_id) {
+  return has_version_id ? kGetRight | kHistoryRight : kGetRight;
+}
+
+// Both ask for one of `rights` for `key`. For a listing, `key` is its prefix.
+bool has_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
+                std::string_view key);
 void require_rights(const Exchange& exchange, Rights rights, std::string_view bucket,
                     std::string_view key);
 

@@ -4,6 +4,7 @@
 #include "client/objects/object_reader.h"
 #include "gateway/operations/feature_check.h"
 #include "gateway/operations/object_attributes.h"
+#include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 
 namespace picket::gateway {
@@ -77,6 +78,7 @@ Task<> get_object_attributes(Exchange& exchange) {
     }
     if (is_requested("StorageClass")) document.add_element("StorageClass", "STANDARD");
     if (is_requested("ObjectSize")) document.add_number("ObjectSize", info.size);
+    report_read_version(exchange, info.version_id);
     exchange.add_header("Last-Modified", format_http_time(info.modified_time));
     exchange.set_xml_body(document.finish_document());
     co_return;

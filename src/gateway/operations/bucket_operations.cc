@@ -5,6 +5,7 @@
 #include "gateway/configuration/bucket_configuration.h"
 #include "gateway/operations/document_calls.h"
 #include "gateway/operations/feature_check.h"
+#include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 #include "gateway/protocol/tags.h"
 #include "proto/admin.pb.h"
@@ -84,6 +85,21 @@ Task<> store_creation_tags(Exchange& exchange, const Tags& tags) {
     throw_s3_error(kInternalError, "the bucket is created, but may lack its tags: {}",
                    error.what());
   }
+}
+
+Versioning parse_versioning(std::string_view text) {
+  const XmlElement root = parse_xml(text, "VersioningConfiguration");
+  root.check_children({"Status", "MfaDelete"});
+  const std::string_view mfa_delete = root.find_text("MfaDelete").value_or("Disabled");
+  if (mfa_delete != "Disabled") {
+    throw_s3_error(mfa_delete == "Enabled" ? kNotImplemented : kMalformedXml,
+                   "MfaDelete {:?} is not supported; only Disabled is", mfa_delete);
+  }
+  const std::optional<std::string_view> status = root.find_text("Status");
+  if (status == "Enabled") return Versioning::kEnabled;
+  if (status == "Suspended") return Versioning::kSuspended;
+  throw_s3_error(status ? kMalformedXml : kIllegalVersioning,
+                 "Status must be Enabled or Suspended");
 }
 
 }  // namespace
@@ -183,7 +199,28 @@ Task<> get_bucket_location(Exchange& exchange) {
 
 Task<> get_bucket_versioning(Exchange& exchange) {
   co_await require_bucket(exchange);
-  exchange.set_xml_body(XmlWriter("VersioningConfiguration").finish_document());
+  XmlWriter document("VersioningConfiguration");
+  if (const Versioning versioning = get_versioning(exchange, exchange.request.bucket);
+      versioning != Versioning::kOff) {
+    document.add_element("Status", versioning == Versioning::kEnabled ? "Enabled" : "Suspended");
+  }
+  exchange.set_xml_body(document.finish_document());
+}
+
+Task<> put_bucket_versioning(Exchange& exchange) {
+  constexpr size_t kMaxDocumentBytes = size_t{8} << 10;
+  const std::string& bucket = exchange.request.bucket;
+  const std::string text = co_await receive_text(exchange, kMaxDocumentBytes);
+  const Versioning versioning = parse_versioning(text);
+  // While it is suspended, every write destroys the null version.
+  if (versioning == Versioning::kSuspended) require_rights(exchange, kPurgeRight, bucket, "");
+  co_await resolve_bucket(exchange);
+  require_version_support(exchange);
+  exchange.require_connected_client();
+  Completion<Status> change;
+  exchange.client.set_versioning(bucket, versioning, change.get_callback());
+  const Status status = co_await change;
+  check_status(status, kNoSuchBucket);
 }
 
 Task<> get_bucket_encryption(Exchange& exchange) {

@@ -79,7 +79,7 @@ void check_header_features(const FieldList& headers, std::string_view operation_
 
 void check_form_features(const FieldList& fields) {
   for (const auto& [name, value] : fields) {
-    check_field(name == "acl" || name == "tagging" ? "x-amz-" + name : name, value,
+    check_field(name == "acl" ? "x-amz-" + name : name, value,
                 "x-amz-algorithm x-amz-credential x-amz-signature");
   }
 }

@@ -6,6 +6,7 @@
 #include "gateway/operations/feature_check.h"
 #include "gateway/operations/operations.h"
 #include "gateway/protocol/form_parser.h"
+#include "gateway/protocol/tags.h"
 #include "gateway/transfer/storage.h"
 
 namespace picket::gateway {
@@ -162,6 +163,9 @@ Task<> post_object(Exchange& exchange) {
   StoreRequest store_request;
   store_request.expected = ExpectedDigests::from_fields(fields);
   store_request.metadata = make_metadata(fields);
+  if (const std::string_view tagging = fields.get_value("tagging"); !tagging.empty()) {
+    store_request.tags = parse_tagging(tagging, kMaxTagCount);
+  }
   FormFile file(form, parser, limits,
                 fields.find_value("x-amz-content-sha256").value_or(kUnsignedPayload));
   const StoredPayload stored = co_await store_payload(exchange, file, store_request);

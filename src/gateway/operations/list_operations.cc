@@ -1,6 +1,8 @@
 // The listings of a bucket: objects in three formats, and multipart uploads.
 #include "base/utf8.h"
+#include "gateway/auth/authorization.h"
 #include "gateway/operations/object_attributes.h"
+#include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 
 namespace picket::gateway {
@@ -43,22 +45,29 @@ class ListingWriter : public XmlWriter {
     }
   }
 
-  void add_page(const Exchange& exchange, const ListPage& page, std::string_view element,
-                bool has_owner) {
+  void start_page(const Request& request, size_t entry_count, bool is_truncated) {
     constexpr size_t kTypicalEntryBytes = 320;
-    const Request& request = exchange.request;
-    reserve_bytes(kTypicalEntryBytes * page.objects.size());
+    reserve_bytes(kTypicalEntryBytes * entry_count);
     add_element("Name", request.bucket);
     add_number("MaxKeys", get_page_limit(request.query, "max-keys"));
-    add_flag("IsTruncated", page.next_start_after.has_value());
+    add_flag("IsTruncated", is_truncated);
+  }
+
+  void add_object_fields(const ObjectInfo& object) {
+    add_key("Key", object.key);
+    add_markup("<LastModified>").add_text(format_iso_time(object.modified_time));
+    add_markup("</LastModified>");
+    if (object.is_delete_marker) return;
+    add_markup("<ETag>").add_text(get_etag(object));
+    add_markup("</ETag><Size>").add_text(fmt::format_int(object.size).c_str());
+    add_markup("</Size><StorageClass>STANDARD</StorageClass>");
+  }
+
+  void add_page(const Exchange& exchange, const ListPage& page, bool has_owner) {
+    start_page(exchange.request, page.objects.size(), page.next_start_after.has_value());
     for (const ObjectInfo& object : page.objects) {
-      open_element(element);
-      add_key("Key", object.key);
-      if (element == "Version") add_markup("<VersionId>null</VersionId><IsLatest>true</IsLatest>");
-      add_markup("<LastModified>").add_text(format_iso_time(object.modified_time));
-      add_markup("</LastModified><ETag>").add_text(get_etag(object));
-      add_markup("</ETag><Size>").add_text(fmt::format_int(object.size).c_str());
-      add_markup("</Size><StorageClass>STANDARD</StorageClass>");
+      open_element("Contents");
+      add_object_fields(object);
       if (has_owner) add_owner_element(exchange, *this, "Owner");
       close_element();
     }
@@ -106,6 +115,48 @@ Task<ListPage> read_page(Exchange& exchange, std::string_view start_after) {
   co_return page;
 }
 
+Task<VersionPage> read_versions(Exchange& exchange) {
+  const FieldList& query = exchange.request.query;
+  const uint32_t limit = get_page_limit(query, "max-keys");
+  VersionListOptions options;
+  options.prefix = query.get_value("prefix");
+  options.delimiter = query.get_value("delimiter");
+  options.start_after_key = query.get_value("key-marker");
+  options.start_after_version_id = query.get_value("version-id-marker");
+  options.limit = std::max(limit, 1U);
+  if (options.start_after_key.empty() && !options.start_after_version_id.empty()) {
+    throw_s3_error(kInvalidArgument, "version-id-marker needs a key-marker");
+  }
+  Completion<Result<VersionPage>> listing;
+  ListingReservation reservation(exchange);
+  exchange.client.list_versions_within_budget(exchange.request.bucket, std::move(options),
+                                              reservation.get_reserver(), listing.get_callback());
+  Result<VersionPage> result = co_await listing;
+  VersionPage page = take_value(std::move(result));
+  if (limit == 0) page = {};
+  co_return page;
+}
+
+// Tools empty a bucket with a listing of versions, so one that never had versioning needs only the
+// right list.
+Task<VersionPage> read_null_versions(Exchange& exchange) {
+  const Request& request = exchange.request;
+  const std::string_view marker = request.query.get_value("key-marker");
+  ListPage page = co_await read_page(exchange, marker);
+  if (get_versioning(exchange, request.bucket) != Versioning::kOff) {
+    require_rights(exchange, kHistoryRight, request.bucket, request.query.get_value("prefix"));
+    // The map has changed since the listing was chosen.
+    VersionPage versions = co_await read_versions(exchange);
+    co_return versions;
+  }
+  VersionPage versions{.versions = std::move(page.objects),
+                       .common_prefixes = std::move(page.common_prefixes),
+                       .truncated = page.next_start_after.has_value(),
+                       .next_key = page.next_start_after.value_or(""),
+                       .next_version_id = kNullVersionId};
+  co_return versions;
+}
+
 }  // namespace
 
 Task<> list_objects(Exchange& exchange) {
@@ -114,7 +165,7 @@ Task<> list_objects(Exchange& exchange) {
   ListingWriter document("ListBucketResult", exchange.request);
   document.add_key("Marker", marker);
   if (page.next_start_after) document.add_key("NextMarker", *page.next_start_after);
-  document.add_page(exchange, page, "Contents", true);
+  document.add_page(exchange, page, true);
   exchange.set_xml_body(document.finish_document());
 }
 
@@ -138,23 +189,38 @@ Task<> list_objects_v2(Exchange& exchange) {
     document.add_element("NextContinuationToken", encode_hex(*page.next_start_after));
   }
   document.add_number("KeyCount", page.objects.size() + page.common_prefixes.size());
-  document.add_page(exchange, page, "Contents", query.get_value("fetch-owner") == "true");
+  document.add_page(exchange, page, query.get_value("fetch-owner") == "true");
   exchange.set_xml_body(document.finish_document());
 }
 
 Task<> list_object_versions(Exchange& exchange) {
-  const FieldList& query = exchange.request.query;
-  const std::string_view marker = query.get_value("key-marker");
-  const ListPage page = co_await read_page(exchange, marker);
-  ListingWriter document("ListVersionsResult", exchange.request);
-  document.add_key("KeyMarker", marker);
+  const Request& request = exchange.request;
+  const FieldList& query = request.query;
+  const bool lists_history =
+      supports_versions(exchange) &&
+      has_rights(exchange, kHistoryRight, request.bucket, query.get_value("prefix"));
+  Task<VersionPage> listing =
+      lists_history ? read_versions(exchange) : read_null_versions(exchange);
+  const VersionPage page = co_await listing;
+  ListingWriter document("ListVersionsResult", request);
+  document.add_key("KeyMarker", query.get_value("key-marker"));
   document.add_element("VersionIdMarker",
-                       query.get_value("version-id-marker").empty() ? "" : "null");
-  if (page.next_start_after) {
-    document.add_key("NextKeyMarker", *page.next_start_after);
-    document.add_element("NextVersionIdMarker", "null");
+                       encode_uri(query.get_value("version-id-marker"), UriPart::kQuery));
+  if (page.truncated) {
+    document.add_key("NextKeyMarker", page.next_key);
+    if (!page.next_version_id.empty()) {
+      document.add_element("NextVersionIdMarker", page.next_version_id);
+    }
   }
-  document.add_page(exchange, page, "Version", true);
+  document.start_page(request, page.versions.size(), page.truncated);
+  for (const ObjectInfo& version : page.versions) {
+    document.open_element(version.is_delete_marker ? "DeleteMarker" : "Version");
+    document.add_object_fields(version);
+    document.add_element("VersionId", version.version_id).add_flag("IsLatest", version.is_latest);
+    add_owner_element(exchange, document, "Owner");
+    document.close_element();
+  }
+  document.add_common_prefixes(page.common_prefixes);
   exchange.set_xml_body(document.finish_document());
 }
 

@@ -1,9 +1,12 @@
 // The calls of one multipart upload. Its state is in the cluster, so any gateway can serve any
 // call.
 #include "client/objects/gateway_metadata.h"
+#include "client/objects/validation.h"
 #include "gateway/operations/native_metadata.h"
+#include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 #include "gateway/operations/part_selection.h"
+#include "gateway/protocol/tags.h"
 #include "gateway/transfer/storage.h"
 
 namespace picket::gateway {
@@ -21,6 +24,26 @@ void store_plan(const ChecksumPlan& plan, Metadata& metadata) {
 ChecksumPlan load_plan(const Metadata& metadata) {
   const Checksum checksum = load_checksum(metadata);
   return ChecksumPlan::create(checksum.kind, checksum.value);
+}
+
+// The upload's metadata holds its tags in place of its id, with a newline after each key and value.
+void store_tags(const Tags& tags, Metadata& metadata) {
+  for (const auto& [key, value] : tags)
+    metadata[kUploadIdName] += fmt::format("{}\n{}\n", key, value);
+  if (tags.empty() || validate_metadata(metadata, "").ok()) return;
+  throw_s3_error(kMetadataTooLarge, "a multipart upload's metadata and tags exceed {} bytes",
+                 kMaxMetadataBytes);
+}
+
+Tags load_tags(const Metadata& metadata) {
+  Tags tags;
+  const auto entry = metadata.find(kUploadIdName);
+  if (entry == metadata.end()) return tags;
+  for (std::string_view text = entry->second; text.ends_with('\n');) {
+    const std::string_view key = take_until(text, '\n');
+    tags.emplace(key, take_until(text, '\n'));
+  }
+  return tags;
 }
 
 // CreateMultipartUpload has no body, and does not store a digest for the completion.
@@ -90,7 +113,9 @@ PartSelection check_completion(const FieldList& headers, const XmlElement& root,
   return selection;
 }
 
-void report_completion(Exchange& exchange, const PayloadDigests& digests) {
+void report_completion(Exchange& exchange, const PayloadDigests& digests,
+                       const std::string& version_id) {
+  report_written_version(exchange, version_id);
   XmlWriter document("CompleteMultipartUploadResult");
   document.add_element("Location", get_object_url(exchange))
       .add_element("Bucket", exchange.request.bucket)
@@ -113,7 +138,7 @@ Task<> report_earlier_completion(Exchange& exchange, const XmlElement& root) {
   if (info->etag != compute_multipart_etag(root)) {
     throw_s3_error(kNoSuchUpload, "the upload was completed with other parts");
   }
-  report_completion(exchange, {info->etag, load_checksum(info->metadata)});
+  report_completion(exchange, {info->etag, load_checksum(info->metadata)}, info->version_id);
 }
 
 }  // namespace
@@ -126,6 +151,9 @@ Task<> create_multipart_upload(Exchange& exchange) {
       request.headers.get_value("x-amz-checksum-type"));
   Metadata metadata = make_metadata(request.headers);
   store_plan(plan, metadata);
+  const Tags tags = parse_tagging_header(request.headers);
+  if (!tags.empty()) require_version_support(exchange);
+  store_tags(tags, metadata);
   exchange.require_connected_client();
   Completion<Result<UploadInfo>> creation;
   exchange.client.create_upload(request.bucket, request.key, metadata, creation.get_callback());
@@ -155,7 +183,7 @@ Task<> upload_part(Exchange& exchange) {
 Task<> upload_part_copy(Exchange& exchange) {
   CopySource source = co_await CopySource::open(exchange);
   // In a multipart copy, the client carries the metadata over.
-  require_readable_metadata(exchange.request, source.get_info().metadata);
+  require_readable_metadata(exchange, source.get_info());
   const ExpectedDigests expected{
       .checksum = ExpectedDigests::from_fields(exchange.request.headers).checksum};
   const PayloadDigests digests = co_await store_part(exchange, source, expected);
@@ -220,7 +248,7 @@ Task<> complete_multipart_upload(Exchange& exchange) {
   if (const auto md5 = request.headers.find_value("content-md5")) expected.md5 = parse_md5(*md5);
   const std::string text = co_await read_document(exchange, expected, kMaxXmlBytes);
   const XmlElement root = parse_part_list(text);
-  exchange.start_keep_alive();
+  start_write_keep_alive(exchange);
   // An earlier attempt to complete this upload also changes the ETag. So a failed If-Match counts
   // only if the upload still exists afterwards.
   WriteOptions options = exchange.make_write_options();
@@ -247,16 +275,17 @@ Task<> complete_multipart_upload(Exchange& exchange) {
     if (condition_failure) std::rethrow_exception(condition_failure);
     options.etag = selection.digests.etag;
     options.metadata = page->upload.metadata;
+    options.tags = load_tags(options.metadata);
     erase_gateway_metadata(options);
     options.metadata[kUploadIdName] = upload.upload_id;
     store_checksum(selection.digests.checksum, options.metadata);
     remove_excess_attributes(options);
-    Completion<Result<Version>> completion;
+    Completion<Result<WriteInfo>> completion;
     exchange.client.complete_upload(upload, selection.parts, options, completion.get_callback());
-    const Result<Version> version = co_await completion;
+    const Result<WriteInfo> version = co_await completion;
     if (version.ok()) {
       selection.digests.etag = get_stored_etag(options, *version);
-      co_return report_completion(exchange, selection.digests);
+      co_return report_completion(exchange, selection.digests, version->version_id);
     }
     status = version.status();
     refused_parts = selection.parts;

@@ -5,6 +5,7 @@
 
 #include "client/objects/gateway_metadata.h"
 #include "gateway/operations/native_metadata.h"
+#include "gateway/operations/object_lookup.h"
 
 namespace picket::gateway {
 namespace {
@@ -31,11 +32,17 @@ bool is_printable_etag(std::string_view etag) {
 }
 
 // Python's http.client, and so boto3 and the AWS CLI, rejects a response with more than 99 headers.
-size_t get_user_metadata_limit(const Request& request, const Metadata& metadata) {
+size_t get_user_metadata_limit(const Exchange& exchange, const ObjectInfo& info) {
   constexpr size_t kMaxPythonHeaderCount = 99;
-  constexpr size_t kOtherHeaderCount = 12;  // The most that a response has beside the metadata.
+  constexpr size_t kOtherHeaderCount = 12;   // The most that a response has beside the metadata.
+  constexpr size_t kVersionHeaderCount = 2;  // The version id and the tag count.
+  const Request& request = exchange.request;
+  const Metadata& metadata = info.metadata;
   size_t limit = kMaxPythonHeaderCount - kOtherHeaderCount;
-  if (metadata.size() + kContentHeaders.size() <= limit) return SIZE_MAX;
+  if (metadata.size() + kContentHeaders.size() + kVersionHeaderCount <= limit) return SIZE_MAX;
+  if (!info.tags.empty() || has_visible_version(exchange, request.bucket, info.version_id)) {
+    limit -= kVersionHeaderCount;
+  }
   const std::string_view user_agent = request.headers.get_value("user-agent");
   if (!user_agent.starts_with("aws-cli/") &&
       user_agent.find("Botocore/") == std::string_view::npos) {
@@ -137,13 +144,13 @@ bool matches_etag(std::string_view condition, const ObjectInfo& info, Comparison
   });
 }
 
-void add_metadata_headers(Exchange& exchange, const Metadata& metadata) {
+void add_metadata_headers(Exchange& exchange, const ObjectInfo& info) {
   const FieldList& query = exchange.request.query;
   std::map<std::string_view, std::string_view> content_headers{
       {"content-type", "binary/octet-stream"}};
   size_t missing_count = 0;
-  size_t remaining_count = get_user_metadata_limit(exchange.request, metadata);
-  for (const auto& [name, value] : metadata) {
+  size_t remaining_count = get_user_metadata_limit(exchange, info);
+  for (const auto& [name, value] : info.metadata) {
     if (name.starts_with(kSystemPrefix)) {
       const std::string_view header = std::string_view(name).substr(1);
       if (is_content_header(header)) content_headers[header] = value;
@@ -167,10 +174,10 @@ void add_metadata_headers(Exchange& exchange, const Metadata& metadata) {
   for (const auto& [name, value] : content_headers) exchange.add_header(name, value);
 }
 
-void require_readable_metadata(const Request& request, const Metadata& metadata) {
-  const size_t limit = get_user_metadata_limit(request, metadata);
+void require_readable_metadata(const Exchange& exchange, const ObjectInfo& info) {
+  const size_t limit = get_user_metadata_limit(exchange, info);
   const auto count = std::ranges::count_if(
-      metadata, [](const auto& entry) { return !entry.first.starts_with(kSystemPrefix); });
+      info.metadata, [](const auto& entry) { return !entry.first.starts_with(kSystemPrefix); });
   if (std::cmp_less_equal(count, limit)) return;
   throw_s3_error(
       kMetadataTooLarge,
@@ -203,15 +210,18 @@ Precondition evaluate_preconditions(const FieldList& headers, std::string_view p
   const auto identifies_version = [&](WallSeconds date) {
     return date == time && !info.is_second_shared;
   };
-  if (!is_match.value_or(!unmodified_since || time < *unmodified_since ||
-                         identifies_version(*unmodified_since))) {
+  // Any date may be that of a newer version, whose removal has promoted this one.
+  const bool has_valid_time = !info.is_promoted;
+  if (!is_match.value_or(!unmodified_since ||
+                         (has_valid_time &&
+                          (time < *unmodified_since || identifies_version(*unmodified_since))))) {
     return Precondition::kFailed;
   }
   // A later date may be that of an earlier version if a release before 0.3.0 gave that one its
   // writer's time. In that doubt, a read gets the object, and a copy is refused.
   const bool accepts_later_date = dates.has_only_ordered_times || !prefix.empty();
   const bool is_unmodified =
-      modified_since &&
+      modified_since && has_valid_time &&
       (identifies_version(*modified_since) ||
        (accepts_later_date && time < *modified_since && *modified_since <= dates.now));
   return is_cached.value_or(is_unmodified) ? Precondition::kNotModified : Precondition::kHolds;

@@ -40,9 +40,9 @@ bool matches_etag(std::string_view condition, const ObjectInfo& info,
                   Comparison comparison = Comparison::kStrong);
 
 // Adds the content headers, with the request's `response-` overrides, and the user metadata.
-void add_metadata_headers(Exchange& exchange, const Metadata& metadata);
+void add_metadata_headers(Exchange& exchange, const ObjectInfo& info);
 // Throws S3Error if the request's client gets only some of the entries, because of their number.
-void require_readable_metadata(const Request& request, const Metadata& metadata);
+void require_readable_metadata(const Exchange& exchange, const ObjectInfo& info);
 
 struct DateContext {
   WallSeconds now;

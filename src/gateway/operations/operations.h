@@ -32,6 +32,7 @@ Task<> head_bucket(Exchange& exchange);
 Task<> delete_bucket(Exchange& exchange);
 Task<> get_bucket_location(Exchange& exchange);
 Task<> get_bucket_versioning(Exchange& exchange);
+Task<> put_bucket_versioning(Exchange& exchange);
 Task<> get_bucket_encryption(Exchange& exchange);
 Task<> get_object_lock_configuration(Exchange& exchange);
 
@@ -59,11 +60,17 @@ Task<> list_multipart_uploads(Exchange& exchange);
 
 // read_operations.cc
 Task<> get_object(Exchange& exchange);  // Also for HEAD.
+
+// tagging_operations.cc
 Task<> get_object_tagging(Exchange& exchange);
+Task<> put_object_tagging(Exchange& exchange);
+Task<> delete_object_tagging(Exchange& exchange);
 
 // write_operations.cc
 Task<> put_object(Exchange& exchange);
 Task<> copy_object(Exchange& exchange);
+
+// delete_operations.cc
 Task<> delete_object(Exchange& exchange);
 Task<> delete_objects(Exchange& exchange);
 

@@ -2,8 +2,8 @@
 // one reader, and so from one version.
 #include <algorithm>
 
-#include "gateway/auth/authorization.h"
 #include "gateway/operations/native_metadata.h"
+#include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 #include "gateway/transfer/download_buffer.h"
 #include "gateway/transfer/read_window.h"
@@ -12,8 +12,6 @@
 namespace picket::gateway {
 namespace {
 
-using ReaderResult = Result<std::shared_ptr<ObjectReader>>;
-
 constexpr int kMaxReadAttemptCount = 100;
 
 bool is_partial(const ReadOptions& options) {
@@ -21,28 +19,9 @@ bool is_partial(const ReadOptions& options) {
 }
 
 ReadOptions make_read_options(const Request& request) {
-  check_version_id(request.query.find_value("versionId"));
   ReadOptions options = parse_range(request.headers.get_value("range"));
   options.part_number = find_part_number(request.query);
   return options;
-}
-
-// Throws S3Error for every failure but kInvalidRange.
-Task<ReaderResult> open_reader(Exchange& exchange, const ReadOptions& options) {
-  Completion<ReaderResult> opening;
-  exchange.client.open_reader(exchange.request.bucket, exchange.request.key, options,
-                              opening.get_callback());
-  ReaderResult reader = co_await opening;
-  check_lookup(exchange, reader.status(), exchange.request.bucket, exchange.request.key);
-  co_return reader;
-}
-
-Task<ObjectInfo> stat_object(Exchange& exchange) {
-  Completion<Result<ObjectInfo>> lookup;
-  exchange.client.stat(exchange.request.bucket, exchange.request.key, lookup.get_callback());
-  Result<ObjectInfo> info = co_await lookup;
-  check_lookup(exchange, info.status(), exchange.request.bucket, exchange.request.key);
-  co_return take_value(std::move(info));
 }
 
 // Adds the object's headers. Returns false if the response is 304 Not Modified.
@@ -56,10 +35,15 @@ bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) 
   exchange.add_header("ETag", get_etag(info));
   exchange.add_header("Last-Modified", format_http_time(info.modified_time));
   exchange.add_header("Accept-Ranges", "bytes");
+  report_read_version(exchange, info.version_id);
+  // A policy does not allow reading tags.
+  if (!info.tags.empty() && !exchange.public_bucket_id) {
+    exchange.add_header("x-amz-tagging-count", fmt::to_string(info.tags.size()));
+  }
   if (is_native_metadata_requested(exchange)) {
     add_native_metadata_headers(exchange, info);
   } else {
-    add_metadata_headers(exchange, info.metadata);
+    add_metadata_headers(exchange, info);
   }
   if (precondition == Precondition::kNotModified) {
     exchange.status = 304;
@@ -176,12 +160,13 @@ Task<bool> send_object(Exchange& exchange, ObjectReader& reader, const ReadOptio
 
 // Returns false as send_object() does, and also if a second read finds a version for which the
 // first read's decision does not hold.
-Task<bool> try_send_object(Exchange& exchange, const ReadOptions& options, DownloadBuffer& buffer) {
+Task<bool> try_send_object(Exchange& exchange, const ObjectTarget& target,
+                           const ReadOptions& options, DownloadBuffer& buffer) {
   const Request& request = exchange.request;
-  ReaderResult reader = co_await open_reader(exchange, options);
+  ReaderResult reader = co_await open_target(exchange, target, options);
   if (!reader.ok()) {
     // The range is invalid, but the conditions take precedence over it.
-    const ObjectInfo info = co_await stat_object(exchange);
+    const ObjectInfo info = co_await stat_target(exchange, target);
     if (!is_range_outdated(request, info)) {
       if (is_range_satisfiable(options, info)) co_return false;
       if (describe_object(exchange, info, false)) refuse_range(exchange, options, info);
@@ -191,7 +176,7 @@ Task<bool> try_send_object(Exchange& exchange, const ReadOptions& options, Downl
     co_return co_await send_object(exchange, **reader, options, buffer);
   }
   const ReadOptions whole_object;
-  reader = co_await open_reader(exchange, whole_object);
+  reader = co_await open_target(exchange, target, whole_object);
   if (!is_range_outdated(request, (*reader)->get_info())) co_return false;
   co_return co_await send_object(exchange, **reader, whole_object, buffer);
 }
@@ -200,15 +185,16 @@ Task<bool> try_send_object(Exchange& exchange, const ReadOptions& options, Downl
 
 Task<> get_object(Exchange& exchange) {
   const Request& request = exchange.request;
+  const ObjectTarget target = ObjectTarget::from_request(request);
   const ReadOptions options = make_read_options(request);
   if (request.method == "HEAD" && !is_partial(options)) {
-    const ObjectInfo info = co_await stat_object(exchange);
+    const ObjectInfo info = co_await stat_target(exchange, target);
     if (describe_object(exchange, info, true)) co_await exchange.start_response(info.size, {});
     co_return;
   }
   DownloadBuffer buffer(exchange);
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
-    const bool is_answered = co_await try_send_object(exchange, options, buffer);
+    const bool is_answered = co_await try_send_object(exchange, target, options, buffer);
     if (is_answered) co_return;
     co_await buffer.wait_for_memory();
   }
@@ -217,14 +203,9 @@ Task<> get_object(Exchange& exchange) {
 }
 
 Task<ObjectInfo> require_object(Exchange& exchange) {
-  check_version_id(exchange.request.query.find_value("versionId"));
-  return stat_object(exchange);
-}
-
-// No object can have tags. The AWS CLI asks for them before a multipart copy.
-Task<> get_object_tagging(Exchange& exchange) {
-  co_await require_object(exchange);
-  exchange.set_xml_body(XmlWriter("Tagging").open_element("TagSet").finish_document());
+  const ObjectTarget target = ObjectTarget::from_request(exchange.request);
+  ObjectInfo info = co_await stat_target(exchange, target);
+  co_return info;
 }
 
 }  // namespace picket::gateway

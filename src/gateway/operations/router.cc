@@ -28,25 +28,30 @@ constexpr auto kRoutes = std::to_array<Route>({
      "max-parts part-number-marker"},
     {"GetObject", "GET", kObject, "", get_object, kGetRight, kReadParameters, kReadHeaders},
     {"HeadObject", "HEAD", kObject, "", get_object, kGetRight, kReadParameters, kReadHeaders},
+    {"PutObjectTagging", "PUT", kObject, "tagging", put_object_tagging, kPutRight, "versionId"},
     {"PutObjectAcl", "PUT", kObject, "acl", put_acl, kPutRight, "versionId", kAclHeaders},
     {"UploadPartCopy", "PUT", kObject, "uploadId", upload_part_copy, kPutRight, "partNumber",
      "x-amz-copy-source x-amz-copy-source-if-* x-amz-copy-source-range"},
     {"UploadPart", "PUT", kObject, "uploadId", upload_part, kPutRight, "partNumber"},
     {"CopyObject", "PUT", kObject, "", copy_object, kPutRight, "",
-     "x-amz-copy-source x-amz-copy-source-if-* x-amz-metadata-directive if-match if-none-match"},
+     "x-amz-copy-source x-amz-copy-source-if-* x-amz-metadata-directive if-match if-none-match "
+     "x-amz-tagging"},
     {"PutObject", "PUT", kObject, "", put_object, kPutRight, "",
-     "if-match if-none-match x-amz-picket-metadata"},
+     "if-match if-none-match x-amz-picket-metadata x-amz-tagging"},
     {"AbortMultipartUpload", "DELETE", kObject, "uploadId", abort_multipart_upload, kPutRight},
+    {"DeleteObjectTagging", "DELETE", kObject, "tagging", delete_object_tagging, kPutRight,
+     "versionId"},
     {"DeleteObject", "DELETE", kObject, "", delete_object, kDeleteRight, "versionId",
      "if-match x-amz-bypass-governance-retention"},
     {"CreateMultipartUpload", "POST", kObject, "uploads", create_multipart_upload, kPutRight, "",
-     "x-amz-metadata-directive x-amz-picket-metadata"},
+     "x-amz-metadata-directive x-amz-picket-metadata x-amz-tagging"},
     {"CompleteMultipartUpload", "POST", kObject, "uploadId", complete_multipart_upload, kPutRight,
      "", "if-match if-none-match x-amz-mp-object-size"},
 
     {"ListObjectsV2", "GET", kBucket, "list-type", list_objects_v2, kListRight,
      "prefix delimiter encoding-type max-keys continuation-token start-after fetch-owner metadata"},
-    {"ListObjectVersions", "GET", kBucket, "versions", list_object_versions, kListRight,
+    {"ListObjectVersions", "GET", kBucket, "versions", list_object_versions,
+     kListRight | kHistoryRight,
      "prefix delimiter encoding-type max-keys key-marker version-id-marker"},
     {"ListMultipartUploads", "GET", kBucket, "uploads", list_multipart_uploads, kListRight,
      "prefix delimiter encoding-type max-uploads key-marker upload-id-marker"},
@@ -70,6 +75,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"ListObjects", "GET", kBucket, "", list_objects, kListRight,
      "prefix delimiter encoding-type max-keys marker"},
     {"HeadBucket", "HEAD", kBucket, "", head_bucket, kAnyRight},
+    {"PutBucketVersioning", "PUT", kBucket, "versioning", put_bucket_versioning, kConfigureRight},
     {"PutBucketCors", "PUT", kBucket, "cors", put_bucket_cors, kConfigureRight},
     {"PutBucketPolicy", "PUT", kBucket, "policy", put_bucket_policy, kConfigureRight, "",
      "x-amz-confirm-remove-self-bucket-access"},
@@ -93,7 +99,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"DeleteBucketOwnershipControls", "DELETE", kBucket, "ownershipControls",
      delete_ownership_controls, kConfigureRight},
     {"DeleteBucket", "DELETE", kBucket, "", delete_bucket, kConfigureRight},
-    {"DeleteObjects", "POST", kBucket, "delete", delete_objects, kDeleteRight, "",
+    {"DeleteObjects", "POST", kBucket, "delete", delete_objects, kDeleteRight | kPurgeRight, "",
      "x-amz-bypass-governance-retention"},
     {"PostObject", "POST", kBucket, "", post_object, kPutRight},
 
@@ -140,17 +146,26 @@ bool is_form_upload(const Request& request) {
          !request.query.contains("delete");
 }
 
+bool is_listing_route(const Route& route) { return (route.rights & ~kHistoryRight) == kListRight; }
+
+// With a version id, the right history stands in for get, and purge for delete.
+Rights get_route_rights(const Route& route, const Request& request) {
+  if (!request.query.contains("versionId")) return route.rights;
+  if (route.rights == kDeleteRight) return kDeleteRight | kPurgeRight;
+  return route.rights == kGetRight ? get_read_rights(true) : route.rights;
+}
+
 void check_route_rights(const Exchange& exchange, const Route& route) {
   const Request& request = exchange.request;
   if (!exchange.access_key) throw_s3_error(kAccessDenied, "the request is not signed");
   if (route.target == kService) return;
   // The other calls on a bucket concern no key, or check each of their keys.
-  const bool is_listing = route.rights == kListRight;
+  const bool is_listing = is_listing_route(route);
   if (route.target == kBucket && !is_listing &&
       exchange.access_key->has_rights_for_some_prefix(route.rights, request.bucket)) {
     return;
   }
-  require_rights(exchange, route.rights, request.bucket,
+  require_rights(exchange, get_route_rights(route, request), request.bucket,
                  is_listing ? request.query.get_value("prefix") : request.key);
 }
 
@@ -215,7 +230,7 @@ bool can_defer_check(const Request& request) {
   if (!is_read(request)) return false;
   if (!request.key.empty()) return true;
   const Route* route = match_route(request);
-  return route != nullptr && route->rights == kListRight;
+  return route != nullptr && is_listing_route(*route);
 }
 
 // An error waits for the check too: it can show what exists.

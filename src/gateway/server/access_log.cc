@@ -52,6 +52,8 @@ void format_record(const AccessRecord& record, std::string& line) {
   append_field(line, "operation", record.operation);
   append_field(line, "bucket", record.bucket);
   append_field(line, "key", record.key);
+  append_field(line, "version_id", record.version_id);
+  append_field(line, "added_marker_id", record.added_marker_id);
   append_field(line, "prefix", record.prefix);
   append_field(line, "copy_source", record.copy_source);
   append_field(line, "error", record.error);

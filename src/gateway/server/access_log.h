@@ -28,6 +28,8 @@ struct AccessRecord {
   std::string_view operation;
   std::string_view bucket;
   std::string_view key;
+  std::string_view version_id;
+  std::string_view added_marker_id;
   std::string_view prefix;
   std::string_view copy_source;
   std::string_view error;

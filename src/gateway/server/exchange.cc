@@ -155,7 +155,7 @@ Task<> Exchange::finish_deferred_check() {
   public_bucket_id.reset();
   error_elements = {};
   status = 200;
-  for (std::string* text : {&headers_, &common_headers_, &body_}) text->clear();
+  for (std::string* text : {&headers_, &common_headers_, &body_, &version_id}) text->clear();
   throw DeferredCheckFailure();
 }
 
@@ -203,6 +203,8 @@ AccessRecord Exchange::make_access_record() const {
           .method = request.method,
           .bucket = request.bucket,
           .key = request.key,
+          .version_id = version_id.empty() ? request.query.get_value("versionId") : version_id,
+          .added_marker_id = added_marker_id,
           .prefix = request.query.get_value("prefix"),
           .copy_source = take_until(copy_source, '?'),
           .error = error_code_,
@@ -222,7 +224,9 @@ Task<> Exchange::finish_response() {
   }
 }
 
-void Exchange::start_keep_alive() { keep_alive_task_.emplace(send_keep_alive_bytes()); }
+void Exchange::start_keep_alive(int first_interval_count) {
+  keep_alive_task_.emplace(send_keep_alive_bytes(first_interval_count));
+}
 
 Task<> Exchange::stop_keep_alive() {
   is_keep_alive_stopped_ = true;
@@ -232,12 +236,13 @@ Task<> Exchange::stop_keep_alive() {
   co_await task;
 }
 
-Task<> Exchange::send_keep_alive_bytes() {
+Task<> Exchange::send_keep_alive_bytes(int first_interval_count) {
   const std::string_view space = " ";
-  while (!is_keep_alive_stopped_) {
+  for (int interval_count = first_interval_count; !is_keep_alive_stopped_; interval_count = 1) {
     Completion<bool> wait;
-    const TimerId timer = services.runtime.start_timer(services.shared.settings.keep_alive_interval,
-                                                       [&wait] { wait.complete(true); });
+    const TimerId timer =
+        services.runtime.start_timer(interval_count * services.shared.settings.keep_alive_interval,
+                                     [&wait] { wait.complete(true); });
     keep_alive_wait_ = &wait;
     const bool is_due = co_await wait;
     keep_alive_wait_ = nullptr;

@@ -106,9 +106,9 @@ class Exchange {
   void set_error(const S3Error& error);
 
   // For a slow operation whose result is XML, once the request's body has been read. After
-  // gateway_keep_alive_interval_ms it sends status 200, and then spaces until finish_response()
-  // sends the result or the error as the body.
-  void start_keep_alive();
+  // `first_interval_count` times gateway_keep_alive_interval_ms it sends status 200, and then
+  // spaces until finish_response() sends the result or the error as the body.
+  void start_keep_alive(int first_interval_count = 1);
   // Must have finished before the exchange is destroyed.
   Task<> stop_keep_alive();
 
@@ -141,6 +141,8 @@ class Exchange {
   std::optional<ChunkVerifier> chunk_verifier;  // For a body with signed chunks.
   std::optional<DeferredCheck> deferred_check;  // While it is set, no response is sent.
   FieldList error_elements;                     // Further elements of an Error document.
+  std::string version_id;                       // With the next, as in AccessRecord.
+  std::string added_marker_id;
   unsigned status = 200;
   uint64_t received_body_bytes = 0;
   uint64_t sent_body_bytes = 0;
@@ -155,7 +157,7 @@ class Exchange {
   std::string format_header(std::optional<uint64_t> content_length);
   // Empty `bytes` end the body.
   Task<> send_chunk(std::string_view bytes);
-  Task<> send_keep_alive_bytes();
+  Task<> send_keep_alive_bytes(int first_interval_count);
 
   Connection& connection_;
   std::string_view remote_address_;

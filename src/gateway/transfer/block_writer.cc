@@ -171,15 +171,15 @@ Task<PayloadDigests> BlockWriter::finish_input(const FieldList& trailers) {
   co_return digests;
 }
 
-Task<Result<Version>> BlockWriter::commit(const WriteOptions& options) {
-  Completion<Result<Version>> write;
+Task<Result<WriteInfo>> BlockWriter::commit(const WriteOptions& options) {
+  Completion<Result<WriteInfo>> write;
   if (writer_) {
     writer_->commit(options, write.get_callback());
   } else {
     exchange_.client.put(exchange_.request.bucket, exchange_.request.key, share_buffer(), options,
                          write.get_callback());
   }
-  Result<Version> version = co_await write;
+  Result<WriteInfo> version = co_await write;
   co_return version;
 }
 

@@ -25,7 +25,7 @@ class BlockWriter {
   // Verifies the digests, and hands the last block to the library. Call it before commit().
   Task<PayloadDigests> finish_input(const FieldList& trailers);
   // Does not throw.
-  Task<Result<Version>> commit(const WriteOptions& options);
+  Task<Result<WriteInfo>> commit(const WriteOptions& options);
 
  private:
   // It never reallocates, so another thread may read its bytes while more are appended.

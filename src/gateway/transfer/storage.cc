@@ -3,6 +3,7 @@
 #include "config/config_file.h"
 #include "gateway/auth/authorization.h"
 #include "gateway/operations/native_metadata.h"
+#include "gateway/operations/object_lookup.h"
 #include "gateway/transfer/block_writer.h"
 
 namespace picket::gateway {
@@ -11,16 +12,21 @@ namespace {
 // A copy's digests take turns with those of uploads in steps of this size.
 constexpr size_t kCopyStepBytes = size_t{256} << 10;
 
-// Fails with kConditionFailed or kNotFound unless the object has one of `etags`.
-Task<Result<Version>> match_version(Exchange& exchange, const std::string& key,
-                                    const std::string& etags) {
+// Returns the object's version, or nothing if it is absent. Fails with kConditionFailed or
+// kNotFound unless `condition` holds.
+Task<Result<std::optional<Version>>> match_version(Exchange& exchange, const std::string& key,
+                                                   const WriteCondition& condition) {
   Completion<Result<ObjectInfo>> lookup;
   exchange.client.stat(exchange.request.bucket, key, lookup.get_callback());
   const Result<ObjectInfo> info = co_await lookup;
-  if (info.status().code() == StatusCode::kNotFound) co_return info.status();
+  if (info.status().code() == StatusCode::kNotFound) {
+    if (condition.if_match) co_return info.status();
+    co_return std::optional<Version>();
+  }
   check_status(info.status());
-  if (matches_etag(etags, *info)) co_return info->version;
-  co_return Status(StatusCode::kConditionFailed, "If-Match does not hold for the object's ETag");
+  if (condition.holds_for(*info)) co_return std::optional(info->version);
+  co_return Status(StatusCode::kConditionFailed,
+                   "If-Match or If-None-Match does not hold for the object's ETag");
 }
 
 // A read does not show a write with an unknown outcome that is still to commit. This sends a delete
@@ -44,43 +50,78 @@ void check_upload_size(uint64_t size) {
                  kMaxUploadBytes);
 }
 
+ObjectTarget parse_copy_source(std::string_view header) {
+  // As in S3, "+" is a space here. s5cmd relies on that.
+  const std::string path = decode_uri(take_until(header, '?'));
+  std::optional<std::string_view> version_id;
+  if (!header.empty()) {
+    if (take_until(header, '=') != "versionId") {
+      throw_s3_error(kInvalidArgument, "in x-amz-copy-source, a key's \"?\" must be written %3F");
+    }
+    version_id = header;
+  }
+  std::string_view key = path;
+  if (key.starts_with('/')) key.remove_prefix(1);
+  const std::string_view bucket = take_until(key, '/');
+  if (key.empty()) throw_s3_error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY");
+  ObjectTarget target = ObjectTarget::create(bucket, key, version_id);
+  target.is_copy_source = true;
+  return target;
+}
+
 }  // namespace
 
+void start_write_keep_alive(Exchange& exchange) {
+  constexpr int kVersionedIntervalCount = 10;
+  const bool is_versioned =
+      get_versioning(exchange, exchange.request.bucket) == Versioning::kEnabled;
+  exchange.start_keep_alive(is_versioned ? kVersionedIntervalCount : 1);
+}
+
 WriteCondition WriteCondition::from_headers(const FieldList& headers) {
-  const std::optional<std::string_view> if_none_match = headers.find_value("if-none-match");
-  WriteCondition condition{.if_absent = if_none_match.has_value()};
+  WriteCondition condition;
   condition.if_match = headers.find_value("if-match");
-  if (if_none_match.value_or("*") != "*" || (condition.if_absent && condition.if_match)) {
-    throw_s3_error(kNotImplemented, "a write takes either If-Match or \"If-None-Match: *\"");
+  if (const std::optional<std::string_view> etags = headers.find_value("if-none-match")) {
+    if (condition.if_match) {
+      throw_s3_error(kNotImplemented, "a write takes either If-Match or If-None-Match");
+    }
+    condition.if_absent = *etags == "*";
+    if (!condition.if_absent) condition.if_none_match = *etags;
   }
   return condition;
 }
 
+bool WriteCondition::holds_for(const ObjectInfo& info) const {
+  return !if_absent && matches_etag(if_match.value_or("*"), info) &&
+         !(if_none_match && matches_etag(*if_none_match, info, Comparison::kWeak));
+}
+
 void authorize_condition(const Exchange& exchange, std::string_view key,
                          const WriteCondition& condition) {
-  if (condition.if_match) require_rights(exchange, kGetRight, exchange.request.bucket, key);
+  if (condition.compares_etag()) require_rights(exchange, kGetRight, exchange.request.bucket, key);
 }
 
 Task<> resolve_condition(Exchange& exchange, const std::string& key,
                          const WriteCondition& condition, WriteOptions& options) {
   options.if_absent = condition.if_absent;
   options.if_version = condition.if_version;
-  if (!condition.if_match || condition.if_version) co_return;
-  Result<Version> version = co_await match_version(exchange, key, *condition.if_match);
+  if (!condition.compares_etag() || condition.if_version) co_return;
+  Result<std::optional<Version>> version = co_await match_version(exchange, key, condition);
   if (!version.ok()) {
     co_await settle_earlier_writes(exchange, key);
-    version = co_await match_version(exchange, key, *condition.if_match);
+    version = co_await match_version(exchange, key, condition);
   }
   options.if_version = take_value(std::move(version));
+  options.if_absent = !options.if_version;
 }
 
 Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondition& condition,
                    const Status& status, const ErrorKind& not_found) {
   if (status.code() == StatusCode::kConditionFailed &&
-      (condition.if_match || condition.if_version)) {
-    if (condition.if_match) {
-      // The newer version may have the same ETag.
-      const Result<Version> version = co_await match_version(exchange, key, *condition.if_match);
+      (condition.compares_etag() || condition.if_version)) {
+    if (condition.compares_etag()) {
+      // The condition may hold for the newer version too.
+      const auto version = co_await match_version(exchange, key, condition);
       check_status(version.status());
     }
     throw_s3_error(kConditionConflict, "another write came first; send the request again");
@@ -90,6 +131,7 @@ Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondit
 
 Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreRequest& request) {
   authorize_condition(exchange, exchange.request.key, request.condition);
+  if (!request.tags.empty()) require_version_support(exchange);
   const uint64_t max_size = source.get_max_size();
   if (max_size != UINT64_MAX) check_upload_size(max_size);
   BlockWriter writer(exchange, request, max_size);
@@ -106,12 +148,14 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   WriteOptions options = exchange.make_write_options();
   options.etag = digests.etag;
   options.metadata = std::move(request.metadata);
+  options.tags = std::move(request.tags);
   store_checksum(digests.checksum, options.metadata);
   remove_excess_attributes(options);
   co_await resolve_condition(exchange, key, request.condition, options);
-  const Result<Version> version = co_await writer.commit(options);
+  const Result<WriteInfo> version = co_await writer.commit(options);
   const Status status = version.status();
   co_await check_write(exchange, key, request.condition, status, kNoSuchUpload);
+  report_written_version(exchange, version->version_id);
   digests.etag = get_stored_etag(options, *version);
   StoredPayload stored{std::move(digests), *version};
   co_return stored;
@@ -122,22 +166,13 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
   const std::string_view body = co_await exchange.read_body_bytes();
   if (!body.empty())
     throw_s3_error(kInvalidRequest, "a request with x-amz-copy-source has no body");
-  std::string_view query = request.headers.get_value("x-amz-copy-source");
-  // As in S3, "+" is a space here. s5cmd relies on that.
-  const std::string decoded_path = decode_uri(take_until(query, '?'));
-  if (!query.empty()) {
-    if (take_until(query, '=') != "versionId") {
-      throw_s3_error(kInvalidArgument, "in x-amz-copy-source, a key's \"?\" must be written %3F");
-    }
-    check_version_id(query);
-  }
-  std::string_view key = decoded_path;
-  if (key.starts_with('/')) key.remove_prefix(1);
-  const std::string_view bucket = take_until(key, '/');
-  if (key.empty()) throw_s3_error(kInvalidArgument, "x-amz-copy-source must be BUCKET/KEY");
-  require_rights(exchange, kGetRight, bucket, key);
-  exchange.start_keep_alive();
-  const bool is_destination = bucket == request.bucket && key == request.key;
+  const ObjectTarget target = parse_copy_source(request.headers.get_value("x-amz-copy-source"));
+  require_rights(exchange, get_read_rights(!target.version_id.empty()), target.bucket, target.key);
+  start_write_keep_alive(exchange);
+  // Copying a named version to its own key restores it, whatever has been written since.
+  const bool is_destination = target.bucket == request.bucket && target.key == request.key &&
+                              (target.version_id.empty() ||
+                               !has_visible_version(exchange, target.bucket, target.version_id));
   // The conditions of a copy in place are evaluated on the version that it reads.
   if (is_destination && !request.query.contains("uploadId")) {
     co_await settle_earlier_writes(exchange, request.key);
@@ -145,11 +180,7 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
 
   const auto range_header = request.headers.find_value("x-amz-copy-source-range");
   const ReadOptions options = parse_range(range_header.value_or(""));
-  Completion<Result<std::shared_ptr<ObjectReader>>> opening;
-  exchange.client.open_reader(std::string(bucket), std::string(key), options,
-                              opening.get_callback());
-  Result<std::shared_ptr<ObjectReader>> reader = co_await opening;
-  check_lookup(exchange, reader.status(), bucket, key);
+  ReaderResult reader = co_await open_target(exchange, target, options);
   CopySource source;
   source.exchange_ = &exchange;
   source.reader_ = take_value(std::move(reader));
@@ -162,6 +193,9 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
   if (evaluate_preconditions(request.headers, "x-amz-copy-source-", source.get_info(),
                              make_date_context(exchange)) != Precondition::kHolds) {
     throw_s3_error(kPreconditionFailed, "a condition on the source does not hold");
+  }
+  if (has_visible_version(exchange, target.bucket, source.get_info().version_id)) {
+    exchange.add_header("x-amz-copy-source-version-id", source.get_info().version_id);
   }
   if (is_chunked(source.get_info())) {
     source.window_ = std::make_unique<ReadWindow>(
@@ -196,11 +230,6 @@ ReadOptions parse_range(std::string_view header) {
   if (first_text.empty() && !header.empty()) return {.suffix_length = last};
   if (!first || !last || *last < *first) return {};
   return {.range = ByteRange{*first, std::min(*last - *first, kMaxObjectBytes) + 1}};
-}
-
-void check_version_id(std::optional<std::string_view> version_id) {
-  if (version_id.value_or("null") == "null") return;
-  throw_s3_error(kNoSuchVersion, "buckets have no versioning, so the only version id is \"null\"");
 }
 
 }  // namespace picket::gateway

@@ -16,20 +16,28 @@ namespace picket::gateway {
 
 inline constexpr uint64_t kMaxUploadBytes = uint64_t{5} << 30;
 
+// A keep-alive sends the response's header before the write has a version id. So it starts later in
+// a bucket with versioning, but still before clients and proxies time out.
+void start_write_keep_alive(Exchange& exchange);
+
 struct WriteCondition {
   bool if_absent = false;
   std::optional<std::string> if_match;
-  std::optional<Version> if_version;  // The version that a copy in place has read.
+  std::optional<std::string> if_none_match;  // ETags. "*" is `if_absent`.
+  std::optional<Version> if_version;         // The version that a copy in place has read.
 
   // Throws S3Error for a condition that cannot be made atomic.
   static WriteCondition from_headers(const FieldList& headers);
+  [[nodiscard]] bool compares_etag() const { return if_match || if_none_match; }
+  // Ignores `if_version`.
+  [[nodiscard]] bool holds_for(const ObjectInfo& info) const;
 };
 
-// If-Match reveals the ETag, so it needs the right to get `key`. Throws S3Error.
+// A comparison reveals the ETag, so it needs the right to get `key`. Throws S3Error.
 void authorize_condition(const Exchange& exchange, std::string_view key,
                          const WriteCondition& condition);
 // Sets the conditions of `options` for a write to `key` in the request's bucket. Throws S3Error if
-// If-Match does not hold, and then only after every earlier write to `key` is settled.
+// a comparison of ETags fails, and then only after every earlier write to `key` is settled.
 Task<> resolve_condition(Exchange& exchange, const std::string& key,
                          const WriteCondition& condition, WriteOptions& options);
 // Throws S3Error unless `status`, the outcome of that write, is ok.
@@ -39,6 +47,7 @@ Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondit
 struct StoreRequest {
   ExpectedDigests expected;
   Metadata metadata;
+  Tags tags;
   WriteCondition condition;
   std::string upload_id;  // With `part_number`, stores a part.
   uint32_t part_number = 0;
@@ -49,7 +58,7 @@ struct StoredPayload {
   Version version;
 };
 
-// Stores `source` under the request's bucket and key.
+// Stores `source` under the request's bucket and key, and names the new version in the response.
 Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreRequest& request);
 
 // The object that x-amz-copy-source names.
@@ -74,7 +83,5 @@ class CopySource final : public ByteSource {
 
 // Parses "bytes=FIRST-LAST", "bytes=FIRST-" and "bytes=-LENGTH". Anything else selects the whole.
 ReadOptions parse_range(std::string_view header);
-// Throws S3Error unless the version is absent or "null".
-void check_version_id(std::optional<std::string_view> version_id);
 
 }  // namespace picket::gateway
