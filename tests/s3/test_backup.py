@@ -606,3 +606,28 @@ def test_presigned_url_cannot_use_native_metadata(gateway, clients, bucket):
     response = send_unsigned_request("PUT", s3.generate_presigned_url("put_object", target),
                                      headers={"x-amz-picket-metadata": "AAFhAAFi"})
     assert response.status == 403
+
+
+def test_tags_are_copied_and_old_versions_are_not(pair):
+    def put_tags(key, tags):
+        pair.s3.put_object_tagging(Bucket=pair.bucket, Key=key, Tagging={"TagSet": tags})
+
+    def read_tags(s3):
+        return {key: s3.get_object_tagging(Bucket=pair.bucket, Key=key)["TagSet"]
+                for key in pair.list_keys(s3)}
+
+    pair.s3.put_bucket_versioning(Bucket=pair.bucket, VersioningConfiguration={"Status": "Enabled"})
+    # No request header can hold the large set.
+    expected = {"small": [{"Key": "a b+", "Value": "é="}],
+                "large": [{"Key": str(index), "Value": "真" * 256} for index in range(10)]}
+    for key in (*expected, "deleted"):
+        pair.put_object(key, Tagging="outdated=1")
+    pair.delete_object("deleted")
+    pair.run_section("Back up")
+    for key, tags in expected.items():
+        put_tags(key, tags)
+    assert "tag outdated" in pair.run_script(CHECK_COMMAND, expected_code=1)
+    pair.check_round_trip()
+    assert read_tags(pair.s3) == expected
+    pair.run_script("picket-backup backup --mirror picket:photos backup:photos")
+    assert read_tags(pair.remote) == expected

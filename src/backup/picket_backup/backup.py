@@ -1,5 +1,6 @@
 """Updates and checks a backup that consists of records."""
 
+import dataclasses
 import datetime
 import urllib.parse
 
@@ -52,7 +53,7 @@ class Backup:
         try:
             with open_record(self._latest, name) as record:
                 has_record = record is not None or is_record_listed
-                if record and record.info == info and record.info.omissions == info.omissions:
+                if record and dataclasses.astuple(record.info) == dataclasses.astuple(info):
                     check_omissions(record.info)
                     return "unchanged"
         except FormatError:

@@ -6,12 +6,12 @@ import urllib.parse
 from dataclasses import dataclass, field, replace
 from typing import Iterator
 
-from .errors import CopyError, RequestError, run_with_retries
+from .errors import CopyError, RequestError, TransientError, run_with_retries
 from .metadata import READ_HEADERS, VERSION_HEADER, parse_metadata
 from .remote import Fields, Remote, Response
 
 # Each of these reports attributes that the program cannot read, or that Picket cannot store.
-OMISSION_HEADERS = ("x-amz-missing-meta", "x-amz-tagging-count", "x-amz-website-redirect-location")
+OMISSION_HEADERS = ("x-amz-missing-meta", "x-amz-website-redirect-location")
 
 
 @dataclass(frozen=True)
@@ -24,6 +24,8 @@ class ObjectInfo:
     version: str
     metadata: Fields
     omissions: list[str] = field(compare=False)
+    # Tags can change while the version stays the same.
+    tags: Fields = field(compare=False, default_factory=dict)
 
 
 def parse_object_info(response: Response) -> ObjectInfo:
@@ -102,7 +104,21 @@ class Location:
         if response is None:
             return None
         with contextlib.closing(response):
-            return parse_object_info(response)
+            return self.read_object_info(key, response)
+
+    def read_object_info(self, key: bytes, response: Response) -> ObjectInfo:
+        """Adds the tags that `key` has now, which may be those of a later version."""
+        info = parse_object_info(response)
+        if response.headers.get("x-amz-tagging-count", "0") == "0":
+            return info
+        try:
+            document = self.send_request("GET", key, {"tagging": ""}).read_document()
+        except RequestError as error:
+            if error.code != "NoSuchKey":
+                raise
+            raise TransientError("the object was deleted before its tags were read") from error
+        return replace(info, tags={tag.findtext("{*}Key", ""): tag.findtext("{*}Value", "")
+                                   for tag in document.iterfind("{*}TagSet/{*}Tag")})
 
     def get_object(self, key: bytes, headers: Fields | None = None) -> Response | None:
         try:

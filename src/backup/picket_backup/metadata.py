@@ -50,15 +50,18 @@ def is_s3_entry(name: str, value: str) -> bool:
     return re.fullmatch(r"[-a-z0-9!#$%&'*+.^_`|~]+", name) is not None
 
 
+def count_header_bytes(headers: Fields) -> int:
+    # The signature lists each name again, and a field has 5 bytes of separators.
+    return sum(2 * len(name) + len(value) + 5 for name, value in headers.items())
+
+
 def format_metadata(metadata: Fields) -> Fields:
     """Returns the headers of a write. Only Picket stores the entries in NATIVE_HEADER."""
     byte_count = sum(len(name) + len(value) for name, value in metadata.items())
     s3_entries = {name: value for name, value in metadata.items() if is_s3_entry(name, value)}
     headers = encode_headers(metadata, s3_entries)
-    # The signature lists each name again, and a field has 5 bytes of separators.
-    header_bytes = sum(2 * len(name) + len(value) + 5 for name, value in headers.items())
     if (byte_count > MAX_S3_BYTES or len(metadata) > MAX_S3_ENTRY_COUNT
-            or header_bytes > MAX_HEADER_BYTES):
+            or count_header_bytes(headers) > MAX_HEADER_BYTES):
         return encode_headers(metadata, {})
     return headers
 

@@ -32,7 +32,9 @@ class Download:
         self._location, self._key, self._response = location, key, response
         self._offset = 0
         self._is_interrupted = False
-        self.info = parse_object_info(response)
+        self.info = location.read_object_info(key, response)
+        if self.info.tags and location.find_object(key) != self.info:
+            raise TransientError("the object was replaced or deleted while its tags were read")
 
     def read(self, size: int) -> bytes:
         end_offset = min(self._offset + size, self.info.size)
@@ -74,7 +76,8 @@ def open_download(location: Location, key: bytes) -> Iterator[Download | None]:
     if response is None:
         yield None
     else:
-        with contextlib.closing(Download(location, key, response)) as download:
+        with contextlib.closing(response), \
+                contextlib.closing(Download(location, key, response)) as download:
             yield download
 
 
