@@ -1,5 +1,7 @@
 #include "cli/arguments.h"
 
+#include <google/protobuf/util/time_util.h>
+
 #include <algorithm>
 #include <optional>
 
@@ -39,6 +41,22 @@ Version parse_version(const std::string& text) {
                 "expected a version as `picket stat` prints it (EPOCH-SEQUENCE), not {:?}", text);
   }
   return {Epoch{*epoch}, *sequence};
+}
+
+std::chrono::system_clock::time_point parse_time(std::string_view name, const std::string& text) {
+  namespace protobuf = google::protobuf;
+  // Later times exceed the range of system_clock.
+  constexpr int64_t kMaxSeconds = std::chrono::seconds(std::chrono::years(250)).count();
+  protobuf::Timestamp time;
+  if (!protobuf::util::TimeUtil::FromString(text, &time) || time.seconds() < 0 ||
+      time.seconds() > kMaxSeconds) {
+    throw_error(StatusCode::kInvalidArgument,
+                "{} {:?} must be a time with a zone, such as 2027-01-09T12:00:00Z or "
+                "2027-01-09T13:00:00.25+01:00",
+                name, text);
+  }
+  return std::chrono::system_clock::time_point(std::chrono::seconds(time.seconds()) +
+                                               std::chrono::nanoseconds(time.nanos()));
 }
 
 ReadOptions parse_range(const std::string& text) {

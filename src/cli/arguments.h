@@ -24,6 +24,9 @@ ObjectPath parse_object_path(const std::string& text);
 std::string format_version(Version version);
 Version parse_version(const std::string& text);
 
+// RFC 3339, with an optional fraction of a second. `name` is the option, for the error.
+std::chrono::system_clock::time_point parse_time(std::string_view name, const std::string& text);
+
 // As in HTTP: FIRST-LAST (inclusive), FIRST- or -LENGTH. Also OFFSET+LENGTH.
 ReadOptions parse_range(const std::string& text);
 

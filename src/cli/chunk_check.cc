@@ -8,6 +8,7 @@
 #include "cli/arguments.h"
 #include "cli/cluster_records.h"
 #include "client/objects/upload.h"
+#include "client/records/version_id.h"
 
 namespace picket {
 namespace {
@@ -20,9 +21,8 @@ class ManifestChecker {
   ManifestChecker(ThreadedClient& client, const ClusterMap& map) : client_(client), map_(map) {}
 
   void check_group(GroupId group) {
-    const std::string prefix(1, static_cast<char>(KeySpace::kObject));
     throw_if_failed(
-        scan_cluster_records(client_, prefix, {{group}}, [&](const proto::ObjectRecord& record) {
+        scan_cluster_records(client_, prefix_, {{group}}, [&](const proto::ObjectRecord& record) {
           throw_if_failed(decode_attributes(record.attributes(), attributes_));
           if (attributes_.has_upload()) check_object(group, record);
           return true;
@@ -74,12 +74,13 @@ class ManifestChecker {
     const uint64_t missing_count = count_missing_chunks(group, manifest->body);
     if (missing_count == 0 || !read_unchanged_manifest(false)) return;
     result_.unreadable_objects.push_back(
-        {bucket->second.name + '/' + record.key().substr(kStorageKeyPrefixBytes), version,
-         missing_count});
+        {bucket->second.name + '/' + std::string(get_user_key(record.key())), version,
+         missing_count, make_write_info(record).version_id});
   }
 
   ThreadedClient& client_;
   const ClusterMap& map_;
+  std::string prefix_{to_number(choose_scan_key_space(map_))};
   proto::Attributes attributes_;  // Of the record that is being checked.
   ChunkCheckResult result_;
 };
@@ -125,6 +126,7 @@ Json convert_unreadable_objects(const std::optional<ChunkCheckResult>& result) {
   for (const UnreadableObject& object : result->unreadable_objects) {
     objects.push_back({{"path", object.path},
                        {"version", format_version(object.version)},
+                       {"version_id", object.version_id},
                        {"missing_chunk_count", object.missing_chunk_count}});
   }
   return objects;
@@ -134,17 +136,18 @@ void print_chunk_check(const ChunkCheckResult& result) {
   fmt::print("Checked {} chunked objects after a loss: {} are unreadable.\n",
              result.chunked_object_count, result.unreadable_objects.size());
   if (result.unreadable_objects.empty()) return;
-  std::vector<TableRow> rows{{"VERSION", "MISSING CHUNKS", "PATH"}};
+  std::vector<TableRow> rows{{"VERSION", "MISSING CHUNKS", "VERSION ID", "PATH"}};
   for (const UnreadableObject& object : result.unreadable_objects) {
     rows.push_back({format_version(object.version), fmt::to_string(object.missing_chunk_count),
-                    escape_text(object.path)});
+                    object.version_id, escape_text(object.path)});
   }
   print_table(rows);
 }
 
 void require_readable_objects(const std::optional<ChunkCheckResult>& result) {
   if (!result || result->unreadable_objects.empty()) return;
-  throw_error(StatusCode::kCorruption, "{} objects lack a chunk: put each again, or delete it",
+  throw_error(StatusCode::kCorruption,
+              "{} objects lack a chunk: put each again, or delete that version",
               result->unreadable_objects.size());
 }
 

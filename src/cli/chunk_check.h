@@ -16,6 +16,7 @@ struct UnreadableObject {
   std::string path;
   Version version;
   uint64_t missing_chunk_count = 0;
+  std::string version_id;
 };
 
 struct ChunkCheckResult {

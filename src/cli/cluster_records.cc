@@ -22,6 +22,12 @@ Result<Value> call_dispatcher(ThreadedClient& client,
 
 }  // namespace
 
+KeySpace choose_scan_key_space(const ClusterMap& map) {
+  const bool has_versioning = std::ranges::any_of(
+      map.buckets, [](const auto& bucket) { return bucket.second.versioning != Versioning::kOff; });
+  return has_versioning ? KeySpace::kHistory : KeySpace::kObject;
+}
+
 Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key,
                                    bool include_body) {
   const ReadSpec spec{.key = std::move(storage_key), .include_body = include_body};

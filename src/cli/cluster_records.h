@@ -4,11 +4,20 @@
 #include <functional>
 #include <string>
 
+#include "base/storage_key.h"
 #include "client/records/record.h"
 #include "client/threaded_client.h"
 #include "proto/object.pb.h"
 
 namespace picket {
+
+// Returns the key space whose scan yields every object: with versioning, that of the history, which
+// includes the current objects.
+KeySpace choose_scan_key_space(const ClusterMap& map);
+// Whether `record` is its key's current object, under either kind of key.
+inline bool is_current_object(const proto::ObjectRecord& record) {
+  return record.is_current() || !is_history_key(record.key());
+}
 
 // Both block. Fails with kNotFound if the key has no record.
 Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key,

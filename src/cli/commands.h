@@ -11,6 +11,8 @@ inline constexpr const char* kTimeoutHelp = "Seconds that --wait may take (defau
 
 // bucket, put, get, stat, delete, list, locate
 void add_object_commands(Command& program, Session& session);
+// bucket versioning, versions, restore, purge
+void add_version_commands(Command& program, Command& bucket, Session& session);
 // status, group, events, scrub, ok-to-stop
 void add_status_commands(Command& program, Session& session);
 // accept-loss, check-chunks, read-copy, discard-copies

@@ -1,6 +1,6 @@
 // `picket read-copy`: lists the objects of a kept copy (S17), and saves them. Those include the
 // objects of other groups that have a chunk among the copy's lost writes. It also lists the copy's
-// lost deletes.
+// lost deletes, and its versions and delete markers.
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/storage_key.h"
+#include "base/version_state.h"
 #include "cli/arguments.h"
 #include "cli/cluster_records.h"
 #include "cli/commands.h"
@@ -15,6 +16,7 @@
 #include "cli/output.h"
 #include "cli/output_file.h"
 #include "client/objects/upload.h"
+#include "client/records/version_id.h"
 #include "map/losses.h"
 
 namespace picket {
@@ -108,6 +110,8 @@ class CopyReader {
     return map_.get_group(map_.find_group(get_placement_hash(record.key())));
   }
   void add_lost_deletes(const std::set<std::string>& copy_keys);
+  // `is_destroyed`: the copy has removed this version, and not only the key's current object.
+  void add_lost_delete(const proto::ObjectRecord& record, Version last_version, bool is_destroyed);
   void add_cluster_objects(BucketId bucket);
   void add_object(const proto::ObjectRecord& record, bool is_in_copy);
   // Sets the state in `object`, and adds what is missing to `problems_`.
@@ -126,8 +130,9 @@ class CopyReader {
   std::map<BucketId, std::set<std::string>> unmatched_uploads_;
   Json objects_ = Json::array();
   Json lost_deletes_ = Json::array();
+  Json lost_version_deletes_ = Json::array();
   Json absent_objects_ = Json::array();  // The copy has deleted each, or never had it.
-  std::vector<TableRow> rows_{{"VERSION", "LOST", "STATE", "SIZE", "FILE", "PATH"}};
+  std::vector<TableRow> rows_{{"VERSION", "LOST", "STATE", "SIZE", "FILE", "VERSION ID", "PATH"}};
   size_t saved_chunk_count_ = 0;
   std::vector<std::string> problems_;
 };
@@ -149,8 +154,9 @@ void CopyReader::read_objects() {
   });
   std::set<std::string> copy_keys;
   copy_.visit_records([&](const proto::ObjectRecord& record) {
-    if (is_valid_storage_key(record.key()) && get_key_space(record.key()) == KeySpace::kObject) {
-      copy_keys.insert(record.key());
+    if (is_valid_storage_key(record.key()) &&
+        (get_key_space(record.key()) == KeySpace::kObject || is_history_key(record.key()))) {
+      copy_keys.insert({record.key(), make_history_key(record.key(), get_version(record))});
       add_object(record, true);
     }
   });
@@ -180,31 +186,48 @@ void CopyReader::add_lost_deletes(const std::set<std::string>& copy_keys) {
   std::erase_if(groups,
                 [&](GroupId group) { return !may_be_lost(map_.get_group(group), *last_version); });
   if (groups.empty()) return;
-  const Status status = scan_cluster_records(
-      client_, {to_number(KeySpace::kObject)}, std::move(groups),
-      [&](const proto::ObjectRecord& record) {
-        if (get_version(record) > last_version || copy_keys.contains(record.key())) return true;
-        const std::string bucket = get_bucket_name(map_, get_bucket_id(record.key()));
-        const std::string key = record.key().substr(kStorageKeyPrefixBytes);
-        const std::string version = format_version(get_version(record));
-        const bool is_unknown =
-            may_have_skipped_entry(get_group(record), get_version(record), *last_version);
-        Json& list = is_unknown ? absent_objects_ : lost_deletes_;
-        list.push_back({{"bucket", bucket}, {"key", key}, {"version", version}});
-        rows_.push_back({version, is_unknown ? "unknown" : "yes", is_unknown ? "absent" : "deleted",
-                         "-", "-", escape_text(bucket + "/" + key)});
-        return true;
-      });
+  const Status status =
+      scan_cluster_records(client_, {to_number(choose_scan_key_space(map_))}, std::move(groups),
+                           [&](const proto::ObjectRecord& record) {
+                             if (get_version(record) > last_version) return true;
+                             const bool is_current = is_current_object(record);
+                             // A put may have replaced a current null version.
+                             if ((record.version_state().is_versioned() || !is_current) &&
+                                 !copy_keys.contains(record.key())) {
+                               add_lost_delete(record, *last_version, true);
+                             } else if (is_current && get_move_version(record) <= last_version &&
+                                        !copy_keys.contains(make_current_key(record.key()))) {
+                               add_lost_delete(record, *last_version, false);
+                             }
+                             return true;
+                           });
   if (status.ok()) return;
   problems_.push_back(fmt::format("cannot list group {} to find the lost deletes: {}",
                                   to_number(group_), status.message()));
+}
+
+void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last_version,
+                                 bool is_destroyed) {
+  const std::string bucket = get_bucket_name(map_, get_bucket_id(record.key()));
+  const std::string key(get_user_key(record.key()));
+  const std::string version = format_version(get_version(record));
+  const std::string version_id = make_write_info(record).version_id;
+  const bool is_unknown =
+      may_have_skipped_entry(get_group(record), get_version(record), last_version);
+  Json& deletes = is_destroyed ? lost_version_deletes_ : lost_deletes_;
+  (is_unknown ? absent_objects_ : deletes)
+      .push_back(
+          {{"bucket", bucket}, {"key", key}, {"version", version}, {"version_id", version_id}});
+  const char* state = is_destroyed ? "destroyed" : "deleted";
+  rows_.push_back({version, is_unknown ? "unknown" : "yes", is_unknown ? "absent" : state, "-", "-",
+                   version_id, escape_text(bucket + "/" + key)});
 }
 
 // A chunk's key does not name its object, so only a scan finds the manifest.
 void CopyReader::add_cluster_objects(BucketId bucket) {
   const std::set<std::string>& prefixes = unmatched_uploads_.at(bucket);
   const Status status = scan_cluster_records(
-      client_, make_storage_key(KeySpace::kObject, bucket, ""), std::nullopt,
+      client_, make_storage_key(choose_scan_key_space(map_), bucket, ""), std::nullopt,
       [&](const proto::ObjectRecord& record) {
         const Result<proto::Attributes> attributes = decode_attributes(record.attributes());
         if (attributes.ok() && attributes->has_upload() &&
@@ -221,8 +244,10 @@ void CopyReader::add_cluster_objects(BucketId bucket) {
 
 void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) {
   const proto::Attributes attributes = get_or_throw(decode_attributes(record.attributes()));
-  const ObjectInfo info = make_object_info(record.key().substr(kStorageKeyPrefixBytes),
-                                           get_version(record), record.size(), attributes);
+  ObjectInfo info = make_object_info(std::string(get_user_key(record.key())), get_version(record),
+                                     record.size(), attributes);
+  const bool is_current = is_current_object(record);
+  throw_if_failed(add_version_state(record.version_state(), is_current, info));
   const BucketId bucket = get_bucket_id(record.key());
   const bool has_lost_chunk =
       attributes.has_upload() && unmatched_uploads_.contains(bucket) &&
@@ -243,12 +268,15 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
   Json& object = objects_.emplace_back(convert_object_info(info));
   object.update({{"bucket", get_bucket_name(map_, bucket)},
                  {"lost", is_unknown ? Json() : Json(is_lost)},
-                 {"state", "listed"},
+                 {"state", info.is_delete_marker ? "marker" : "listed"},
+                 {"is_current", is_current},
                  {"file", file}});
-  if (saves_objects()) save_object(record, attributes, is_in_copy, object);
+  if (saves_objects() && !info.is_delete_marker)
+    save_object(record, attributes, is_in_copy, object);
   const char* lost_text = is_lost ? "yes" : "no";
   rows_.push_back({format_version(info.version), is_unknown ? "unknown" : lost_text,
                    object["state"], fmt::to_string(info.size), file,
+                   info.version_id + (is_current ? "" : " (noncurrent)"),
                    escape_text(get_bucket_name(map_, bucket) + "/" + info.key)});
 }
 
@@ -292,6 +320,7 @@ void CopyReader::print_report(bool is_json) const {
   if (is_json) {
     print_json({{"objects", objects_},
                 {"lost_deletes", lost_deletes_},
+                {"lost_version_deletes", lost_version_deletes_},
                 {"absent_objects", absent_objects_},
                 {"saved_chunk_count", saved_chunk_count_}});
   } else {

@@ -26,7 +26,9 @@ struct ObjectArguments {
   std::string file;
   bool if_absent = false;
   std::optional<std::string> if_version;
+  std::optional<std::string> version_id;
   std::vector<std::string> metadata;
+  std::vector<std::string> tags;
   std::optional<std::string> range;
   std::string delimiter;
   std::string start_after;
@@ -37,9 +39,17 @@ struct ObjectArguments {
 
 WriteOptions make_write_options(const ObjectArguments& arguments) {
   WriteOptions options{.if_absent = arguments.if_absent,
-                       .metadata = get_or_throw(parse_assignments(arguments.metadata))};
+                       .metadata = get_or_throw(parse_assignments(arguments.metadata)),
+                       .tags = get_or_throw(parse_assignments(arguments.tags))};
   if (arguments.if_version) options.if_version = parse_version(*arguments.if_version);
   return options;
+}
+
+// An empty id would select the current object.
+std::string get_version_id(const ObjectArguments& arguments) {
+  if (arguments.version_id == "")
+    throw_error(StatusCode::kInvalidArgument, "--version-id is empty");
+  return arguments.version_id.value_or("");
 }
 
 // Fills a block, unless the file ends first.
@@ -76,18 +86,20 @@ void put_object(Session& session, const ObjectArguments& arguments) {
     progress.add_bytes(block->size(), attributes.st_size);
     return block;
   };
-  const Version version = get_or_throw(
+  const WriteInfo version = get_or_throw(
       session.get_client().put_stream(path.bucket, path.key, read_next_block, options));
   if (session.is_json()) {
     print_json({{"key", path.key},
                 {"version", format_version(version)},
+                {"version_id", version.version_id},
                 {"size", progress.get_byte_count()}});
   }
 }
 
 void get_object(Session& session, const ObjectArguments& arguments) {
   const ObjectPath path = parse_object_path(arguments.path);
-  const ReadOptions options = arguments.range ? parse_range(*arguments.range) : ReadOptions();
+  ReadOptions options = arguments.range ? parse_range(*arguments.range) : ReadOptions();
+  options.version_id = get_version_id(arguments);
   if (arguments.file == "-" && session.is_json()) {
     throw_error(StatusCode::kInvalidArgument, "--json and FILE - both need standard output");
   }
@@ -105,15 +117,27 @@ void get_object(Session& session, const ObjectArguments& arguments) {
 
 void stat_object(Session& session, const ObjectArguments& arguments) {
   const ObjectPath path = parse_object_path(arguments.path);
-  const ObjectInfo info = get_or_throw(session.get_client().stat(path.bucket, path.key));
+  const std::string version_id = get_version_id(arguments);
+  Client& client = session.get_threaded_client();
+  const ObjectInfo info = get_or_throw(wait_for_result<Result<ObjectInfo>>([&](auto done) {
+    version_id.empty() ? client.stat(path.bucket, path.key, done)
+                       : client.stat_version(path.bucket, path.key, version_id, done);
+  }));
+  if (info.is_delete_marker) {
+    throw_error(StatusCode::kNotFound, "version {} is a delete marker", version_id);
+  }
   if (session.is_json()) return print_json(convert_object_info(info));
   std::vector<TableRow> rows{{"key", escape_text(info.key)},
                              {"version", format_version(info.version)},
                              {"size", fmt::to_string(info.size)},
                              {"modified", format_time(info.modified_time)}};
+  if (info.version_id != kNullVersionId) rows.push_back({"version id", info.version_id});
   if (!info.etag.empty()) rows.push_back({"etag", escape_text(info.etag)});
   for (const auto& [name, value] : info.metadata) {
     rows.push_back({"metadata", escape_text(name) + "=" + escape_text(value)});
+  }
+  for (const auto& [name, value] : info.tags) {
+    rows.push_back({"tag", escape_text(name) + "=" + escape_text(value)});
   }
   print_table(rows);
 }
@@ -121,8 +145,21 @@ void stat_object(Session& session, const ObjectArguments& arguments) {
 void delete_object(Session& session, const ObjectArguments& arguments) {
   const ObjectPath path = parse_object_path(arguments.path);
   const WriteOptions options = make_write_options(arguments);
-  throw_if_failed(session.get_client().remove(path.bucket, path.key, options));
-  if (session.is_json()) print_json({{"key", path.key}});
+  const std::string version_id = get_version_id(arguments);
+  if (!version_id.empty() && arguments.if_version) {
+    throw_error(StatusCode::kInvalidArgument, "--version-id and --if-version exclude each other");
+  }
+  Client& client = session.get_threaded_client();
+  const WriteInfo write = get_or_throw(wait_for_result<Result<WriteInfo>>([&](auto done) {
+    version_id.empty() ? client.remove_current(path.bucket, path.key, options, done)
+                       : client.remove_version(path.bucket, path.key, version_id, {}, done);
+  }));
+  if (!session.is_json()) return;
+  Json result{{"key", path.key}};
+  if (write.is_delete_marker || !version_id.empty()) {
+    result.update({{"version_id", write.version_id}, {"is_delete_marker", write.is_delete_marker}});
+  }
+  print_json(result);
 }
 
 void print_page(const ListPage& page, bool is_long) {
@@ -250,9 +287,11 @@ void show_bucket_usage(Session& session, const ObjectArguments& arguments) {
   if (session.is_json()) {
     return print_json({{"name", arguments.bucket},
                        {"object_count", usage.object_count},
+                       {"history_count", usage.history_count},
                        {"body_bytes", usage.body_bytes}});
   }
   print_table({{"objects", fmt::to_string(usage.object_count)},
+               {"history", fmt::to_string(usage.history_count)},
                {"bytes", fmt::to_string(usage.body_bytes)}});
 }
 
@@ -263,9 +302,10 @@ void add_object_commands(Command& program, Session& session) {
   const auto bind = [&](auto action) { return session.bind_action(action, arguments); };
   const std::string path_help = "BUCKET/KEY";
   const std::string version_help = "Fail with exit code 4 unless the object has this version";
+  const std::string version_id_help = "A version that `picket versions` lists";
 
   Command bucket =
-      session.add_command(program, "bucket", "Create, delete, list or measure buckets");
+      session.add_command(program, "bucket", "Create, delete, list, measure or version buckets");
   session.add_command(bucket, "create", "Create a bucket")
       .add("BUCKET", arguments->bucket, "3 to 63 characters: a-z, 0-9, '.' and '-'")
       .add("--partition-depth", arguments->partition_depth,
@@ -287,18 +327,22 @@ void add_object_commands(Command& program, Session& session) {
       .add("--if-absent", arguments->if_absent, "Fail with exit code 4 if the object exists")
       .add("--if-version", arguments->if_version, version_help)
       .add("--metadata", arguments->metadata, "NAME=VALUE: stored with the object")
+      .add("--tag", arguments->tags, "NAME=VALUE: a tag of the object")
       .set_action(bind(put_object));
   session.add_command(program, "get", "Download an object")
       .add("OBJECT", arguments->path, path_help)
       .add("FILE", arguments->file, "The file to write, or - for standard output")
       .add("--range", arguments->range, "Bytes FIRST-LAST, FIRST-, -LENGTH or OFFSET+LENGTH")
+      .add("--version-id", arguments->version_id, version_id_help)
       .set_action(bind(get_object));
   session.add_command(program, "stat", "Show an object's version, size and metadata")
       .add("OBJECT", arguments->path, path_help)
+      .add("--version-id", arguments->version_id, version_id_help)
       .set_action(bind(stat_object));
   session.add_command(program, "delete", "Delete an object, if it exists")
       .add("OBJECT", arguments->path, path_help)
       .add("--if-version", arguments->if_version, version_help)
+      .add("--version-id", arguments->version_id, "Destroy this version or delete marker")
       .set_action(bind(delete_object));
   session.add_command(program, "list", "List keys in byte order")
       .add("PREFIX", arguments->path, "BUCKET[/PREFIX]")
@@ -310,6 +354,7 @@ void add_object_commands(Command& program, Session& session) {
   session.add_command(program, "locate", "Show the group and the nodes that hold a key")
       .add("OBJECT", arguments->path, path_help)
       .set_action(bind(locate_object));
+  add_version_commands(program, bucket, session);
 }
 
 }  // namespace picket

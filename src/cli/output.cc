@@ -89,9 +89,14 @@ Json convert_to_json(const Message& message) {
 }
 
 Json convert_object_info(const ObjectInfo& info) {
-  return {{"key", info.key},   {"version", format_version(info.version)},
-          {"size", info.size}, {"modified_time", format_time(info.modified_time)},
-          {"etag", info.etag}, {"metadata", info.metadata}};
+  return {{"key", info.key},
+          {"version", format_version(info.version)},
+          {"size", info.size},
+          {"modified_time", format_time(info.modified_time)},
+          {"etag", info.etag},
+          {"metadata", info.metadata},
+          {"version_id", info.version_id},
+          {"tags", info.tags}};
 }
 
 std::string escape_text(std::string_view text) {
@@ -107,6 +112,13 @@ std::string escape_text(std::string_view text) {
 
 std::string format_time(std::chrono::system_clock::time_point time) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+std::string format_exact_time(std::chrono::system_clock::time_point time) {
+  std::string text = format_time(time);
+  const auto fraction = time - std::chrono::floor<std::chrono::seconds>(time);
+  return text.insert(text.size() - 1,
+                     fmt::format(".{:06}", fraction / std::chrono::microseconds(1)));
 }
 
 void print_table(const std::vector<TableRow>& rows) {

@@ -30,6 +30,8 @@ Json convert_object_info(const ObjectInfo& info);
 std::string escape_text(std::string_view text);
 // RFC 3339, in UTC.
 std::string format_time(std::chrono::system_clock::time_point time);
+// The same, with microseconds.
+std::string format_exact_time(std::chrono::system_clock::time_point time);
 
 using TableRow = std::vector<std::string>;
 // Aligns the columns. Every row has as many cells as the first.

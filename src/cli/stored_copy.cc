@@ -4,10 +4,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/version_state.h"
 #include "config/status_error.h"
+#include "store/index/index_rows.h"
 #include "store/index/rocksdb_index.h"
 #include "store/key_groups.h"
 #include "store/startup/open_store.h"
+#include "store/version_entries.h"
 
 namespace picket {
 namespace {
@@ -89,26 +92,6 @@ std::vector<GroupId> StoredCopy::list_aliases(GroupId group) const {
   return aliases;
 }
 
-const StoredCopy::Changes& StoredCopy::replay_log(GroupId group) {
-  const bool is_replayed = uncommitted_changes_.contains(group);
-  Changes& changes = uncommitted_changes_[group];
-  const auto recovered = std::ranges::find(state_.groups, group, &RecoveredGroup::group);
-  if (is_replayed || recovered == state_.groups.end()) return changes;
-  for (const RecoveredEntry& item : recovered->log) {
-    const proto::LogEntry& entry = item.entry;
-    if (entry.object().sequence() <= recovered->commit_sequence) {
-      store_->apply(group, entry, {});
-    } else if (!is_key_in_group(layout_, group, entry.object().key())) {
-      continue;  // S20e: it is the sibling's.
-    } else if (entry.type() == proto::ENTRY_PUT) {
-      changes[entry.object().key()] = item;
-    } else if (entry.type() == proto::ENTRY_DELETE) {
-      changes[entry.object().key()].reset();
-    }
-  }
-  return changes;
-}
-
 template <class T>
 T StoredCopy::call_store(const std::function<void(Store::Done<T>)>& start_call) {
   std::optional<Result<T>> outcome;
@@ -123,31 +106,92 @@ T StoredCopy::call_store(const std::function<void(Store::Done<T>)>& start_call) 
   return get_or_throw(*std::move(outcome));
 }
 
+class StoredCopy::ChangeEditor final : public RowEditor {
+ public:
+  ChangeEditor(StoredCopy& copy, GroupId group, Changes& changes)
+      : copy_(copy), group_(group), changes_(changes) {}
+
+  const Row& get_row(std::string_view storage_key) override {
+    const auto [entry, is_new] = changes_.rows.try_emplace(std::string(storage_key));
+    if (!is_new) return entry->second;
+    // A read would resolve a history key to the current row too.
+    const auto page = copy_.call_store<RecordPage>([&](auto done) {
+      copy_.store_->scan({.groups = {group_}, .prefix = entry->first, .limit = 1}, done);
+    });
+    if (!page.records.empty() && page.records.front().key() == storage_key) {
+      entry->second = make_object_row(page.records.front(), {});
+    }
+    return entry->second;
+  }
+
+  void set_row(std::string_view storage_key, Row row) override {
+    changes_.rows[std::string(storage_key)] = std::move(row);
+  }
+
+  void apply_entry(const RecoveredEntry& item) {
+    if (is_version_change(item.entry)) change_version(item.entry, *this);
+    for (const RowWrite& write : list_row_writes(item.entry)) {
+      Row replaced = get_row(write.storage_key);
+      set_row(write.storage_key, write.record ? Row(make_object_row(*write.record, {})) : Row());
+      if (write.record) changes_.bodies[get_version(*write.record)] = item.body;
+      derive_rows(write.derivation, write.storage_key, std::move(replaced), *this);
+    }
+  }
+
+ private:
+  StoredCopy& copy_;
+  GroupId group_;
+  Changes& changes_;
+};
+
+const StoredCopy::Changes& StoredCopy::replay_log(GroupId group) {
+  const bool is_replayed = uncommitted_changes_.contains(group);
+  Changes& changes = uncommitted_changes_[group];
+  const auto recovered = std::ranges::find(state_.groups, group, &RecoveredGroup::group);
+  if (is_replayed || recovered == state_.groups.end()) return changes;
+  for (const RecoveredEntry& item : recovered->log) {
+    if (item.entry.object().sequence() <= recovered->commit_sequence) {
+      store_->apply(group, item.entry, {});
+    } else if (is_key_in_group(layout_, group, item.entry.object().key())) {
+      // S20e: any other entry is the sibling's.
+      ChangeEditor(*this, group, changes).apply_entry(item);
+    }
+  }
+  return changes;
+}
+
 void StoredCopy::visit_records(const std::function<void(const proto::ObjectRecord&)>& visit) {
   const Changes& changes = replay_log(group_);
   ScanRequest request{.groups = {group_}, .limit = kMaxListLimit};
   for (bool has_more = true; has_more;) {
     const auto page = call_store<RecordPage>([&](auto done) { store_->scan(request, done); });
     for (const proto::ObjectRecord& record : page.records) {
-      if (!changes.contains(record.key())) visit(record);
+      if (!changes.rows.contains(record.key())) visit(record);
       request.start_after = record.key();
     }
     has_more = page.truncated;
   }
-  for (const auto& [key, put] : changes) {
-    if (put) visit(put->entry.object());
+  for (const auto& [key, row] : changes.rows) {
+    if (row) visit(make_object_record(make_row_key(RowKind::kObject, 0, key), *row));
   }
 }
 
 std::optional<Buffer> StoredCopy::read_key(GroupId group, const std::string& key) {
   const Changes& changes = replay_log(group);
-  const auto change = changes.find(key);
-  if (change != changes.end() && change->second) return change->second->body;
+  if (const auto change = changes.rows.find(key); change != changes.rows.end() && change->second) {
+    const auto body = changes.bodies.find(get_version(*change->second));
+    if (body != changes.bodies.end()) return body->second;
+  }
   return call_store<ReadResult>([&](auto done) { store_->read_once(group, key, done); }).body;
 }
 
 std::optional<Buffer> StoredCopy::read_body(const proto::ObjectRecord& record) {
-  return record.size() == 0 ? Buffer() : read_key(group_, record.key());
+  if (record.size() == 0) return Buffer();
+  // An uncommitted entry may have promoted it. The index then has it in the history.
+  const bool has_moved = get_move_version(record) != Version() &&
+                         !replay_log(group_).bodies.contains(get_version(record));
+  return read_key(group_,
+                  has_moved ? make_history_key(record.key(), get_version(record)) : record.key());
 }
 
 std::optional<Buffer> StoredCopy::find_body(GroupId group, const std::string& key) {

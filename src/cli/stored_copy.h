@@ -11,6 +11,7 @@
 #include "base/group_layout.h"
 #include "disk/file_disk.h"
 #include "net/event_loop.h"
+#include "store/entry_effects.h"
 #include "store/store.h"
 #include "store/store_settings.h"
 
@@ -29,7 +30,7 @@ class StoredCopy {
   [[nodiscard]] std::optional<Version> get_last_version() const;
   // Whether the replica is known to have lost entries.
   [[nodiscard]] bool is_rolled_back() const;
-  // Visits the records in the index, and then those that are only in the log.
+  // Visits the records in the index, and then those that the log changes.
   void visit_records(const std::function<void(const proto::ObjectRecord&)>& visit);
   // Empty if the disk lacks the body of `record`, or if that is damaged.
   std::optional<Buffer> read_body(const proto::ObjectRecord& record);
@@ -38,8 +39,12 @@ class StoredCopy {
   std::optional<Buffer> find_body(GroupId group, const std::string& key);
 
  private:
-  // The last uncommitted put of each key, or nothing if an uncommitted entry removes the key.
-  using Changes = std::map<std::string, std::optional<RecoveredEntry>>;
+  // What the uncommitted entries do to the index.
+  struct Changes {
+    std::map<std::string, RowEditor::Row, std::less<>> rows;  // Also those that the entries read.
+    std::map<Version, std::optional<Buffer>> bodies;
+  };
+  class ChangeEditor;
 
   [[nodiscard]] std::vector<GroupId> list_aliases(GroupId group) const;
   // Applies the group's committed entries at the first call, and returns its other ones.

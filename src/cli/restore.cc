@@ -1,0 +1,262 @@
+#include "cli/restore.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <vector>
+
+#include "client/objects/gateway_metadata.h"
+
+namespace picket {
+namespace {
+
+using gateway::Completion;
+using gateway::Task;
+using ReaderResult = Result<std::shared_ptr<ObjectReader>>;
+
+struct Marker {
+  std::string version_id;
+  Version change_version;
+};
+
+// What a restore needs from one key's versions.
+struct KeyHistory {
+  ObjectInfo latest;
+  std::optional<ObjectInfo> target;  // The newest version at the time, which may be a marker.
+  bool has_newer_object = false;
+  std::vector<Marker> newer_markers;  // Newest first. Incomplete if `has_newer_object`.
+
+  void add_version(ObjectInfo& version, std::chrono::system_clock::time_point time) {
+    if (target) return;
+    if (version.modified_time <= time) {
+      target = std::move(version);
+    } else if (!version.is_delete_marker) {
+      has_newer_object = true;
+    } else if (!has_newer_object) {
+      newer_markers.push_back({version.version_id, version.change_version});
+    }
+  }
+};
+
+// Fails with kNotFound if another version has taken the id "null".
+Task<ReaderResult> open_version(ClientCore& core, const std::string& bucket,
+                                const ObjectInfo& info) {
+  Completion<ReaderResult> opening;
+  core.open_reader(bucket, info.key, {.version_id = info.version_id}, opening.get_callback());
+  ReaderResult reader = co_await opening;
+  if (reader.ok() ? (*reader)->get_info().version == info.version
+                  : reader.status().code() != StatusCode::kNotFound) {
+    co_return reader;
+  }
+  co_return Status(StatusCode::kNotFound,
+                   fmt::format("version {} cannot be read, or was removed", info.version_id));
+}
+
+Task<Result<Buffer>> read_piece(ObjectReader& reader) {
+  Completion<Result<Buffer>> read;
+  reader.read(read.get_callback());
+  Result<Buffer> piece = co_await read;
+  co_return piece;
+}
+
+WriteOptions make_copy_options(const ObjectInfo& info) {
+  WriteOptions options{.etag = info.etag, .metadata = info.metadata, .tags = info.tags};
+  options.metadata.erase(kUploadIdName);
+  return options;
+}
+
+bool has_equal_attributes(const ObjectInfo& first, const ObjectInfo& second) {
+  return first.size == second.size && first.etag == second.etag && first.tags == second.tags &&
+         make_copy_options(first).metadata == make_copy_options(second).metadata;
+}
+
+// The readers have the same size. An etag does not prove this: the native API does not check it.
+Task<Result<bool>> compare_bodies(ObjectReader& first, ObjectReader& second) {
+  Result<Buffer> second_piece = Buffer();
+  std::string_view second_bytes;
+  while (true) {
+    const Result<Buffer> first_piece = co_await read_piece(first);
+    if (!first_piece.ok()) co_return first_piece.status();
+    if (first_piece->empty()) co_return true;
+    for (std::string_view first_bytes = first_piece->view(); !first_bytes.empty();) {
+      if (second_bytes.empty()) {
+        second_piece = co_await read_piece(second);
+        if (!second_piece.ok()) co_return second_piece.status();
+        second_bytes = second_piece->view();
+      }
+      const size_t size = std::min(first_bytes.size(), second_bytes.size());
+      if (size == 0 || !first_bytes.starts_with(second_bytes.substr(0, size))) co_return false;
+      first_bytes.remove_prefix(size);
+      second_bytes.remove_prefix(size);
+    }
+  }
+}
+
+class Restorer {
+ public:
+  Restorer(KeyJobPool& pool, const RestoreOptions& options) : pool_(pool), options_(options) {}
+  Restorer(const Restorer&) = delete;
+  Restorer& operator=(const Restorer&) = delete;
+  ~Restorer() { pool_.wait_for_jobs(); }
+
+  void restore_key(KeyHistory history);
+  RestoreCounts finish_restore();
+
+ private:
+  using Step = Task<Status> (Restorer::*)(ClientCore&, const KeyHistory&);
+
+  void start_step(Step step, uint64_t transfer_bytes, KeyHistory history);
+  Task<Status> remove_markers(ClientCore& core, const KeyHistory& history);
+  Task<Result<bool>> is_restored(ClientCore& core, const KeyHistory& history);
+  Task<Status> write_copy(ClientCore& core, const KeyHistory& history);
+  Task<Status> copy_target(ClientCore& core, const KeyHistory& history);
+  Task<Status> delete_latest(ClientCore& core, const KeyHistory& history);
+
+  KeyJobPool& pool_;
+  const RestoreOptions& options_;
+  RestoreCounts scan_counts_;  // Of the caller's thread.
+  RestoreCounts job_counts_;   // Of the client's thread.
+};
+
+void Restorer::restore_key(KeyHistory history) {
+  const ObjectInfo& latest = history.latest;
+  const bool is_late = latest.modified_time > options_.until;
+  if (!history.target || history.target->is_delete_marker) {
+    if (latest.is_delete_marker) {
+      ++scan_counts_.unchanged_count;
+    } else if (is_late || !options_.deletes_newer) {
+      ++scan_counts_.newer_count;
+    } else {
+      start_step(&Restorer::delete_latest, 0, std::move(history));
+    }
+  } else if (history.target->version == latest.version) {
+    ++scan_counts_.unchanged_count;
+  } else if (is_late) {
+    ++scan_counts_.skipped_count;
+  } else if (history.has_newer_object) {
+    const uint64_t size = history.target->size;
+    start_step(&Restorer::copy_target, size, std::move(history));
+  } else {
+    start_step(&Restorer::remove_markers, 0, std::move(history));
+  }
+}
+
+void Restorer::start_step(Step step, uint64_t transfer_bytes, KeyHistory history) {
+  std::string key = history.latest.key;
+  pool_.start_job(std::move(key), transfer_bytes,
+                  [this, step, history = std::move(history)](ClientCore& core) {
+                    return (this->*step)(core, history);
+                  });
+}
+
+// The condition protects an object that has taken the id "null" from a marker.
+Task<Status> Restorer::remove_markers(ClientCore& core, const KeyHistory& history) {
+  for (const Marker& marker : history.newer_markers | std::views::reverse) {
+    if (options_.is_dry_run) break;
+    Completion<Result<WriteInfo>> removal;
+    core.remove_version(options_.bucket, history.latest.key, marker.version_id,
+                        {.condition = {.change_version = marker.change_version}},
+                        removal.get_callback());
+    const Result<WriteInfo> write = co_await removal;
+    if (!write.ok() && write.status().code() != StatusCode::kConditionFailed) {
+      co_return write.status();
+    }
+  }
+  ++job_counts_.undeleted_count;
+  co_return Status();
+}
+
+// Whether the latest version equals the target, as it does after an earlier restore.
+Task<Result<bool>> Restorer::is_restored(ClientCore& core, const KeyHistory& history) {
+  if (history.latest.is_delete_marker || !has_equal_attributes(history.latest, *history.target)) {
+    co_return false;
+  }
+  const ReaderResult target = co_await open_version(core, options_.bucket, *history.target);
+  if (!target.ok()) co_return target.status();
+  const ReaderResult latest = co_await open_version(core, options_.bucket, history.latest);
+  if (latest.status().code() == StatusCode::kNotFound) co_return false;
+  if (!latest.ok()) co_return latest.status();
+  Result<bool> is_equal = co_await compare_bodies(**target, **latest);
+  co_return is_equal;
+}
+
+Task<Status> Restorer::write_copy(ClientCore& core, const KeyHistory& history) {
+  const ReaderResult reader = co_await open_version(core, options_.bucket, *history.target);
+  if (!reader.ok()) co_return reader.status();
+  const std::shared_ptr<ObjectWriter> writer =
+      core.open_writer(options_.bucket, history.latest.key);
+  while (true) {
+    Result<Buffer> piece = co_await read_piece(**reader);
+    if (!piece.ok()) co_return piece.status();
+    if (piece->empty()) break;
+    Completion<Status> write;
+    writer->write(*std::move(piece), write.get_callback());
+    const Status status = co_await write;
+    if (!status.ok()) co_return status;
+  }
+  WriteOptions options = make_copy_options((*reader)->get_info());
+  options.if_absent = history.latest.is_delete_marker;
+  if (!options.if_absent) options.if_version = history.latest.version;
+  Completion<Result<WriteInfo>> commit;
+  writer->commit(std::move(options), commit.get_callback());
+  const Result<WriteInfo> write = co_await commit;
+  co_return write.status();
+}
+
+Task<Status> Restorer::copy_target(ClientCore& core, const KeyHistory& history) {
+  const Result<bool> is_equal = co_await is_restored(core, history);
+  if (!is_equal.ok()) co_return is_equal.status();
+  if (*is_equal) {
+    ++job_counts_.unchanged_count;
+    co_return Status();
+  }
+  Status status;
+  if (!options_.is_dry_run) status = co_await write_copy(core, history);
+  if (!status.ok() && status.code() != StatusCode::kConditionFailed) co_return status;
+  ++(status.ok() ? job_counts_.copied_count : job_counts_.skipped_count);
+  co_return Status();
+}
+
+Task<Status> Restorer::delete_latest(ClientCore& core, const KeyHistory& history) {
+  Status status;
+  if (!options_.is_dry_run) {
+    Completion<Status> removal;
+    core.remove(options_.bucket, history.latest.key, {.if_version = history.latest.version},
+                removal.get_callback());
+    status = co_await removal;
+  }
+  if (!status.ok() && status.code() != StatusCode::kConditionFailed) co_return status;
+  ++(status.ok() ? job_counts_.deleted_count : job_counts_.newer_count);
+  co_return Status();
+}
+
+RestoreCounts Restorer::finish_restore() {
+  pool_.wait_for_jobs();
+  RestoreCounts counts = job_counts_;
+  counts.unchanged_count += scan_counts_.unchanged_count;
+  counts.newer_count += scan_counts_.newer_count;
+  counts.skipped_count += scan_counts_.skipped_count;
+  return counts;
+}
+
+}  // namespace
+
+RestoreCounts restore_objects(ThreadedClient& client, KeyJobPool& pool,
+                              const RestoreOptions& options) {
+  Restorer restorer(pool, options);
+  std::optional<KeyHistory> history;
+  scan_versions(client, options.bucket, options.listing, options.jobs, [&](ObjectInfo& version) {
+    if (!history || history->latest.key != version.key) {
+      if (history) restorer.restore_key(*std::move(history));
+      history = KeyHistory{.latest = version};
+    }
+    history->add_version(version, options.time);
+  });
+  if (history) restorer.restore_key(*std::move(history));
+  return restorer.finish_restore();
+}
+
+}  // namespace picket
