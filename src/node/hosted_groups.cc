@@ -227,6 +227,11 @@ Group* HostedGroups::find_group(GroupId id) const {
   return found->second.group;
 }
 
+Group* HostedGroups::find_without_waking(GroupId id) const {
+  const auto found = groups_by_id_.find(id);
+  return found == groups_by_id_.end() ? nullptr : found->second.group;
+}
+
 Primary* HostedGroups::find_active_primary(GroupId id) const {
   const Group* group = find_group(id);
   Primary* primary = group == nullptr ? nullptr : group->get_primary();
@@ -274,13 +279,17 @@ void HostedGroups::on_echo() {
 
 void HostedGroups::on_tick() {
   prepare_split();
+  // With thousands of replicas, the idle ones skip more ticks, and not all the same number.
+  const auto skip_range = static_cast<uint32_t>(1 + groups_by_id_.size() / 1000 * 20);
   for (auto& [id, slot] : groups_by_id_) {
     if (slot.skipped_tick_count > 0) {
       --slot.skipped_tick_count;
       continue;
     }
     slot.group->on_tick();
-    if (slot.group->is_idle()) slot.skipped_tick_count = kIdleSkippedTickCount;
+    if (slot.group->is_idle()) {
+      slot.skipped_tick_count = kIdleSkippedTickCount + to_number(id) % skip_range;
+    }
   }
 }
 

@@ -49,6 +49,8 @@ class HostedGroups {
 
   // The caller may change the group, so an idle group that is returned gets the next tick.
   [[nodiscard]] Group* find_group(GroupId id) const;
+  // Like find_group(), but an idle group keeps skipping its ticks.
+  [[nodiscard]] Group* find_without_waking(GroupId id) const;
   // Null unless this node is the group's primary and serves it.
   [[nodiscard]] Primary* find_active_primary(GroupId id) const;
   [[nodiscard]] const Groups& get_groups() const { return groups_; }

@@ -41,12 +41,14 @@ void ListingHandler::list_objects(const ClientCall& call, const proto::ListReque
   listing->asks_usage = request.asks_usage();
   listing->replica_tokens.reserve(listing->scan.groups.size());
   for (const GroupId id : listing->scan.groups) {
-    Group& group = *groups_.find_group(id);
+    Group& group = *groups_.find_without_waking(id);
     listing->replica_tokens.push_back(group.get_replica().get_lifetime().get_token());
-    ++listing->pending_count;
+    const size_t pending_count = listing->pending_count++;
     listing->is_unconfirmed = group.wait_for_listing(
         call, request, mark_epoch,
         [this, listing](bool is_ready) { on_group_listable(listing, is_ready); });
+    // A group in which the listing waits needs its ticks.
+    if (listing->pending_count > pending_count) std::ignore = groups_.find_group(id);
   }
   on_group_listable(listing, true);
 }

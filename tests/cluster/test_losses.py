@@ -337,6 +337,28 @@ def test_read_copy_saves_several_groups_in_one_directory(start_cluster, tmp_path
     assert {path.read_bytes() for path in (tmp_path / "saved").iterdir()} == set(objects.values())
 
 
+def test_read_copy_reads_a_copy_from_before_a_split_and_from_after_it(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, groups=1, gateways=0, settings={"split_delay_ms": 0})
+    objects = {path.removeprefix("photos/"): body
+               for path, body in put_objects(cluster, 20).items()}
+    objects["video"] = random.randbytes(VIDEO_BYTES)
+    cluster.put("photos/video", objects["video"], *CHUNK_OPTIONS)
+    cluster.scrub()
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    cluster.run("split", "--force", "--wait", "--timeout", TIMEOUT_S)
+    groups = {key: cluster.run_json("locate", f"photos/{key}")["group"] for key in objects}
+    cluster.inject_fault("kill", "node:1", graceful=True)
+
+    # The cluster has no quorum, so each chunk must come from the disk.
+    assert read_copy(cluster, 0, 0, tmp_path / "parent") == (objects, {})
+    result = cluster.run("read-copy", get_data_directory(cluster, 0), 2,
+                         expected_code=EXIT_NOT_FOUND)
+    assert "its keys are in the copies of groups [0]" in result.stderr
+    for child in (1, 2):
+        assert read_copy(cluster, 1, child, tmp_path / f"child-{child}") == (
+            {key: body for key, body in objects.items() if groups[key] == child}, {})
+
+
 def start_cluster_with_two_groups(start_cluster):
     """Returns it with the members of each group, such that a majority of one spares the other."""
     cluster = start_cluster(nodes=9, racks=3, groups=2, gateways=0)
