@@ -59,7 +59,7 @@ std::vector<NodeId> BodyRecovery::list_sources(GroupId group) const {
 }
 
 bool BodyRecovery::needs_bodies(GroupId group) const {
-  const Group* found = groups_.find_group(group);
+  const Group* found = groups_.find_without_waking(group);
   return found != nullptr && (found->get_primary() != nullptr || found->get_backup() != nullptr) &&
          !found->get_replica().is_installing() && context_.store.get_missing_body_count(group) != 0;
 }
