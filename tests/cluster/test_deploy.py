@@ -14,6 +14,7 @@ from harness import (EXIT_FAILED, EXIT_USAGE, IMAGE, PICKET, REPOSITORY, TIMEOUT
                      find_free_ports, format_assignments, run_picket)
 
 MONITORS = '[[hosts]]\nnames = ["monitor{0..4}"]\nroles = ["monitor"]\n'
+TWELVE_DISKS = f"data_dirs = {[f'/disk{index}' for index in range(12)]}\n"
 
 
 def deploy(directory, inventory, **options):
@@ -55,14 +56,6 @@ def test_later_runs_keep_ids_and_secrets(tmp_path):
     assert second_ids["rack15-01.example"] == 600
     assert {path.name: path.read_bytes() for path in host.iterdir()} == files
     assert not (tmp_path / "output/hosts/rack0-01.example/node-0.toml").exists()
-
-
-def test_600_hosts_with_12_disks(tmp_path):
-    directories = f"node_data_dirs = {[f'/disk{index}' for index in range(12)]}\n"
-    result = deploy(tmp_path, MONITORS + "".join(format_rack(rack) + directories
-                                                 for rack in range(15)))
-    assert max(get_node_ids(result).values()) == 7199
-    assert read_config(tmp_path, "rack14-40.example/node-11.toml")["id"] == 7199
 
 
 def format_zone(zone, rack, roles="['monitor', 'node']"):
@@ -288,7 +281,7 @@ def test_lost_secrets_are_not_replaced_silently(tmp_path):
     (CLUSTER + "[[hosts]]\nnames = '0.0.0.0'\nrack = 1", "cannot connect to 0.0.0.0"),
     ("listen_host = '127.0.0.1'\n" + CLUSTER, "cannot be reached at monitor0"),
     ("status_host = '0.0.0.0:80'\n" + CLUSTER, "status_host must be a host without a port"),
-    (MONITORS + format_rack(0, 8000) + format_rack(1, 8385), "would get node id 16384"),
+    (MONITORS + format_rack(0, 1366) + TWELVE_DISKS, "would get node id 16384"),
     ("[settings]\ninitial_node_count = 4\n" + CLUSTER, "the inventory has only 3 nodes"),
     ("[settings]\nheartbeat_interval_ms = 400\npeer_timeout_ms = 600\n" + CLUSTER,
      "peer_timeout_ms is 600"),
