@@ -10,8 +10,10 @@
 #include "node/body_recovery.h"
 #include "node/boot.h"
 #include "node/hosted_groups.h"
+#include "node/hot_key_detector.h"
 #include "node/partition_survey.h"
 #include "node/peer_router.h"
+#include "node/read_relay.h"
 #include "node/report_pacer.h"
 #include "node/request_forwarder.h"
 #include "node/request_router.h"
@@ -53,10 +55,16 @@ class BootedNode {
   void on_link_test(NodeId sender, const proto::ProbeRequest& message) {
     watcher_.on_link_test(sender, message);
   }
-  // A reply to a request that this node has forwarded, or to its probe.
-  void on_node_reply(NodeId sender, const proto::ClientReply& reply,
+  void on_hot_keys(const proto::Envelope& envelope) {
+    hot_keys_.merge_hints(envelope, context_.runtime.get_time());
+  }
+  // A reply to a request that this node has forwarded, to its probe, or to its relay's read.
+  void on_node_reply(NodeId sender, const proto::Envelope& envelope,
                      std::span<const Buffer> bodies);
-  void on_connection_lost(NodeId node) { forwarder_.on_connection_lost(node); }
+  void on_connection_lost(NodeId node) {
+    forwarder_.on_connection_lost(node);
+    relay_.on_connection_lost(node);
+  }
   void on_connection_refused(NodeId node) { watcher_.on_connection_refused(node); }
   BackgroundBudget& get_budget() { return budget_; }
   void shut_down();
@@ -87,6 +95,7 @@ class BootedNode {
   MonitorClient& monitors_;
   EchoTable echoes_;
   DelayTracker delays_;
+  HotKeyTable hot_keys_;
   PeerOutbox peers_;
   ClientOutbox clients_;
   PeerWatcher watcher_;
@@ -96,6 +105,8 @@ class BootedNode {
   BodyRecovery recovery_;
   Scrubber scrubber_;
   PeerRouter peer_router_;
+  HotKeyDetector detector_{context_, settings_, hot_keys_};
+  ReadRelay relay_{context_, monitors_};
   RequestRouter request_router_;
   RequestForwarder forwarder_;
   PartitionSurvey partition_survey_{context_, groups_};

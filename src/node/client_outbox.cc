@@ -27,6 +27,7 @@ void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
   ++reply_counts_.at(reply.status());
   if (!call.is_unthrottled) ++throttled_reply_count_;
   reply.set_reply_count(throttled_reply_count_);
+  hot_keys_.attach_hints(envelope_, now);
   const std::span bodies(body, body == nullptr ? 0U : 1U);
   runtime_.send(call.client, select_lane(bodies), envelope_, bodies);
 }

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "base/runtime.h"
+#include "client/records/hot_key_table.h"
 #include "group/echo_table.h"
 #include "group/output.h"
 #include "map/cluster_map.h"
@@ -15,8 +16,9 @@ namespace picket {
 
 class ClientOutbox {
  public:
-  ClientOutbox(Runtime& runtime, const ClusterMap& map, EchoTable& echoes, BootId boot_id)
-      : runtime_(runtime), map_(map), echoes_(echoes), boot_id_(boot_id) {}
+  ClientOutbox(Runtime& runtime, const ClusterMap& map, EchoTable& echoes, HotKeyTable& hot_keys,
+               BootId boot_id)
+      : runtime_(runtime), map_(map), echoes_(echoes), hot_keys_(hot_keys), boot_id_(boot_id) {}
 
   // Returns the reply to fill; send_reply() must follow at once.
   proto::ClientReply& begin_reply(proto::ReplyStatus status, Epoch interval_epoch = {});
@@ -39,6 +41,7 @@ class ClientOutbox {
   Runtime& runtime_;
   const ClusterMap& map_;
   EchoTable& echoes_;
+  HotKeyTable& hot_keys_;
   BootId boot_id_;
   proto::Envelope envelope_;
   std::array<uint64_t, proto::ReplyStatus_ARRAYSIZE> reply_counts_{};

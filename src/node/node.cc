@@ -51,6 +51,9 @@ class NodeProcess final : public Node {
 
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override {
+    if (!envelope.hot_keys().empty() && sender.role == Role::kNode && is_serving()) {
+      booted_->on_hot_keys(envelope);
+    }
     if (envelope.has_monitor()) {
       on_monitor_message(sender, envelope.monitor(), bodies);
     } else if (!is_serving()) {
@@ -71,9 +74,9 @@ class NodeProcess final : public Node {
       send_integrity_reply(sender, envelope.integrity_query().nonce());
     } else if (envelope.has_forward_request()) {
       booted_->on_forward_request(sender, envelope.forward_request(), bodies);
-    } else if (envelope.has_client_reply() && sender.role == Role::kNode) {
-      booted_->on_node_reply(NodeId{static_cast<uint32_t>(sender.id)}, envelope.client_reply(),
-                             bodies);
+    } else if ((envelope.has_client_reply() || envelope.has_forward_reply()) &&
+               sender.role == Role::kNode) {
+      booted_->on_node_reply(NodeId{static_cast<uint32_t>(sender.id)}, envelope, bodies);
     } else if (envelope.has_peer() && sender.role == Role::kNode) {
       booted_->on_peer_message(NodeId{static_cast<uint32_t>(sender.id)}, envelope.peer(), bodies);
       note_epoch(envelope.peer().map_epoch(), sender);

@@ -51,6 +51,10 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
   add_counter("node_forwarded_requests_total",
               "Clients' requests and probes passed on to another node.",
               forwarder_.get_forwarded_count());
+  add_counter("node_relayed_reads_total", "Reads of hot objects that this node took as a relay.",
+              relay_.get_read_count());
+  add_gauge("node_hot_objects", "Objects that have relays, as far as this node knows.",
+            hot_keys_.count_hot_keys(context_.runtime.get_time()));
   add_counter("node_probes_total", "Probes sent to peers whose reads were hedged.",
               watcher_.get_probe_count());
   add_counter("node_recovered_bytes_total", "Bytes of bodies fetched from other nodes.",

@@ -18,6 +18,8 @@ struct NodeSettings {
 
   Duration shutdown_timeout = std::chrono::seconds(5);
   uint64_t max_pending_reads = 8192;
+  uint64_t hot_object_reads_per_s = 600;
+  uint64_t hot_object_min_clients = 16;
 
   Duration scrub_interval = std::chrono::hours(7 * 24);
 

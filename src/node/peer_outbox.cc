@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/records/tune.h"
+
 namespace picket {
 namespace {
 
@@ -14,12 +16,14 @@ constexpr size_t kMessageOverheadBytes = 64;
 }  // namespace
 
 PeerOutbox::PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-                       const ClusterMap& map, EchoTable& echoes, DelayTracker& delays)
+                       const ClusterMap& map, EchoTable& echoes, DelayTracker& delays,
+                       HotKeyTable& hot_keys)
     : runtime_(runtime),
       store_(store),
       map_(map),
       echoes_(echoes),
       delays_(delays),
+      hot_keys_(hot_keys),
       arena_block_(kArenaBlockBytes),
       arena_(arena_block_.data(), arena_block_.size()),
       stager_(runtime, settings, map, std::bind_front(&PeerOutbox::send_staged_body, this)) {}
@@ -126,7 +130,9 @@ void PeerOutbox::send_batch(Peer& peer, Lane lane) {
 void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& envelope,
                                std::span<const Buffer> bodies) {
   proto::PeerMessage& message = *envelope.mutable_peer();
-  echoes_.fill_header(peer.node, runtime_.get_time(), message);
+  const TimePoint now = runtime_.get_time();
+  echoes_.fill_header(peer.node, now, message);
+  if (!tune("NOGOSSIP", 0)) hot_keys_.attach_hints(envelope, now);
   message.set_receiver_boot_id(to_number(peer.boot_id));
   message.set_wall_time_s(
       std::chrono::ceil<std::chrono::seconds>(runtime_.get_wall_time()).time_since_epoch().count());

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "client/records/hot_key_table.h"
 #include "group/echo_table.h"
 #include "group/output.h"
 #include "node/body_stager.h"
@@ -21,7 +22,7 @@ namespace picket {
 class PeerOutbox {
  public:
   PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-             const ClusterMap& map, EchoTable& echoes, DelayTracker& delays);
+             const ClusterMap& map, EchoTable& echoes, DelayTracker& delays, HotKeyTable& hot_keys);
 
   // Returns a message to fill at once. `bodies` travel with it; `size_bytes` estimates the rest.
   proto::GroupMessage& add_message(NodeId receiver, Delivery delivery, GroupId group,
@@ -68,6 +69,7 @@ class PeerOutbox {
   const ClusterMap& map_;
   EchoTable& echoes_;
   DelayTracker& delays_;
+  HotKeyTable& hot_keys_;
   std::vector<char> arena_block_;
   google::protobuf::Arena arena_;
   std::map<NodeId, Peer> peers_;

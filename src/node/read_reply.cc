@@ -42,6 +42,12 @@ ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& reques
   return read;
 }
 
+uint32_t get_body_weight(const ReadCall& read, Version version, uint32_t size) {
+  constexpr uint64_t kBytesPerRead = uint64_t{128} << 10;
+  if (!read.include_body || version == read.known_version) return 0;
+  return static_cast<uint32_t>(read.range.get_length_within(size) / kBytesPerRead);
+}
+
 bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,
                  const Buffer* body) {
   const uint64_t length = read.range.get_length_within(record.size());

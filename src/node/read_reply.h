@@ -25,6 +25,10 @@ ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& reques
 proto::ClientReply& begin_answer(ClientOutbox& clients, const ReadCall& read,
                                  proto::ReplyStatus status);
 
+// Returns the number of small reads that cost as much as the body which the reader lacks. It may
+// get that body from another node.
+uint32_t get_body_weight(const ReadCall& read, Version version, uint32_t size);
+
 // `body` is the whole body or the requested range. Returns false if the reply says that this node
 // lacks the requested body.
 bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,

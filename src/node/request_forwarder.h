@@ -24,7 +24,10 @@ class RequestForwarder {
         settings_(settings),
         map_(map),
         self_(self),
-        last_tag_(runtime.get_random() >> 1) {}
+        last_tag_(runtime.get_random() >> 2 | kTagBit) {}
+
+  // No other request of this node has such a tag.
+  static bool is_own_tag(uint64_t tag) { return (tag & kTagBit) != 0; }
 
   // Returns whether it has sent the request on.
   bool on_request(const Endpoint& client, const proto::ForwardRequest& request,
@@ -37,6 +40,8 @@ class RequestForwarder {
   [[nodiscard]] uint64_t get_forwarded_count() const { return forwarded_count_; }
 
  private:
+  static constexpr uint64_t kTagBit = uint64_t{1} << 63;
+
   struct Call {
     Endpoint client;
     uint64_t client_tag = 0;

@@ -14,18 +14,21 @@
 #include "node/node_settings.h"
 #include "node/peer_watcher.h"
 #include "node/read_handler.h"
+#include "node/read_relay.h"
 
 namespace picket {
 
 class RequestRouter {
  public:
   RequestRouter(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
-                BodyRecovery& recovery, PeerWatcher& watcher)
+                BodyRecovery& recovery, PeerWatcher& watcher, HotKeyDetector& detector,
+                ReadRelay& relay)
       : context_(context),
         settings_(settings),
         groups_(groups),
         watcher_(watcher),
-        reads_(context, groups, recovery),
+        relay_(relay),
+        reads_(context, groups, recovery, detector),
         listings_(context, settings, groups) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
@@ -77,6 +80,7 @@ class RequestRouter {
   const NodeSettings& settings_;
   HostedGroups& groups_;
   PeerWatcher& watcher_;
+  ReadRelay& relay_;
   ReadHandler reads_;
   ListingHandler listings_;
   std::deque<HeldRequest> held_;

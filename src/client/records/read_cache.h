@@ -10,6 +10,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/records/relayed_reads.h"
 #include "client/records/shared_reads.h"
 
 namespace picket {
@@ -20,6 +21,13 @@ class ReadCache {
 
   // As read_record().
   void read(ReadSpec spec, TimePoint deadline, Callback<Record> done);
+  // The same on a relay, whose route depends on the request and not on a hint.
+  void read_through(const RelayRoute& route, ReadSpec spec, TimePoint deadline,
+                    Callback<Record> done);
+  // Returns null, or a version of `key` that may be outdated.
+  std::shared_ptr<const Record> find_record(std::string_view key);
+  // Evicts the keys that were not read since the previous call.
+  void evict_unused_entries();
   [[nodiscard]] size_t get_used_bytes() const { return used_bytes_; }
 
  private:
@@ -27,17 +35,22 @@ class ReadCache {
     std::string key;
     std::shared_ptr<const Record> record;  // Null if there is none, or it is too large.
     size_t charged_bytes = 0;
+    bool is_used = true;
   };
 
   Entry* find_entry(std::string_view key);
   // Returns null for a key that is not worth caching yet.
-  Entry* admit_entry(const ReadSpec& spec, uint64_t key_hash);
+  Entry* admit_entry(const ReadSpec& spec, uint64_t key_hash, bool is_hot);
+  std::shared_ptr<const Record> find_cached(const ReadSpec& spec);
   void send_read(ReadSpec spec, TimePoint deadline, Callback<Record> done);
+  void store_result(const ReadSpec& spec, const Result<Record>& result);
   void store_record(std::string_view key, const Result<Record>& result);
   void update_charge(Entry& entry);
+  void evict_oldest_entry();
 
   Dispatcher& dispatcher_;
   SharedReads shared_reads_;
+  RelayedReads relayed_reads_;
   // Hashes of keys that were read once. A key is admitted on its second read, so that a scan of
   // new objects costs no copies and evicts nothing.
   std::vector<uint32_t> seen_hashes_;

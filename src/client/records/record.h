@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/types.h"
@@ -27,6 +28,12 @@ struct Record {
   bool is_current = false;  // As in ObjectRecord.
 };
 
+// A result of a read that lacks its body, and a node that has that body.
+struct ResolvedRecord {
+  Record record;
+  NodeId holder{};
+};
+
 struct ReadSpec {
   std::string key;
   bool include_body = false;
@@ -35,7 +42,16 @@ struct ReadSpec {
   std::shared_ptr<const Record> cached;
   std::shared_ptr<Transfer> transfer;  // If set, the body's share of the read window.
   bool is_popular = false;             // It has waited for another read of the same bytes.
+  // If set, it is the result, unless no node has its body any more.
+  std::shared_ptr<const ResolvedRecord> resolved;
+  uint32_t relayed_count = 0;  // As in ReadRequest.
 };
+
+// Two reads of a key can share a result only if these values are equal.
+inline auto get_requested_bytes(const ReadSpec& spec) {
+  const ByteRange range = spec.range.value_or(ByteRange{});
+  return std::tuple(spec.include_body, spec.range.has_value(), range.offset, range.length);
+}
 
 // Fails with kNotFound only if the key has no record.
 void read_record(Dispatcher& dispatcher, ReadSpec spec, TimePoint deadline, Callback<Record> done);

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
-#include <tuple>
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "client/records/tune.h"
 
 namespace picket {
 namespace {
@@ -13,16 +13,18 @@ namespace {
 using namespace std::chrono_literals;
 
 // The pause is this multiple of the queueing delay above kTolerableDelay.
-constexpr int kPauseFactor = 4;
+const int kPauseFactor = tune("PAUSEFACTOR", 4);
 constexpr Duration kTolerableDelay = 2ms;
-constexpr Duration kMaxPause = 20ms;
-
-auto get_requested_bytes(const ReadSpec& spec) {
-  const ByteRange range = spec.range.value_or(ByteRange{});
-  return std::tuple(spec.include_body, spec.range.has_value(), range.offset, range.length);
-}
+const Duration kMaxPause = 1ms * tune("MAXPAUSE", 20);
 
 }  // namespace
+
+Backlog::Entry make_backlog_entry(Dispatcher& dispatcher, std::string_view key) {
+  const ClusterMap& map = dispatcher.get_map();
+  if (map.groups.empty()) return {};
+  const GroupId group = map.find_group(get_placement_hash(key));
+  return {dispatcher.get_backlog(), map.get_group(group).primary, group};
+}
 
 void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
                        Callback<Record> done) {
@@ -47,7 +49,7 @@ void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
       get_requested_bytes(queue.spec) != get_requested_bytes(spec)) {
     return send_read_(std::move(spec), deadline, std::move(done));
   }
-  Backlog::Entry backlog_entry = make_backlog_entry(spec.key);
+  Backlog::Entry backlog_entry = make_backlog_entry(dispatcher_, spec.key);
   if (Status status = dispatcher_.admit_request(backlog_entry); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
@@ -55,13 +57,6 @@ void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
   const bool joins_sent = PICKET_WEAKENED("share_earlier_validation") && !queue.sent_batch.empty();
   (joins_sent ? queue.sent_batch : queue.next_batch)
       .push_back({deadline, std::move(done), std::move(backlog_entry)});
-}
-
-Backlog::Entry SharedReads::make_backlog_entry(std::string_view key) {
-  const ClusterMap& map = dispatcher_.get_map();
-  if (map.groups.empty()) return {};
-  const GroupId group = map.find_group(get_placement_hash(key));
-  return {dispatcher_.get_backlog(), map.get_group(group).primary, group};
 }
 
 void SharedReads::send_batch(uint64_t id) {
@@ -101,7 +96,7 @@ void SharedReads::on_batch_result(uint64_t id, const Result<Record>& result) {
   const Duration latency = now - queue.send_time;
   const Duration delay = std::min(latency, std::exchange(queue.previous_latency, latency)) -
                          dispatcher_.get_limiter().get_base_latency();
-  if (batch.size() > 1 && result.ok() && delay > kTolerableDelay) {
+  if (std::ssize(batch) > tune("PAUSEBATCH", 1) && result.ok() && delay > kTolerableDelay) {
     PICKET_COVER("client_paces_popular_key");
     dispatcher_.get_runtime().start_timer(
         std::min(kPauseFactor * (delay - kTolerableDelay), kMaxPause),

@@ -17,6 +17,9 @@
 
 namespace picket {
 
+// For a read of `key` that waits without an operation of its own.
+Backlog::Entry make_backlog_entry(Dispatcher& dispatcher, std::string_view key);
+
 class SharedReads {
  public:
   using Reader = std::function<void(ReadSpec, TimePoint deadline, Callback<Record>)>;
@@ -48,7 +51,6 @@ class SharedReads {
     std::unique_ptr<Queue> queue;  // Null while only one read is in progress.
   };
 
-  Backlog::Entry make_backlog_entry(std::string_view key);
   void send_batch(uint64_t id);
   void on_batch_result(uint64_t id, const Result<Record>& result);
 

@@ -56,7 +56,8 @@ Status CapacityCluster::start() {
     return status;
   }
   for (uint32_t index = 0; index < options_.client_count; ++index) {
-    clients_.push_back(&cluster_.add_client({{"client_warm_connections", "true"}}));
+    clients_.push_back(&cluster_.add_client(
+        {{"client_warm_connections", options_.warms_connections ? "true" : "false"}}));
   }
   choose_hot_keys();
   if (Status status = store_keys(); !status.ok()) {
@@ -97,7 +98,9 @@ Status CapacityCluster::store_keys() {
         [stored_count](const Result<Version>& result) { *stored_count += result.ok() ? 1 : 0; });
     get_world().run_for(Duration(1ms) / cluster_.get_nodes().size());
   }
-  const auto put_key = [this](const std::string& key) { return clients_[0]->put(key).is_ok(); };
+  const auto put_key = [this](const std::string& key) {
+    return clients_[0]->put(key, {.size = options_.hot_object_bytes}).is_ok();
+  };
   if (!std::ranges::all_of(hot_keys_, put_key) ||
       !cluster_.wait_until([&] { return *stored_count == key_count; }, kCallTimeout)) {
     return {StatusCode::kUnavailable, "a put of the preload failed"};
@@ -130,7 +133,8 @@ void CapacityCluster::set_load(const Load& load) {
   schedule_calls(reads_per_s * (1 - load.hot_read_fraction), CallKind::kColdRead);
   schedule_calls(kWritesPerNodeAndSecond * scale, CallKind::kColdWrite);
   if (!hot_keys_.empty()) {
-    schedule_calls(reads_per_s * load.hot_read_fraction, CallKind::kHotRead);
+    schedule_calls(reads_per_s * load.hot_read_fraction + load.extra_hot_reads_per_s,
+                   CallKind::kHotRead);
     schedule_calls(load.hot_writes_per_s * hot_weight_sums_.back(), CallKind::kHotWrite);
   }
 }
@@ -145,8 +149,7 @@ void CapacityCluster::schedule_calls(double calls_per_s, CallKind kind) {
                          if (generation != load_generation_) {
                            return;
                          }
-                         start_call(*get_world().get_random().draw_element(clients_), kind,
-                                    recorder_->begin_call(kind));
+                         start_call(*get_world().get_random().draw_element(clients_), kind);
                          schedule_calls(calls_per_s, kind);
                        });
 }
@@ -163,29 +166,39 @@ void CapacityCluster::run_closed_loop(SimulatedClient& client, CallKind kind) {
   if (!has_closed_loops_) {
     return;
   }
-  start_call(client, kind, [this, &client, kind, done = recorder_->begin_call(kind)](bool is_ok) {
-    done(is_ok);
-    run_closed_loop(client, kind);
-  });
+  start_call(client, kind, [this, &client, kind] { run_closed_loop(client, kind); });
 }
 
 void CapacityCluster::start_call(SimulatedClient& client, CallKind kind,
-                                 std::function<void(bool)> done) {
-  const auto on_result = [&done] {
-    return [done = std::move(done)](const auto& result) { done(result.ok()); };
+                                 std::function<void()> on_end) {
+  const std::string key = draw_key(kind);
+  const auto done = [record_end = recorder_->begin_call(kind, find_primary(key)),
+                     on_end = std::move(on_end)](bool is_ok) {
+    record_end(is_ok);
+    if (on_end) on_end();
   };
+  const auto on_result = [done](const auto& result) { done(result.ok()); };
   if (kind == CallKind::kColdRead) {
-    const uint64_t index = get_world().get_random().draw_index(options_.cold_keys_per_node *
-                                                               cluster_.get_nodes().size());
-    client.get_core().get(kBucket, fmt::format("cold{}", index), {}, on_result());
+    client.get_core().get(kBucket, key, {}, on_result);
   } else if (kind == CallKind::kColdWrite) {
-    client.get_core().put(kBucket, fmt::format("new{}", new_key_count_++), draw_body(), {},
-                          on_result());
+    client.get_core().put(kBucket, key, draw_body(), {}, on_result);
   } else {
-    const std::string& key = draw_hot_key();
-    client.set_callback(kind == CallKind::kHotRead ? client.start_get(key) : client.start_put(key),
-                        [done = std::move(done)](const Call& call) { done(call.is_ok()); });
+    client.set_callback(kind == CallKind::kHotRead
+                            ? client.start_get(key)
+                            : client.start_put(key, {.size = options_.hot_object_bytes}),
+                        [done](const Call& call) { done(call.is_ok()); });
   }
+}
+
+NodeId CapacityCluster::find_primary(const std::string& key) {
+  return cluster_.get_map().get_group(cluster_.find_group(key)).primary;
+}
+
+std::string CapacityCluster::draw_key(CallKind kind) {
+  if (kind == CallKind::kColdWrite) return fmt::format("new{}", new_key_count_++);
+  if (kind != CallKind::kColdRead) return draw_hot_key();
+  const size_t key_count = options_.cold_keys_per_node * cluster_.get_nodes().size();
+  return fmt::format("cold{}", get_world().get_random().draw_index(key_count));
 }
 
 const std::string& CapacityCluster::draw_hot_key() {

@@ -26,9 +26,11 @@ struct CapacityOptions {
   uint32_t nodes_per_rack = 4;  // Node n is in rack n / nodes_per_rack.
   uint64_t groups_per_node = 20;
   uint32_t client_count = 150;
+  bool warms_connections = true;
   size_t hot_key_count = 3;  // They share no node, as far as the cluster's size allows.
   size_t cold_keys_per_node = 100;
   size_t cold_object_bytes = 100;
+  size_t hot_object_bytes = 100;
   SettingValues settings;
   HostCapacity capacity;
   // Each host is drawn for both. A weak one's packets cost `weak_cost_factor` times as much.
@@ -46,7 +48,8 @@ struct Load {
   double factor = 1;
   // Of those reads. Hot key number k has 1/k of the first one's rate, for writes too.
   double hot_read_fraction = 0;
-  double hot_writes_per_s = 0;  // Of the first hot key.
+  double hot_writes_per_s = 0;       // Of the first hot key.
+  double extra_hot_reads_per_s = 0;  // Of all hot keys, beside the fraction.
   // This fraction of the new keys has a size in the range, and the others have 100 bytes.
   double large_write_fraction = 0;
   size_t min_large_bytes = size_t{1} << 20;
@@ -74,8 +77,9 @@ class CapacityCluster {
   // Runs the cold load for two seconds, and returns the factor at which the busiest host would have
   // `utilization`.
   double measure_load_factor(double utilization);
-  [[nodiscard]] PeriodSummary summarize(DurationRange period) const {
-    return recorder_->summarize(period);
+  [[nodiscard]] PeriodSummary summarize(DurationRange period,
+                                        std::optional<NodeId> primary = {}) const {
+    return recorder_->summarize(period, primary);
   }
   // One line for each second since start().
   [[nodiscard]] std::string format_seconds();
@@ -88,6 +92,7 @@ class CapacityCluster {
   std::vector<NodeServer*> get_rack(uint32_t rack);
   SimulatedClient& get_client(size_t index) { return *clients_[index]; }
   [[nodiscard]] const std::string& get_hot_key(size_t index) const { return hot_keys_[index]; }
+  NodeId find_primary(const std::string& key);
   [[nodiscard]] size_t count_primaries(NodeId node) const;
 
  private:
@@ -96,7 +101,8 @@ class CapacityCluster {
   void limit_hosts();
   void schedule_calls(double calls_per_s, CallKind kind);
   void run_closed_loop(SimulatedClient& client, CallKind kind);
-  void start_call(SimulatedClient& client, CallKind kind, std::function<void(bool is_ok)> done);
+  void start_call(SimulatedClient& client, CallKind kind, std::function<void()> on_end = {});
+  std::string draw_key(CallKind kind);
   const std::string& draw_hot_key();
   Buffer draw_body();
   Buffer make_body(size_t size);

@@ -58,9 +58,9 @@ LoadRecorder::LoadRecorder(Cluster& cluster)
   take_sample();
 }
 
-std::function<void(bool)> LoadRecorder::begin_call(CallKind kind) {
+std::function<void(bool)> LoadRecorder::begin_call(CallKind kind, NodeId primary) {
   ++pending_count_;
-  CallRecord& call = calls_.emplace_back(kind, true, cluster_.get_world().get_time());
+  CallRecord& call = calls_.emplace_back(kind, primary, true, cluster_.get_world().get_time());
   return [this, &call](bool is_ok) {
     --pending_count_;
     call.is_ok = is_ok;
@@ -111,9 +111,9 @@ void LoadRecorder::record_map(const ClusterMap& map) {
   }
 }
 
-PeriodSummary LoadRecorder::summarize(DurationRange period) const {
+PeriodSummary LoadRecorder::summarize(DurationRange period, std::optional<NodeId> primary) const {
   PeriodSummary summary;
-  summarize_calls(period, summary);
+  summarize_calls(period, primary, summary);
   summarize_samples(period, summary);
   summary.primary_change_counts.resize(primaries_.size());
   summary.failover_counts.resize(primaries_.size());
@@ -133,10 +133,14 @@ PeriodSummary LoadRecorder::summarize(DurationRange period) const {
   return summary;
 }
 
-void LoadRecorder::summarize_calls(DurationRange period, PeriodSummary& summary) const {
+void LoadRecorder::summarize_calls(DurationRange period, std::optional<NodeId> primary,
+                                   PeriodSummary& summary) const {
   const Duration now = cluster_.get_world().get_time();
   size_t success_count = 0;
   for (const CallRecord& call : calls_) {
+    if (call.primary != primary.value_or(call.primary)) {
+      continue;
+    }
     success_count += call.is_ok && contains_time(period, call.end_time) ? 1 : 0;
     if (!contains_time(period, call.start_time)) {
       continue;

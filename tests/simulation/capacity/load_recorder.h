@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,14 +61,15 @@ class LoadRecorder {
   explicit LoadRecorder(Cluster& cluster);
 
   // Returns the function to call when the call ends.
-  std::function<void(bool is_ok)> begin_call(CallKind kind);
+  std::function<void(bool is_ok)> begin_call(CallKind kind, NodeId primary);
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
-  // `period` is in the World's time.
-  [[nodiscard]] PeriodSummary summarize(DurationRange period) const;
+  // `period` is in the World's time. With `primary`, only the calls for that node's keys count.
+  [[nodiscard]] PeriodSummary summarize(DurationRange period, std::optional<NodeId> primary) const;
 
  private:
   struct CallRecord {
     CallKind kind{};
+    NodeId primary{};
     bool is_ok = true;
     Duration start_time{};
     Duration end_time = Duration::max();
@@ -90,7 +92,8 @@ class LoadRecorder {
   void take_sample();
   void record_message(const MessageView& message);
   void record_map(const ClusterMap& map);
-  void summarize_calls(DurationRange period, PeriodSummary& summary) const;
+  void summarize_calls(DurationRange period, std::optional<NodeId> primary,
+                       PeriodSummary& summary) const;
   void summarize_samples(DurationRange period, PeriodSummary& summary) const;
 
   Cluster& cluster_;

@@ -150,6 +150,8 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   }
   // Equal bodies share one token, so P1's check cannot tell which of their puts a read returned.
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
+  plan.cluster.settings["hot_object_reads_per_s"] = random.draw_choice({"1", "1", "600"});
+  plan.cluster.settings["hot_object_min_clients"] = "1";
   return plan;
 }
 

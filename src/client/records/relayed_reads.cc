@@ -1,0 +1,287 @@
+#include "client/records/relayed_reads.h"
+
+#include <algorithm>
+#include <boost/container_hash/hash.hpp>
+#include <deque>
+
+#include "base/test_hooks.h"
+#include "client/records/read_messages.h"
+#include "client/records/shared_reads.h"
+#include "client/records/tune.h"
+
+namespace picket {
+namespace {
+
+// Each unanswered validation beyond this many doubles the time until the next one.
+const size_t kMaxPipelineDepth = tune("DEPTH", 4);
+constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
+
+size_t get_depth(RelayTier tier) {
+  return tier.relay_count == 0 ? 0 : 1 + get_depth(tier.get_parent());
+}
+
+}  // namespace
+
+// The reads of one key. An attempt's context is the number of reads that arrived before it.
+class RelayedReads::Queue final : public Operation {
+ public:
+  Queue(Dispatcher& dispatcher, RelayedReads& owner, uint64_t id, uint64_t key_hash,
+        const ReadSpec& spec, StatusCallback done)
+      : Operation(dispatcher, TimePoint::max()),
+        owner_(owner),
+        id_(id),
+        key_hash_(key_hash),
+        spec_{.key = spec.key, .include_body = spec.include_body, .range = spec.range},
+        done_(std::move(done)) {}
+
+  [[nodiscard]] bool can_share(const ReadSpec& spec) const {
+    return spec.key == spec_.key && get_requested_bytes(spec) == get_requested_bytes(spec_);
+  }
+
+  void add_read(ReadSpec spec, const RelayRoute& route, TimePoint deadline, Callback<Record> done,
+                Backlog::Entry backlog_entry) {
+    if (route.tier != route_.tier) relays_.clear();
+    route_ = route;
+    has_unsent_reads_ = true;
+    unreported_count_ += route.relayed_count;
+    const TimePoint now = dispatcher_.get_time();
+    const TimePoint fallback_time = now + (deadline - now) / 2;
+    next_fallback_time_ = std::min(next_fallback_time_, fallback_time);
+    waiters_.push_back({std::move(spec), deadline, fallback_time, std::move(done),
+                        std::move(backlog_entry), read_count_++});
+    if (PICKET_WEAKENED("relay_joins_sent_validation")) {
+      for (Attempt& attempt : attempts_) attempt.context = read_count_;
+      if (is_fetching_) fetched_count_ = read_count_;
+    }
+    advance();
+  }
+
+ private:
+  struct Waiter {
+    ReadSpec spec;
+    TimePoint deadline;
+    TimePoint fallback_time;  // From then on, it is read from the members.
+    Callback<Record> done;
+    Backlog::Entry backlog_entry;
+    uint32_t index = 0;  // The number of reads that arrived before it. It may wrap around.
+
+    [[nodiscard]] bool is_among_first(uint32_t read_count) const {
+      return static_cast<int32_t>(read_count - index) > 0;
+    }
+  };
+
+  void start() override { owner_.queues_[id_] = this; }
+  void on_map() override { relays_.clear(); }
+
+  void on_connection_lost(NodeId node) override {
+    if (std::ranges::count(attempts_, node, &Attempt::node) == 0) return;
+    has_unsent_reads_ = true;
+    schedule_timer();
+  }
+
+  // Without a new read, the next validation is a hedge.
+  [[nodiscard]] TimePoint get_next_send_time() const {
+    Duration delay = route_.interval;
+    if (waiters_.empty() || attempts_.empty()) return send_time_ + delay;
+    if (!has_unsent_reads_ || !tune("PIPE", 1)) {
+      delay = std::max(delay, route_.tier.get_max_delay() * tune("HEDGE", 100) / 100 +
+                                  dispatcher_.get_reply_time() * tune("HEDGER", 1));
+    }
+    for (size_t count = kMaxPipelineDepth; count < attempts_.size() && delay < kMaxBackoff;
+         ++count) {
+      delay *= 2;
+    }
+    return send_time_ + delay;
+  }
+
+  void schedule_timer() {
+    const TimePoint time =
+        std::min(is_fetching_ ? TimePoint::max() : get_next_send_time(), next_fallback_time_);
+    if (std::exchange(timer_time_, time) != time && time != TimePoint::max()) set_timer(time);
+  }
+
+  void advance() {
+    if (!waiters_.empty() && !is_fetching_ && dispatcher_.get_time() >= get_next_send_time()) {
+      send_validation();
+    }
+    schedule_timer();
+  }
+
+  // Only this ends the queue, so that no waiter's callback can.
+  void on_timer() override {
+    timer_time_ = TimePoint::max();
+    const TimePoint now = dispatcher_.get_time();
+    if (!route_.self && !dispatcher_.get_hot_keys().find_tier(key_hash_, now)) {
+      fall_back(TimePoint::max());
+    } else if (now >= next_fallback_time_) {
+      fall_back(now);
+    }
+    if (!waiters_.empty() || is_fetching_ || now < get_next_send_time()) return advance();
+    owner_.queues_.erase(id_);
+    finish(done_, Status());
+  }
+
+  // Gives the members the reads whose fallback time is at most `time`.
+  void fall_back(TimePoint time) {
+    next_fallback_time_ = TimePoint::max();
+    for (Waiter& waiter : std::exchange(waiters_, {})) {
+      if (waiter.fallback_time <= time) {
+        PICKET_COVER("relayed_read_falls_back");
+        dispatcher_.release_request();
+        read_from_members(std::move(waiter));
+      } else {
+        next_fallback_time_ = std::min(next_fallback_time_, waiter.fallback_time);
+        waiters_.push_back(std::move(waiter));
+      }
+    }
+  }
+
+  void read_from_members(Waiter waiter) {
+    owner_.callbacks_.read_shared(std::move(waiter.spec), waiter.deadline, std::move(waiter.done));
+  }
+
+  // Prefers a relay that has no unanswered request of this client.
+  std::optional<NodeId> choose_relay() {
+    if (relays_.empty() && route_.tier.relay_count != 0) {
+      relays_ = list_relays(dispatcher_.get_map(), spec_.key, route_.tier);
+      std::erase(relays_, route_.self);
+    }
+    if (relays_.empty()) return std::nullopt;
+    const size_t first_index = dispatcher_.get_runtime().get_random() % relays_.size();
+    for (size_t step = 0; step < relays_.size(); ++step) {
+      const NodeId node = relays_[(first_index + step) % relays_.size()];
+      if (std::ranges::count(attempts_, node, &Attempt::node) == 0 && !dispatcher_.is_late(node)) {
+        return node;
+      }
+    }
+    return relays_[first_index];
+  }
+
+  void send_validation() {
+    send_time_ = dispatcher_.get_time();
+    if (!std::exchange(has_unsent_reads_, false) && !attempts_.empty())
+      PICKET_COVER("relayed_read_hedged");
+    const std::optional<NodeId> relay = choose_relay();
+    if (!relay) return start_fetch(read_count_, nullptr);
+    const std::shared_ptr<const Record> cached = owner_.callbacks_.find_cached(spec_);
+    proto::Envelope& envelope = make_read_request(dispatcher_, spec_, proto::READ_RELAY, true,
+                                                  cached ? cached->version : Version{});
+    proto::ReadRequest& request = *envelope.mutable_client_request()->mutable_read();
+    route_.tier.encode(*request.mutable_tier());
+    request.set_relayed_count(std::exchange(unreported_count_, 0));
+    ++dispatcher_.get_counters().relay_request_count;
+    send(*relay, dispatcher_.get_map().epoch, envelope, read_count_);
+  }
+
+  void on_reply(const Attempt& attempt, const proto::ClientReply& reply,
+                const Buffer& body) override {
+    if (reply.status() == proto::REPLY_NO_BUCKET) {
+      fall_back(TimePoint::max());
+      return advance();
+    }
+    if (reply.status() != proto::REPLY_OK && reply.status() != proto::REPLY_NOT_FOUND) {
+      attempts_.push_back(attempt);  // It counts towards the backoff.
+      return;
+    }
+    const auto is_earlier = [&](const Attempt& other) { return other.tag < attempt.tag; };
+    attempts_.erase(std::ranges::remove_if(attempts_, is_earlier).begin(), attempts_.end());
+    if (reply.status() == proto::REPLY_NOT_FOUND) {
+      return finish_reads(attempt.context,
+                          Status(StatusCode::kNotFound, "the object does not exist"));
+    }
+    Record record = make_record(reply.object());
+    spec_.cached = owner_.callbacks_.find_cached(spec_);
+    if (take_body(dispatcher_, spec_, record, reply, body)) {
+      return finish_reads(attempt.context, std::move(record));
+    }
+    // One body is fetched at a time. The reads that it does not answer are validated again.
+    if (!is_fetching_ && !waiters_.empty() && waiters_.front().is_among_first(attempt.context)) {
+      start_fetch(attempt.context,
+                  std::make_shared<ResolvedRecord>(std::move(record), attempt.node));
+    }
+    advance();
+  }
+
+  // Reads the body of `resolved`, or else the record from the members, for the first reads.
+  void start_fetch(uint32_t read_count, std::shared_ptr<const ResolvedRecord> resolved) {
+    is_fetching_ = true;
+    fetched_count_ = read_count;
+    ReadSpec spec = waiters_.front().spec;
+    waiters_.front().spec.transfer = nullptr;
+    spec.resolved = std::move(resolved);
+    spec.is_popular = true;
+    if (!spec.resolved) spec.relayed_count = std::exchange(unreported_count_, 0);
+    owner_.callbacks_.read_record(std::move(spec), waiters_.front().deadline,
+                                  [this](const Result<Record>& result) { on_fetched(result); });
+  }
+
+  void on_fetched(const Result<Record>& result) {
+    is_fetching_ = false;
+    attempts_.clear();
+    if (result.ok() || result.status().code() == StatusCode::kNotFound) {
+      return finish_reads(fetched_count_, result);
+    }
+    // Each read gets the failure that belongs to its own deadline.
+    for (Waiter& waiter : take_waiters(fetched_count_)) read_from_members(std::move(waiter));
+    advance();
+  }
+
+  std::vector<Waiter> take_waiters(uint32_t read_count) {
+    std::vector<Waiter> batch;
+    while (!waiters_.empty() && waiters_.front().is_among_first(read_count)) {
+      batch.push_back(std::move(waiters_.front()));
+      waiters_.pop_front();
+      dispatcher_.release_request();
+    }
+    return batch;
+  }
+
+  void finish_reads(uint32_t read_count, const Result<Record>& result) {
+    owner_.callbacks_.store_result(spec_, result);
+    const std::vector<Waiter> batch = take_waiters(read_count);
+    if (!batch.empty()) dispatcher_.get_counters().shared_read_count += batch.size() - 1;
+    advance();
+    for (const Waiter& waiter : batch) waiter.done(result);
+  }
+
+  RelayedReads& owner_;
+  const uint64_t id_;
+  const uint64_t key_hash_;
+  ReadSpec spec_;
+  StatusCallback done_;
+  RelayRoute route_;               // Of the latest read.
+  std::vector<NodeId> relays_;     // Of its tier. Empty if they must be computed again.
+  std::deque<Waiter> waiters_;     // In the order of their arrival.
+  uint32_t read_count_ = 0;        // Of all reads that have arrived.
+  uint32_t fetched_count_ = 0;     // Those that the fetch answers.
+  uint32_t unreported_count_ = 0;  // For ReadRequest.relayed_count.
+  bool has_unsent_reads_ = false;  // No validation in flight can answer them.
+  bool is_fetching_ = false;
+  TimePoint send_time_ = TimePoint::min();  // Of the latest validation.
+  TimePoint timer_time_ = TimePoint::max();
+  TimePoint next_fallback_time_ = TimePoint::max();  // At most that of any waiter.
+};
+
+void RelayedReads::read(ReadSpec spec, uint64_t key_hash, const RelayRoute& route,
+                        TimePoint deadline, Callback<Record> done) {
+  uint64_t id = key_hash;
+  boost::hash_combine(id, get_requested_bytes(spec));
+  boost::hash_combine(id, get_depth(route.tier));
+  Backlog::Entry backlog_entry = make_backlog_entry(dispatcher_, spec.key);
+  if (Status status = dispatcher_.admit_request(backlog_entry); !status.ok()) {
+    return dispatcher_.defer_result(std::move(done), std::move(status));
+  }
+  if (!queues_.contains(id)) {
+    dispatcher_.start_operation<Queue>(StatusCallback([](const Status&) {}), *this, id, key_hash,
+                                       spec);
+  }
+  const auto found = queues_.find(id);
+  if (found == queues_.end() || !found->second->can_share(spec)) {
+    dispatcher_.release_request();
+    return callbacks_.read_shared(std::move(spec), deadline, std::move(done));
+  }
+  found->second->add_read(std::move(spec), route, deadline, std::move(done),
+                          std::move(backlog_entry));
+}
+
+}  // namespace picket

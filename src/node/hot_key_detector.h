@@ -1,0 +1,54 @@
+// Finds the hot keys among the reads that this node serves as a primary, and sizes their relays.
+// See journal/hot-objects.md.
+//
+// A key is hot if many clients read it, more often than `hot_object_reads_per_s` and than all other
+// keys of this node together. The second bound makes the rule scale with the hardware. Relays
+// report their clients' requests, so the rate stays known once the clients have left.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "client/records/hot_key_table.h"
+#include "node/node_context.h"
+#include "node/node_settings.h"
+
+namespace picket {
+
+class HotKeyDetector {
+ public:
+  HotKeyDetector(NodeContext& context, const NodeSettings& settings, HotKeyTable& hot_keys)
+      : context_(context), settings_(settings), hot_keys_(hot_keys) {}
+
+  // Returns the key's hash.
+  uint64_t count_read(const ClientCall& call, const proto::ReadRequest& request);
+  // Counts the body of a read as `weight` more reads.
+  void add_body_weight(uint64_t key_hash, uint32_t weight) {
+    Slot& slot = slots_[key_hash % slots_.size()];
+    if (slot.key_hash == key_hash) slot.read_count += weight;
+  }
+
+ private:
+  // The reads of one key since `start_time`. Other keys of the slot decrease `read_count`, and take
+  // the slot at 0.
+  struct Slot {
+    uint64_t key_hash = 0;
+    TimePoint start_time;
+    uint64_t read_count = 0;      // With those that relays have answered.
+    uint64_t client_bits = 0;     // A bit for each reader's hash.
+    uint64_t other_requests = 0;  // `request_count_` without the key's, at `start_time`.
+    uint32_t relay_count = 0;
+    uint32_t reads_per_s = 0;  // Of the last hint.
+  };
+
+  void end_window(Slot& slot, std::string_view key, TimePoint now);
+
+  NodeContext& context_;
+  const NodeSettings& settings_;
+  HotKeyTable& hot_keys_;
+  uint64_t request_count_ = 0;
+  std::array<Slot, 64> slots_{};
+};
+
+}  // namespace picket
