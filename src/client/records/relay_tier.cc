@@ -5,16 +5,18 @@
 
 #include "base/checksum.h"
 #include "base/storage_key.h"
-#include "client/records/tune.h"
 #include "map/members.h"
 #include "proto/client.pb.h"
 
 namespace picket {
 namespace {
 
-const uint32_t kRelayFanIn = tune("FAN", 6);
-const uint32_t kMaxRelayCount = tune("MAXR", kRelayFanIn* kRelayFanIn* kRelayFanIn);
-const Duration kMaxInterval = std::chrono::milliseconds(tune("MAXI", 12));
+constexpr uint32_t kRelayFanIn = 6;
+constexpr uint32_t kMaxRelayCount = kRelayFanIn * kRelayFanIn * kRelayFanIn;
+constexpr Duration kMaxInterval = std::chrono::milliseconds(12);
+// A client sends at most this many times the rate of one relay, divided by the number of relays. So
+// its interval is short until the key needs many relays.
+constexpr uint64_t kClientRateFactor = 3;
 
 Duration compute_interval(uint32_t sender_count, uint64_t reads_per_s) {
   const Duration interval = Duration(std::chrono::seconds(sender_count)) / reads_per_s;
@@ -63,7 +65,7 @@ Duration RelayTier::get_relay_interval() const {
 }
 
 Duration RelayTier::get_client_interval() const {
-  return compute_interval(relay_count, uint64_t{reads_per_s} * tune("CDIV", 3));
+  return compute_interval(relay_count, uint64_t{reads_per_s} * kClientRateFactor);
 }
 
 Duration RelayTier::get_max_delay() const {

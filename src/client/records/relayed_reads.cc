@@ -7,13 +7,12 @@
 #include "base/test_hooks.h"
 #include "client/records/read_messages.h"
 #include "client/records/shared_reads.h"
-#include "client/records/tune.h"
 
 namespace picket {
 namespace {
 
 // Each unanswered validation beyond this many doubles the time until the next one.
-const size_t kMaxPipelineDepth = tune("DEPTH", 4);
+constexpr size_t kMaxPipelineDepth = 4;
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
 
 size_t get_depth(RelayTier tier) {
@@ -83,9 +82,8 @@ class RelayedReads::Queue final : public Operation {
   [[nodiscard]] TimePoint get_next_send_time() const {
     Duration delay = route_.interval;
     if (waiters_.empty() || attempts_.empty()) return send_time_ + delay;
-    if (!has_unsent_reads_ || !tune("PIPE", 1)) {
-      delay = std::max(delay, route_.tier.get_max_delay() * tune("HEDGE", 100) / 100 +
-                                  dispatcher_.get_reply_time() * tune("HEDGER", 1));
+    if (!has_unsent_reads_) {
+      delay = std::max(delay, route_.tier.get_max_delay() + dispatcher_.get_reply_time());
     }
     for (size_t count = kMaxPipelineDepth; count < attempts_.size() && delay < kMaxBackoff;
          ++count) {

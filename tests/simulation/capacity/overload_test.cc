@@ -1,7 +1,6 @@
 // The client's flow control, on hosts with a limited message rate.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/capacity/capacity_cluster.h"
 
@@ -79,19 +78,6 @@ TEST(ClosedLoop, IsNeverRefused) {
   EXPECT_GT(summary.max_utilization, 0.9);
   // No call starves: the slowest waits about as long as it takes to serve all 1,024.
   EXPECT_LE(summary.all_calls.get_latency(1), 3 * 1024 * 1.0s / summary.goodput);
-}
-
-// The key takes 7,000 reads a second, which its three members cannot serve.
-TEST(PopularKey, KnownIssueIsLimitedByItsThreeMembers) {
-  CapacityCluster cluster({.nodes_per_rack = 6, .groups_per_node = 40, .hot_key_count = 1});
-  ASSERT_TRUE(cluster.start().ok());
-  cluster.set_load({.factor = 1.55, .hot_read_fraction = 0.5, .hot_writes_per_s = 20});
-  const PeriodSummary summary = cluster.summarize(cluster.run_for(6s));
-  EXPECT_THAT(cluster.finish(), IsEmpty());
-  const bool is_served = summary.all_calls.error_count == 0 &&
-                         summary.get_calls(CallKind::kHotRead).get_latency(0.99) <= 100ms;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
-  RecordProperty("summary", format_summary(summary));
 }
 
 }  // namespace

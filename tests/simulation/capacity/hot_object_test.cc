@@ -1,0 +1,68 @@
+// One object takes a large share of the reads, on hosts with a limited message rate.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "simulation/capacity/capacity_cluster.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+Duration get_p99(const PeriodSummary& summary, CallKind kind) {
+  return summary.get_calls(kind).get_latency(0.99);
+}
+
+// The key takes 7,000 reads a second, which its three members cannot serve.
+TEST(PopularKey, IsNotLimitedByItsThreeMembers) {
+  CapacityCluster cluster({.nodes_per_rack = 6, .groups_per_node = 40, .hot_key_count = 1});
+  ASSERT_TRUE(cluster.start().ok());
+  cluster.set_load({.factor = 1.55, .hot_read_fraction = 0.5, .hot_writes_per_s = 20});
+  const PeriodSummary summary = cluster.summarize(cluster.run_for(6s));
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  SCOPED_TRACE(format_summary(summary));
+  EXPECT_EQ(summary.all_calls.error_count, 0);
+  EXPECT_LE(get_p99(summary, CallKind::kHotRead), 100ms);
+}
+
+// The parameter is the number of clients. Each of 500 sends as few reads as one of 10,000 does in a
+// cluster of 600 nodes.
+using ViralObject = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(ClientCount, ViralObject, testing::Values(150U, 500U));
+
+// Hosts do not stall here, because one stall would decide the p99 of one primary's few calls.
+TEST_P(ViralObject, DelaysNoOtherObjectWhileItsRateDoubles) {
+  constexpr double kPeakReadsPerS = 6400;
+  CapacityCluster cluster({.nodes_per_rack = 6,
+                           .client_count = GetParam(),
+                           .warms_connections = false,
+                           .hot_key_count = 1,
+                           .capacity = {.stall_probability = 0}});
+  ASSERT_TRUE(cluster.start().ok());
+  const NodeId primary = cluster.find_primary(cluster.get_hot_key(0));
+  cluster.set_load({});
+  const PeriodSummary steady = cluster.summarize(cluster.run_for(2s), primary);
+  const Duration start_time = cluster.get_time();
+  for (int step = -50; step <= 10; ++step) {
+    const double reads_per_s = kPeakReadsPerS * std::exp2(std::min(step, 0) / 10.0);
+    cluster.set_load({.hot_writes_per_s = 5, .extra_hot_reads_per_s = reads_per_s});
+    cluster.run_for(100ms);
+  }
+  const DurationRange period{start_time, cluster.get_time()};
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+
+  const PeriodSummary viral = cluster.summarize(period, primary);
+  fmt::print("steady: {}\nviral: {}\n", format_summary(steady), format_summary(viral));
+  EXPECT_EQ(cluster.summarize(period).all_calls.error_count, 0);
+  for (const CallKind kind : {CallKind::kColdRead, CallKind::kColdWrite}) {
+    const Duration steady_p99 = get_p99(steady, kind);
+    EXPECT_LE(get_p99(viral, kind), std::max(steady_p99 * 3 / 2, steady_p99 + 5ms));
+  }
+  EXPECT_LE(get_p99(viral, CallKind::kHotRead), 2 * get_p99(viral, CallKind::kColdRead) + 20ms);
+}
+
+}  // namespace
+}  // namespace picket::sim
