@@ -15,20 +15,24 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kRelayFeatureVersion = 5;
 constexpr Duration kWindow = 250ms;
-// A window ends early once it has this multiple of the reads that the key's relays should take.
+// A surge is this multiple of the reads that the key's nodes should take. It ends a window early.
 constexpr double kSurgeFactor = 1.5;
-constexpr Duration kMinWindow = 50ms;
+// A surge needs the reads of this time if the key's relays are new or have just had a surge, and
+// otherwise those of a whole window, because delayed reports arrive in bursts.
+constexpr Duration kSurgeWindow = 20ms;
 // A hot key stays hot down to this fraction of the threshold.
 constexpr double kCoolingFraction = 0.5;
+// One window changes the number of relays by a factor between these.
+constexpr double kMinStepFactor = 0.9;
+constexpr double kMaxStepFactor = 3;
 
-double to_seconds(Duration duration) { return duration / 1.0s; }
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
 uint64_t HotKeyDetector::count_read(const ClientCall& call, const proto::ReadRequest& request) {
   const uint64_t key_hash = compute_checksum(request.key());
   const TimePoint now = call.arrival_stamp;
-  const bool is_relay = call.client.role == Role::kNode;
   ++request_count_;
   Slot& slot = slots_[key_hash % slots_.size()];
   if (slot.key_hash != key_hash) {
@@ -37,51 +41,64 @@ uint64_t HotKeyDetector::count_read(const ClientCall& call, const proto::ReadReq
     if (is_current && (slot.relay_count != 0 || (slot.read_count != 0 && --slot.read_count != 0))) {
       return key_hash;
     }
-    slot = {.key_hash = key_hash, .start_time = now, .other_requests = request_count_ - 1};
+    slot = {.key_hash = key_hash, .start_time = now, .excluded_count = request_count_ - 1};
   }
-  ++slot.other_requests;
+  ++slot.excluded_count;
+  const bool is_relay = call.client.role == Role::kNode;
   slot.read_count += is_relay ? request.relayed_count() : 1;
   size_t client_hash = 0;
   boost::hash_combine(client_hash, call.client.id);
   slot.client_bits |= is_relay ? ~uint64_t{0} : uint64_t{1} << (client_hash % 64);
 
-  const double capacity =
-      static_cast<double>(std::max<uint64_t>(slot.reads_per_s, settings_.hot_object_reads_per_s)) *
-      std::max(slot.relay_count, 1U) * to_seconds(kWindow);
-  const bool is_surge = static_cast<double>(slot.read_count) > kSurgeFactor * capacity;
-  if (now >= slot.start_time + (is_surge ? kMinWindow : kWindow)) {
-    end_window(slot, request.key(), now);
-  }
+  const bool is_surge = has_surge(slot, now);
+  if (is_surge || now >= slot.start_time + kWindow) end_window(slot, request.key(), now, is_surge);
   return key_hash;
 }
 
-void HotKeyDetector::end_window(Slot& slot, std::string_view key, TimePoint now) {
-  const double duration_s = to_seconds(now - slot.start_time);
-  const double threshold =
-      std::max(std::max(static_cast<double>(settings_.hot_object_reads_per_s), 1.0),
-               static_cast<double>(request_count_ - slot.other_requests) / duration_s);
-  const double load = static_cast<double>(slot.read_count) / duration_s / threshold;
+double HotKeyDetector::compute_threshold(const Slot& slot, Duration duration) const {
+  return std::max(static_cast<double>(std::max<uint64_t>(settings_.hot_object_reads_per_s, 1)),
+                  static_cast<double>(request_count_ - slot.excluded_count) / to_seconds(duration));
+}
+
+bool HotKeyDetector::has_many_clients(const Slot& slot) const {
+  return std::cmp_greater_equal(std::popcount(slot.client_bits), settings_.hot_object_min_clients);
+}
+
+bool HotKeyDetector::has_surge(const Slot& slot, TimePoint now) const {
+  const Duration age = now - slot.start_time;
+  if (age < kSurgeWindow / 4 || !has_many_clients(slot)) return false;
+  const Duration duration =
+      std::max(age, slot.relay_count == 0 || slot.follows_surge ? kSurgeWindow : kWindow);
+  const double capacity =
+      compute_threshold(slot, age) * std::max(slot.relay_count, 1U) * to_seconds(duration);
+  return static_cast<double>(slot.read_count) > kSurgeFactor * capacity;
+}
+
+void HotKeyDetector::end_window(Slot& slot, std::string_view key, TimePoint now, bool is_surge) {
+  const Duration duration = now - slot.start_time;
+  const double threshold = compute_threshold(slot, duration);
+  const double load = static_cast<double>(slot.read_count) / to_seconds(duration) / threshold;
   // The hint may be that of the group's previous primary.
   const uint32_t old_count =
       hot_keys_.find_tier(slot.key_hash, now).value_or(RelayTier{}).relay_count;
-  const bool is_hot =
-      settings_.hot_object_reads_per_s != 0 &&
-      context_.map.feature_version >= kRelayFeatureVersion &&
-      std::cmp_greater_equal(std::popcount(slot.client_bits), settings_.hot_object_min_clients) &&
-      load > (old_count == 0 ? 1 : kCoolingFraction);
+  const bool is_hot = settings_.hot_object_reads_per_s != 0 &&
+                      context_.map.feature_version >= kRelayFeatureVersion &&
+                      has_many_clients(slot) && load > (old_count == 0 ? 1 : kCoolingFraction);
   slot = {.key_hash = slot.key_hash,
           .start_time = now,
-          .other_requests = request_count_,
-          .reads_per_s = static_cast<uint32_t>(threshold)};
+          .excluded_count = request_count_,
+          .follows_surge = is_surge || old_count == 0};
   if (!is_hot) return;
-  // The count falls slowly, because a stall of any relay delays its report.
+  // A saturated node sees only the part of a surge that it can receive.
   const double count =
-      std::max({std::ceil(load), std::floor(0.95 * old_count), 1.0 * kMinRelayCount});
+      std::clamp(std::ceil(is_surge ? 2 * load : load),
+                 std::max(std::floor(kMinStepFactor * old_count), 1.0 * kMinRelayCount),
+                 kMaxStepFactor * std::max(old_count, kMinRelayCount));
   slot.relay_count =
       static_cast<uint32_t>(std::min(count, 1.0 * get_max_relay_count(context_.map, key)));
   if (slot.relay_count == 0) return;
   PICKET_COVER("hot_key_published");
-  hot_keys_.publish_hint(slot.key_hash, {slot.relay_count, slot.reads_per_s}, now);
+  hot_keys_.publish_hint(slot.key_hash, {slot.relay_count, static_cast<uint32_t>(threshold)}, now);
 }
 
 }  // namespace picket

@@ -35,14 +35,19 @@ class HotKeyDetector {
   struct Slot {
     uint64_t key_hash = 0;
     TimePoint start_time;
-    uint64_t read_count = 0;      // With those that relays have answered.
-    uint64_t client_bits = 0;     // A bit for each reader's hash.
-    uint64_t other_requests = 0;  // `request_count_` without the key's, at `start_time`.
+    uint64_t read_count = 0;   // With those that relays have answered.
+    uint64_t client_bits = 0;  // A bit for each reader's hash.
+    // The part of `request_count_` that is from before `start_time`, or for this key.
+    uint64_t excluded_count = 0;
     uint32_t relay_count = 0;
-    uint32_t reads_per_s = 0;  // Of the last hint.
+    bool follows_surge = false;
   };
 
-  void end_window(Slot& slot, std::string_view key, TimePoint now);
+  // The reads a second that one node should take. `duration` is the age of the slot's window.
+  [[nodiscard]] double compute_threshold(const Slot& slot, Duration duration) const;
+  [[nodiscard]] bool has_many_clients(const Slot& slot) const;
+  [[nodiscard]] bool has_surge(const Slot& slot, TimePoint now) const;
+  void end_window(Slot& slot, std::string_view key, TimePoint now, bool is_surge);
 
   NodeContext& context_;
   const NodeSettings& settings_;

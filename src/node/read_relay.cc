@@ -43,7 +43,7 @@ void send_record(ClientOutbox& clients, const ReadCall& read, const Record& reco
   object.set_size(record.size);
   object.set_checksum(record.checksum);
   object.set_attributes(record.attributes);
-  object.set_version_state(record.version_state);
+  *object.mutable_version_state() = record.version_state;
   object.set_is_current(record.is_current);
   send_object(clients, read, object, &record.body);
 }

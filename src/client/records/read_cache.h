@@ -50,6 +50,7 @@ class ReadCache {
 
   Dispatcher& dispatcher_;
   SharedReads shared_reads_;
+  SharedReads fallback_reads_;  // Those that relays have not answered. They never return to them.
   RelayedReads relayed_reads_;
   // Hashes of keys that were read once. A key is admitted on its second read, so that a scan of
   // new objects costs no copies and evicts nothing.

@@ -16,6 +16,11 @@ constexpr int kPauseFactor = 4;
 constexpr Duration kTolerableDelay = 2ms;
 constexpr Duration kMaxPause = 20ms;
 
+uint64_t make_queue_id(const ReadSpec& spec, uint64_t key_hash) {
+  boost::hash_combine(key_hash, get_requested_bytes(spec));
+  return key_hash;
+}
+
 }  // namespace
 
 Backlog::Entry make_backlog_entry(Dispatcher& dispatcher, std::string_view key) {
@@ -30,8 +35,7 @@ void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
   if (!dispatcher_.get_settings().share_validations || PICKET_WEAKENED("no_shared_reads")) {
     return send_read_(std::move(spec), deadline, std::move(done));
   }
-  uint64_t id = key_hash;
-  boost::hash_combine(id, get_requested_bytes(spec));
+  const uint64_t id = make_queue_id(spec, key_hash);
   const auto [item, is_first] = queues_.try_emplace(id);
   if (is_first) {
     item->second.deadline = deadline;
@@ -56,6 +60,18 @@ void SharedReads::read(ReadSpec spec, uint64_t key_hash, TimePoint deadline,
   const bool joins_sent = PICKET_WEAKENED("share_earlier_validation") && !queue.sent_batch.empty();
   (joins_sent ? queue.sent_batch : queue.next_batch)
       .push_back({deadline, std::move(done), std::move(backlog_entry)});
+}
+
+void SharedReads::divert_waiters(const ReadSpec& spec, uint64_t key_hash, const Reader& read) {
+  const auto found = queues_.find(make_queue_id(spec, key_hash));
+  if (found == queues_.end() || !found->second.queue) return;
+  Queue& queue = *found->second.queue;
+  if (queue.spec.key != spec.key) return;
+  for (Waiter& waiter : std::exchange(queue.next_batch, {})) {
+    dispatcher_.release_request();
+    waiter.backlog_entry = {};
+    read(queue.spec, waiter.deadline, std::move(waiter.done));
+  }
 }
 
 void SharedReads::send_batch(uint64_t id) {

@@ -29,6 +29,8 @@ class SharedReads {
 
   // As read_record(). `key_hash` is the checksum of `spec.key`.
   void read(ReadSpec spec, uint64_t key_hash, TimePoint deadline, Callback<Record> done);
+  // Passes to `read` each read like `spec` that waits and has not been sent.
+  void divert_waiters(const ReadSpec& spec, uint64_t key_hash, const Reader& read);
 
  private:
   struct Waiter {

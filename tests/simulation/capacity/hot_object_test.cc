@@ -23,7 +23,7 @@ TEST(PopularKey, IsNotLimitedByItsThreeMembers) {
   cluster.set_load({.factor = 1.55, .hot_read_fraction = 0.5, .hot_writes_per_s = 20});
   const PeriodSummary summary = cluster.summarize(cluster.run_for(6s));
   EXPECT_THAT(cluster.finish(), IsEmpty());
-  SCOPED_TRACE(format_summary(summary));
+  fmt::print("{}\n", format_summary(summary));
   EXPECT_EQ(summary.all_calls.error_count, 0);
   EXPECT_LE(get_p99(summary, CallKind::kHotRead), 100ms);
 }
