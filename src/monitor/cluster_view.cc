@@ -297,7 +297,10 @@ void ClusterView::accept_group_report(const proto::NodeReport& sender,
 
 void ClusterView::accept_idle_replicas(const proto::NodeReport& report) {
   NodeObservation& node = get_node(NodeId{report.node()});
-  node.idle_replicas.clear();
+  // The node lists no replica that it is splitting, and a kept one stays kept.
+  std::erase_if(node.idle_replicas, [&](const auto& entry) {
+    return !entry.second.is_kept() || !has_unsplit_ancestor(entry.first, NodeId{report.node()});
+  });
   node.idle_replicas_epoch = Epoch{report.map_epoch()};
   for (const proto::ReplicaPosition& replica : report.idle_replicas()) {
     const GroupId id{replica.group()};
@@ -308,7 +311,7 @@ void ClusterView::accept_idle_replicas(const proto::NodeReport& report) {
   if (node.idle_replicas_epoch >= node.up_epoch && std::exchange(node.is_returning, false)) {
     request_placement(false);
   }
-  persist_kept_copies(draft_, NodeId{report.node()}, node);
+  if (node.unsplit_groups.empty()) persist_kept_copies(draft_, NodeId{report.node()}, node);
 }
 
 const proto::ReplicaPosition* ClusterView::find_idle_replica(GroupId group, NodeId node) const {

@@ -65,13 +65,12 @@ std::vector<GroupId> Scrubber::list_primary_groups(Epoch since) const {
 // A group's descendants take its place in the scrub, whichever nodes are their primaries.
 void Scrubber::replace_split_groups() {
   const GroupLayout layout = context_.map.get_layout();
-  for (std::vector<GroupId>* ids : {&requested_groups_, &compared_groups_, &finished_groups_}) {
+  for (std::vector<GroupId>* ids : {&requested_groups_, &compared_groups_}) {
     if (std::ranges::none_of(*ids, [&](GroupId id) { return layout.has_split(id); })) continue;
     for (const GroupId id : std::exchange(*ids, {})) {
       std::ranges::copy(layout.list_live_descendants(id), std::back_inserter(*ids));
     }
   }
-  finished_.set_compared_group_count(finished_groups_.size());
   while (!comparisons_.empty() && layout.has_split(comparisons_.begin()->first)) {
     const GroupId parent = comparisons_.extract(comparisons_.begin()).key();
     for (const GroupId id : layout.list_live_descendants(parent)) comparisons_[id] = {};
@@ -295,8 +294,11 @@ void Scrubber::poll_repairs() {
   total_mismatch_count_ += current_.mismatch_count() - std::exchange(known_missing_count_, 0);
   if (!is_periodic_) {
     finished_ = current_;
-    finished_groups_ = compared_groups_;
-    finished_.set_compared_group_count(finished_groups_.size());
+    finished_.set_compared_group_count(compared_groups_.size());
+    for (const GroupId id : compared_groups_) {
+      finished_.set_compared_range_size(finished_.compared_range_size() +
+                                        1.0 / (1U << layout.get_depth(id)));
+    }
   }
   restart_schedule({});
   phase_ = Phase::kIdle;

@@ -85,9 +85,8 @@ class Scrubber {
   proto::ScrubReport current_;
   uint64_t known_missing_count_ = 0;  // The mismatches of `current_` that are no new damage.
   proto::ScrubReport finished_;
-  // The groups that `current_` and `finished_` have compared, or their descendants.
+  // The groups that `current_` has compared, or their descendants.
   std::vector<GroupId> compared_groups_;
-  std::vector<GroupId> finished_groups_;
   uint64_t total_mismatch_count_ = 0;
 };
 

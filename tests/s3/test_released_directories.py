@@ -5,12 +5,14 @@ write_archives.py describes what the archives contain.
 
 import json
 import shutil
+import signal
 import subprocess
 
 import pytest
 
 from date_conditions import get_status_for_later_date
-from harness import PICKET, run_picket, wait_until
+from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, PICKET, SHORT_TIMEOUT, TIMEOUT_S,
+                     run_picket, wait_until)
 from s3_harness import Gateway
 from stored_data import (StoredData, Upload, check_access_keys, check_bucket_configuration,
                          has_new_feature_version, send_request)
@@ -72,6 +74,42 @@ def test_directories_open_whole(start_cluster, release):
     check_access_keys(expected["keys"], data, gateway.endpoint)
     if has_configuration:
         check_bucket_configuration(gateway)
+    assert cluster.scrub()["mismatch_count"] == 0
+
+
+@pytest.mark.fault
+@pytest.mark.parametrize("release", RELEASES)
+def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster, previous_binary,
+                                                                  release):
+    cluster, expected = start_on_directories(start_cluster, release)
+    wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
+    cluster.run("settings", "set", "split_delay_ms=0")
+    group_count = cluster.wait_until_clean()["groups"]["total"]
+    options = {"rate": 100, "objects": 20, "clients": 1, "read_fraction": 0.7, "delete_fraction": 0,
+               "key_prefix": "shared/", "initial_write_count": 5}
+    old_load = cluster.start_load(binary=previous_binary, seed=1,
+                                  set="client_request_timeout_ms=3000", **options)
+    new_load = cluster.start_load(seed=2, **options)
+    wait_until(lambda: "an old client called" in cluster.run(
+        "split", expected_code=EXIT_CONDITION_FAILED).stderr, "the monitors know the old client")
+
+    cluster.run("split", "--force", "--wait")
+    new_load.wait_for_writes(20)
+    old_load.process.send_signal(signal.SIGINT)
+    old_load.process.wait(TIMEOUT_S)
+    old_report = json.loads(old_load.report.read_text())
+    assert old_report["error_count"] > 0
+    assert old_report["wrong_result_count"] == 0
+    new_load.stop()
+    run_picket("check-history", old_load.history, new_load.history)
+    for command in (("list", "stored"), ("stat", "bench/shared/object/0")):
+        result = cluster.run(*command, *SHORT_TIMEOUT, binary=previous_binary, expected_code=None)
+        assert result.returncode not in (0, EXIT_NOT_FOUND)
+
+    cluster.stop()
+    cluster.start()
+    StoredData(cluster, expected["objects"]).check_objects(PICKET, Gateway.from_cluster(cluster))
+    assert cluster.wait_until_clean()["groups"]["total"] == 2 * group_count
     assert cluster.scrub()["mismatch_count"] == 0
 
 

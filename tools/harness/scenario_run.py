@@ -34,6 +34,8 @@ PARAMETERS: dict[str, float] = {
     "idle_clients": 10_000,
     "density_replicas_per_node": 12_500_000,
     "density_absence_hours": 24,
+    "growth_nodes": 60,
+    "growth_scale_nodes": 600,
 }
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from harness.density import run_density
 from harness.figures import Figure
+from harness.growth import run_growth
 from harness.picket_cluster import PicketCluster, is_clean, signal_processes
 from harness.scenario_run import KINDS, STEADY_S, ScenarioRun, get_min_recovery_rate
 from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, make_command, wait_until
@@ -387,4 +388,6 @@ SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
     "t8-scale": run_scale,
     "t8-clients": run_idle_clients,
     "t12-density": run_density,
+    "t16-growth": partial(run_growth, parameter="growth_nodes", fails_rack=True),
+    "t16-scale": partial(run_growth, parameter="growth_scale_nodes", fails_rack=False),
 }

@@ -491,7 +491,8 @@ CommandResult StatusReporter::describe_scrub() const {
   proto::AdminResult result;
   proto::ScrubStatus& scrub = *result.mutable_scrub();
   scrub.set_scrub_id(view_.get_map().scrub_id);
-  size_t skipped_group_count = view_.get_map().groups.size();
+  const GroupLayout layout = view_.get_map().get_layout();
+  double skipped_size = layout.initial_count;
   for (const NodeId id : view_.get_node_ids()) {
     const NodeRecord& record = view_.get_map().get_node(id);
     const proto::ScrubReport& report = view_.get_node(id).scrub;
@@ -506,13 +507,19 @@ CommandResult StatusReporter::describe_scrub() const {
     scrub.set_node_count(scrub.node_count() + 1);
     if (!is_finished) continue;
     scrub.set_finished_node_count(scrub.finished_node_count() + 1);
-    skipped_group_count -= std::min<size_t>(skipped_group_count, report.compared_group_count());
+    skipped_size -= report.has_compared_range_size() ? report.compared_range_size()
+                                                     : report.compared_group_count();
     scrub.set_object_count(scrub.object_count() + report.object_count());
     scrub.set_mismatch_count(scrub.mismatch_count() + report.mismatch_count());
     scrub.set_repaired_count(scrub.repaired_count() + report.repaired_count());
   }
   scrub.set_finished(scrub.finished_node_count() == scrub.node_count());
-  if (scrub.finished()) scrub.set_skipped_group_count(skipped_group_count);
+  if (scrub.finished() && skipped_size > 0) {
+    // During a doubling, the groups are taken to have the mean size.
+    scrub.set_skipped_group_count(
+        static_cast<uint32_t>(std::ceil(std::min<double>(skipped_size, layout.initial_count) *
+                                        layout.count_live_groups() / layout.initial_count)));
+  }
   return result;
 }
 

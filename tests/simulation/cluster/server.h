@@ -88,12 +88,13 @@ class MonitorServer final : public Server {
 
   // Requires is_running().
   [[nodiscard]] Monitor& get_monitor() const;
+  void permit_bootstrap() { bootstrap_ = true; }
 
  private:
   Status start_program(Process& process) override;
   void shut_down_program() override { monitor_->shut_down(); }
 
-  bool bootstrap_;  // Applies to the first start only.
+  bool bootstrap_;  // Applies to the next start only.
   Monitor* monitor_ = nullptr;
 };
 

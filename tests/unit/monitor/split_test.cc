@@ -164,6 +164,48 @@ TEST_F(SplitTest, APrimaryThatCannotSplitItsReplicaIsReplaced) {
   EXPECT_TRUE(wait_until(has_other_primaries, 1s));
 }
 
+TEST_F(SplitTest, ALossIsNotAcceptedWhileANodeSplitsItsCopy) {
+  const GroupRecord record = map.get_group(GroupId{0});
+  ASSERT_TRUE(split_groups(21, /*force=*/true).ok());
+  ScriptedNode& stray_holder = *std::ranges::find_if(nodes, [&](const ScriptedNode& node) {
+    return !contains_node(record.members, NodeId{node.boot_request.node()});
+  });
+  stray_holder.report_template.add_unsplit_groups(0);
+  for (const size_t index : {0, 1}) get_member(GroupId{21}, index).host.cut_power();
+  world.run_for(15s);
+  proto::AdminRequest request;
+  request.mutable_preview_loss()->set_group(21);
+  EXPECT_THAT(run_command(request).status().message(),
+              HasSubstr("still splitting its copy of group 0, which contains group 21"));
+  test_hooks.weakened_rule = "loss_ignores_unsplit_copy";
+  EXPECT_TRUE(run_command(request).ok());
+  test_hooks.weakened_rule.clear();
+  stray_holder.report_template.clear_unsplit_groups();
+  world.run_for(1s);
+  EXPECT_TRUE(run_command(request).ok());
+}
+
+TEST_F(SplitTest, AKeptCopyStaysKnownWhileItsNodeSplitsIt) {
+  ScriptedNode& holder = get_member(GroupId{0});
+  for (const size_t index : {0, 1}) get_member(GroupId{0}, index).host.cut_power();
+  world.run_for(15s);
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_group(0);
+  ASSERT_TRUE(run_command(request).ok());
+  proto::ReplicaPosition& copy = *holder.report_template.add_idle_replicas();
+  copy.set_sequence(5);
+  copy.set_is_kept(true);
+  holder.start();
+  world.run_for(2s);
+  ASSERT_TRUE(split_groups(21, /*force=*/true).ok());
+  holder.report_template.clear_idle_replicas();
+  holder.report_template.add_unsplit_groups(0);
+  world.run_for(2s);
+  EXPECT_THAT(get_status().problems(), testing::Contains(HasSubstr("2 kept copies")));
+  request.mutable_discard_copies()->set_all(true);
+  EXPECT_THAT(run_command(request).status().message(), HasSubstr("still splitting"));
+}
+
 TEST_F(SplitTest, TheFirstSplitWaitsForAnOldClientThatOnlyAFollowerHears) {
   ping_as_old_client((*find_leader() + 1) % 3);
   restart_leader();
