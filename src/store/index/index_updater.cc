@@ -203,6 +203,7 @@ Result<IndexUpdate> IndexUpdater::remove_rows(const TableStep& step) {
     change.after.reset();
     change.is_changed = true;
   }
+  if (Status status = repeat_changes(rows); !status.ok()) return status;
   return write_rows(rows, {}, std::move(*update));
 }
 

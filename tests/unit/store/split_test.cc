@@ -302,6 +302,15 @@ TEST(Split, CopyInAdvanceIsDiscardedByACancelACrashAndARemoval) {
   node.check_live_bytes();
 }
 
+// Compaction would find no row for those bodies, and give their segments up.
+TEST(Split, CopyInAdvanceKeepsNoBodyOfAReplacedTable) {
+  SplitStore node;
+  node.put_objects(kParent, 50);
+  node.prepare_split(kParent);
+  node.install_snapshot(kParent);
+  node.check_live_bytes();
+}
+
 TEST(Split, CopyInAdvanceReportsAShortScan) {
   SplitStore node;
   node.put_objects(kParent, 50);
