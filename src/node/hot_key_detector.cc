@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kRelayFeatureVersion = 5;
+constexpr size_t kProbeCount = 4;  // The slots that a key can have.
 constexpr Duration kWindow = 250ms;
 // A surge is this multiple of the reads that the key's nodes should take. It ends a window early.
 constexpr double kSurgeFactor = 1.5;
@@ -33,17 +34,19 @@ double to_seconds(Duration duration) { return std::chrono::duration<double>(dura
 uint64_t HotKeyDetector::count_read(const ClientCall& call, const proto::ReadRequest& request) {
   const uint64_t key_hash = compute_checksum(request.key());
   const TimePoint now = call.arrival_stamp;
-  ++request_count_;
-  Slot& slot = slots_[key_hash % slots_.size()];
+  Slot& slot = find_slot(key_hash, now);
   if (slot.key_hash != key_hash) {
-    // A key with relays has few requests here, and keeps its slot while they arrive.
-    const bool is_current = now < slot.start_time + 2 * kWindow;
-    if (is_current && (slot.relay_count != 0 || (slot.read_count != 0 && --slot.read_count != 0))) {
+    if (slot.is_current(now) &&
+        (slot.relay_count != 0 || (slot.read_count != 0 && --slot.read_count != 0))) {
+      ++background_count_;
       return key_hash;
     }
-    slot = {.key_hash = key_hash, .start_time = now, .excluded_count = request_count_ - 1};
+    slot = {.key_hash = key_hash, .start_time = now, .excluded_count = background_count_};
   }
-  ++slot.excluded_count;
+  if (!has_many_clients(slot)) {
+    ++background_count_;
+    ++slot.excluded_count;
+  }
   const bool is_relay = call.client.role == Role::kNode;
   slot.read_count += is_relay ? request.relayed_count() : 1;
   size_t client_hash = 0;
@@ -55,9 +58,34 @@ uint64_t HotKeyDetector::count_read(const ClientCall& call, const proto::ReadReq
   return key_hash;
 }
 
+void HotKeyDetector::add_body_weight(uint64_t key_hash, uint32_t weight) {
+  if (weight == 0) return;
+  background_count_ += weight;
+  Slot& slot = find_slot(key_hash, context_.runtime.get_time());
+  if (slot.key_hash != key_hash) return;
+  slot.read_count += weight;
+  slot.excluded_count += weight;
+}
+
+bool HotKeyDetector::Slot::is_current(TimePoint now) const {
+  return now < start_time + 2 * kWindow;
+}
+
+// A key with relays has few requests here, so other keys must not decrease its count.
+HotKeyDetector::Slot& HotKeyDetector::find_slot(uint64_t key_hash, TimePoint now) {
+  Slot* free_slot = nullptr;
+  for (size_t step = 0; step < kProbeCount; ++step) {
+    Slot& slot = slots_[(key_hash + step) % kSlotCount];
+    if (slot.key_hash == key_hash) return slot;
+    if (free_slot == nullptr && (slot.relay_count == 0 || !slot.is_current(now))) free_slot = &slot;
+  }
+  return free_slot != nullptr ? *free_slot : slots_[key_hash % kSlotCount];
+}
+
 double HotKeyDetector::compute_threshold(const Slot& slot, Duration duration) const {
-  return std::max(static_cast<double>(std::max<uint64_t>(settings_.hot_object_reads_per_s, 1)),
-                  static_cast<double>(request_count_ - slot.excluded_count) / to_seconds(duration));
+  return std::max(
+      static_cast<double>(std::max<uint64_t>(settings_.hot_object_reads_per_s, 1)),
+      static_cast<double>(background_count_ - slot.excluded_count) / to_seconds(duration));
 }
 
 bool HotKeyDetector::has_many_clients(const Slot& slot) const {
@@ -86,7 +114,7 @@ void HotKeyDetector::end_window(Slot& slot, std::string_view key, TimePoint now,
                       has_many_clients(slot) && load > (old_count == 0 ? 1 : kCoolingFraction);
   slot = {.key_hash = slot.key_hash,
           .start_time = now,
-          .excluded_count = request_count_,
+          .excluded_count = background_count_,
           .follows_surge = is_surge || old_count == 0};
   if (!is_hot) return;
   // A saturated node sees only the part of a surge that it can receive.

@@ -10,10 +10,11 @@ void NodeSettings::register_settings(SettingRegistry& registry) {
                "How long a stopping node waits for its groups to be safe without it.");
   registry.add("max_pending_reads", max_pending_reads, 1, 10'000'000,
                "Reads that a node holds at once, and separately listings. More are refused.");
-  registry.add("hot_object_reads_per_s", hot_object_reads_per_s, 0, 10'000'000,
-               "Reads of one object above which other nodes relay them, and the rate that each "
-               "relay gets. A primary uses the rate of all its other reads if that is higher. 0 "
-               "turns relays off.");
+  registry.add(
+      "hot_object_reads_per_s", hot_object_reads_per_s, 0, 10'000'000,
+      "Reads of one object above which other nodes relay them, and the rate that each "
+      "relay gets. A primary uses the rate of its other objects' reads if that is higher. 0 "
+      "turns relays off.");
   registry.add("hot_object_min_clients", hot_object_min_clients, 1, 48,
                "An object that fewer clients read, by estimate, gets no relays.");
   registry.add("scrub_interval_ms", scrub_interval, 1000, uint64_t{366} * 24 * 3'600'000,

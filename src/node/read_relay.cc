@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 // The sender has asked other relays long before this.
 constexpr Duration kReadTimeout = 2s;
+// Every hot key fits. A relay that had to evict one would fetch its body for each validation.
+constexpr uint64_t kCacheBytes = HotKeyTable::kMaxKeyCount * (kMaxBodyBytes + (uint64_t{64} << 10));
 constexpr Duration kCacheExpiryInterval = 10s;
 
 // Gives a Dispatcher the node's map. A reader sends nothing to the monitors.
@@ -52,10 +54,11 @@ void send_record(ClientOutbox& clients, const ReadCall& read, const Record& reco
 
 struct ReadRelay::Reader {
   Reader(Runtime& runtime, MonitorClient& monitors)
-      : dispatcher(runtime, {.request_timeout = kReadTimeout}, [&](MonitorClient::Options options) {
-          on_map = std::move(options.on_map);
-          return std::make_unique<SharedMap>(monitors);
-        }) {
+      : dispatcher(runtime, {.request_timeout = kReadTimeout, .cache_bytes = kCacheBytes},
+                   [&](MonitorClient::Options options) {
+                     on_map = std::move(options.on_map);
+                     return std::make_unique<SharedMap>(monitors);
+                   }) {
     on_map({});
   }
 
