@@ -43,7 +43,8 @@ def read_process_cpu_s(pid: int) -> float:
 def read_tcp_segment_count() -> int:
     """Returns how many segments the host has received and sent."""
     lines = Path("/proc/net/snmp").read_text().splitlines()
-    counters = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    counters = dict(zip(names, values))
     return int(counters["InSegs"]) + int(counters["OutSegs"])
 
 
