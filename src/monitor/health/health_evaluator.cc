@@ -29,6 +29,7 @@ struct CountingRule {
 constexpr CountingRule kDiskRule{400ms, 1400ms, 10s, {3, 2}};
 constexpr CountingRule kMessageRule{0ms, 850ms, 1100ms, {3, 3}};
 constexpr CountingRule kQueueRule{900ms, 900ms, 1500ms, {1, 1}};
+constexpr CountingRule kStallRule{3s, 900ms, 1500ms, {1, 1}};
 constexpr CountingRule kBacklogRule{0ms, 400ms, 1s, {1, 1}};
 
 struct SignalType {
@@ -37,7 +38,7 @@ struct SignalType {
   Duration MonitorSettings::* floor;
   double floor_factor = 1;
 };
-const std::array<SignalType, 9> kSignalTypes{{
+const std::array<SignalType, 10> kSignalTypes{{
     {"its slowest sync took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
     {"its median sync took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
     {"its slowest read took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
@@ -49,6 +50,8 @@ const std::array<SignalType, 9> kSignalTypes{{
     {"its link delayed some messages by", kMessageRule, &MonitorSettings::slow_link_floor, 3},
     {"its link delays every message by", kQueueRule, &MonitorSettings::slow_link_floor},
     {"its messages were queued for", kQueueRule, &MonitorSettings::slow_link_floor, 0.2},
+    {"stalls of its process delayed its timers in each second by", kStallRule,
+     &MonitorSettings::slow_link_floor, 1.6},
 }};
 
 // The median of fewer operations varies like a maximum, so only the limit for maxima applies.
@@ -66,6 +69,11 @@ constexpr size_t kMaxOutlierCount = 8;
 // kMaxOutlierCount severe ones within the window count.
 constexpr uint32_t kMaxLightSyncCount = 16;
 constexpr Duration kSparseOutlierWindow = 5min;
+
+// A host that is short of CPU stalls in every second, but may deliver most messages on time. Each
+// report's stalls are capped, so that two pauses of any length stay below kStallRule.
+constexpr Duration kStallAveragePeriod = 5s;
+constexpr int kMaxStallFloorFactor = 6;
 
 // A node has room while its queue is shorter than this.
 constexpr Duration kMaxQueueDelay = 8ms;
@@ -132,15 +140,16 @@ void HealthEvaluator::update_nodes() {
       view_.mark_groups_dirty(id);
     }
   }
-  update_loads();
+  const Duration interval = view_.get_time() - std::exchange(update_time_, view_.get_time());
+  update_loads(interval);
+  update_stalls(interval);
   measure_delays();
   for (uint8_t signal = 0; signal < kSignalCount; ++signal) judge_signal(Signal{signal});
 }
 
-void HealthEvaluator::update_loads() {
+void HealthEvaluator::update_loads(Duration interval) {
   const TimePoint now = view_.get_time();
-  const double weight =
-      std::min(1.0, 1.0 * (now - std::exchange(update_time_, now)) / kUsualLoadPeriod);
+  const double weight = std::min(1.0, 1.0 * interval / kUsualLoadPeriod);
   std::vector<double> loads;
   std::vector<double> average_loads;
   for (const NodeId id : reporting_nodes_) {
@@ -179,6 +188,19 @@ void HealthEvaluator::update_loads() {
   }
 }
 
+void HealthEvaluator::update_stalls(Duration interval) {
+  const double weight = std::min(1.0, 1.0 * interval / kStallAveragePeriod);
+  const Duration max_stall = kMaxStallFloorFactor * view_.get_settings().slow_link_floor;
+  for (const NodeId id : reporting_nodes_) {
+    History& history = histories_[to_number(id)];
+    const bool is_excused = history.is_busy || history.is_hot || PICKET_WEAKENED("ignore_stalls");
+    const Duration stall =
+        is_excused ? 0s : Duration(microseconds(view_.get_node(id).load.loop_stall_us()));
+    history.average_stall += std::chrono::duration_cast<Duration>(
+        (std::min(stall, max_stall) - history.average_stall) * weight);
+  }
+}
+
 void HealthEvaluator::measure_delays() {
   const TimePoint now = view_.get_time();
   const bool starts_period = now >= period_end_time_;
@@ -187,6 +209,7 @@ void HealthEvaluator::measure_delays() {
   for (const NodeId id : reporting_nodes_) {
     const NodeObservation& node = view_.get_node(id);
     const LinkDelays& link = links[to_number(id)];
+    History& history = histories_[to_number(id)];
     const std::array<Duration, kSignalCount> delays{microseconds(node.disk.sync_max_us()),
                                                     microseconds(node.disk.sync_median_us()),
                                                     microseconds(node.disk.read_max_us()),
@@ -195,8 +218,8 @@ void HealthEvaluator::measure_delays() {
                                                     link.body_wait,
                                                     link.late_round_trip,
                                                     microseconds(node.load.min_round_trip_us()),
-                                                    microseconds(node.load.queue_delay_us())};
-    History& history = histories_[to_number(id)];
+                                                    microseconds(node.load.queue_delay_us()),
+                                                    history.average_stall};
     auto& signals = history.signals;
     if (history.silent_time && now - *history.silent_time < kIgnoredTimeAfterSilence) {
       for (SignalHistory& signal : signals) signal.delay = signal.peaks[0] = signal.peaks[1] = 0s;
@@ -358,6 +381,7 @@ HealthEvaluator::Finding HealthEvaluator::explain_outlier(NodeId id, Signal sign
   const char* description = kSignalTypes[signal].description;
   if (signal < kBodyWait) return make_finding(Cause::kDisk, description);
   if (signal == kBodyWait) return make_finding(Cause::kLink, description);
+  if (signal == kLoopStall) return make_finding(Cause::kStall, description);
   const proto::LoadReport& load = view_.get_node(id).load;
   const auto explains_delay = [&](uint32_t duration_us) {
     return 2 * microseconds(duration_us) >= delay;

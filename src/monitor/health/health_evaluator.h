@@ -34,6 +34,7 @@ class HealthEvaluator {
     kLateRoundTrip,
     kMinRoundTrip,
     kQueueDelay,
+    kLoopStall,
     kSignalCount
   };
   // An outlier is severe at twice its limit.
@@ -53,6 +54,7 @@ class HealthEvaluator {
   };
   struct History {
     std::array<SignalHistory, kSignalCount> signals;
+    Duration average_stall{};
     double average_load = 0;
     double usual_load = 0;                 // Its average while the node had room.
     TimePoint queue_time;                  // When it last had a queue or a stall.
@@ -70,7 +72,9 @@ class HealthEvaluator {
     uint32_t mark_in_count = 0;  // By this leader.
   };
 
-  void update_loads();
+  // `interval` is the time since the previous update.
+  void update_loads(Duration interval);
+  void update_stalls(Duration interval);
   void measure_delays();
   void judge_signal(Signal signal);
   [[nodiscard]] Duration compute_limit(Signal signal, const std::vector<NodeId>& nodes) const;

@@ -50,6 +50,34 @@ TEST_F(NodeCondition, StallsAreNotBlamedOnTheLink) {
   EXPECT_THAT(get_node_status().slow_reason(), HasSubstr("stalls of its process"));
 }
 
+// Each stall is shorter than the probe timeout, and most messages are on time.
+TEST_F(NodeCondition, FrequentShortStallsDemoteANode) {
+  start_nodes();
+  for (int index = 0; index < 100; ++index) {
+    p->pause();
+    run_for(50ms);
+    p->resume();
+    run_for(79ms);
+  }
+  EXPECT_TRUE(get_node_status().slow());
+  EXPECT_EQ(get_node_status().primary_count(), 0);
+  EXPECT_THAT(get_node_status().slow_reason(), HasSubstr("stalls of its process"));
+  run_for(60s);
+  EXPECT_FALSE(get_node_status().slow());
+}
+
+TEST_F(NodeCondition, TwoLongStallsDemoteNoNode) {
+  start_nodes();
+  for (int index = 0; index < 2; ++index) {
+    p->pause();
+    run_for(500ms);
+    p->resume();
+    run_for(1500ms);
+  }
+  EXPECT_FALSE(
+      cluster->wait_until([&] { return cluster->get_map().get_node(p->get_id()).slow; }, 10s));
+}
+
 TEST_F(NodeCondition, SlowNodeThatIsNotDemotedHasAReason) {
   start_nodes({{"demote_slow_disks", "false"}});
   get_network().set_link_conditions(p->get_host(), {.delay = 40ms});
