@@ -17,7 +17,9 @@ constexpr Duration kPeriodLength = 100ms;
 // settings.floor_bytes. With small bodies, the floor itself costs as much as the usual clients.
 constexpr double kSaturatedShare = 0.9;
 constexpr double kSaturatedFloorShare = 1.0 / 8;
-// A rate rises only while at least this share of it is used.
+// One stall of the host within the loop fills one or two periods.
+constexpr uint32_t kSaturatedPeriodCount = 3;
+// A rate rises to a new maximum only while at least this share of it is used.
 constexpr double kMinUsedShare = 0.5;
 constexpr double kUsagePeriodCount = 5;
 // Unused time that may be made up for at once.
@@ -168,8 +170,10 @@ void BackgroundBudget::start_period() {
 void BackgroundBudget::end_period() {
   const TimePoint now = runtime_.get_time();
   if (!latencies_.empty()) last_client_time_ = now;
-  const bool is_saturated = has_clients() && runtime_.get_busy_time() - period_start_busy_time_ >
-                                                 kSaturatedShare * (now - period_start_time_);
+  const bool is_full = has_clients() && runtime_.get_busy_time() - period_start_busy_time_ >
+                                            kSaturatedShare * (now - period_start_time_);
+  full_period_count_ = is_full ? full_period_count_ + 1 : 0;
+  const bool is_saturated = full_period_count_ >= kSaturatedPeriodCount;
   // A late timer means a busy loop, which delays requests before they are even read.
   latencies_.push_back(now - period_start_time_ - kPeriodLength);
   const auto percentile = latencies_.end() - 1 - (std::ssize(latencies_) / 100);

@@ -103,7 +103,8 @@ class BackgroundBudget {
   Duration period_start_busy_time_{};
   std::vector<Duration> latencies_;
   PeriodCounters period_;
-  double used_rate_ = 0;  // A moving average.
+  uint64_t full_period_count_ = 0;  // Consecutive ones in which the loop was hardly idle.
+  double used_rate_ = 0;            // A moving average.
   uint32_t idle_period_count_ = kIdlePeriodCount;
   TimePoint work_start_time_;
   TimePoint last_work_time_;

@@ -43,7 +43,7 @@ bool is_clearly_slower(Duration latency, Duration other) {
 }  // namespace
 
 void RateController::restart() {
-  rate_ = recent_max_rate_ = kStartRate;
+  rate_ = recent_max_rate_ = last_used_rate_ = kStartRate;
   window_seconds_ = kMinWindowSeconds;
   is_starting_ = true;
   timely_period_count_ = kLimitPeriodCount;
@@ -73,7 +73,7 @@ void RateController::adjust_window(double score, bool is_full) {
 
 void RateController::add_working_period(const Period& period) {
   if (period.is_saturated) {
-    rate_ = recent_max_rate_ = std::max(rate_ / 2, period.min_rate);
+    rate_ = recent_max_rate_ = last_used_rate_ = std::max(rate_ / 2, period.min_rate);
     window_seconds_ = kMinWindowSeconds;
     timely_period_count_ = 0;
     return;
@@ -89,7 +89,10 @@ void RateController::add_working_period(const Period& period) {
     }
     if (!period.has_clients) factor = kIdleRateIncrease;
   }
-  rate_ *= period.is_rate_used ? factor : std::min(factor, 1.0);
+  if (period.is_rate_used) last_used_rate_ = rate_;
+  // If an unused rate could only fall, noise with a mean score of 0 would take it to the floor.
+  const double max_rate = period.is_rate_used ? kMaxRate : std::max(rate_, last_used_rate_);
+  rate_ = std::min(rate_ * factor, max_rate);
   if (period.peer_rate > 0) {
     rate_ *= std::clamp(std::pow(period.peer_rate / rate_, kPeerWeight), 1 / kMaxPeerCorrection,
                         kMaxPeerCorrection);

@@ -66,6 +66,7 @@ class RateController {
   std::vector<Duration> paused_latencies_;
   double rate_ = kStartRate;
   double recent_max_rate_ = kStartRate;
+  double last_used_rate_ = kStartRate;
   double window_seconds_ = kMinWindowSeconds;
   bool is_starting_ = true;  // The rate rises fast until it reaches the limit.
   uint32_t timely_period_count_ = 0;

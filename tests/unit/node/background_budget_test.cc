@@ -191,6 +191,31 @@ TEST_F(Budget, SaturatedNodeStaysBelowTheFloorUntilItsLoadEnds) {
   EXPECT_GT(budget_.get_rate(), settings_.rate_bytes);
 }
 
+TEST_F(Budget, SingleStallsOfTheHostAreNoSaturation) {
+  sim::CapacityModel& capacity = world_.get_network().get_capacity_model();
+  capacity.set_capacity(host_, {.packet_cost = milliseconds(200), .stall_probability = 0});
+  start_work();
+  for (int second = 0; second < 20; ++second) {
+    capacity.charge_send(host_, other_host_, Lane::kData);
+    run_periods(10, milliseconds(1));
+  }
+  EXPECT_GT(budget_.get_rate(), settings_.rate_bytes);
+}
+
+// The node waits for its peers meanwhile, and must not be the slowest one afterwards.
+TEST_F(Budget, NoiseDoesNotLowerARateThatIsNotUsed) {
+  const auto run_noise = [this](int period_count, int batch_count) {
+    for (int period = 0; period < period_count; ++period) {
+      for (int batch = 0; batch < batch_count; ++batch) budget_.acquire(kBatchBytes / 8, [] {});
+      run_periods(1, milliseconds(period % 3 == 0 ? 30 : 1));
+    }
+  };
+  run_noise(100, 0);
+  const double start_rate = budget_.get_rate();
+  run_noise(100, 1);
+  EXPECT_GT(budget_.get_rate(), 0.7 * start_rate);
+}
+
 TEST_F(Budget, ARateThatIsNotUsedDoesNotRise) {
   for (int period = 0; period < 100; ++period) {
     for (int batch = 0; batch < 4; ++batch) budget_.acquire(kBatchBytes, [] {});
