@@ -20,9 +20,10 @@ constexpr Duration kMaxNodeSilence = std::chrono::seconds(5);
 // The rest of what a signature allows is for the clients' clocks.
 constexpr std::chrono::seconds kMaxClockOffset = gateway::kMaxClockSkew - std::chrono::minutes(1);
 
-// The other half is for the kernel's network work and for nodes on the same host.
+// The other half is for the kernel's network work and for nodes on the same host. More than
+// kMaxDefaultThreadCount threads only make smaller batches (journal/key-check-with-the-read.md).
 uint64_t get_default_thread_count() {
-  constexpr uint64_t kMaxDefaultThreadCount = 8;
+  constexpr uint64_t kMaxDefaultThreadCount = 12;
   return std::clamp<uint64_t>(count_available_cores() / 2, 1, kMaxDefaultThreadCount);
 }
 

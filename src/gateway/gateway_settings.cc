@@ -10,7 +10,7 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
   };
   const std::vector<std::string> any_text;
   add("threads", thread_count, 0, 256,
-      "Threads that serve S3 requests. 0: half of the cores, from 1 to 8.");
+      "Threads that serve S3 requests. 0: half of the cores, from 1 to 12.");
   add("region", region, any_text,
       "The region that buckets report. Requests may be signed for any region.");
   add("domains", domains, any_text,
