@@ -124,7 +124,8 @@ const Route* match_route(const Request& request) {
   return route == kRoutes.end() ? nullptr : route;
 }
 
-Task<> authenticate_request(Exchange& exchange) {
+// `cors_check` began after the request's arrival, so its success saves another check.
+Task<> authenticate_request(Exchange& exchange, const std::optional<DeferredCheck>& cors_check) {
   const Request& request = exchange.request;
   const SignatureClaim claim = parse_signature_claim(request, exchange.get_wall_time());
   if (claim.is_presigned && !claim.is_v4) {
@@ -132,6 +133,7 @@ Task<> authenticate_request(Exchange& exchange) {
   }
   std::shared_ptr<AccessKey> key;
   if (exchange.deferred_check) key = exchange.deferred_check->find_key(claim.access_key_id);
+  if (cors_check && cors_check->has_succeeded()) key = cors_check->find_key(claim.access_key_id);
   if (!key) key = co_await exchange.services.cache.find_key(claim.access_key_id);
   verify_signature(request, claim, *key);
   exchange.access_key = std::move(key);
@@ -200,12 +202,15 @@ Task<> run_request(Exchange& exchange, const Route*& route) {
   const Request& request = exchange.request;
   const bool is_preflight = request.method == kPreflightRoute.method;
   const bool is_signed = !is_preflight && has_signature(request);
+  std::optional<DeferredCheck> cors_check;
   if (!is_preflight && (request.headers.contains("origin") || !is_signed)) {
+    // It shares the probes of the check for the CORS rules.
+    if (!exchange.deferred_check) cors_check = DeferredCheck::try_start(exchange.services.cache);
     co_await add_cors_headers(exchange);
   }
   // A browser sees this error only with the CORS headers, and after a successful preflight.
   if (!is_preflight) check_key_length(request.key);
-  if (is_signed && !is_form_upload(request)) co_await authenticate_request(exchange);
+  if (is_signed && !is_form_upload(request)) co_await authenticate_request(exchange, cors_check);
   route = &find_route(request);
   if (exchange.access_key && route->target != kService) {
     if (const Status status = check_bucket_name(request.bucket); !status.ok()) {
