@@ -56,7 +56,26 @@ includes the receiver's TCP. The rest is flat: the largest entry is `operator ne
 its load from the free list. Each request needs one `recv` and one `sendmsg` for HTTP, so little is left without
 batching system calls. No such change was tried.
 
-A write with an `Origin` header still makes two checks in series.
+A write with an `Origin` header made two checks in series. Its key now counts on the check for its CORS rules.
+
+## The number of threads
+
+On an idle machine with 32 cores and 12 nodes, the gateway's 8 threads were 97% busy with both releases, and 12 cores were idle. Three runs of 3 s,
+with 8 load threads, in thousands of requests a second:
+
+| Threads | 256 callers | 512 callers | The gateway's cores | PUT p99.9 with 256, ms |
+| --- | --- | --- | --- | --- |
+| 8, with 0.4.0 | 97 to 103 | 118 to 129 | 7.6 | 15 to 22 |
+| 8 | 106 to 112 | 124 to 127 | 7.7 | 13 to 18 |
+| 11 | 122 to 128 | 153 to 158 | 10.1 | 18 to 24 |
+| 13 | 131 to 135 | 161 to 173 | 11.4 | 24 to 36 |
+| 16 | 121 to 129 | 158 to 160 | 12.1 | 25 to 28 |
+
+The default is now at most 12. More threads make smaller batches: 16 send 6.3 TCP segments for a request, and 8 send 4.4. With 256 callers, 0.4.0 got
+*slower* with 16 threads (88 to 93), at 10 segments for a request.
+
+The earlier runs had 4 load threads, which were 85 to 92% busy. They could not have shown 1.25 times 0.4.0's rate. The gateway's own code has no
+hot spot: in user time, signatures take 12%, allocation 12%, parsing 7%, and the exceptions of 404 answers 4%. None of that was changed.
 
 ## Tests
 

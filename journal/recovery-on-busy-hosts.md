@@ -15,7 +15,7 @@ Five times the rate hardly changed the latency, yet the steered rate stayed at t
 for a saturated node can do that: one period of 100 ms that is 90% busy halves the rate. The candidate is to require three such
 periods in a row.
 
-**That change is not merged, because its own gain is not measured.** With it the copy took 25.2 and 19.5 s, but that build also had witness reads, which
+It was merged after [runs on hosts](witness-reads-on-hosts.md#a-racks-re-copy). Here, with it, the copy took 25.2 and 19.5 s, but that build also had witness reads, which
 lowered the steady GET p99 from 15.5 to 3.0 ms. GET p99 then rose to 7.3 ms and PUT p99 from 5.7 to 12.5, which misses its limit.
 The rule is also younger than the run on 40 hosts that reached 1.7 MiB/s, so it does not explain that run.
 

@@ -17,7 +17,7 @@ Without a clock a read must hear two replicas after it began. That is four packe
 | A witness request for each read, which returns the group's interval | A prototype: 6 packets, and 185,000 to 201,000 requests a second against 151,000 to 176,000 with echoes and 210,000 to 219,000 with leases. |
 | **Any later reply of a backup, with its map epoch** | Chosen. See below. |
 | No query if another request to that backup is in flight | Not built. That request may wait for a disk, and the read with it. A query shares the packet anyway. |
-| Always ask both backups | Not built. It hides a stalled witness completely, for two more packets. It is the first thing to try if hosts that stall show in the tail. |
+| Always ask both backups | 9% more CPU, and no shorter tail [on hosts that stall](witness-reads-on-hosts.md#asking-both-witnesses). |
 
 A node's epoch never decreases, and every reply carries it. So one reply confirms all reads that began before its request, for all groups of
 that node. The client sends at most one query to a node in each loop iteration, and prefers a backup that gets a packet anyway. At
