@@ -34,9 +34,13 @@ Cluster::Cluster(const ClusterOptions& options)
       }
     }
   };
+  context_.on_index_write = [this](std::span<const IndexChange> changes) {
+    version_model_.on_index_write(changes, world_->get_time());
+  };
   get_network().set_observer(
       [this, check_writes = options.check_writes](const MessageView& message) {
         transcript_.print_message(message);
+        version_model_.on_message(message, world_->get_time());
         if (check_writes) {
           invariants_.on_message(message);
         }

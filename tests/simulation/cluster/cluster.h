@@ -23,6 +23,7 @@
 #include "simulation/cluster/server.h"
 #include "simulation/cluster/simulated_client.h"
 #include "simulation/cluster/transcript.h"
+#include "simulation/cluster/version_model.h"
 #include "support/world.h"
 
 namespace picket::sim {
@@ -56,6 +57,7 @@ class Cluster {
   Network& get_network() { return world_->get_network(); }
   Settings& get_settings() { return context_.settings; }
   History& get_history() { return history_; }
+  VersionModel& get_version_model() { return version_model_; }
   std::deque<MonitorServer>& get_monitors() { return monitors_; }
   std::deque<NodeServer>& get_nodes() { return nodes_; }
   std::deque<SimulatedClient>& get_clients() { return clients_; }
@@ -103,6 +105,7 @@ class Cluster {
   ServerContext context_;
   History history_;
   InvariantChecker invariants_;
+  VersionModel version_model_;
   std::map<GroupId, Duration> loss_times_;
   std::deque<MonitorServer> monitors_;
   std::deque<NodeServer> nodes_;

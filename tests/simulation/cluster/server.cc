@@ -28,8 +28,9 @@ struct MetricSum final : MetricSink {
 class SelfFlushingIndex final : public KeyValueIndex {
  public:
   SelfFlushingIndex(MemoryIndexState& state, uint64_t seed,
-                    std::function<void(std::string_view)> on_written)
+                    std::function<void(std::string_view)> on_written, const ServerContext& context)
       : index_(create_memory_index(state)),
+        context_(context),
         on_written_(std::move(on_written)),
         random_(seed),
         flush_probability_(random_.draw_choice({0.0, 0.05, 1.0})) {}
@@ -37,6 +38,7 @@ class SelfFlushingIndex final : public KeyValueIndex {
   Status write(std::span<const IndexChange> changes) override {
     Status status = index_->write(changes);
     if (!status.ok()) return status;
+    if (context_.on_index_write) context_.on_index_write(changes);
     for (const IndexChange& change : changes) unflushed_values_.push_back(change.value);
     return random_.draw_bool(flush_probability_) ? flush() : status;
   }
@@ -68,6 +70,7 @@ class SelfFlushingIndex final : public KeyValueIndex {
 
  private:
   std::unique_ptr<KeyValueIndex> index_;
+  const ServerContext& context_;
   std::function<void(std::string_view)> on_written_;
   std::vector<std::string> unflushed_values_;
   Random random_;
@@ -204,10 +207,11 @@ double NodeServer::get_metric(std::string_view name) const {
 
 Status NodeServer::start_program(Process& process) {
   const ServerContext& context = get_context();
-  Result<std::unique_ptr<Store>> store = open_store(
-      process, get_disk(),
-      std::make_unique<SelfFlushingIndex>(get_index(), process.get_random(), get_disk().on_written),
-      context.settings.store);
+  Result<std::unique_ptr<Store>> store =
+      open_store(process, get_disk(),
+                 std::make_unique<SelfFlushingIndex>(get_index(), process.get_random(),
+                                                     get_disk().on_written, context),
+                 context.settings.store);
   if (!store.ok()) {
     return store.status();
   }

@@ -19,6 +19,7 @@ struct ServerContext {
   Settings settings;
   std::vector<std::string> monitor_addresses;
   std::function<void(Role, const ClusterMap&)> on_map;
+  std::function<void(std::span<const IndexChange>)> on_index_write;
   uint32_t zone_count = 0;  // See ClusterOptions.
 };
 

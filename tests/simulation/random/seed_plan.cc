@@ -148,6 +148,8 @@ SeedPlan draw_seed_plan(uint64_t seed) {
     plan.cluster.settings["min_replicas_per_node"] = "1";
     if (random.draw_bool(0.2)) plan.cluster.group_count = 0;
   }
+  // The model of versions does not allow for an accepted loss.
+  plan.has_versions = seed % 4 == 1 && plan.damage_model != DamageModel::kEvidentDamage;
   // Equal bodies share one token, so P1's check cannot tell which of their puts a read returned.
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
   plan.cluster.settings["hot_object_reads_per_s"] = random.draw_choice({"1", "1", "600"});

@@ -38,6 +38,7 @@ struct SeedPlan {
   // The run is long enough for request ids to expire and for chunks to be reclaimed.
   bool is_long = false;
   bool has_small_disks = false;  // They fill up during the run.
+  bool has_versions = false;     // A VersionWorkload runs too.
   uint32_t hot_key_count = 0;
   uint32_t cold_key_count = 0;
   double write_probability = 0;

@@ -10,6 +10,7 @@
 #include "jobs/reclaimer.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/random/fault_injector.h"
+#include "simulation/random/version_workload.h"
 #include "simulation/random/workload.h"
 
 namespace picket::sim {
@@ -48,6 +49,8 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
       cluster.get_settings().monitor.max_feature_version = kFeatureVersion;
     });
   }
+  std::optional<VersionWorkload> version_workload;
+  if (plan.has_versions) version_workload.emplace(cluster, plan);
   Workload workload(cluster, plan);
   FaultInjector injector(cluster, plan);
   const auto is_complete = [&] {
@@ -64,9 +67,13 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   std::ranges::copy(injector.get_violations(), std::back_inserter(result.violations));
   end_faults(cluster, convergence);
   cluster.get_world().run_for(1s);
+  if (version_workload && !version_workload->stop())
+    result.violations.emplace_back("P5: a call on versions did not finish");
   std::ranges::move(run_recovery_tasks(cluster, convergence, injector.get_recovery_tasks()),
                     std::back_inserter(result.violations));
   std::ranges::move(check_convergence(cluster, convergence), std::back_inserter(result.violations));
+  if (version_workload && result.violations.empty())
+    result.violations = version_workload->check_versions();
   const auto has_reached = [](const char* marker) {
     return test_hooks.coverage_counts.contains(marker);
   };
