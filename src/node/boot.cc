@@ -65,6 +65,9 @@ void Boot::send_request() {
   request.set_is_listing_buckets(!bucket_lister_.is_finished());
   if (bucket_lister_.is_finished()) {
     for (const BucketId id : bucket_lister_.get_buckets()) request.add_bucket_ids(to_number(id));
+    for (const BucketId id : bucket_lister_.get_versioned_buckets()) {
+      request.add_versioned_bucket_ids(to_number(id));
+    }
   }
   monitors_.send_to_leader(message);
 }

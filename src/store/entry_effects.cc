@@ -104,7 +104,6 @@ void derive_rows(const Derivation& derivation, std::string_view storage_key,
   }
   if (replaced &&
       (derivation.versioning == Versioning::kEnabled || replaced->version_state().is_versioned())) {
-    if (PICKET_WEAKENED("reclaim_noncurrent_chunks")) reclaim_chunks(storage_key, *replaced, rows);
     set_move_version(*replaced, derivation.version);
     add_history_row(storage_key, std::move(*replaced), rows);
   } else if (replaced && derivation.creates_reclaim_record) {

@@ -153,15 +153,17 @@ struct ArchivePage {
 };
 
 struct BucketTotals {
-  uint64_t object_count = 0;   // Records in KeySpace::kObject.
-  uint64_t body_bytes = 0;     // Of the bucket's records in every key space, missing bodies too.
-  uint64_t history_count = 0;  // Records in KeySpace::kHistory.
+  uint64_t object_count = 0;     // Records in KeySpace::kObject.
+  uint64_t body_bytes = 0;       // Of the bucket's records in every key space, missing bodies too.
+  uint64_t history_count = 0;    // Records in KeySpace::kHistory.
+  uint64_t versioned_count = 0;  // The current objects that have a version id.
 
   bool operator==(const BucketTotals&) const = default;
   BucketTotals& operator+=(const BucketTotals& other) {
     object_count += other.object_count;
     body_bytes += other.body_bytes;
     history_count += other.history_count;
+    versioned_count += other.versioned_count;
     return *this;
   }
 };

@@ -226,11 +226,14 @@ void RebuildEvidence::protect_older_copies(size_t group, GroupRecord& record) co
   }
 }
 
-std::set<BucketId> RebuildEvidence::list_stored_buckets() const {
+std::set<BucketId> RebuildEvidence::list_stored_buckets(bool needs_versions) const {
   std::set<BucketId> buckets;
   for (const auto& [node, request] : contacts_.booting) {
     if (request.cluster_id() != map_.cluster_id) continue;
-    for (const uint64_t id : request.bucket_ids()) buckets.insert(BucketId{id});
+    for (const uint64_t id :
+         needs_versions ? request.versioned_bucket_ids() : request.bucket_ids()) {
+      buckets.insert(BucketId{id});
+    }
   }
   return buckets;
 }

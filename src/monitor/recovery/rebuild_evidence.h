@@ -30,7 +30,7 @@ class RebuildEvidence {
   // Returns the map with the disks that have called, and each group at its newest copies.
   [[nodiscard]] ClusterMap make_map(Epoch next_epoch) const;
   // Of every disk that has called, retired ones included: `accept-loss` may choose their copies.
-  [[nodiscard]] std::set<BucketId> list_stored_buckets() const;
+  [[nodiscard]] std::set<BucketId> list_stored_buckets(bool needs_versions = false) const;
 
  private:
   struct Copy {

@@ -207,8 +207,11 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   const Epoch source_epoch = source_map.epoch;
   const Epoch next_epoch = choose_next_epoch(source_map);
   ClusterMap map = evidence.make_map(next_epoch);
-  const std::string bucket_text = add_recovered_buckets(evidence.list_stored_buckets(),
-                                                        view_.get_runtime().get_wall_time(), map);
+  std::string bucket_text = add_recovered_buckets(evidence.list_stored_buckets(),
+                                                  view_.get_runtime().get_wall_time(), map);
+  if (!evidence.is_map_confirmed()) {
+    bucket_text += restore_versioning(evidence.list_stored_buckets(/*needs_versions=*/true), map);
+  }
   skip_bucket_ids(map);
   for (auto& [id, bucket] : map.buckets) {
     bucket.deleting = false;

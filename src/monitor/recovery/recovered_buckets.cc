@@ -84,6 +84,22 @@ std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
   return text;
 }
 
+std::string restore_versioning(const std::set<BucketId>& versioned_buckets, ClusterMap& map) {
+  std::vector<std::string> names;
+  for (auto& [id, bucket] : map.buckets) {
+    if (bucket.versioning == Versioning::kSuspended ||
+        (bucket.versioning == Versioning::kOff && versioned_buckets.contains(id))) {
+      bucket.versioning = Versioning::kEnabled;
+      names.push_back(bucket.name);
+    }
+  }
+  if (names.empty()) return {};
+  return fmt::format(
+      "; enabled the versioning of {} buckets (such as {:?}), because it may have been enabled "
+      "after that map",
+      names.size(), names.front());
+}
+
 // If the name was used several times since the backup, the newest bucket had it last.
 CommandResult restore_bucket_name(ClusterView& view, const std::string& name) {
   if (Status status = check_bucket_name(name); !status.ok()) return status;

@@ -14,6 +14,9 @@ namespace picket {
 // the rebuild's message, which is empty if there is no such bucket.
 std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
                                   std::chrono::system_clock::time_point time, ClusterMap& map);
+// V3: for a map that may be outdated. Enables the versioning of each bucket that has ever had it.
+// Returns a clause for the operator.
+std::string restore_versioning(const std::set<BucketId>& versioned_buckets, ClusterMap& map);
 
 CommandResult restore_bucket_name(ClusterView& view, const std::string& name);
 

@@ -7,6 +7,23 @@ std::string make_bucket_row_key(TableId table, BucketId bucket) {
   return make_row_key(RowKind::kBucket, table, to_number(bucket));
 }
 
+BucketTotals decode_totals(const disk_format::BucketRow& row) {
+  return {row.object_count(), row.body_bytes(), row.history_count(), row.versioned_count()};
+}
+
+// Modulo 2^64.
+BucketTotals negate_totals(const BucketTotals& totals) {
+  return {0 - totals.object_count, 0 - totals.body_bytes, 0 - totals.history_count,
+          0 - totals.versioned_count};
+}
+
+BucketTotals count_row(KeySpace space, const disk_format::ObjectRow* row) {
+  if (row == nullptr) return {};
+  const bool is_object = space == KeySpace::kObject;
+  return {is_object, row->size(), space == KeySpace::kHistory,
+          is_object && row->version_state().is_versioned()};
+}
+
 // Returns one element for each of `row_keys`; zero for an absent row.
 Result<std::vector<BucketTotals>> read_bucket_rows(IndexReader& index,
                                                    const std::vector<std::string>& row_keys) {
@@ -19,7 +36,7 @@ Result<std::vector<BucketTotals>> read_bucket_rows(IndexReader& index,
     disk_format::BucketRow row;
     const Status status = value ? parse_row(*value, row) : Status();
     if (!status.ok()) return status;
-    totals.push_back({row.object_count(), row.body_bytes(), row.history_count()});
+    totals.push_back(decode_totals(row));
   }
   return totals;
 }
@@ -30,11 +47,8 @@ void BucketCounter::count_change(std::string_view row_key, const disk_format::Ob
                                  const disk_format::ObjectRow* after) {
   const std::string_view key = get_row_suffix(row_key);
   if (!is_valid_storage_key(key) || get_key_space(key) == KeySpace::kReclaim) return;
-  const uint64_t weight = get_key_space(key) == KeySpace::kObject ? 1 : 0;
-  const uint64_t history_weight = get_key_space(key) == KeySpace::kHistory ? 1 : 0;
-  BucketTotals delta;
-  if (after != nullptr) delta = {weight, after->size(), history_weight};
-  if (before != nullptr) delta += {0 - weight, 0 - uint64_t{before->size()}, 0 - history_weight};
+  BucketTotals delta = count_row(get_key_space(key), after);
+  delta += negate_totals(count_row(get_key_space(key), before));
   if (delta != BucketTotals{}) deltas_[{get_row_owner(row_key), get_bucket_id(key)}] += delta;
 }
 
@@ -43,8 +57,7 @@ Status BucketCounter::subtract_stored_totals(TableId table) {
       index_, make_row_range(RowKind::kBucket, table),
       [&](std::string_view row_key, const disk_format::BucketRow& row) {
         const auto bucket = static_cast<BucketId>(get_row_number(row_key));
-        deltas_[{table, bucket}] +=
-            {0 - row.object_count(), 0 - row.body_bytes(), 0 - row.history_count()};
+        deltas_[{table, bucket}] += negate_totals(decode_totals(row));
         return true;
       });
 }
@@ -79,6 +92,7 @@ Status BucketCounter::collect_changes(std::vector<IndexChange>& changes) {
     row.set_object_count(totals.object_count);
     row.set_body_bytes(totals.body_bytes);
     row.set_history_count(totals.history_count);
+    row.set_versioned_count(totals.versioned_count);
     std::string row_key = make_bucket_row_key(key.first, key.second);
     changes.push_back(totals == BucketTotals{} ? make_removal(std::move(row_key))
                                                : make_put(std::move(row_key), row));

@@ -249,6 +249,28 @@ TEST_F(StoredBucketTest, DoesNotTakeTheNameOfAnExistingBucket) {
   EXPECT_EQ(map.bucket_ids.at("photos"), newest_id);
 }
 
+TEST_F(StoredBucketTest, HasVersioningIfTheBackupMayPredateIt) {
+  for (const char* name : {"enabled", "suspended", "unversioned"}) {
+    ASSERT_TRUE(create_bucket(name).ok());
+  }
+  proto::AdminRequest request;
+  request.mutable_set_versioning()->set_name("suspended");
+  request.mutable_set_versioning()->set_versioning(proto::VERSIONING_SUSPENDED);
+  ASSERT_TRUE(run_command(request).ok());
+  const std::string backup = get_backup();
+  nodes[0].boot_request.add_versioned_bucket_ids(to_number(map.bucket_ids.at("enabled")));
+  lose_power_and_monitors();
+  admin = &add_client(true);
+  start_nodes(0, 6);
+  ASSERT_TRUE(rebuild(backup).ok());
+  const auto get_versioning = [&](const char* name) {
+    return map.buckets.at(map.bucket_ids.at(name)).versioning;
+  };
+  EXPECT_EQ(get_versioning("enabled"), Versioning::kEnabled);
+  EXPECT_EQ(get_versioning("suspended"), Versioning::kEnabled);
+  EXPECT_EQ(get_versioning("unversioned"), Versioning::kOff);
+}
+
 TEST_F(StoredBucketTest, IsHiddenIfOnlyTheBackupCounts) {
   test_hooks.weakened_rule = "rebuild_without_stored_buckets";
   const std::string backup = lose_monitors_after_bucket_changes();
