@@ -95,6 +95,8 @@ void HostedGroups::prepare_split() {
   std::optional<GroupId> id = find_group_to_split(0);
   // A new copy would delay the running splits. The monitors may already rely on a complete one.
   if (!splitter_.is_idle() && id != prepared_group_) id.reset();
+  // The bodies of a copy count twice, which hides garbage from compaction.
+  if (id && context_.store.get_available_bytes() < kMaxBodyBytes) id.reset();
   Group* group = id ? groups_.at(*id).get() : nullptr;
   if (group != nullptr &&
       (group->get_replica().needs_snapshot() || group->get_replica().has_failed_check())) {

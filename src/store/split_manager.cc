@@ -63,9 +63,7 @@ void SplitManager::advance_split(const SplitPointer& split) {
     discard_copy(*split);
   }
   // The index's last space is for deletes.
-  const bool lacks_space =
-      !split->is_copied &&
-      (context_.index->is_space_short() || (!split->done && pool_.get_available_bytes() == 0));
+  const bool lacks_space = !split->is_copied && context_.index->is_space_short();
   const GroupLayout layout = groups_.get_layout();
   if (lacks_space || layout.initial_count == 0 ||
       (snapshots_.is_installing(split->group) && !PICKET_WEAKENED("split_during_install"))) {

@@ -19,14 +19,9 @@ namespace picket {
 
 class SplitManager {
  public:
-  SplitManager(StoreContext& context, const SegmentPool& pool, RecordSequencer& log,
-               IndexWriter& writer, GroupTable& groups, SnapshotManager& snapshots)
-      : context_(context),
-        pool_(pool),
-        log_(log),
-        writer_(writer),
-        groups_(groups),
-        snapshots_(snapshots) {}
+  SplitManager(StoreContext& context, RecordSequencer& log, IndexWriter& writer, GroupTable& groups,
+               SnapshotManager& snapshots)
+      : context_(context), log_(log), writer_(writer), groups_(groups), snapshots_(snapshots) {}
 
   // As in Store.
   std::optional<IndexCheck> prepare_split(GroupId group);
@@ -57,7 +52,6 @@ class SplitManager {
   void switch_tables(const SplitPointer& split, const TableSplit& tables);
 
   StoreContext& context_;
-  const SegmentPool& pool_;
   RecordSequencer& log_;
   IndexWriter& writer_;
   GroupTable& groups_;

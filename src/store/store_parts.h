@@ -43,7 +43,7 @@ struct StoreParts {
   TableScanner scanner;
   CachedObjectReader reader;
   SnapshotManager snapshots;
-  SplitManager splits{context, pool, sequencer, writer, groups, snapshots};
+  SplitManager splits{context, sequencer, writer, groups, snapshots};
   CopyWriter copies;
   Compactor compactor;
 

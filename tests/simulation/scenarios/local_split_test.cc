@@ -418,6 +418,22 @@ TEST_F(LocalSplit, FullMemberDiscardsTheEntryThatWaitsForSpace) {
   expect_values_without(*p);
 }
 
+// The copy's bodies count twice, which hides garbage from compaction.
+TEST_F(LocalSplit, FullMemberDiscardsItsCopyInAdvance) {
+  start_with_objects();
+  const double live_bytes = c->get_metric("store_live_bytes");
+  b->get_index().is_space_short = true;
+  request_groups(2, false);
+  wait_until([&] { return c->get_metric("store_live_bytes") == 2 * live_bytes; });
+  DiskConditions& conditions = c->get_disk().conditions;
+  const uint64_t capacity_bytes =
+      std::exchange(conditions.capacity_bytes, c->get_disk().get_used_bytes());
+  wait_until([&] { return c->get_metric("store_live_bytes") == live_bytes; });
+  conditions.capacity_bytes = capacity_bytes;
+  b->get_index().is_space_short = false;
+  wait_until([&] { return cluster->get_map().split_count == 1; });
+}
+
 TEST_F(LocalSplit, PrimaryWithAShortScanTakesSnapshotsAndKeepsItsBodies) {
   start_with_objects();
   shorten_scans(*p);
