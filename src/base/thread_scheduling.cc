@@ -1,6 +1,7 @@
 #include "base/thread_scheduling.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -38,6 +39,12 @@ void set_scheduling(uint32_t policy, Duration slice) {
 void request_time_slice(Duration slice) { set_scheduling(SCHED_OTHER, slice); }
 
 void mark_batch_thread(Duration slice) { set_scheduling(SCHED_BATCH, slice); }
+
+// On Linux, the nice value belongs to the thread.
+void lower_thread_priority() {
+  constexpr int kNiceIncrement = 5;
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+}
 
 size_t count_available_cores() {
   cpu_set_t cores;

@@ -11,11 +11,12 @@
 namespace picket {
 
 WorkerPool::WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count,
-                       bool is_batch)
+                       bool is_batch, bool has_low_priority)
     : reactor_(reactor),
       thread_name_(std::move(thread_name)),
       max_thread_count_(max_thread_count),
-      is_batch_(is_batch) {}
+      is_batch_(is_batch),
+      has_low_priority_(has_low_priority) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -59,6 +60,7 @@ void WorkerPool::wait_until_idle() {
 void WorkerPool::run_worker() {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
   if (is_batch_) mark_batch_thread();
+  if (has_low_priority_) lower_thread_priority();
   std::unique_lock lock(mutex_);
   while (true) {
     work_available_.wait(lock, [this] { return is_stopping_ || !queued_.empty(); });

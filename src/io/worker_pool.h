@@ -22,7 +22,7 @@ class WorkerPool {
  public:
   // With `is_batch`, a worker that wakes does not preempt the loop.
   WorkerPool(Reactor& reactor, std::string thread_name, size_t max_thread_count,
-             bool is_batch = false);
+             bool is_batch = false, bool has_low_priority = false);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   // Waits for the work that is running, and discards the rest and all `done` callbacks.
@@ -49,6 +49,7 @@ class WorkerPool {
   std::string thread_name_;
   size_t max_thread_count_;
   bool is_batch_;
+  bool has_low_priority_;
   bool has_logged_failure_ = false;
   std::vector<std::thread> threads_;
   std::deque<Task> delivering_;

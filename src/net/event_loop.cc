@@ -5,6 +5,7 @@
 #include <csignal>
 #include <random>
 
+#include "base/thread_scheduling.h"
 #include "io/signal_watch.h"
 #include "net/transport.h"
 
@@ -27,7 +28,8 @@ class EpollEventLoop final : public EventLoop {
     for (uint32_t queue = 0; queue < kWorkQueueCount; ++queue) {
       const bool is_ordered = queue != kUnorderedQueue;  // Requests wait for the unordered one.
       pools_.emplace_back(*reactor_, "picket-work-" + std::to_string(queue),
-                          is_ordered ? 1 : kUnorderedThreadCount, is_ordered);
+                          is_ordered ? 1 : kUnorderedThreadCount, is_ordered,
+                          queue == kLowPriorityQueue);
     }
   }
 

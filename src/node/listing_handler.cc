@@ -12,6 +12,9 @@ constexpr size_t kMaxRunningCount = 2;
 // A seek takes about 10 us, so the queue holds about kMaxQueueTime of work.
 constexpr size_t kMaxPendingGroupCount = 200'000;
 constexpr Duration kMaxQueueTime = std::chrono::seconds(2);
+// Admitting a listing costs the loop a visit to each of its groups. So while the queue's delay is
+// above this, only listings of one partition are admitted.
+constexpr Duration kMaxAdmissionDelay = std::chrono::milliseconds(100);
 // A listing lets later ones overtake it for this long for each of its groups.
 constexpr Duration kDelayPerGroup = std::chrono::microseconds(100);
 
@@ -23,7 +26,11 @@ void ListingHandler::refuse_as_overloaded(const ClientCall& call) {
 }
 
 bool ListingHandler::refuse_if_full(const ClientCall& call, const proto::ListRequest& request) {
+  const bool is_late =
+      !queue_.empty() &&
+      context_.runtime.get_time() - queue_.begin()->second->queue_time > kMaxAdmissionDelay;
   const bool is_full =
+      (is_late && std::cmp_greater(request.groups_size(), kShardsPerPartition)) ||
       pending_count_ >= settings_.max_pending_reads ||
       (pending_count_ > 0 && pending_group_count_ + request.groups_size() > kMaxPendingGroupCount);
   if (is_full) refuse_as_overloaded(call);

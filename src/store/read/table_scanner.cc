@@ -1,10 +1,13 @@
 #include "store/read/table_scanner.h"
 
 #include "base/test_hooks.h"
+#include "base/thread_scheduling.h"
 #include "store/index/bucket_counter.h"
 #include "store/read/page_reader.h"
 
 namespace picket {
+
+static_assert(kListingQueue == kLowPriorityQueue);
 
 std::vector<TableId> TableScanner::find_tables(const std::vector<GroupId>& groups) const {
   std::vector<TableId> tables;

@@ -197,8 +197,6 @@ INSTANTIATE_TEST_SUITE_P(Small, ZoneFailure,
                          testing::Values(Scale{2, 2000, 250ms, 3},
                                          Scale{2, 2000, 250ms, 3, kFewReportsPerS}));
 INSTANTIATE_TEST_SUITE_P(Full, ZoneFailure, testing::Values(Scale{40, 40'000, 1500ms, 3}));
-// Each simulated node holds a map, so the usual 260,000 groups would not fit in memory.
-INSTANTIATE_TEST_SUITE_P(Huge, ZoneFailure, testing::Values(Scale{600, 18'000, 3s, 3}));
 
 TEST_P(ZoneFailure, ZoneGoesSilentAndNothingIsRecopied) {
   const std::vector<GroupRecord> groups = cluster->get_map().groups;

@@ -91,6 +91,19 @@ TEST_F(ListingQueue, ListingThatHasWaitedForTwoSecondsIsRefusedWithoutAScan) {
   EXPECT_EQ(answered_tags.size() + refused_tags.size(), 100);
 }
 
+TEST_F(ListingQueue, LateQueueAdmitsOnlyListingsOfFewGroups) {
+  start_cluster({.group_count = 30});
+  record_replies();
+  set_scan_time(200ms);
+  for (uint64_t tag = 1; tag <= 3; ++tag) inject_listing(tag, 9);
+  run_for(150ms);
+  inject_listing(4, 9);
+  inject_listing(5, 8);
+  run_for(2s);
+  EXPECT_EQ(answered_tags.size(), 4);
+  EXPECT_EQ(refused_tags, std::vector<uint64_t>{4});
+}
+
 TEST_F(ListingQueue, ListingOfFewGroupsOvertakesThoseOfMany) {
   start_cluster({.group_count = 30});
   record_replies();
