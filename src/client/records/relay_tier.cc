@@ -23,11 +23,9 @@ Duration compute_interval(uint32_t sender_count, uint64_t reads_per_s) {
   return std::min(interval, kMaxInterval);
 }
 
-// Returns the number of nodes that are reserved for the tiers above one of `relay_count`.
-uint32_t count_reserved_nodes(uint32_t relay_count) {
-  uint32_t node_count = 0;
-  for (uint32_t width = kRelayFanIn; width < relay_count; width *= kRelayFanIn) node_count += width;
-  return node_count;
+// Returns the relays of `tier` and of those above it.
+uint32_t count_all_relays(RelayTier tier) {
+  return tier.relay_count == 0 ? 0 : tier.relay_count + count_all_relays(tier.get_parent());
 }
 
 std::vector<NodeId> list_candidates(const ClusterMap& map, std::string_view key) {
@@ -75,15 +73,14 @@ Duration RelayTier::get_max_delay() const {
 uint32_t get_max_relay_count(const ClusterMap& map, std::string_view key) {
   const auto node_count = static_cast<uint32_t>(list_candidates(map, key).size());
   uint32_t relay_count = std::min(node_count, kMaxRelayCount);
-  while (count_reserved_nodes(relay_count) + relay_count > node_count) --relay_count;
+  while (count_all_relays({relay_count}) > node_count) --relay_count;
   return relay_count < 2 ? 0 : relay_count;
 }
 
 // Rendezvous hashing: a node that fails or returns shifts the others by one position at most.
 std::vector<NodeId> list_relays(const ClusterMap& map, std::string_view key, RelayTier tier) {
   std::vector<NodeId> nodes = list_candidates(map, key);
-  const auto end = std::min<ptrdiff_t>(count_reserved_nodes(tier.relay_count) + tier.relay_count,
-                                       std::ssize(nodes));
+  const auto end = std::min<ptrdiff_t>(count_all_relays(tier), std::ssize(nodes));
   std::ranges::partial_sort(nodes, nodes.begin() + end, {},
                             [key_hash = compute_checksum(key)](NodeId node) {
                               size_t rank = key_hash;

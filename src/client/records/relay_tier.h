@@ -1,8 +1,8 @@
 // The relays of a hot key, which every client and node computes from the map. See
 // journal/hot-objects.md.
 //
-// The key's hash orders the healthy nodes outside its group. The first kRelayFanIn are reserved for
-// the top tier, which reads from the members. Each further tier has up to kRelayFanIn times as many
+// The key's hash orders the healthy nodes outside its group. The first ones, six at most, are
+// the top tier, which reads from the members. Each further tier has up to six times as many
 // relays, and reads from the tier above. Any relay of a tier can take any request, so senders with
 // different maps or hints need not agree.
 #pragma once

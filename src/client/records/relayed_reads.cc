@@ -11,9 +11,9 @@
 namespace picket {
 namespace {
 
-// Each unanswered validation beyond this many doubles the time until the next one.
-constexpr size_t kMaxPipelineDepth = 4;
-constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
+constexpr Duration kMaxBackoff = std::chrono::seconds(1);
+// Each validation earns this part of a hedge.
+constexpr double kHedgeFraction = 0.05;
 
 size_t get_depth(RelayTier tier) {
   return tier.relay_count == 0 ? 0 : 1 + get_depth(tier.get_parent());
@@ -78,18 +78,30 @@ class RelayedReads::Queue final : public Operation {
     schedule_timer();
   }
 
-  // Without a new read, the next validation is a hedge.
+  // The time within which a relay that has not stalled answers.
+  [[nodiscard]] Duration get_hedge_delay() const {
+    return route_.tier.get_max_delay() + dispatcher_.get_reply_time();
+  }
+
+  // Without a new read, the next validation is a hedge, or else a resend. The gaps grow with the
+  // time for which no relay has answered.
   [[nodiscard]] TimePoint get_next_send_time() const {
-    Duration delay = route_.interval;
-    if (waiters_.empty() || attempts_.empty()) return send_time_ + delay;
+    if (waiters_.empty() || attempts_.empty()) return send_time_ + route_.interval;
+    const TimePoint first_time = std::ranges::min(attempts_, {}, &Attempt::tag).send_time;
+    const Duration unanswered_time = send_time_ - first_time;
+    Duration delay = std::max(route_.interval, unanswered_time / 2);
     if (!has_unsent_reads_) {
-      delay = std::max(delay, route_.tier.get_max_delay() + dispatcher_.get_reply_time());
+      delay =
+          std::max({delay, 2 * unanswered_time,
+                    can_hedge() ? get_hedge_delay() : dispatcher_.get_settings().resend_interval});
     }
-    for (size_t count = kMaxPipelineDepth; count < attempts_.size() && delay < kMaxBackoff;
-         ++count) {
-      delay *= 2;
-    }
-    return send_time_ + delay;
+    return send_time_ + std::min(delay, kMaxBackoff);
+  }
+
+  [[nodiscard]] bool can_hedge() const { return owner_.hedge_credit_ >= 1; }
+
+  void add_hedge_credit(double credit) {
+    owner_.hedge_credit_ = std::clamp(owner_.hedge_credit_ + credit, 0.0, kMaxHedgeCredit);
   }
 
   void schedule_timer() {
@@ -157,8 +169,9 @@ class RelayedReads::Queue final : public Operation {
 
   void send_validation() {
     send_time_ = dispatcher_.get_time();
-    if (!std::exchange(has_unsent_reads_, false) && !attempts_.empty())
-      PICKET_COVER("relayed_read_hedged");
+    const bool is_hedge = !std::exchange(has_unsent_reads_, false) && !attempts_.empty();
+    if (is_hedge) PICKET_COVER("relayed_read_hedged");
+    add_hedge_credit(is_hedge ? -1 : kHedgeFraction);
     const std::optional<NodeId> relay = choose_relay();
     if (!relay) return start_fetch(read_count_, nullptr);
     const std::shared_ptr<const Record> cached = owner_.callbacks_.find_cached(spec_);
@@ -168,7 +181,8 @@ class RelayedReads::Queue final : public Operation {
     route_.tier.encode(*request.mutable_tier());
     request.set_relayed_count(std::exchange(unreported_count_, 0));
     ++dispatcher_.get_counters().relay_request_count;
-    send(*relay, dispatcher_.get_map().epoch, envelope, read_count_);
+    const uint64_t tag = send(*relay, dispatcher_.get_map().epoch, envelope, read_count_);
+    if (is_hedge) hedge_tag_ = tag;
   }
 
   void on_reply(const Attempt& attempt, const proto::ClientReply& reply,
@@ -180,6 +194,11 @@ class RelayedReads::Queue final : public Operation {
     if (reply.status() != proto::REPLY_OK && reply.status() != proto::REPLY_NOT_FOUND) {
       attempts_.push_back(attempt);  // It counts towards the backoff.
       return;
+    }
+    // A hedge that is answered in time has passed a stall. One that is late has met an overload.
+    if (attempt.tag == hedge_tag_ &&
+        dispatcher_.get_time() < attempt.send_time + get_hedge_delay()) {
+      add_hedge_credit(1);
     }
     const auto is_earlier = [&](const Attempt& other) { return other.tag < attempt.tag; };
     attempts_.erase(std::ranges::remove_if(attempts_, is_earlier).begin(), attempts_.end());
@@ -253,6 +272,7 @@ class RelayedReads::Queue final : public Operation {
   uint32_t read_count_ = 0;        // Of all reads that have arrived.
   uint32_t fetched_count_ = 0;     // Those that the fetch answers.
   uint32_t unreported_count_ = 0;  // For ReadRequest.relayed_count.
+  uint64_t hedge_tag_ = 0;         // Of the latest hedge.
   bool has_unsent_reads_ = false;  // No validation in flight can answer them.
   bool is_fetching_ = false;
   TimePoint send_time_ = TimePoint::min();  // Of the latest validation.

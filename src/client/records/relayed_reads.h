@@ -5,7 +5,8 @@
 // induction each result comes from a read of the members that lies within the read that it answers.
 //
 // A validation does not wait for the previous one, and goes to another relay. Its result also
-// answers the earlier reads, so a stalled relay delays them by one interval. The members are asked
+// answers the earlier reads, so a stalled relay delays them by one interval. Without a later read,
+// the client hedges within a budget. The members are asked
 // only if the key's hint has expired, or half of a read's time has passed: if every late read
 // turned to them, they would stay late.
 #pragma once
@@ -47,8 +48,12 @@ class RelayedReads {
  private:
   class Queue;
 
+  // It is small because 10,000 clients may spend theirs at once.
+  static constexpr double kMaxHedgeCredit = 1.5;
+
   Dispatcher& dispatcher_;
   const Callbacks callbacks_;
+  double hedge_credit_ = kMaxHedgeCredit;
   // By the hash of the key, the requested bytes and the tier's depth. The dispatcher owns them.
   boost::unordered_flat_map<uint64_t, Queue*> queues_;
 };

@@ -64,5 +64,28 @@ TEST_P(ViralObject, DelaysNoOtherObjectWhileItsRateDoubles) {
   EXPECT_LE(get_p99(viral, CallKind::kHotRead), 2 * get_p99(viral, CallKind::kColdRead) + 20ms);
 }
 
+// While the members are paused, every relay is late. The clients' hedges must not keep them so.
+TEST(BusyRelays, RecoverFromAStallOfAllMembers) {
+  CapacityCluster cluster(
+      {.nodes_per_rack = 3, .client_count = 2000, .warms_connections = false, .hot_key_count = 1});
+  ASSERT_TRUE(cluster.start().ok());
+  for (const double reads_per_s : {500, 1000, 2000, 4000, 5000}) {
+    cluster.set_load({.hot_writes_per_s = 5, .extra_hot_reads_per_s = reads_per_s});
+    cluster.run_for(1s);
+  }
+  const GroupRecord group = cluster.get_cluster().get_map().get_group(
+      cluster.get_cluster().find_group(cluster.get_hot_key(0)));
+  for (const Member member : group.members) cluster.get_node(to_number(member.node)).pause();
+  cluster.run_for(200ms);
+  for (const Member member : group.members) cluster.get_node(to_number(member.node)).resume();
+  cluster.run_for(3s);
+  const DurationRange period = cluster.run_for(1s);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_EQ(summary.all_calls.error_count, 0);
+  EXPECT_LE(get_p99(summary, CallKind::kHotRead), 100ms);
+}
+
 }  // namespace
 }  // namespace picket::sim
