@@ -16,9 +16,15 @@ constexpr std::chrono::seconds kOldClientRecordInterval = 60s;
 // Relative to min_replicas_per_node: the share of the smallest node, and the most on any node.
 constexpr double kMinShareFactor = 0.2;
 constexpr uint64_t kMaxReplicaFactor = 8;
-// A node splits several groups in one epoch only while they have this many rows together.
-constexpr uint64_t kMaxRowsPerEpoch = 20'000;
-constexpr uint64_t kMaxSplitsPerEpoch = 4;
+// A group that has had at most this many writes needs no copy in advance, and a node may split
+// several such groups at once.
+constexpr uint64_t kMaxSmallGroupSequence = 2000;
+constexpr uint32_t kMaxSplitsPerEpoch = 4;
+// If each group pauses for 50 ms, then under 0.1% of the requests wait at this pace. A few groups
+// cannot meet that anyway.
+constexpr Duration kMinDoublingDuration = 60s;
+constexpr Duration kMaxSplitInterval = 100ms;
+constexpr Duration kMaxBurstDuration = 500ms;
 
 std::chrono::seconds get_wall_time(const ClusterView& view) {
   return std::chrono::floor<std::chrono::seconds>(
@@ -28,11 +34,6 @@ std::chrono::seconds get_wall_time(const ClusterView& view) {
 // Returns the split_count at the end of the current or next doubling.
 uint32_t get_doubled_split_count(const ClusterMap& map) {
   return 2 * PlacementUnits(map.get_layout()).get_count() - map.get_layout().initial_count;
-}
-
-uint64_t get_max_split_count(const NodeObservation& node) {
-  const uint64_t row_count = node.disk.object_count() / std::max<size_t>(node.groups.size(), 1);
-  return std::clamp<uint64_t>(kMaxRowsPerEpoch / (row_count + 1), 1, kMaxSplitsPerEpoch);
 }
 
 Status check_replica_count(const ClusterView& view, uint32_t group_count) {
@@ -142,11 +143,12 @@ std::string SplitPolicy::explain_cluster_wait() const {
 
 std::string SplitPolicy::explain_node_wait(GroupId group, NodeId id) const {
   const NodeObservation& node = view_.get_node(id);
+  const bool is_small = view_.get_group(group).last_sequence <= kMaxSmallGroupSequence;
   const bool is_in_this_epoch = node.split_epoch == view_.get_draft().get_next_epoch();
   if (!view_.has_recent_report(id) || node.map_epoch < view_.get_split_target_epoch()) {
     return "has not reported";
   }
-  if (is_in_this_epoch ? node.epoch_split_count >= get_max_split_count(node)
+  if (is_in_this_epoch ? !is_small || node.epoch_split_count >= kMaxSplitsPerEpoch
                        : node.map_epoch < node.split_epoch || !node.unsplit_groups.empty()) {
     return "is splitting another group";
   }
@@ -155,7 +157,7 @@ std::string SplitPolicy::explain_node_wait(GroupId group, NodeId id) const {
   const proto::ReplicaPosition* replica = view_.find_idle_replica(group, id);
   if (replica != nullptr && replica->has_failed_check()) return "has a wrong index";
   const bool is_unprepared = node.first_unprepared_group && *node.first_unprepared_group <= group;
-  return is_unprepared ? "is copying its index in advance" : "";
+  return is_unprepared && !is_small ? "is copying its index in advance" : "";
 }
 
 std::string SplitPolicy::explain_group_wait(GroupId group) const {
@@ -174,9 +176,14 @@ void SplitPolicy::split_ready_groups() {
   const ClusterMap& map = view_.get_map();
   if (map.split_count >= map.split_target) return;
   wait_reason_ = explain_cluster_wait();
-  while (wait_reason_.empty() && map.split_count < map.split_target) {
+  pace_time_ = std::max(pace_time_, view_.get_time() - kMaxBurstDuration);
+  while (wait_reason_.empty() && map.split_count < map.split_target &&
+         pace_time_ <= view_.get_time()) {
     wait_reason_ = explain_group_wait(GroupId{map.split_count});
-    if (wait_reason_.empty()) split_next_group();
+    if (!wait_reason_.empty()) return;
+    pace_time_ += std::min<Duration>(
+        kMaxSplitInterval, kMinDoublingDuration / PlacementUnits(map.get_layout()).get_count());
+    split_next_group();
   }
 }
 

@@ -46,6 +46,7 @@ class SplitPolicy {
   std::string wait_reason_;            // Empty unless a split is due.
   uint32_t deferred_group_count_ = 0;  // The target of a doubling that cannot start yet.
   TimePoint progress_time_ = view_.get_time();
+  TimePoint pace_time_ = view_.get_time();  // The earliest for the next split.
 };
 
 }  // namespace picket

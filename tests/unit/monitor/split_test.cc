@@ -110,6 +110,12 @@ TEST_F(SplitTest, TheStatusNamesTheGroupAndNodeThatBlockADoubling) {
   ASSERT_TRUE(split_groups(23).ok());
   ASSERT_TRUE(wait_for_groups(23));
 
+  nodes[to_number(map.get_group(GroupId{3}).primary)].edit_report = [](proto::NodeReport& report) {
+    for (proto::GroupReport& group : *report.mutable_groups()) {
+      group.set_last_sequence(100'000);
+      group.set_commit_sequence(100'000);
+    }
+  };
   node.report_template.set_first_unprepared_group(3);
   world.run_for(1s);
   ASSERT_TRUE(split_groups().ok());
