@@ -20,6 +20,7 @@ struct MonitorSettings : FailoverTimings {
   static constexpr uint64_t kDefaultMinReplicasPerNode = 100;
   uint64_t group_count = 0;  // Any other value is fixed, which keeps a test cluster small.
   uint64_t min_replicas_per_node = kDefaultMinReplicasPerNode;
+  uint64_t split_small_group_entries = 2000;  // 0: about five splits a second at any size.
   Duration split_delay = std::chrono::seconds(10);
   uint64_t initial_node_count = 3;
 

@@ -16,10 +16,7 @@ constexpr std::chrono::seconds kOldClientRecordInterval = 60s;
 // Relative to min_replicas_per_node: the share of the smallest node, and the most on any node.
 constexpr double kMinShareFactor = 0.2;
 constexpr uint64_t kMaxReplicaFactor = 8;
-// A group that has had at most this many writes needs no copy in advance, and a node may split
-// several such groups at once.
-constexpr uint64_t kMaxSmallGroupSequence = 2000;
-constexpr uint32_t kMaxSplitsPerEpoch = 4;
+constexpr uint32_t kMaxSplitsPerEpoch = 4;  // For each node, and only of small groups.
 // If each group pauses for 50 ms, then under 0.1% of the requests wait at this pace. A few groups
 // cannot meet that anyway.
 constexpr Duration kMinDoublingDuration = 60s;
@@ -143,7 +140,8 @@ std::string SplitPolicy::explain_cluster_wait() const {
 
 std::string SplitPolicy::explain_node_wait(GroupId group, NodeId id) const {
   const NodeObservation& node = view_.get_node(id);
-  const bool is_small = view_.get_group(group).last_sequence <= kMaxSmallGroupSequence;
+  const bool is_small =
+      view_.get_group(group).last_sequence < view_.get_settings().split_small_group_entries;
   const bool is_in_this_epoch = node.split_epoch == view_.get_draft().get_next_epoch();
   if (!view_.has_recent_report(id) || node.map_epoch < view_.get_split_target_epoch()) {
     return "has not reported";

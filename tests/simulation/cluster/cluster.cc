@@ -17,6 +17,8 @@ Cluster::Cluster(const ClusterOptions& options)
   Settings& settings = context_.settings;
   settings.monitor.group_count = options.group_count;
   settings.monitor.initial_node_count = options.node_racks.size();
+  // The simulated groups stand for large ones.
+  settings.monitor.split_small_group_entries = 0;
   // Small segments keep start-up cheap.
   settings.store.min_segment_bytes = settings.store.max_segment_bytes = uint64_t{256} << 10;
   settings.apply_values(options.settings);
