@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <future>
 
+#include "client/objects/attributes.h"
 #include "client/records/dispatcher.h"
+#include "config/status_error.h"
 
 namespace picket {
 namespace {
@@ -28,6 +30,14 @@ KeySpace choose_scan_key_space(const ClusterMap& map) {
   return has_versioning ? KeySpace::kHistory : KeySpace::kObject;
 }
 
+ObjectInfo decode_object_info(const proto::ObjectRecord& record) {
+  ObjectInfo info =
+      make_object_info(std::string(get_user_key(record.key())), get_version(record), record.size(),
+                       get_or_throw(decode_attributes(record.attributes())));
+  throw_if_failed(add_version_state(record.version_state(), is_current_object(record), info));
+  return info;
+}
+
 Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key,
                                    bool include_body) {
   const ReadSpec spec{.key = std::move(storage_key), .include_body = include_body};
@@ -39,9 +49,11 @@ Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_k
 // Each page has a deadline of its own.
 Status scan_cluster_records(ThreadedClient& client, const std::string& prefix,
                             std::optional<std::vector<GroupId>> groups,
-                            const std::function<bool(const proto::ObjectRecord&)>& visit) {
+                            const std::function<bool(const proto::ObjectRecord&)>& visit,
+                            const std::string& start_after) {
   std::vector<proto::ObjectRecord> page;
   ScanSpec spec{.prefix = prefix,
+                .start_after = start_after,
                 .groups = std::move(groups),
                 .visit = [&](const proto::ObjectRecord& record) {
                   page.push_back(record);

@@ -19,6 +19,9 @@ inline bool is_current_object(const proto::ObjectRecord& record) {
   return record.is_current() || !is_history_key(record.key());
 }
 
+// `record` is in KeySpace::kObject or kHistory. Throws StatusError.
+ObjectInfo decode_object_info(const proto::ObjectRecord& record);
+
 // Both block. Fails with kNotFound if the key has no record.
 Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_key,
                                    bool include_body = true);
@@ -26,6 +29,7 @@ Result<Record> read_cluster_record(ThreadedClient& client, std::string storage_k
 // returns false.
 Status scan_cluster_records(ThreadedClient& client, const std::string& prefix,
                             std::optional<std::vector<GroupId>> groups,
-                            const std::function<bool(const proto::ObjectRecord&)>& visit);
+                            const std::function<bool(const proto::ObjectRecord&)>& visit,
+                            const std::string& start_after = {});
 
 }  // namespace picket

@@ -244,10 +244,8 @@ void CopyReader::add_cluster_objects(BucketId bucket) {
 
 void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) {
   const proto::Attributes attributes = get_or_throw(decode_attributes(record.attributes()));
-  ObjectInfo info = make_object_info(std::string(get_user_key(record.key())), get_version(record),
-                                     record.size(), attributes);
+  const ObjectInfo info = decode_object_info(record);
   const bool is_current = is_current_object(record);
-  throw_if_failed(add_version_state(record.version_state(), is_current, info));
   const BucketId bucket = get_bucket_id(record.key());
   const bool has_lost_chunk =
       attributes.has_upload() && unmatched_uploads_.contains(bucket) &&

@@ -3,17 +3,21 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <future>
 #include <thread>
 
+#include "cli/cluster_records.h"
 #include "cli/output.h"
+#include "client/objects/listing.h"
+#include "client/objects/validation.h"
 #include "client/records/dispatcher.h"
 #include "config/status_error.h"
-#include "picket/blocking_client.h"
 
 namespace picket {
 namespace {
 
+constexpr size_t kParallelGroupCount = 32;
 // A transfer holds the windows of a reader and a writer at most.
 constexpr uint64_t kMaxJobBufferBytes = uint64_t{32} << 20;
 constexpr uint64_t kMaxBufferBytes = uint64_t{128} << 20;
@@ -38,34 +42,60 @@ class RetryPolicy {
   Duration delay_ = std::chrono::milliseconds(20);
 };
 
-VersionPage fetch_page(ThreadedClient& client, const std::string& bucket,
-                       const VersionListOptions& listing, const KeyJobOptions& options) {
-  for (RetryPolicy retries(options);;) {
-    auto page = wait_for_result<Result<VersionPage>>(
-        [&](auto done) { client.list_versions(bucket, listing, done); });
-    const std::optional<Duration> delay = retries.find_delay(page.status());
-    if (!delay) return get_or_throw(std::move(page));
+void scan_group(ThreadedClient& client, const std::string& prefix, GroupId group,
+                const KeyJobOptions& options, const std::function<void(ObjectInfo&)>& visit) {
+  std::string last_key;
+  RetryPolicy retries(options);
+  const auto visit_record = [&](const proto::ObjectRecord& record) {
+    last_key = record.key();
+    ObjectInfo info = decode_object_info(record);
+    visit(info);
+    retries = RetryPolicy(options);
+    return true;
+  };
+  while (true) {
+    const Status status = scan_cluster_records(client, prefix, {{group}}, visit_record, last_key);
+    if (status.ok()) return;
+    const std::optional<Duration> delay = retries.find_delay(status);
+    if (!delay) {
+      throw_error(status.code(), "cannot list group {}, so some keys remain: {}", to_number(group),
+                  status.message());
+    }
     std::this_thread::sleep_for(*delay);
   }
 }
 
 }  // namespace
 
-void scan_versions(ThreadedClient& client, const std::string& bucket, VersionListOptions listing,
-                   const KeyJobOptions& options, const std::function<void(ObjectInfo&)>& visit) {
-  VersionPage page = fetch_page(client, bucket, listing, options);
-  while (true) {
-    std::future<VersionPage> next_page;
-    if (page.truncated) {
-      listing.start_after_key = page.next_key;
-      listing.start_after_version_id = page.next_version_id;
-      next_page = std::async(std::launch::async,
-                             [&] { return fetch_page(client, bucket, listing, options); });
-    }
-    std::ranges::for_each(page.versions, visit);
-    if (!page.truncated) return;
-    page = next_page.get();
+void scan_groups(Session& session, const KeyScope& scope, const KeyJobOptions& options,
+                 const std::function<void(const GroupScan&)>& process_group) {
+  ThreadedClient& client = session.get_threaded_client();
+  const ClusterMap map = session.fetch_map();
+  throw_if_failed(find_failure(
+      {scope.is_whole_key ? validate_key(scope.prefix) : validate_listing(scope.prefix, "", "", 1),
+       check_version_support(map)}));
+  const auto bucket = map.bucket_ids.find(scope.bucket);
+  if (bucket == map.bucket_ids.end()) {
+    throw_error(StatusCode::kNoBucket, "bucket {:?} does not exist", scope.bucket);
   }
+  ScanSpec spec{.prefix = make_storage_key(KeySpace::kHistory, bucket->second, scope.prefix),
+                .groups = find_prefix_groups(map, bucket->second, scope.prefix)};
+  if (scope.is_whole_key) select_versions(map, bucket->second, scope.prefix, spec);
+  std::vector<GroupId> groups = spec.groups.value_or(std::vector<GroupId>());
+  for (uint32_t id = map.split_count; !spec.groups && map.is_live(GroupId{id}); ++id) {
+    groups.push_back(GroupId{id});
+  }
+  std::atomic<size_t> next_index = 0;
+  const auto process_groups = [&] {
+    for (size_t index = next_index++; index < groups.size(); index = next_index++) {
+      process_group([&](const auto& visit) {
+        scan_group(client, spec.prefix, groups[index], options, visit);
+      });
+    }
+  };
+  std::vector<std::future<void>> futures(std::min(kParallelGroupCount, groups.size()));
+  for (auto& future : futures) future = std::async(std::launch::async, process_groups);
+  for (auto& future : futures) future.get();
 }
 
 // A coroutine that frees itself at its end.

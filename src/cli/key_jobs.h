@@ -1,4 +1,4 @@
-// Runs one job for each key of a listing of versions, many at a time, for `restore` and `purge`.
+// Runs one job for each key that has versions, many at a time, for `restore` and `purge`.
 #pragma once
 
 #include <chrono>
@@ -7,7 +7,7 @@
 #include <mutex>
 #include <string>
 
-#include "client/threaded_client.h"
+#include "cli/session.h"
 #include "gateway/server/task.h"
 
 namespace picket {
@@ -17,12 +17,22 @@ struct KeyJobOptions {
   double retry_timeout_s = 60;  // For one job or one page, from its first attempt.
 };
 
-// Calls `visit` with each version, by key and then newest first. The next page is requested before
-// a page is visited. Throws StatusError.
-void scan_versions(ThreadedClient& client, const std::string& bucket, VersionListOptions listing,
-                   const KeyJobOptions& options, const std::function<void(ObjectInfo&)>& visit);
+struct KeyScope {
+  std::string bucket;
+  std::string prefix;
+  bool is_whole_key = false;
+};
 
-// Call it from one thread, which is not the client's.
+// Calls its argument with each version in one group, by key and then newest first.
+using GroupScan = std::function<void(const std::function<void(ObjectInfo&)>&)>;
+
+// Calls `process_group` for each group that can hold a key of `scope`, on several threads. One
+// listing of the bucket would ask every group for each page, and wait for the slowest. Throws
+// StatusError, after the other groups if one cannot be scanned.
+void scan_groups(Session& session, const KeyScope& scope, const KeyJobOptions& options,
+                 const std::function<void(const GroupScan&)>& process_group);
+
+// Thread-safe, but no call may run on the client's thread.
 class KeyJobPool {
  public:
   // Runs on the client's thread, and again after a temporary failure, so it must be idempotent.

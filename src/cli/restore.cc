@@ -95,6 +95,7 @@ Task<Result<bool>> compare_bodies(ObjectReader& first, ObjectReader& second) {
   }
 }
 
+// Thread-safe.
 class Restorer {
  public:
   Restorer(KeyJobPool& pool, const RestoreOptions& options) : pool_(pool), options_(options) {}
@@ -108,6 +109,7 @@ class Restorer {
  private:
   using Step = Task<Status> (Restorer::*)(ClientCore&, const KeyHistory&);
 
+  void count_key(uint64_t RestoreCounts::* count);
   void start_step(Step step, uint64_t transfer_bytes, KeyHistory history);
   Task<Status> remove_markers(ClientCore& core, const KeyHistory& history);
   Task<Result<bool>> is_restored(ClientCore& core, const KeyHistory& history);
@@ -117,8 +119,8 @@ class Restorer {
 
   KeyJobPool& pool_;
   const RestoreOptions& options_;
-  RestoreCounts scan_counts_;  // Of the caller's thread.
-  RestoreCounts job_counts_;   // Of the client's thread.
+  std::mutex mutex_;
+  RestoreCounts counts_;
 };
 
 void Restorer::restore_key(KeyHistory history) {
@@ -126,16 +128,16 @@ void Restorer::restore_key(KeyHistory history) {
   const bool is_late = latest.modified_time > options_.until;
   if (!history.target || history.target->is_delete_marker) {
     if (latest.is_delete_marker) {
-      ++scan_counts_.unchanged_count;
+      count_key(&RestoreCounts::unchanged_count);
     } else if (is_late || !options_.deletes_newer) {
-      ++scan_counts_.newer_count;
+      count_key(&RestoreCounts::newer_count);
     } else {
       start_step(&Restorer::delete_latest, 0, std::move(history));
     }
   } else if (history.target->version == latest.version) {
-    ++scan_counts_.unchanged_count;
+    count_key(&RestoreCounts::unchanged_count);
   } else if (is_late) {
-    ++scan_counts_.skipped_count;
+    count_key(&RestoreCounts::skipped_count);
   } else if (history.has_newer_object) {
     const uint64_t size = history.target->size;
     start_step(&Restorer::copy_target, size, std::move(history));
@@ -157,7 +159,7 @@ Task<Status> Restorer::remove_markers(ClientCore& core, const KeyHistory& histor
   for (const Marker& marker : history.newer_markers | std::views::reverse) {
     if (options_.is_dry_run) break;
     Completion<Result<WriteInfo>> removal;
-    core.remove_version(options_.bucket, history.latest.key, marker.version_id,
+    core.remove_version(options_.scope.bucket, history.latest.key, marker.version_id,
                         {.condition = {.change_version = marker.change_version}},
                         removal.get_callback());
     const Result<WriteInfo> write = co_await removal;
@@ -165,7 +167,7 @@ Task<Status> Restorer::remove_markers(ClientCore& core, const KeyHistory& histor
       co_return write.status();
     }
   }
-  ++job_counts_.undeleted_count;
+  count_key(&RestoreCounts::undeleted_count);
   co_return Status();
 }
 
@@ -174,9 +176,9 @@ Task<Result<bool>> Restorer::is_restored(ClientCore& core, const KeyHistory& his
   if (history.latest.is_delete_marker || !has_equal_attributes(history.latest, *history.target)) {
     co_return false;
   }
-  const ReaderResult target = co_await open_version(core, options_.bucket, *history.target);
+  const ReaderResult target = co_await open_version(core, options_.scope.bucket, *history.target);
   if (!target.ok()) co_return target.status();
-  const ReaderResult latest = co_await open_version(core, options_.bucket, history.latest);
+  const ReaderResult latest = co_await open_version(core, options_.scope.bucket, history.latest);
   if (latest.status().code() == StatusCode::kNotFound) co_return false;
   if (!latest.ok()) co_return latest.status();
   Result<bool> is_equal = co_await compare_bodies(**target, **latest);
@@ -184,10 +186,10 @@ Task<Result<bool>> Restorer::is_restored(ClientCore& core, const KeyHistory& his
 }
 
 Task<Status> Restorer::write_copy(ClientCore& core, const KeyHistory& history) {
-  const ReaderResult reader = co_await open_version(core, options_.bucket, *history.target);
+  const ReaderResult reader = co_await open_version(core, options_.scope.bucket, *history.target);
   if (!reader.ok()) co_return reader.status();
   const std::shared_ptr<ObjectWriter> writer =
-      core.open_writer(options_.bucket, history.latest.key);
+      core.open_writer(options_.scope.bucket, history.latest.key);
   while (true) {
     Result<Buffer> piece = co_await read_piece(**reader);
     if (!piece.ok()) co_return piece.status();
@@ -210,13 +212,13 @@ Task<Status> Restorer::copy_target(ClientCore& core, const KeyHistory& history) 
   const Result<bool> is_equal = co_await is_restored(core, history);
   if (!is_equal.ok()) co_return is_equal.status();
   if (*is_equal) {
-    ++job_counts_.unchanged_count;
+    count_key(&RestoreCounts::unchanged_count);
     co_return Status();
   }
   Status status;
   if (!options_.is_dry_run) status = co_await write_copy(core, history);
   if (!status.ok() && status.code() != StatusCode::kConditionFailed) co_return status;
-  ++(status.ok() ? job_counts_.copied_count : job_counts_.skipped_count);
+  count_key(status.ok() ? &RestoreCounts::copied_count : &RestoreCounts::skipped_count);
   co_return Status();
 }
 
@@ -224,38 +226,40 @@ Task<Status> Restorer::delete_latest(ClientCore& core, const KeyHistory& history
   Status status;
   if (!options_.is_dry_run) {
     Completion<Status> removal;
-    core.remove(options_.bucket, history.latest.key, {.if_version = history.latest.version},
+    core.remove(options_.scope.bucket, history.latest.key, {.if_version = history.latest.version},
                 removal.get_callback());
     status = co_await removal;
   }
   if (!status.ok() && status.code() != StatusCode::kConditionFailed) co_return status;
-  ++(status.ok() ? job_counts_.deleted_count : job_counts_.newer_count);
+  count_key(status.ok() ? &RestoreCounts::deleted_count : &RestoreCounts::newer_count);
   co_return Status();
 }
 
 RestoreCounts Restorer::finish_restore() {
   pool_.wait_for_jobs();
-  RestoreCounts counts = job_counts_;
-  counts.unchanged_count += scan_counts_.unchanged_count;
-  counts.newer_count += scan_counts_.newer_count;
-  counts.skipped_count += scan_counts_.skipped_count;
-  return counts;
+  return counts_;
+}
+
+void Restorer::count_key(uint64_t RestoreCounts::* count) {
+  const std::lock_guard lock(mutex_);
+  ++(counts_.*count);
 }
 
 }  // namespace
 
-RestoreCounts restore_objects(ThreadedClient& client, KeyJobPool& pool,
-                              const RestoreOptions& options) {
+RestoreCounts restore_objects(Session& session, KeyJobPool& pool, const RestoreOptions& options) {
   Restorer restorer(pool, options);
-  std::optional<KeyHistory> history;
-  scan_versions(client, options.bucket, options.listing, options.jobs, [&](ObjectInfo& version) {
-    if (!history || history->latest.key != version.key) {
-      if (history) restorer.restore_key(*std::move(history));
-      history = KeyHistory{.latest = version};
-    }
-    history->add_version(version, options.time);
+  scan_groups(session, options.scope, options.jobs, [&](const GroupScan& scan_versions) {
+    std::optional<KeyHistory> history;
+    scan_versions([&](ObjectInfo& version) {
+      if (!history || history->latest.key != version.key) {
+        if (history) restorer.restore_key(*std::move(history));
+        history = KeyHistory{.latest = version};
+      }
+      history->add_version(version, options.time);
+    });
+    if (history) restorer.restore_key(*std::move(history));
   });
-  if (history) restorer.restore_key(*std::move(history));
   return restorer.finish_restore();
 }
 

@@ -14,8 +14,7 @@
 namespace picket {
 
 struct RestoreOptions {
-  std::string bucket;
-  VersionListOptions listing;
+  KeyScope scope;
   std::chrono::system_clock::time_point time;
   std::chrono::system_clock::time_point until;
   bool deletes_newer = false;
@@ -34,8 +33,7 @@ struct RestoreCounts {
 };
 
 // The bucket must have versioning enabled. Failures of single keys are left in `pool`. Throws
-// StatusError if the listing fails.
-RestoreCounts restore_objects(ThreadedClient& client, KeyJobPool& pool,
-                              const RestoreOptions& options);
+// StatusError as scan_groups() does.
+RestoreCounts restore_objects(Session& session, KeyJobPool& pool, const RestoreOptions& options);
 
 }  // namespace picket

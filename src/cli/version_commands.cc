@@ -1,6 +1,9 @@
 // The commands for a bucket's versions: bucket versioning, versions, restore and purge.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <atomic>
+
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -55,19 +58,20 @@ void configure_versioning(Session& session, const VersionArguments& arguments) {
   fmt::print("{}\n", state);
 }
 
-ObjectPath parse_scope(const VersionArguments& arguments) {
+KeyScope parse_scope(const VersionArguments& arguments) {
   if (arguments.jobs.concurrency < 1 || arguments.jobs.concurrency > kMaxConcurrency) {
     throw_error(StatusCode::kInvalidArgument, "--concurrency {} is outside 1 to {}",
                 arguments.jobs.concurrency, kMaxConcurrency);
   }
-  return arguments.is_whole_key ? parse_object_path(arguments.path)
-                                : parse_prefix_path(arguments.path);
+  const ObjectPath path = arguments.is_whole_key ? parse_object_path(arguments.path)
+                                                 : parse_prefix_path(arguments.path);
+  return {path.bucket, path.key, arguments.is_whole_key};
 }
 
 // Prints each version as it arrives, so that memory does not grow with their number.
 void list_versions(Session& session, const VersionArguments& arguments) {
   constexpr std::string_view kJsonStart = "{\"versions\":[";
-  const ObjectPath path = parse_scope(arguments);
+  const KeyScope scope = parse_scope(arguments);
   bool is_first = true;
   const auto print_version = [&](const ObjectInfo& info) {
     if (!session.is_json()) {
@@ -82,9 +86,16 @@ void list_versions(Session& session, const VersionArguments& arguments) {
                     {"is_delete_marker", info.is_delete_marker}});
     fmt::print("{}{}", std::exchange(is_first, false) ? kJsonStart : ",", format_json(version));
   };
-  scan_versions(session.get_threaded_client(), path.bucket,
-                {.prefix = path.key, .is_whole_key = arguments.is_whole_key},
-                {.retry_timeout_s = 0}, print_version);
+  VersionListOptions listing{.prefix = scope.prefix, .is_whole_key = scope.is_whole_key};
+  for (bool has_more = true; has_more;) {
+    const VersionPage page = get_or_throw(wait_for_result<Result<VersionPage>>([&](auto done) {
+      session.get_threaded_client().list_versions(scope.bucket, listing, done);
+    }));
+    std::ranges::for_each(page.versions, print_version);
+    has_more = page.truncated;
+    listing.start_after_key = page.next_key;
+    listing.start_after_version_id = page.next_version_id;
+  }
   if (session.is_json()) fmt::print("{}]}}\n", is_first ? kJsonStart : "");
 }
 
@@ -105,11 +116,10 @@ void print_counts(const Session& session, const VersionArguments& arguments, con
 }
 
 void restore_versions(Session& session, const VersionArguments& arguments) {
-  const ObjectPath path = parse_scope(arguments);
+  const KeyScope scope = parse_scope(arguments);
   const system_clock::time_point now = system_clock::now();
   const RestoreOptions options{
-      .bucket = path.bucket,
-      .listing = {.prefix = path.key, .is_whole_key = arguments.is_whole_key},
+      .scope = scope,
       .time = parse_time("--time", arguments.time),
       .until = arguments.until ? parse_time("--until", *arguments.until) : now,
       .deletes_newer = arguments.deletes_newer,
@@ -120,18 +130,18 @@ void restore_versions(Session& session, const VersionArguments& arguments) {
     throw_error(StatusCode::kInvalidArgument, "--time {} is later than {}, {}", arguments.time,
                 arguments.until ? "--until" : "the present", until);
   }
-  if (const Versioning versioning = fetch_versioning(session, path.bucket);
+  if (const Versioning versioning = fetch_versioning(session, scope.bucket);
       versioning != Versioning::kEnabled) {
     throw_error(StatusCode::kConditionFailed,
                 "the versioning of bucket {:?} is {}; a restore needs it enabled, so that it "
                 "destroys no object",
-                path.bucket, format_versioning(versioning));
+                scope.bucket, format_versioning(versioning));
   }
   if (!arguments.until && !arguments.is_dry_run) {
     fmt::print(stderr, "to repeat this restore and keep later writes, add --until {}\n", until);
   }
   KeyJobPool pool(session.get_threaded_client(), options.jobs);
-  const RestoreCounts counts = restore_objects(session.get_threaded_client(), pool, options);
+  const RestoreCounts counts = restore_objects(session, pool, options);
   print_counts(session, arguments,
                {{"undeleted_count", counts.undeleted_count},
                 {"copied_count", counts.copied_count},
@@ -151,7 +161,7 @@ struct KeyVersions {
 
 // Oldest first, so that no version becomes current again. A later attempt goes on with the rest.
 gateway::Task<Status> remove_versions(ClientCore& core, const std::string& bucket,
-                                      KeyVersions& versions, uint64_t& removed_count) {
+                                      KeyVersions& versions, std::atomic<uint64_t>& removed_count) {
   for (; !versions.version_ids.empty(); versions.version_ids.pop_back()) {
     gateway::Completion<Result<WriteInfo>> removal;
     core.remove_version(bucket, versions.key, versions.version_ids.back(), {},
@@ -164,41 +174,38 @@ gateway::Task<Status> remove_versions(ClientCore& core, const std::string& bucke
 }
 
 void purge_versions(Session& session, const VersionArguments& arguments) {
-  const ObjectPath path = parse_scope(arguments);
-  if (path.key.empty() && !arguments.allows_whole_bucket) {
+  const KeyScope scope = parse_scope(arguments);
+  if (scope.prefix.empty() && !arguments.allows_whole_bucket) {
     throw_error(StatusCode::kInvalidArgument,
                 "{:?} has no prefix; add --all to destroy every version in the bucket",
                 arguments.path);
   }
-  ThreadedClient& client = session.get_threaded_client();
-  uint64_t key_count = 0;
-  uint64_t version_count = 0;
-  KeyJobPool pool(client, arguments.jobs);
-  KeyVersions versions;
-  const auto purge_key = [&] {
+  std::atomic<uint64_t> key_count = 0;
+  std::atomic<uint64_t> version_count = 0;
+  KeyJobPool pool(session.get_threaded_client(), arguments.jobs);
+  const auto purge_key = [&](const KeyVersions& versions) {
     if (versions.version_ids.empty()) return;
     ++key_count;
     if (arguments.is_dry_run) {
       version_count += versions.version_ids.size();
       return;
     }
-    pool.start_job(versions.key, 0, [&path, &version_count, versions](ClientCore& core) mutable {
-      return remove_versions(core, path.bucket, versions, version_count);
+    pool.start_job(versions.key, 0, [&, remaining = versions](ClientCore& core) mutable {
+      return remove_versions(core, scope.bucket, remaining, version_count);
     });
   };
-  scan_versions(client, path.bucket, {.prefix = path.key, .is_whole_key = arguments.is_whole_key},
-                arguments.jobs, [&](const ObjectInfo& info) {
-                  if (info.key != versions.key) {
-                    purge_key();
-                    versions = {info.key};
-                  }
-                  versions.version_ids.push_back(info.version_id);
-                });
-  purge_key();
+  scan_groups(session, scope, arguments.jobs, [&](const GroupScan& scan_versions) {
+    KeyVersions versions;
+    scan_versions([&](const ObjectInfo& info) {
+      if (info.key != versions.key) purge_key(std::exchange(versions, {info.key}));
+      versions.version_ids.push_back(info.version_id);
+    });
+    purge_key(versions);
+  });
   pool.wait_for_jobs();
   print_counts(session, arguments,
                {{"key_count", key_count - pool.get_failure_count()},
-                {"version_count", version_count},
+                {"version_count", version_count.load()},
                 {"failed_count", pool.get_failure_count()}});
   pool.throw_if_any_failed();
 }

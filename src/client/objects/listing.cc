@@ -14,16 +14,6 @@ namespace {
 // A page that has needed this many rounds is returned short, rather than late.
 constexpr uint32_t kRoundLimit = 24;
 
-// Returns the groups that can hold a key with `prefix`, or nothing if all can.
-std::optional<std::vector<GroupId>> find_prefix_groups(const ClusterMap& map, BucketId bucket,
-                                                       std::string_view prefix) {
-  const std::optional<ShardHashes> hashes = find_shard_hashes(bucket, prefix);
-  if (!hashes) return std::nullopt;
-  std::set<GroupId> groups;
-  for (const uint64_t hash : *hashes) groups.insert(map.find_group(hash));
-  return std::vector(groups.begin(), groups.end());
-}
-
 // Groups the keys of a scan by the delimiter, and ends the scan when the page is full.
 class Pager : public std::enable_shared_from_this<Pager> {
  public:
@@ -185,6 +175,15 @@ void list_version_page(ClientContext& context, std::string bucket, VersionListOp
 }
 
 }  // namespace
+
+std::optional<std::vector<GroupId>> find_prefix_groups(const ClusterMap& map, BucketId bucket,
+                                                       std::string_view prefix) {
+  const std::optional<ShardHashes> hashes = find_shard_hashes(bucket, prefix);
+  if (!hashes) return std::nullopt;
+  std::set<GroupId> groups;
+  for (const uint64_t hash : *hashes) groups.insert(map.find_group(hash));
+  return std::vector(groups.begin(), groups.end());
+}
 
 void select_versions(const ClusterMap& map, BucketId bucket, std::string_view key, ScanSpec& spec) {
   spec.prefix = make_storage_key(KeySpace::kHistory, bucket, key) + '\0';

@@ -9,6 +9,9 @@
 
 namespace picket {
 
+// Returns the groups that can hold a key with `prefix`, or nothing if all can.
+std::optional<std::vector<GroupId>> find_prefix_groups(const ClusterMap& map, BucketId bucket,
+                                                       std::string_view prefix);
 // Limits `spec` to the versions of `key`, the current one included.
 void select_versions(const ClusterMap& map, BucketId bucket, std::string_view key, ScanSpec& spec);
 
