@@ -27,7 +27,9 @@ using StatusCallback = std::function<void(Status)>;
 inline constexpr size_t kMaxMetadataBytes = size_t{8} << 10;
 inline constexpr size_t kMaxMetadataEntryCount = 256;
 inline constexpr size_t kMaxTagCount = 10;
-inline constexpr size_t kMaxTagBytes = size_t{15} << 10;  // Of all names and values.
+// In UTF-16 code units. Of ASCII, a tag may have only letters, digits, spaces and +-=._:/@.
+inline constexpr size_t kMaxTagKeyLength = 128;
+inline constexpr size_t kMaxTagValueLength = 256;
 inline constexpr uint32_t kMaxPartCount = 10'000;
 inline constexpr uint64_t kMaxObjectBytes = uint64_t{5} << 40;
 

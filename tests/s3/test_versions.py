@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import wait_until
+from harness import EXIT_UNAVAILABLE, wait_until
 from s3_harness import (AWKWARD_KEYS, MIB, create_key, expect_error, make_bytes, make_public_policy,
                         read_access_log, send_form, send_unsigned_request, start_small_cluster)
 
@@ -115,6 +115,9 @@ def test_delete_markers_have_their_headers_and_errors(s3, gateway, versioned):
     for version_id in (ABSENT_VERSION_ID, "null", "3", "0" * 32, "f" * 32):
         with expect_error("NoSuchVersion"):
             read_body(s3, versioned, VersionId=version_id)
+    for key, expected_code in (("key", "PreconditionFailed"), ("absent", "NoSuchKey")):
+        with expect_error(expected_code):
+            s3.delete_object(Bucket=versioned, Key=key, IfMatch="*")
     with expect_error("BucketNotEmpty"):
         s3.delete_bucket(Bucket=versioned)
 
@@ -315,3 +318,20 @@ def test_access_log_names_versions_and_markers(clients, start_cluster, tmp_path)
     wait_until(lambda: expected <= {
         (record["operation"], record.get("version_id"), record.get("added_marker_id"))
         for record in read_access_log(path)}, "the access log has every call")
+
+
+def test_versions_and_tags_are_refused_until_the_upgrade_ends(clients, start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster, max_feature_version=4)
+    s3 = gateway.create_boto_client()
+    put_version(s3, "bucket", b"photo")
+    for call in (lambda: set_versioning(s3, "bucket"), lambda: put_tags(s3, "bucket", {"a": "b"}),
+                 lambda: put_version(s3, "bucket", b"new", Tagging="a=b"),
+                 lambda: upload_parts(s3, "bucket", [], Tagging="a=b")):
+        with expect_error("NotImplemented"):
+            call()
+    assert "feature version" in cluster.run("purge", "bucket/key",
+                                            expected_code=EXIT_UNAVAILABLE).stderr
+    assert list_versions(s3, "bucket") == [("key", "null", True)]
+    assert read_body(s3, "bucket", VersionId="null") == b"photo"
+    s3.delete_object(Bucket="bucket", Key="key", VersionId="null")
+    assert list_versions(s3, "bucket") == []

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cctype>
 
 #include "base/types.h"
 #include "base/utf8.h"
@@ -14,6 +16,31 @@ namespace {
 template <class... Arguments>
 Status reject(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return {StatusCode::kInvalidArgument, fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+// As in S3, the length is counted in UTF-16 code units.
+Status validate_tag_text(std::string_view name, std::string_view text, size_t max_length) {
+  constexpr std::string_view kAllowedSymbols = " +-=._:/@";
+  size_t length = 0;
+  // XML cannot carry these two characters.
+  bool is_valid = is_valid_utf8(text) && text.find("\uFFFE") == std::string_view::npos &&
+                  text.find("\uFFFF") == std::string_view::npos;
+  for (const char character : text) {
+    const auto byte = static_cast<uint8_t>(character);
+    if (byte >= 0x80) {
+      length += (byte >= 0xc0 ? 1 : 0) + (byte >= 0xf0 ? 1 : 0);
+      continue;
+    }
+    ++length;
+    is_valid = is_valid && (std::isalnum(byte) != 0 ||
+                            kAllowedSymbols.find(character) != std::string_view::npos);
+  }
+  if (length > max_length) {
+    return reject("a tag's {} has {} characters; the limit is {}", name, length, max_length);
+  }
+  if (is_valid) return {};
+  return reject("the tag {} {:?} may have only letters, digits and {:?}", name, text,
+                kAllowedSymbols);
 }
 
 // NUL is reserved: it ends the key within the storage key of an upload.
@@ -53,14 +80,21 @@ Status validate_metadata(const std::map<std::string, std::string>& metadata,
   return {};
 }
 
+Status validate_tag(std::string_view key, std::string_view value) {
+  Status status = find_failure({validate_tag_text("key", key, kMaxTagKeyLength),
+                                validate_tag_text("value", value, kMaxTagValueLength)});
+  if (!status.ok() || (!key.empty() && !boost::istarts_with(key, "aws:"))) return status;
+  return reject("the tag key {:?} is empty or has the reserved prefix aws:", key);
+}
+
 Status validate_tags(const Tags& tags) {
   if (tags.size() > kMaxTagCount) {
     return reject("there are {} tags; the limit is {}", tags.size(), kMaxTagCount);
   }
-  size_t bytes = 0;
-  for (const auto& [name, value] : tags) bytes += name.size() + value.size();
-  if (bytes <= kMaxTagBytes) return {};
-  return reject("the tags have {} bytes; the limit is {}", bytes, kMaxTagBytes);
+  for (const auto& [key, value] : tags) {
+    if (Status status = validate_tag(key, value); !status.ok()) return status;
+  }
+  return {};
 }
 
 Status check_tag_support(const ClusterMap& map, const Tags& tags) {

@@ -13,6 +13,8 @@ namespace picket {
 
 Status validate_key(std::string_view key);
 Status validate_metadata(const std::map<std::string, std::string>& metadata, std::string_view etag);
+// S3's rules, so that both APIs can read and copy every tag.
+Status validate_tag(std::string_view key, std::string_view value);
 Status validate_tags(const Tags& tags);
 // As check_version_support(), unless `tags` is empty.
 Status check_tag_support(const ClusterMap& map, const Tags& tags);

@@ -94,7 +94,15 @@ Task<> remove_key(Exchange& exchange, Deletion& deletion) {
     }
   }
   // If the bucket has versioning that this gateway's map lacks, "null" only gets a marker.
-  co_await remove_current(exchange, deletion);
+  try {
+    co_await remove_current(exchange, deletion);
+    co_return;
+  } catch (const S3Error& error) {
+    if (error.get_kind().code != kNoSuchKey.code) throw;
+  }
+  const std::optional<ObjectInfo> marker = co_await find_latest_marker(exchange, target);
+  throw_s3_error(marker ? kPreconditionFailed : kNoSuchKey,
+                 "If-Match does not hold, because the object does not exist");
 }
 
 void log_deletion(const Exchange& exchange, const Deletion& deletion) {

@@ -27,18 +27,6 @@ void add_marker_headers(Exchange& exchange, const ObjectInfo& marker) {
                  "version {} of {:?} is a delete marker", marker.version_id, target.key);
 }
 
-// The key is absent whatever this finds, so a failure only omits the headers.
-Task<> report_latest_marker(Exchange& exchange, const ObjectTarget& target) {
-  Completion<Result<VersionPage>> listing;
-  exchange.client.list_versions(target.bucket,
-                                {.prefix = target.key, .is_whole_key = true, .limit = 1},
-                                listing.get_callback());
-  const Result<VersionPage> page = co_await listing;
-  if (page.ok() && !page->versions.empty() && page->versions.front().is_delete_marker) {
-    add_marker_headers(exchange, page->versions.front());
-  }
-}
-
 void check_version_id(const Exchange& exchange, const ObjectTarget& target,
                       const ObjectInfo& info) {
   if (!target.version_id.empty() && info.version_id != target.version_id) {
@@ -118,6 +106,19 @@ Task<ReaderResult> open_target(Exchange& exchange, const ObjectTarget& target,
   co_return reader;
 }
 
+Task<std::optional<ObjectInfo>> find_latest_marker(Exchange& exchange, const ObjectTarget& target) {
+  if (get_versioning(exchange, target.bucket) == Versioning::kOff) co_return std::nullopt;
+  Completion<Result<VersionPage>> listing;
+  exchange.client.list_versions(target.bucket,
+                                {.prefix = target.key, .is_whole_key = true, .limit = 1},
+                                listing.get_callback());
+  const Result<VersionPage> page = co_await listing;
+  if (page.ok() && !page->versions.empty() && page->versions.front().is_delete_marker) {
+    co_return page->versions.front();
+  }
+  co_return std::nullopt;
+}
+
 void refuse_version(const Exchange& exchange, const ObjectTarget& target, Rights version_right) {
   if (!exchange.access_key || get_versioning(exchange, target.bucket) != Versioning::kOff) {
     require_rights(exchange, version_right, target.bucket, target.key);
@@ -139,9 +140,9 @@ Task<> refuse_absent_target(Exchange& exchange, const ObjectTarget& target) {
       has_visible_version(exchange, target.bucket, target.version_id)) {
     refuse_version(exchange, target, kHistoryRight);
   }
-  if (!target.is_copy_source && get_versioning(exchange, target.bucket) != Versioning::kOff &&
-      has_rights(exchange, kListRight, target.bucket, target.key)) {
-    co_await report_latest_marker(exchange, target);
+  if (!target.is_copy_source && has_rights(exchange, kListRight, target.bucket, target.key)) {
+    const std::optional<ObjectInfo> marker = co_await find_latest_marker(exchange, target);
+    if (marker) add_marker_headers(exchange, *marker);
   }
   check_lookup(exchange, {StatusCode::kNotFound, "the object does not exist"}, target.bucket,
                target.key);

@@ -42,6 +42,9 @@ Task<ObjectInfo> stat_target(Exchange& exchange, const ObjectTarget& target);
 Task<ReaderResult> open_target(Exchange& exchange, const ObjectTarget& target,
                                const ReadOptions& options);
 
+// Only refines the answer for a key that has no object, so it also returns nothing if it fails.
+Task<std::optional<ObjectInfo>> find_latest_marker(Exchange& exchange, const ObjectTarget& target);
+
 // Throws what a sender without `version_right` gets for a version that is not the current object.
 [[noreturn]] void refuse_version(const Exchange& exchange, const ObjectTarget& target,
                                  Rights version_right);

@@ -1,47 +1,15 @@
 #include "gateway/protocol/tags.h"
 
-#include <cctype>
-
-#include "base/utf8.h"
+#include "client/objects/validation.h"
 #include "gateway/protocol/s3_error.h"
 #include "gateway/protocol/text.h"
 
 namespace picket::gateway {
 namespace {
 
-constexpr size_t kMaxKeyLength = 128;
-constexpr size_t kMaxValueLength = 256;
-constexpr std::string_view kAllowedSymbols = " +-=._:/@";
-
-// As in S3, the length is counted in UTF-16 code units.
-void check_tag_text(std::string_view name, std::string_view text, size_t max_length) {
-  size_t length = 0;
-  bool is_valid = is_valid_utf8(text) && is_xml_text(text);
-  for (const char character : text) {
-    const auto byte = static_cast<uint8_t>(character);
-    if (byte >= 0x80) {
-      length += (byte >= 0xc0 ? 1 : 0) + (byte >= 0xf0 ? 1 : 0);
-      continue;
-    }
-    ++length;
-    is_valid = is_valid && (std::isalnum(byte) != 0 ||
-                            kAllowedSymbols.find(character) != std::string_view::npos);
-  }
-  if (length > max_length) {
-    throw_s3_error(kInvalidTag, "a tag's {} has {} characters; the limit is {}", name, length,
-                   max_length);
-  }
-  if (!is_valid) {
-    throw_s3_error(kInvalidTag, "the tag {} {:?} may have only letters, digits and {:?}", name,
-                   text, kAllowedSymbols);
-  }
-}
-
 void add_tag(Tags& tags, std::string_view key, std::string_view value, size_t max_tag_count) {
-  check_tag_text("key", key, kMaxKeyLength);
-  check_tag_text("value", value, kMaxValueLength);
-  if (key.empty() || to_lower_case(key).starts_with("aws:")) {
-    throw_s3_error(kInvalidTag, "the tag key {:?} is empty or has the reserved prefix aws:", key);
+  if (const Status status = validate_tag(key, value); !status.ok()) {
+    throw S3Error(kInvalidTag, status.message());
   }
   if (!tags.emplace(key, value).second) {
     throw_s3_error(kInvalidTag, "the tag key {:?} is repeated", key);
@@ -86,8 +54,8 @@ std::string format_tagging(const Tags& tags) {
   document.open_element("TagSet");
   for (const auto& [key, value] : tags) {
     document.open_element("Tag")
-        .add_parsable_key("Key", key)
-        .add_parsable_key("Value", value)
+        .add_element("Key", key)
+        .add_element("Value", value)
         .close_element();
   }
   return document.finish_document();

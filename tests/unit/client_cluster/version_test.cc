@@ -365,12 +365,18 @@ TEST_F(VersionTest, InvalidArgumentsAreNamed) {
     EXPECT_EQ(versions->stat_version("a", version_id).status().code(),
               StatusCode::kInvalidArgument);
   }
-  EXPECT_THAT(
-      versions->set_tags("a", "", {{"k", std::string(kMaxTagBytes, 'v')}}).status().message(),
-      HasSubstr("the tags have 15361 bytes"));
+  for (const std::string& value :
+       std::vector<std::string>{std::string(kMaxTagValueLength + 1, 'v'), "\xff", "a\n", "a&b"}) {
+    EXPECT_EQ(versions->set_tags("a", "", {{"k", value}}).status().code(),
+              StatusCode::kInvalidArgument);
+  }
+  std::string longest_value;
+  for (size_t index = 0; index < kMaxTagValueLength; ++index) longest_value += "真";
   Tags tags;
-  while (tags.size() < kMaxTagCount)
-    tags[std::to_string(tags.size())] = std::string(kMaxTagBytes / kMaxTagCount - 1, 'v');
+  while (tags.size() < kMaxTagCount) {
+    tags[std::to_string(tags.size()) + longest_value.substr(0, 3 * (kMaxTagKeyLength - 1))] =
+        longest_value;
+  }
   EXPECT_TRUE(versions->set_tags("a", "", tags).ok());
   tags["extra"];
   EXPECT_THAT(calls->put("a", "2", {.tags = tags}).status().message(), HasSubstr("11 tags"));
