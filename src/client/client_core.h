@@ -47,12 +47,6 @@ class ClientCore : public Client, public MessageHandler {
   // Reports that `source` holds the map of `epoch`, as MonitorClient::note_epoch() does.
   virtual void note_epoch(Epoch epoch, const Endpoint& source) = 0;
 
-  // From now on, a primary refuses each attempt of a delete if its map has a later
-  // access_key_version than get_map() had when the attempt passed WriteOptions::is_cancelled.
-  virtual void bind_deletes_to_configuration() = 0;
-  // Like abort_upload(), with `is_cancelled` as in WriteOptions.
-  virtual void abort_upload_unless(UploadRef upload, std::function<bool()> is_cancelled,
-                                   StatusCallback done) = 0;
   // Like the listings of Client, which hold the nodes' pages until the last one arrives. They
   // fail with kOverloaded if `reserve_memory` refuses a page. It is not called after `done`.
   virtual void list_within_budget(std::string bucket, ListOptions options,

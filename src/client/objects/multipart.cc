@@ -280,15 +280,11 @@ void complete_multipart_upload(ClientContext& context, UploadRef reference,
   run_with_upload(context, std::move(reference), validation, std::move(done), std::move(proceed));
 }
 
-void abort_multipart_upload(ClientContext& context, UploadRef reference,
-                            std::function<bool()> is_cancelled, StatusCallback done) {
-  auto proceed = [&dispatcher = context.dispatcher, is_cancelled = std::move(is_cancelled)](
-                     const Upload& upload, const Record& record, const auto& callback) {
+void abort_multipart_upload(ClientContext& context, UploadRef reference, StatusCallback done) {
+  auto proceed = [&dispatcher = context.dispatcher](const Upload& upload, const Record& record,
+                                                    const auto& callback) {
     write_record(dispatcher,
-                 {.key = upload.make_record_key(),
-                  .is_delete = true,
-                  .if_version = record.version,
-                  .is_cancelled = is_cancelled},
+                 {.key = upload.make_record_key(), .is_delete = true, .if_version = record.version},
                  dispatcher.make_deadline(), [callback](const Result<WriteInfo>& version) {
                    const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;
                    callback(has_ended ? make_upload_not_found() : version.status());

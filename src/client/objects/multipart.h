@@ -21,7 +21,6 @@ void list_upload_parts(ClientContext& context, UploadRef reference, uint32_t sta
 void complete_multipart_upload(ClientContext& context, UploadRef reference,
                                std::vector<PartRef> parts, WriteOptions options,
                                Callback<WriteInfo> done);
-void abort_multipart_upload(ClientContext& context, UploadRef reference,
-                            std::function<bool()> is_cancelled, StatusCallback done);
+void abort_multipart_upload(ClientContext& context, UploadRef reference, StatusCallback done);
 
 }  // namespace picket

@@ -14,7 +14,7 @@ namespace picket::expiry {
 
 // The keys of one key space that start with `prefix`. The ranges of a bucket do not overlap.
 struct RuleRange {
-  KeySpace space{};
+  KeySpace space = KeySpace::kObject;
   std::string prefix;
   std::vector<const gateway::LifecycleRule*> rules;  // Enabled, and at or below `prefix`.
   // By group: a hash of the age limits under which the last scan found nothing more to delete.
