@@ -2,17 +2,32 @@
 
 import re
 import time
+from datetime import timedelta
+from email.utils import parsedate_to_datetime
 
 import pytest
 
 from harness import PICKET, wait_until
-from s3_harness import (Gateway, format_expiry_rule, read_access_log, read_metrics,
-                        start_small_cluster)
+from s3_harness import (Gateway, create_key, expect_error, format_expiry_rule, read_access_log,
+                        read_metrics, start_small_cluster)
 from stored_data import has_new_feature_version
 
 DAY_S = 0.5
 SHORT_DAYS = {"gateway_lifecycle_day_ms": int(DAY_S * 1000), "gateway_lifecycle_interval_ms": 100}
 RULE = format_expiry_rule("<Filter><Prefix>tmp/</Prefix></Filter>")
+TAG = {"Key": "class", "Value": "temporary"}
+VERSION_RULES = [
+    {"ID": "tagged objects", "Status": "Enabled", "Expiration": {"Days": 1},
+     "Filter": {"And": {"Prefix": "tmp/", "Tags": [TAG]}}},
+    {"ID": "history", "Status": "Enabled", "Filter": {"Prefix": "tmp/"},
+     "NoncurrentVersionExpiration": {"NoncurrentDays": 1},
+     "Expiration": {"ExpiredObjectDeleteMarker": True}},
+    {"ID": "last two", "Status": "Enabled", "Filter": {"Tag": TAG},
+     "NoncurrentVersionExpiration": {"NoncurrentDays": 1, "NewerNoncurrentVersions": 2}}]
+
+
+def put_rules(s3, bucket, rules):
+    s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": rules})
 
 
 def put_objects(gateway, *keys):
@@ -83,3 +98,77 @@ def test_ages_of_the_previous_release_survive_the_upgrade(start_cluster, previou
     wait_until(lambda: records.add(cluster.get(path)) or len(records) > 3,
                "the old gateway advances its progress beside the nodes")
     assert list_keys(cluster) == ["kept", "tmp/new"]
+
+
+@pytest.mark.fault
+def test_versions_and_markers_expire_across_a_split_and_a_crash(clients, start_cluster, tmp_path):
+    log_path = tmp_path / "access.log"
+    cluster = start_cluster(nodes=3, monitors=1, groups=4,
+                            settings={"gateway_access_log_file": str(log_path), **SHORT_DAYS})
+    s3 = create_key(cluster, "--read=*", "--write=*", "--history=*",
+                    "--purge=*").create_boto_client()
+    s3.create_bucket(Bucket="bucket")
+    s3.put_bucket_versioning(Bucket="bucket", VersioningConfiguration={"Status": "Enabled"})
+
+    def put_versions(key, count, tagging="class=temporary"):
+        return [s3.put_object(Bucket="bucket", Key=key, Tagging=tagging)["VersionId"]
+                for _ in range(count)]
+
+    def list_version_ids():
+        page = s3.list_object_versions(Bucket="bucket")
+        return {entry["VersionId"]
+                for entry in page.get("Versions", []) + page.get("DeleteMarkers", [])}
+
+    replaced_id, current_id = put_versions("tmp/untagged", 2, "class=permanent")
+    expected_ids = {current_id, *put_versions("document", 6)[-3:]}
+    put_versions("tmp/tagged", 2)
+    put_rules(s3, "bucket", VERSION_RULES)
+    wait_until(lambda: list_version_ids() == expected_ids, "only the retained versions remain")
+    wait_until(lambda: any(record["operation"] == "ExpireVersion"
+                           and record["version_id"] == replaced_id
+                           for record in read_access_log(log_path)), "the version is logged")
+
+    for index in range(20):
+        put_versions(f"tmp/{index}", 2)
+    cluster.run("split", "--groups", 8, "--force")
+    cluster.wait_for_status(lambda status: status["groups"]["total"] == 8, "the groups have split")
+    cluster.inject_fault("kill", "node:0")
+    cluster.inject_fault("restart", "node:0")
+    cluster.wait_until_clean()
+    wait_until(lambda: list_version_ids() == expected_ids, "the children expire the new versions")
+
+
+def test_rules_that_destroy_versions_need_the_purge_right(clients, s3_cluster, bucket):
+    options = ("--read", bucket, "--write", bucket)
+    writer = create_key(s3_cluster, *options, "--purge", f"{bucket}/tmp/a").create_boto_client()
+    put_rules(writer, bucket, VERSION_RULES[:1])
+    marker_rule = {**VERSION_RULES[0], "Filter": {"Prefix": "tmp/"},
+                   "Expiration": {"ExpiredObjectDeleteMarker": True}}
+    for rule in (*VERSION_RULES[1:], marker_rule):
+        with expect_error("AccessDenied"):
+            put_rules(writer, bucket, [rule])
+    purger = create_key(s3_cluster, *options, "--purge", bucket).create_boto_client()
+    put_rules(purger, bucket, VERSION_RULES)
+    assert writer.get_bucket_lifecycle_configuration(Bucket=bucket)["Rules"] == VERSION_RULES
+
+
+def test_responses_name_the_first_expiry(s3, bucket):
+    weekly_rule = {"ID": "week", "Status": "Enabled", "Filter": {"Prefix": "tmp/"},
+                   "Expiration": {"Days": 7}}
+    put_rules(s3, bucket, [weekly_rule, VERSION_RULES[0]])
+    # The header comes from the gateway's copy of the rules, which this call brings up to date.
+    s3.get_bucket_lifecycle_configuration(Bucket=bucket)
+    assert "Expiration" not in s3.put_object(Bucket=bucket, Key="kept")
+    for tagging, days, rule_id in (("a=b", 7, "week"), ("class=temporary", 1, "tagged%20objects")):
+        target = {"Bucket": bucket, "Key": f"tmp/{days}"}
+        upload = s3.create_multipart_upload(**target, Tagging=tagging)
+        part = s3.upload_part(**target, UploadId=upload["UploadId"], PartNumber=1, Body=b"part")
+        responses = [
+            s3.complete_multipart_upload(**target, UploadId=upload["UploadId"], MultipartUpload={
+                "Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}),
+            s3.put_object(**target, Tagging=tagging), s3.get_object(**target),
+            s3.head_object(**target)]
+        pattern = f'expiry-date="(.*)", rule-id="{rule_id}"'
+        dates = [re.fullmatch(pattern, response["Expiration"])[1] for response in responses]
+        age = parsedate_to_datetime(dates[-1]) - responses[-1]["LastModified"]
+        assert timedelta(days=days) <= age <= timedelta(days=days, seconds=1)

@@ -2,6 +2,7 @@
 // call.
 #include "client/objects/gateway_metadata.h"
 #include "client/objects/validation.h"
+#include "gateway/lifecycle/expiration_header.h"
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
@@ -280,11 +281,13 @@ Task<> complete_multipart_upload(Exchange& exchange) {
     options.metadata[kUploadIdName] = upload.upload_id;
     store_checksum(selection.digests.checksum, options.metadata);
     remove_excess_attributes(options);
+    const WallTime commit_time = exchange.services.runtime.get_wall_time();
     Completion<Result<WriteInfo>> completion;
     exchange.client.complete_upload(upload, selection.parts, options, completion.get_callback());
     const Result<WriteInfo> version = co_await completion;
     if (version.ok()) {
       selection.digests.etag = get_stored_etag(options, *version);
+      add_expiration_header(exchange, commit_time, options.tags);
       co_return report_completion(exchange, selection.digests, version->version_id);
     }
     status = version.status();

@@ -32,14 +32,15 @@ bool is_printable_etag(std::string_view etag) {
 }
 
 // Python's http.client, and so boto3 and the AWS CLI, rejects a response with more than 99 headers.
+constexpr size_t kMaxPythonHeaderCount = 99;
+constexpr size_t kOtherHeaderCount = 12;   // The most that a response has beside the metadata.
+constexpr size_t kVersionHeaderCount = 2;  // The version id and the tag count.
+
 size_t get_user_metadata_limit(const Exchange& exchange, const ObjectInfo& info) {
-  constexpr size_t kMaxPythonHeaderCount = 99;
-  constexpr size_t kOtherHeaderCount = 12;   // The most that a response has beside the metadata.
-  constexpr size_t kVersionHeaderCount = 2;  // The version id and the tag count.
   const Request& request = exchange.request;
   const Metadata& metadata = info.metadata;
   size_t limit = kMaxPythonHeaderCount - kOtherHeaderCount;
-  if (metadata.size() + kContentHeaders.size() + kVersionHeaderCount <= limit) return SIZE_MAX;
+  if (has_spare_header(info)) return SIZE_MAX;
   if (!info.tags.empty() || has_visible_version(exchange, request.bucket, info.version_id)) {
     limit -= kVersionHeaderCount;
   }
@@ -58,6 +59,11 @@ size_t get_user_metadata_limit(const Exchange& exchange, const ObjectInfo& info)
 }
 
 }  // namespace
+
+bool has_spare_header(const ObjectInfo& info) {
+  return info.metadata.size() + kContentHeaders.size() + kVersionHeaderCount + kOtherHeaderCount <
+         kMaxPythonHeaderCount;
+}
 
 Metadata make_metadata(const FieldList& fields) {
   Metadata metadata;

@@ -54,5 +54,7 @@ enum class Precondition : uint8_t { kHolds, kNotModified, kFailed };
 // Evaluates If-Match, If-None-Match, If-Modified-Since and If-Unmodified-Since, each with `prefix`.
 Precondition evaluate_preconditions(const FieldList& headers, std::string_view prefix,
                                     const ObjectInfo& info, const DateContext& dates);
+// Whether Python's clients accept one more header in any response that has all of the metadata.
+bool has_spare_header(const ObjectInfo& info);
 
 }  // namespace picket::gateway

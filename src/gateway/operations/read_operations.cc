@@ -2,6 +2,7 @@
 // one reader, and so from one version.
 #include <algorithm>
 
+#include "gateway/lifecycle/expiration_header.h"
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
@@ -36,7 +37,10 @@ bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) 
   exchange.add_header("Last-Modified", format_http_time(info.modified_time));
   exchange.add_header("Accept-Ranges", "bytes");
   report_read_version(exchange, info.version_id);
-  // A policy does not allow reading tags.
+  // A policy does not allow reading rules or tags.
+  if (info.is_latest && !exchange.public_bucket_id && has_spare_header(info)) {
+    add_expiration_header(exchange, info.modified_time, info.tags);
+  }
   if (!info.tags.empty() && !exchange.public_bucket_id) {
     exchange.add_header("x-amz-tagging-count", fmt::to_string(info.tags.size()));
   }

@@ -2,6 +2,7 @@
 
 #include "config/config_file.h"
 #include "gateway/auth/authorization.h"
+#include "gateway/lifecycle/expiration_header.h"
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/transfer/block_writer.h"
@@ -152,10 +153,12 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   store_checksum(digests.checksum, options.metadata);
   remove_excess_attributes(options);
   co_await resolve_condition(exchange, key, request.condition, options);
+  const WallTime commit_time = exchange.services.runtime.get_wall_time();
   const Result<WriteInfo> version = co_await writer.commit(options);
   const Status status = version.status();
   co_await check_write(exchange, key, request.condition, status, kNoSuchUpload);
   report_written_version(exchange, version->version_id);
+  add_expiration_header(exchange, commit_time, options.tags);
   digests.etag = get_stored_etag(options, *version);
   StoredPayload stored{std::move(digests), *version};
   co_return stored;

@@ -183,6 +183,7 @@ class RangeScan : ScanScope {
                                    .operation = kind.operation,
                                    .bucket = bucket_name,
                                    .key = deletion.object_key,
+                                   .version_id = deletion.version_id,
                                    .error = status.ok() ? "" : gateway::kInternalError.code,
                                    .status = status.ok() ? 204U : gateway::kInternalError.status});
   }

@@ -1,0 +1,23 @@
+#include "gateway/lifecycle/expiration_header.h"
+
+namespace picket::gateway {
+
+void add_expiration_header(Exchange& exchange, WallTime modified_time, const Tags& tags) {
+  const auto& documents = exchange.services.cache.get_documents();
+  if (!documents || documents->empty()) return;
+  const std::optional<BucketId> bucket = find_bucket_id(exchange.client, exchange.request.bucket);
+  if (!bucket) return;
+  const auto stored = documents->find({*bucket, proto::DOCUMENT_LIFECYCLE});
+  if (stored == documents->end()) return;
+  const LifecycleRule* rule =
+      find_first_expiry(stored->second.document->lifecycle_rules, exchange.request.key, tags);
+  if (rule == nullptr) return;
+  // S3 rounds up to midnight, and deletes only then. Here the object could be gone by that time.
+  const WallTime date = std::chrono::ceil<std::chrono::seconds>(modified_time) +
+                        std::chrono::days(rule->ages.object_days.value_or(0));
+  exchange.add_header("x-amz-expiration",
+                      fmt::format(R"(expiry-date="{}", rule-id="{}")", format_http_time(date),
+                                  encode_uri(rule->id, UriPart::kPath)));
+}
+
+}  // namespace picket::gateway
