@@ -27,6 +27,27 @@ loopback, but would need its own retries, request ids and fencing. As a client i
 The first version ran all of a node's groups in one pass, so the slowest delayed the next pass of the others. Each group is now scanned after
 its own age row was written, which also skips a group that is down.
 
+## Measurements
+
+`tools/measure_expiry.py`, on an idle host with 32 cores, with 10 ms syncs and a rule of 4 s. Old and new ran alternately, three times each.
+The clusters of 3 and 9 nodes ran at the same time, on 8 and 24 cores. Each node got 500 puts and 2,000 gets a second.
+
+| | Gateway, 3 nodes | Primaries, 3 nodes | Gateway, 9 nodes | Primaries, 9 nodes |
+| --- | --- | --- | --- | --- |
+| Objects left after 38 s, in seconds of puts | 24 | 4.7 to 4.8 | 33 | 4.7 to 4.8 |
+| Expiries a second on each node, with a backlog | 222 to 225 | 964, 982, 1,959 | 45 to 47 | 942 to 966 |
+| Put p99 without a rule, ms | 16.1 to 16.9 | 16.4 to 16.9 | 15.9 to 16.1 | 15.9 to 16.1 |
+| Put p99 while every put expires | 16.9 to 17.4 | 17.4 to 18.4 | 16.9 to 17.4 | 17.9 to 18.4 |
+| Put p99 with a backlog | 17.4 | 17.9 to 18.4 | 25 to 35 | 24 to 30 |
+| Get p99 without a rule | 0.8 to 1.0 | 1.0 | 0.9 | 0.9 to 1.0 |
+| Get p99 while every put expires | 1.5 | 2.0 to 2.5 | 1.1 | 1.5 to 1.6 |
+| Get p99 with a backlog | 1.4 to 2.0 | 2.9 to 3.4 | 1.3 to 1.6 | 2.1 to 2.4 |
+
+Expiry keeps up, and its rate grows with the nodes. **The gets miss both latency targets:** their p99 rises 1.6 to 2.5 times in the steady case, against
+a target of 1.5, and up to 3.5 times with a backlog, against 1.2. With 9 nodes and a backlog, the puts miss too, as they did with the gateway.
+The backlog's rate is close to the budget's floor of 1,024, so the budget cannot yield further. Two changes are untried: smaller batches than
+32 deletes, and a higher cost for each delete. The latter would lower the rate of puts that expiry is sure to match.
+
 ## What it costs
 
 - A change of primary loses the time since the row's last write, up to 10 minutes. The gateways' samples of other nodes' clocks had closed that gap. A new primary's

@@ -52,7 +52,7 @@ class RangeScan : ScanScope {
       co_await run_deletions(deletions);
       if (!is_in_force()) co_return;
     }
-    if (!selector.needs_rescan()) range.scanned_limits[group] = limits_hash;
+    if (!selector.needs_rescan() && !has_skipped_row_) range.scanned_limits[group] = limits_hash;
   }
 
  private:
@@ -168,6 +168,11 @@ class RangeScan : ScanScope {
       const Status status = result.status();
       record_outcome(deletion, bucket_name, status);
       if (status.ok() || status.code() == StatusCode::kConditionFailed) co_return;
+      // A full disk can refuse a marker, and the removals of later rows free space.
+      if (status.code() == StatusCode::kNoSpace) {
+        if (!std::exchange(has_skipped_row_, true)) context.count_failure(status.message());
+        co_return;
+      }
       if (map.access_key_version == version) gateway::check_status(status);
       co_await rules.confirm_rules();
     }
@@ -187,6 +192,8 @@ class RangeScan : ScanScope {
                                    .error = status.ok() ? "" : gateway::kInternalError.code,
                                    .status = status.ok() ? 204U : gateway::kInternalError.status});
   }
+
+  bool has_skipped_row_ = false;
 };
 
 }  // namespace

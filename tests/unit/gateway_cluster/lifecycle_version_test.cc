@@ -170,6 +170,21 @@ TEST_F(LifecycleVersionTest, HistoryOfSeveralPagesKeepsItsNewestVersions) {
   EXPECT_EQ(describe_versions(), "cba");
 }
 
+TEST_F(LifecycleVersionTest, RefusedMarkersDelayNoRemovalThatFreesSpace) {
+  constexpr int kKeyCount = 400;
+  put_objects("tmp/", kKeyCount);
+  put_objects("tmp/", kKeyCount);
+  store_rule({.object_days = 1, .noncurrent_days = 1});
+  for (const bool is_space_short : {true, false}) {
+    for (sim::NodeServer& node : cluster.get_nodes()) {
+      node.get_index().is_space_short = is_space_short;
+    }
+    world.run_for(is_space_short ? kDay + kMaxLateness : kMaxLateness);
+    EXPECT_EQ(counters.version_count, kKeyCount);
+  }
+  EXPECT_EQ(counters.object_count, kKeyCount);
+}
+
 TEST_F(LifecycleVersionTest, ChunksOfAnExpiredVersionAreReclaimed) {
   ASSERT_TRUE(calls->put(kKey, make_body(5 * kChunkBytes, 1)).ok());
   ASSERT_TRUE(calls->put(kKey, "new").ok());
