@@ -19,6 +19,7 @@ RETURN_WINDOW_S = 25  # How long after a rack's return its effect is measured.
 RECOVERED_METRIC = "node_recovered_bytes_total"
 HOT_OBJECT_SLACK_MS = 20
 DEMOTION_LIMIT_S = 3
+FAILOVER_S = 2
 Figures = Iterator[Figure]
 
 
@@ -308,6 +309,10 @@ class Analysis:
         limit = get_min_recovery_rate(self._timeline.workload, self._unthrottled_mib_per_s)
         minimum = None if math.isnan(limit) else limit
         yield Figure("rate per node (MiB/s)", mib_per_s, minimum=minimum)
+        if event.start_s + FAILOVER_S + 1 < start_s:
+            report = self._results.get_window(event.start_s + FAILOVER_S, start_s)
+            for kind in KINDS:
+                yield Figure(f"{kind.upper()} p99 before the mark-out (ms)", report[kind]["p99_ms"])
         report = self._results.get_window(start_s, end_s)
         yield from list_p99_figures("during recovery", [report], self._steady, 1.5)
         yield Figure("client errors", report["error_count"], 0)

@@ -23,7 +23,7 @@ from multi_host.timeline import Event, Stage, Timeline
 SAMPLE_INTERVAL_S = 5
 CLOCK_INTERVAL_S = 20
 OBSERVER_LEAD_S = 20  # Time for an observer to connect before its event.
-MARK_OUT_DELAY_S = 2  # From the start of a `recopy`.
+MARK_IN_DELAY_S = 2  # From the end of a `recopy`.
 FINAL_TIMEOUT_S = 900
 HOT_KEY = "bench/object/0"
 # Adds no reads, but makes the load generator report the top Zipf key, and record its history.
@@ -209,9 +209,9 @@ class Host:
             run_command(self.make_client_command(*arguments))
 
         run_at(event.start_s, "settings", "set", f"recovery_mode={event.recovery_mode}")
-        run_at(event.start_s + MARK_OUT_DELAY_S, "node", "out", f"rack:{event.rack}")
-        run_at(event.end_s + MARK_OUT_DELAY_S, "settings", "set", "recovery_mode=unlimited")
-        run_at(event.end_s + MARK_OUT_DELAY_S, "node", "in", f"rack:{event.rack}")
+        run_at(event.start_s + event.mark_out_delay_s, "node", "out", f"rack:{event.rack}")
+        run_at(event.end_s + MARK_IN_DELAY_S, "settings", "set", "recovery_mode=unlimited")
+        run_at(event.end_s + MARK_IN_DELAY_S, "node", "in", f"rack:{event.rack}")
 
     def _start_observer(self, event: Event) -> "subprocess.Popen[bytes]":
         """Starts a client that counts each group's changes of primary during `event`."""

@@ -35,6 +35,7 @@ class Event:
     with_leader: bool = False
     load_factor: float = 1
     label: str = ""
+    mark_out_delay_s: int = 2  # Of a `recopy`.
     recovery_mode: str = "steered"  # Of a `recopy`. The return of its rack is never throttled.
 
 
