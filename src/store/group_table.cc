@@ -112,6 +112,7 @@ GroupTable::Group& GroupTable::get_group(GroupId id) {
 void GroupTable::register_table(const Group& group) {
   table_groups_[group.row.table()] = group.id;
   group_tables_[group.id] = group.row.table();
+  if (group.row.has_archive_start()) archive_starts_[group.id] = group.row.archive_start();
 }
 
 void GroupTable::register_retained_table(const disk_format::RetainedTable& retained) {

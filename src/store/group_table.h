@@ -65,8 +65,9 @@ class GroupTable {
   // As in Store.
   void start_archive(GroupId id, Version base, std::span<const proto::LogEntry> entries);
   void stop_archive(GroupId id);
-  // Of the archives that have rows in `table`, which may be an ancestor's.
-  [[nodiscard]] std::optional<uint64_t> find_archive_start(TableId table) const;
+  [[nodiscard]] std::optional<uint64_t> find_archive_start(GroupId id) const;
+  // The start of the archives that have rows in each table, which may be an ancestor's.
+  [[nodiscard]] std::map<TableId, uint64_t> list_archive_starts() const;
   // The table whose archive holds the group's entry after `sequence`. The group must have a table.
   [[nodiscard]] TableId get_archive_table(GroupId id, uint64_t sequence) const;
   // The group must have a table.
@@ -172,7 +173,8 @@ class GroupTable {
   disk_format::Checkpoint checkpoint_;
   std::map<GroupId, Group> groups_;
   std::map<TableId, GroupId> table_groups_;
-  boost::unordered_flat_map<GroupId, TableId> group_tables_;  // Each read looks here.
+  boost::unordered_flat_map<GroupId, TableId> group_tables_;     // Each read looks here.
+  boost::unordered_flat_map<GroupId, uint64_t> archive_starts_;  // Each tick of a group looks here.
   std::map<GroupId, uint32_t> removal_counts_;
   std::vector<GroupId> dirty_groups_;
   uint64_t table_change_count_ = 0;

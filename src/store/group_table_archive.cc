@@ -13,6 +13,7 @@ void GroupTable::start_archive(GroupId id, Version base, std::span<const proto::
   Group& group = get_group(id);
   clear_archive(group);
   group.row.set_archive_start(base.sequence);
+  archive_starts_[id] = base.sequence;
   uint64_t previous_epoch = to_number(base.epoch);
   for (const proto::LogEntry& entry : entries) {
     archive_entry(group, std::exchange(previous_epoch, entry.object().epoch()), entry);
@@ -29,25 +30,29 @@ void GroupTable::stop_archive(GroupId id) {
 void GroupTable::clear_archive(Group& group) {
   if (!group.row.has_archive_start()) return;
   group.row.clear_archive_start();
+  archive_starts_.erase(group.id);
   group.row.clear_inherited_archives();
   group.new_archive_row = {};
   ++archive_stop_count_;
 }
 
-std::optional<uint64_t> GroupTable::find_archive_start(TableId table) const {
-  const auto owner = table_groups_.find(table);
-  const auto found = owner == table_groups_.end() ? groups_.end() : groups_.find(owner->second);
-  if (found != groups_.end() && found->second.row.table() == table) {
-    const disk_format::GroupRow& row = found->second.row;
-    return row.has_archive_start() ? std::optional(row.archive_start()) : std::nullopt;
-  }
-  // All groups that have inherited the table have inherited the same start.
-  for (const auto& [id, group] : groups_) {
-    for (const disk_format::InheritedArchive& archive : group.row.inherited_archives()) {
-      if (archive.table() == table) return group.row.archive_start();
+std::optional<uint64_t> GroupTable::find_archive_start(GroupId id) const {
+  const auto found = archive_starts_.find(id);
+  if (found == archive_starts_.end() || find_table(id) == 0) return std::nullopt;
+  return found->second;
+}
+
+// All groups that have inherited a table have inherited the same start.
+std::map<TableId, uint64_t> GroupTable::list_archive_starts() const {
+  std::map<TableId, uint64_t> starts;
+  for (const auto& [id, start] : archive_starts_) {
+    const disk_format::GroupRow& row = groups_.at(id).row;
+    starts[row.table()] = start;
+    for (const disk_format::InheritedArchive& archive : row.inherited_archives()) {
+      starts[archive.table()] = start;
     }
   }
-  return std::nullopt;
+  return starts;
 }
 
 TableId GroupTable::get_archive_table(GroupId id, uint64_t sequence) const {

@@ -89,10 +89,11 @@ void LogArchive::remove_rows(std::string begin) {
         is_removing_ = !has_failed && !keys->empty();
         if (!is_removing_) return;
         std::string next_begin = keys->back() + '\0';
+        const std::map<TableId, uint64_t> starts = groups_.list_archive_starts();
         for (const std::string& key : *keys) {
           const TableId table = get_row_owner(key);
-          const std::optional<uint64_t> start_sequence = groups_.find_archive_start(table);
-          if (!start_sequence || get_row_number(key) <= *start_sequence) {
+          const auto start = starts.find(table);
+          if (start == starts.end() || get_row_number(key) <= start->second) {
             PICKET_COVER("store_removed_archive_row");
             writer_.add_change(make_removal(key));
           } else if (&key == &keys->back()) {

@@ -83,8 +83,7 @@ class SegmentStore final : public Store {
   void stop_archive(GroupId group) override { parts_->groups.stop_archive(group); }
 
   [[nodiscard]] std::optional<uint64_t> find_archive_start(GroupId group) const override {
-    const TableId table = parts_->groups.find_table(group);
-    return table == 0 ? std::nullopt : parts_->groups.find_archive_start(table);
+    return parts_->groups.find_archive_start(group);
   }
 
   void read_archive(GroupId group, uint64_t sequence, Done<ArchivePage> done) override {
