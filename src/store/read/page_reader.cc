@@ -43,6 +43,8 @@ class PageBuilder {
       : request_(request), byte_limit_(byte_limit) {}
 
   Status add_range(IndexReader& reader, RowRange range) {
+    // The index would otherwise step over every removed row up to the end of the prefix.
+    if (end_name_) range.end = std::clamp(make_end_key(range.begin), range.begin, range.end);
     for (bool needs_seek = true; std::exchange(needs_seek, false);) {
       std::string previous_name;
       size_t skipped_count = 0;
@@ -80,6 +82,14 @@ class PageBuilder {
   }
 
  private:
+  // Returns a row key after all that the page can still take from the range that starts at `begin`.
+  [[nodiscard]] std::string make_end_key(const std::string& begin) const {
+    const bool is_current_range = request_.includes_current &&
+                                  get_row_suffix(begin).starts_with(to_number(KeySpace::kObject));
+    return begin.substr(0, kRowPrefixBytes) +
+           (is_current_range ? make_current_bound(*end_name_) + '\0' : *end_name_);
+  }
+
   // Returns the part of `key` that the page holds only once.
   [[nodiscard]] std::string_view get_name(std::string_view key) const {
     if (request_.delimiter.empty()) return key;
@@ -137,8 +147,8 @@ Result<RecordPage> read_version_page(IndexReader& snapshot, const std::vector<Ta
   PageBuilder builder(request, byte_limit);
   for (const TableId table : tables) {
     for (const RowRange& range :
-         {make_row_range(RowKind::kObject, table, request.start_after, request.prefix),
-          make_current_range(table, request)}) {
+         {make_current_range(table, request),
+          make_row_range(RowKind::kObject, table, request.start_after, request.prefix)}) {
       if (Status status = builder.add_range(snapshot, range); !status.ok()) return status;
     }
   }
