@@ -25,6 +25,7 @@ class Gauges {
   [[nodiscard]] virtual uint64_t get_queued_bytes() const = 0;
   // The free space of this node, or what a peer last reported; unlimited if it has not.
   [[nodiscard]] virtual uint64_t get_available_bytes(NodeId node) const = 0;
+  [[nodiscard]] virtual bool is_index_space_short() const = 0;  // As in Store.
   // Whether the heartbeats of `node` are missing, so that its available bytes are outdated.
   [[nodiscard]] virtual bool is_suspect(NodeId node) const = 0;
   [[nodiscard]] virtual uint64_t get_missing_body_count(GroupId group) const = 0;

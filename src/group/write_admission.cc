@@ -90,10 +90,11 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
   if (bucket == environment.map.buckets.end() || bucket->second.deleting)
     return proto::REPLY_NO_BUCKET;
   if (request.is_delete()) {
+    if (!is_object || bucket->second.versioning == Versioning::kOff) return proto::REPLY_OK;
     // V8: a marker frees nothing. That of an expiry lets a rule for noncurrent versions do so.
-    const bool needs_space = is_object && bucket->second.versioning != Versioning::kOff &&
-                             request.access_key_version() == 0;
-    return needs_space && !has_space(replica, 0) ? proto::REPLY_NO_SPACE : proto::REPLY_OK;
+    const bool is_full = request.access_key_version() == 0 && !has_space(replica, 0);
+    return is_full || environment.gauges.is_index_space_short() ? proto::REPLY_NO_SPACE
+                                                                : proto::REPLY_OK;
   }
   if (!has_space(replica, request.object().size())) return proto::REPLY_NO_SPACE;
   const uint64_t queue_bytes = environment.settings.write_queue_bytes;

@@ -64,6 +64,9 @@ class GroupDriver final : public Output, public Gauges {
   }
   [[nodiscard]] uint64_t get_queued_bytes() const override;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const override;
+  [[nodiscard]] bool is_index_space_short() const override {
+    return context_.store.is_index_space_short();
+  }
   [[nodiscard]] bool is_suspect(NodeId node) const override;
   [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override;
   [[nodiscard]] bool has_every_body(GroupId group) const override;

@@ -375,6 +375,8 @@ class Store {
   // Bytes that new bodies may take. The store keeps a reserve beyond this for deletes, peering,
   // in-flight entries and compaction, and append() uses it; if that runs out too, bodies wait.
   [[nodiscard]] virtual uint64_t get_available_bytes() const = 0;
+  // Whether the file system is full, and the index needs the rest of its journal for deletes.
+  [[nodiscard]] virtual bool is_index_space_short() const = 0;
   // Sets the rate that compaction may use while space is not short.
   virtual void set_compaction_rate(uint64_t bytes_per_s) = 0;
   // The store probes an idle disk itself.

@@ -267,6 +267,10 @@ class SegmentStore final : public Store {
     return bytes - std::min(bytes, parts_->sequencer.get_queued_bytes());
   }
 
+  [[nodiscard]] bool is_index_space_short() const override {
+    return parts_->context.index->is_space_short();
+  }
+
   void set_compaction_rate(uint64_t bytes_per_s) override {
     parts_->compactor.set_rate(bytes_per_s);
   }

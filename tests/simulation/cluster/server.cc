@@ -67,6 +67,7 @@ class SelfFlushingIndex final : public KeyValueIndex {
     return index_->create_verified_snapshot();
   }
   [[nodiscard]] uint64_t get_disk_bytes() const override { return index_->get_disk_bytes(); }
+  [[nodiscard]] bool is_space_short() const override { return index_->is_space_short(); }
 
  private:
   std::unique_ptr<KeyValueIndex> index_;

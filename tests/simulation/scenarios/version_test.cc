@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "base/storage_key.h"
+#include "client/records/dispatcher.h"
+#include "client/records/record.h"
 #include "simulation/scenarios/scenario.h"
 #include "unit/client/version_calls.h"
 
@@ -141,6 +143,37 @@ TEST_F(Versions, HedgedReadDoesNotReturnTheTagsOfALaggingBackup) {
   const size_t& reply_count = count_messages({.from = c, .condition = is_client_reply});
   EXPECT_EQ(reader.stat("a").status().code(), StatusCode::kUnavailable);
   EXPECT_GT(reply_count, 0);
+}
+
+// The new primary omits the large body, because the deposed one may still send it.
+TEST_F(Versions, BodyFromADeposedPrimaryComesWithoutItsOldTags) {
+  start_with_versioning();
+  SimulatedClient& host =
+      add_client({{"client_hedged_reads", "false"}, {"client_cache_bytes", "0"}});
+  VersionCalls reader = make_calls(host);
+  calls->put_version("a", std::string(100'000, 'x'), {{"k", "old"}});
+  ASSERT_TRUE(reader.get("a").ok());
+  cut_off({&p->get_host(), &host.get_host()});
+  wait_for_failover(*p);
+  ASSERT_TRUE(calls->set_tags("a", "", {{"k", "new"}}).ok());
+
+  hold_messages({.from = p, .condition = is_client_reply});
+  const size_t& old_reply_count = count_messages({.from = p, .condition = is_client_reply});
+  const auto get = reader.start_get("a");
+  wait_until([&] { return old_reply_count > 0; });
+  const size_t& new_reply_count =
+      count_messages({.from = &get_primary(), .condition = [](const MessageView& message) {
+                        return message.envelope.client_reply().has_object();
+                      }});
+  drop_messages({.condition = [](const MessageView& message) {
+    return message.envelope.client_request().read().kind() == proto::READ_BODY;
+  }});
+  get_network().heal();
+  wait_until([&] { return new_reply_count > 0; });
+  run_for(5ms);
+  clear_message_rules();
+  get_network().release_held_messages();
+  EXPECT_EQ(finish_call(cluster->get_world(), get)->info.tags, (Tags{{"k", "new"}}));
 }
 
 TEST_F(Versions, BackupsServeANoncurrentVersionWhileThePrimaryIsPaused) {
@@ -288,6 +321,34 @@ TEST_F(Versions, FullDisksRefuseMarkersAndAdmitRemovals) {
   EXPECT_EQ(calls->remove("a").code(), StatusCode::kNoSpace);
   for (const std::string& version_id : version_ids) remove_version("a", version_id);
   wait_until([&] { return p->get_store().get_available_bytes() > 1'000'000; }, 2min);
+}
+
+// A marker or a promotion writes a whole row, and would take the journal's space from the deletes.
+TEST_F(Versions, IndexThatIsShortOfSpaceAdmitsOnlyPlainRemovals) {
+  start_with_versioning();
+  const std::string first = put_version("a");
+  const std::string second = put_version("a");
+  const std::string key =
+      make_storage_key(KeySpace::kObject, cluster->get_map().bucket_ids.at(kVersionedBucket), "a");
+  const auto expire_object = [&] {
+    Dispatcher& dispatcher = calls->core.get_dispatcher();
+    return run_call<Result<WriteInfo>>(
+               calls->world,
+               [&](auto done) {
+                 write_record(dispatcher,
+                              {.key = key, .is_delete = true, .access_key_version = UINT64_MAX},
+                              dispatcher.make_deadline(), done);
+               })
+        .status()
+        .code();
+  };
+  p->get_index().is_space_short = true;
+  EXPECT_EQ(expire_object(), StatusCode::kNoSpace);
+  EXPECT_EQ(calls->remove_version("a", second).status().code(), StatusCode::kNoSpace);
+  remove_version("a", first);
+  remove_version("a", second);
+  p->get_index().is_space_short = false;
+  EXPECT_EQ(expire_object(), StatusCode::kOk);
 }
 
 TEST_F(Versions, ScrubRebuildsAReplicaWithOtherTags) {

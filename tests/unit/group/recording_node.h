@@ -91,6 +91,7 @@ class RecordingNode final : public Output, public Gauges {
   void record_commit_latency(Duration /*duration*/) override {}
   [[nodiscard]] uint64_t get_queued_bytes() const override { return 0; }
   [[nodiscard]] uint64_t get_available_bytes(NodeId /*node*/) const override { return UINT64_MAX; }
+  [[nodiscard]] bool is_index_space_short() const override { return false; }
   [[nodiscard]] bool is_suspect(NodeId /*node*/) const override { return false; }
   [[nodiscard]] uint64_t get_missing_body_count(GroupId /*id*/) const override { return 0; }
   [[nodiscard]] bool has_every_body(GroupId /*id*/) const override { return true; }
