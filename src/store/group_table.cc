@@ -111,13 +111,22 @@ GroupTable::Group& GroupTable::get_group(GroupId id) {
 
 void GroupTable::register_table(const Group& group) {
   table_groups_[group.row.table()] = group.id;
+  directory_.reset();
   group_tables_[group.id] = group.row.table();
   if (group.row.has_archive_start()) archive_starts_[group.id] = group.row.archive_start();
 }
 
 void GroupTable::register_retained_table(const disk_format::RetainedTable& retained) {
   table_groups_[retained.table()] = GroupId{retained.group()};
+  directory_.reset();
   group_tables_[get_alias(retained)] = retained.table();
+}
+
+std::shared_ptr<const TableDirectory> GroupTable::get_directory() {
+  if (directory_ != nullptr) return directory_;
+  TableDirectory directory{table_groups_};
+  for (const auto& [table, group] : table_groups_) directory.group_tables[group].push_back(table);
+  return directory_ = std::make_shared<const TableDirectory>(std::move(directory));
 }
 
 void GroupTable::mark_dirty(Group& group) {
@@ -269,6 +278,7 @@ void GroupTable::clear_group(Group& group, TableId successor) {
         make_removal(make_row_key(RowKind::kRequests, to_number(group.id), row.number)));
   }
   table_groups_.erase(group.row.table());
+  directory_.reset();
   group_tables_.erase(group.id);
   if (group.row.table() != 0) writer_.drop_table(group.row.table(), successor);
   ++table_change_count_;
@@ -486,6 +496,7 @@ void GroupTable::age_retained_tables(uint64_t elapsed_ms, uint64_t max_age_ms) {
       continue;
     }
     table_groups_.erase(retained->table());
+    directory_.reset();
     group_tables_.erase(get_alias(*retained));
     writer_.drop_table(retained->table());
     ++table_change_count_;

@@ -12,6 +12,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "base/group_layout.h"
@@ -37,6 +38,12 @@ inline GroupId get_alias(const disk_format::RetainedTable& retained) {
 struct InstallTables {
   TableId old_table = 0;
   TableId retained_table = 0;  // 0 unless the old table is wrong (S21).
+};
+
+// The tables of all groups at one instant, with the retained ones. Any thread may read it.
+struct TableDirectory {
+  std::map<TableId, GroupId> table_groups;
+  std::map<GroupId, std::vector<TableId>> group_tables;
 };
 
 class GroupTable {
@@ -114,6 +121,8 @@ class GroupTable {
   [[nodiscard]] TableId find_table(GroupId id) const;
   // Includes the retained tables, whose groups may have been removed.
   [[nodiscard]] const std::map<TableId, GroupId>& get_table_groups() const { return table_groups_; }
+  // The result is shared until a table changes.
+  std::shared_ptr<const TableDirectory> get_directory();
   [[nodiscard]] const disk_format::Checkpoint& get_checkpoint() const { return checkpoint_; }
   // Changes whenever bodies start or stop being shared between two tables.
   [[nodiscard]] uint64_t get_table_change_count() const { return table_change_count_; }
@@ -175,6 +184,7 @@ class GroupTable {
   std::map<TableId, GroupId> table_groups_;
   boost::unordered_flat_map<GroupId, TableId> group_tables_;     // Each read looks here.
   boost::unordered_flat_map<GroupId, uint64_t> archive_starts_;  // Each tick of a group looks here.
+  std::shared_ptr<const TableDirectory> directory_;  // Null if `table_groups_` has changed since.
   std::map<GroupId, uint32_t> removal_counts_;
   std::vector<GroupId> dirty_groups_;
   uint64_t table_change_count_ = 0;

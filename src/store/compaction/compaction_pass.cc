@@ -166,10 +166,10 @@ void CompactionPass::search_window(SegmentName name, uint64_t segment_size, uint
   context_.run_index_job(
       kMaintenanceQueue,
       [=, this, offset = offset_, parts = std::exchange(window_parts_, {}),
-       table_groups = groups_.get_table_groups(), dropped_tables = writer_.get_unscannable_tables(),
+       directory = groups_.get_directory(), dropped_tables = writer_.get_unscannable_tables(),
        layout = groups_.get_layout()] {
         return find_bodies_in_window(*context_.index,
-                                     {name, segment_size, offset, join_parts(parts)}, table_groups,
+                                     {name, segment_size, offset, join_parts(parts)}, *directory,
                                      dropped_tables, layout);
       },
       [this, end_offset](Result<WindowBodies> found) {
@@ -195,8 +195,8 @@ void CompactionPass::scan_index() {
   context_.run_index_job(
       kMaintenanceQueue,
       [this, row_key = row_key_, segments = std::move(segments),
-       table_groups = groups_.get_table_groups()] {
-        return find_bodies_in_index(*context_.index, row_key, segments, table_groups);
+       directory = groups_.get_directory()] {
+        return find_bodies_in_index(*context_.index, row_key, segments, *directory);
       },
       [this](Result<ScannedBodies> found) {
         if (!found.ok()) return context_.stop_on_index_failure("read its index", found.status());

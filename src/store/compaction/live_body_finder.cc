@@ -45,11 +45,9 @@ WindowBodies list_bodies(const SegmentWindow& window) {
 }  // namespace
 
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
-                                           const std::map<TableId, GroupId>& table_groups,
+                                           const TableDirectory& directory,
                                            const std::set<TableId>& dropped_tables,
                                            GroupLayout layout) {
-  std::map<GroupId, std::vector<TableId>> group_tables;  // With the retained ones.
-  for (const auto& [table, group] : table_groups) group_tables[group].push_back(table);
   WindowBodies found = list_bodies(window);
   std::vector<std::string> row_keys;
   row_keys.reserve(found.bodies.size());
@@ -62,8 +60,8 @@ Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWind
     };
     const size_t first_index = row_keys.size();
     for (const GroupId group : list_body_groups(layout, body.reference.group, key)) {
-      const auto tables = group_tables.find(group);
-      if (tables == group_tables.end()) continue;
+      const auto tables = directory.group_tables.find(group);
+      if (tables == directory.group_tables.end()) continue;
       for (const TableId table : tables->second) add_row_keys(table, row_keys);
     }
     key_counts.push_back(row_keys.size() - first_index);
@@ -95,7 +93,7 @@ Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWind
 
 Result<ScannedBodies> find_bodies_in_index(IndexReader& index, const std::string& first_row_key,
                                            const std::set<uint64_t>& segments,
-                                           const std::map<TableId, GroupId>& table_groups) {
+                                           const TableDirectory& directory) {
   RowRange range = make_row_range(RowKind::kObject);
   range.begin = std::max(range.begin, first_row_key);
   ScannedBodies found;
@@ -107,8 +105,8 @@ Result<ScannedBodies> find_bodies_in_index(IndexReader& index, const std::string
           found.next_row_key = row_key;
           return false;
         }
-        const auto group = table_groups.find(get_row_owner(row_key));
-        if (segments.contains(row.segment()) && group != table_groups.end()) {
+        const auto group = directory.table_groups.find(get_row_owner(row_key));
+        if (segments.contains(row.segment()) && group != directory.table_groups.end()) {
           found.bodies.push_back(
               {{group->second, make_object_record(row_key, row), get_location(row)}});
           body_bytes += row.size();

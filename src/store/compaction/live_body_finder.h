@@ -35,7 +35,7 @@ struct WindowBodies {
 
 // Looks up the bodies of the frames that lie wholly within `window`.
 Result<WindowBodies> find_bodies_in_window(IndexReader& index, const SegmentWindow& window,
-                                           const std::map<TableId, GroupId>& table_groups,
+                                           const TableDirectory& directory,
                                            const std::set<TableId>& dropped_tables,
                                            GroupLayout layout);
 
@@ -47,6 +47,6 @@ struct ScannedBodies {
 // Takes one step of a scan of all object rows. It finds bodies whose frame or file is unreadable.
 Result<ScannedBodies> find_bodies_in_index(IndexReader& index, const std::string& first_row_key,
                                            const std::set<uint64_t>& segments,
-                                           const std::map<TableId, GroupId>& table_groups);
+                                           const TableDirectory& directory);
 
 }  // namespace picket
