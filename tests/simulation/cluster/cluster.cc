@@ -37,7 +37,7 @@ Cluster::Cluster(const ClusterOptions& options)
     }
   };
   context_.on_index_write = [this](std::span<const IndexChange> changes) {
-    version_model_.on_index_write(changes, world_->get_time());
+    version_model_.on_index_write(changes, get_map().get_layout(), world_->get_time());
   };
   get_network().set_observer(
       [this, check_writes = options.check_writes](const MessageView& message) {

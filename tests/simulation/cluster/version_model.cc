@@ -11,6 +11,7 @@
 #include "client/records/version_id.h"
 #include "proto/envelope.pb.h"
 #include "store/index/index_rows.h"
+#include "store/key_groups.h"
 
 namespace picket::sim {
 namespace {
@@ -209,7 +210,8 @@ void VersionModel::on_message(const MessageView& message, Duration now) {
   }
 }
 
-void VersionModel::on_index_write(std::span<const IndexChange> changes, Duration now) {
+void VersionModel::on_index_write(std::span<const IndexChange> changes, GroupLayout layout,
+                                  Duration now) {
   if (!bucket_) return;
   for (const IndexChange& change : changes) {
     if (!change.key.starts_with(to_number(RowKind::kRequests))) continue;
@@ -218,6 +220,9 @@ void VersionModel::on_index_write(std::span<const IndexChange> changes, Duration
     for (int index = 0; index < row.sequences_size(); ++index) {
       const auto write = writes_.find({row.client_ids(index), row.request_sequences(index)});
       if (write == writes_.end() || write->second.record) continue;
+      // S20e: an uncommitted entry of a parent may survive only in the child that lacks its key.
+      const GroupId group{static_cast<uint32_t>(get_row_owner(change.key))};
+      if (!is_key_in_group(layout, group, write->second.request.object().key())) continue;
       proto::RequestRecord& record = write->second.record.emplace();
       set_version(record, {Epoch{row.epochs(index)}, row.sequences(index)});
       record.set_condition_failed(row.conditions_failed(index));

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/group_layout.h"
 #include "picket/client.h"
 #include "proto/client.pb.h"
 #include "store/index/key_value_index.h"
@@ -43,7 +44,7 @@ class VersionModel {
   // Until this call, the model ignores all events.
   void watch_bucket(BucketId bucket) { bucket_ = bucket; }
   void on_message(const MessageView& message, Duration now);
-  void on_index_write(std::span<const IndexChange> changes, Duration now);
+  void on_index_write(std::span<const IndexChange> changes, GroupLayout layout, Duration now);
   void add_read(VersionRead read) { reads_[read.key].push_back(std::move(read)); }
   // The reference stays valid.
   VersioningCall& add_versioning_call(VersioningCall call) {
