@@ -7,11 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A hint is passed on for the first of these times, and used for the second, which outlasts a
-// failover. Its sequence is kept for the third, so that it cannot return from another node.
+// A hint is passed on for the first of these times, and used for the second, which outlasts most
+// outages. Its sequence is kept for the third, so that it cannot return from another node.
 constexpr Duration kForwardingTime = 1s;
-constexpr Duration kLifetime = 3s;
-constexpr Duration kRetentionTime = 10s;
+constexpr Duration kLifetime = 10s;
+constexpr Duration kRetentionTime = 15s;
 constexpr int kMaxHintsPerMessage = 4;
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "client/records/relayed_reads.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/container_hash/hash.hpp>
 #include <deque>
@@ -11,7 +13,12 @@
 namespace picket {
 namespace {
 
-constexpr Duration kMaxBackoff = std::chrono::seconds(1);
+// A validation is late after this multiple of the hedge delay.
+constexpr int kLateFactor = 2;
+constexpr Duration kMinResendDelay = std::chrono::milliseconds(500);
+constexpr Duration kMaxResendDelay = std::chrono::seconds(1);
+// A relay reports a failure after 2 s.
+constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
 // Each validation earns this part of a hedge.
 constexpr double kHedgeFraction = 0.05;
 
@@ -24,12 +31,11 @@ size_t get_depth(RelayTier tier) {
 // The reads of one key. An attempt's context is the number of reads that arrived before it.
 class RelayedReads::Queue final : public Operation {
  public:
-  Queue(Dispatcher& dispatcher, RelayedReads& owner, uint64_t id, uint64_t key_hash,
-        const ReadSpec& spec, StatusCallback done)
+  Queue(Dispatcher& dispatcher, RelayedReads& owner, uint64_t id, const ReadSpec& spec,
+        StatusCallback done)
       : Operation(dispatcher, TimePoint::max()),
         owner_(owner),
         id_(id),
-        key_hash_(key_hash),
         spec_{.key = spec.key, .include_body = spec.include_body, .range = spec.range},
         done_(std::move(done)) {}
 
@@ -41,10 +47,10 @@ class RelayedReads::Queue final : public Operation {
                 Backlog::Entry backlog_entry) {
     if (route.tier != route_.tier) relays_.clear();
     route_ = route;
-    has_unsent_reads_ = true;
     unreported_count_ += route.relayed_count;
     const TimePoint now = dispatcher_.get_time();
-    const TimePoint fallback_time = now + (deadline - now) / 2;
+    if (!std::exchange(has_unsent_reads_, true)) unsent_time_ = now;
+    const TimePoint fallback_time = route.self ? deadline : now + (deadline - now) / 2;
     next_fallback_time_ = std::min(next_fallback_time_, fallback_time);
     waiters_.push_back({std::move(spec), deadline, fallback_time, std::move(done),
                         std::move(backlog_entry), read_count_++});
@@ -70,10 +76,20 @@ class RelayedReads::Queue final : public Operation {
   };
 
   void start() override { owner_.queues_[id_] = this; }
-  void on_map() override { relays_.clear(); }
 
-  void on_connection_lost(NodeId node) override {
-    if (std::ranges::count(attempts_, node, &Attempt::node) == 0) return;
+  void on_map() override {
+    relays_.clear();
+    drop_attempts([this](NodeId node) { return !dispatcher_.get_map().get_node(node).up; });
+  }
+
+  void on_connection_lost(NodeId lost_node) override {
+    drop_attempts([lost_node](NodeId node) { return node == lost_node; });
+  }
+
+  void drop_attempts(const auto& is_lost) {
+    const auto lost = std::ranges::remove_if(attempts_, is_lost, &Attempt::node);
+    if (lost.empty()) return;
+    attempts_.erase(lost.begin(), lost.end());
     has_unsent_reads_ = true;
     schedule_timer();
   }
@@ -83,19 +99,22 @@ class RelayedReads::Queue final : public Operation {
     return route_.tier.get_max_delay() + dispatcher_.get_reply_time();
   }
 
-  // Without a new read, the next validation is a hedge, or else a resend. The gaps grow with the
-  // time for which no relay has answered.
+  [[nodiscard]] TimePoint get_first_send_time() const {
+    return std::ranges::min(attempts_, {}, &Attempt::tag).send_time;
+  }
+
+  // New reads are validated beside earlier validations, until the oldest of those is late.
+  [[nodiscard]] bool can_pipeline() const {
+    return has_unsent_reads_ && std::max(send_time_ + route_.interval, unsent_time_) <
+                                    get_first_send_time() + kLateFactor * get_hedge_delay();
+  }
+
+  // Otherwise only a hedge or a slow resend adds to what may be an overload.
   [[nodiscard]] TimePoint get_next_send_time() const {
-    if (waiters_.empty() || attempts_.empty()) return send_time_ + route_.interval;
-    const TimePoint first_time = std::ranges::min(attempts_, {}, &Attempt::tag).send_time;
-    const Duration unanswered_time = send_time_ - first_time;
-    Duration delay = std::max(route_.interval, unanswered_time / 2);
-    if (!has_unsent_reads_) {
-      delay =
-          std::max({delay, 2 * unanswered_time,
-                    can_hedge() ? get_hedge_delay() : dispatcher_.get_settings().resend_interval});
-    }
-    return send_time_ + std::min(delay, kMaxBackoff);
+    if (waiters_.empty() || attempts_.empty() || can_pipeline())
+      return send_time_ + route_.interval;
+    const Duration backoff = std::min(2 * (send_time_ - get_first_send_time()), kMaxResendDelay);
+    return send_time_ + std::max(backoff, can_hedge() ? get_hedge_delay() : kMinResendDelay);
   }
 
   [[nodiscard]] bool can_hedge() const { return owner_.hedge_credit_ >= 1; }
@@ -121,22 +140,23 @@ class RelayedReads::Queue final : public Operation {
   void on_timer() override {
     timer_time_ = TimePoint::max();
     const TimePoint now = dispatcher_.get_time();
-    if (!route_.self && !dispatcher_.get_hot_keys().find_tier(key_hash_, now)) {
-      fall_back(TimePoint::max());
-    } else if (now >= next_fallback_time_) {
-      fall_back(now);
-    }
+    if (now >= next_fallback_time_) check_waiters(now);
     if (!waiters_.empty() || is_fetching_ || now < get_next_send_time()) return advance();
     owner_.queues_.erase(id_);
     finish(done_, Status());
   }
 
-  // Gives the members the reads whose fallback time is at most `time`.
-  void fall_back(TimePoint time) {
+  // The members can take the readers of one tier for a while, but not those of more. So those
+  // readers keep waiting for relays that answer, even with failures.
+  void check_waiters(TimePoint now) {
+    const bool keeps_waiting = get_depth(route_.tier) > 1 && now < reply_time_ + kSilenceTimeout;
     next_fallback_time_ = TimePoint::max();
     for (Waiter& waiter : std::exchange(waiters_, {})) {
-      if (waiter.fallback_time <= time) {
-        PICKET_COVER("relayed_read_falls_back");
+      const bool awaits_body = is_fetching_ && waiter.is_among_first(fetched_count_);
+      if (waiter.fallback_time <= now && (keeps_waiting || awaits_body)) {
+        waiter.fallback_time = waiter.deadline;
+      }
+      if (waiter.fallback_time <= now) {
         dispatcher_.release_request();
         read_from_members(std::move(waiter));
       } else {
@@ -147,6 +167,15 @@ class RelayedReads::Queue final : public Operation {
   }
 
   void read_from_members(Waiter waiter) {
+    if (waiter.deadline <= dispatcher_.get_time()) {
+      return dispatcher_.defer_result(
+          std::move(waiter.done),
+          Status(StatusCode::kUnavailable,
+                 fmt::format("timed out after {} ms: the relays of a hot object have not delivered "
+                             "it; its group needs 2 reachable replicas",
+                             to_milliseconds(dispatcher_.get_settings().request_timeout))));
+    }
+    PICKET_COVER("relayed_read_falls_back");
     owner_.callbacks_.read_shared(std::move(waiter.spec), waiter.deadline, std::move(waiter.done));
   }
 
@@ -168,8 +197,9 @@ class RelayedReads::Queue final : public Operation {
   }
 
   void send_validation() {
+    const bool is_hedge = !attempts_.empty() && !can_pipeline();
     send_time_ = dispatcher_.get_time();
-    const bool is_hedge = !std::exchange(has_unsent_reads_, false) && !attempts_.empty();
+    has_unsent_reads_ = false;
     if (is_hedge) PICKET_COVER("relayed_read_hedged");
     add_hedge_credit(is_hedge ? -1 : kHedgeFraction);
     const std::optional<NodeId> relay = choose_relay();
@@ -187,8 +217,9 @@ class RelayedReads::Queue final : public Operation {
 
   void on_reply(const Attempt& attempt, const proto::ClientReply& reply,
                 const Buffer& body) override {
+    reply_time_ = dispatcher_.get_time();
     if (reply.status() == proto::REPLY_NO_BUCKET) {
-      fall_back(TimePoint::max());
+      for (Waiter& waiter : take_waiters(read_count_)) read_from_members(std::move(waiter));
       return advance();
     }
     if (reply.status() != proto::REPLY_OK && reply.status() != proto::REPLY_NOT_FOUND) {
@@ -228,19 +259,14 @@ class RelayedReads::Queue final : public Operation {
     spec.resolved = std::move(resolved);
     spec.is_popular = true;
     if (!spec.resolved) spec.relayed_count = std::exchange(unreported_count_, 0);
-    owner_.callbacks_.read_record(std::move(spec), waiters_.front().deadline,
+    owner_.callbacks_.read_record(std::move(spec), dispatcher_.make_deadline(),
                                   [this](const Result<Record>& result) { on_fetched(result); });
   }
 
   void on_fetched(const Result<Record>& result) {
     is_fetching_ = false;
     attempts_.clear();
-    if (result.ok() || result.status().code() == StatusCode::kNotFound) {
-      return finish_reads(fetched_count_, result);
-    }
-    // Each read gets the failure that belongs to its own deadline.
-    for (Waiter& waiter : take_waiters(fetched_count_)) read_from_members(std::move(waiter));
-    advance();
+    finish_reads(fetched_count_, result);
   }
 
   std::vector<Waiter> take_waiters(uint32_t read_count) {
@@ -263,7 +289,6 @@ class RelayedReads::Queue final : public Operation {
 
   RelayedReads& owner_;
   const uint64_t id_;
-  const uint64_t key_hash_;
   ReadSpec spec_;
   StatusCallback done_;
   RelayRoute route_;               // Of the latest read.
@@ -275,7 +300,9 @@ class RelayedReads::Queue final : public Operation {
   uint64_t hedge_tag_ = 0;         // Of the latest hedge.
   bool has_unsent_reads_ = false;  // No validation in flight can answer them.
   bool is_fetching_ = false;
-  TimePoint send_time_ = TimePoint::min();  // Of the latest validation.
+  TimePoint send_time_ = TimePoint::min();   // Of the latest validation.
+  TimePoint unsent_time_;                    // When the first of the unsent reads arrived.
+  TimePoint reply_time_ = TimePoint::min();  // Of the latest reply.
   TimePoint timer_time_ = TimePoint::max();
   TimePoint next_fallback_time_ = TimePoint::max();  // At most that of any waiter.
 };
@@ -290,8 +317,7 @@ void RelayedReads::read(ReadSpec spec, uint64_t key_hash, const RelayRoute& rout
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   if (!queues_.contains(id)) {
-    dispatcher_.start_operation<Queue>(StatusCallback([](const Status&) {}), *this, id, key_hash,
-                                       spec);
+    dispatcher_.start_operation<Queue>(StatusCallback([](const Status&) {}), *this, id, spec);
   }
   const auto found = queues_.find(id);
   if (found == queues_.end() || !found->second->can_share(spec)) {

@@ -6,9 +6,8 @@
 //
 // A validation does not wait for the previous one, and goes to another relay. Its result also
 // answers the earlier reads, so a stalled relay delays them by one interval. Without a later read,
-// the client hedges within a budget. The members are asked
-// only if the key's hint has expired, or half of a read's time has passed: if every late read
-// turned to them, they would stay late.
+// the client hedges within a budget. The members are asked only once half of a read's time has
+// passed: if every late read turned to them, they would stay late.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
