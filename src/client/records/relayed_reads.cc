@@ -13,8 +13,8 @@
 namespace picket {
 namespace {
 
-// A validation is late after this multiple of the hedge delay.
-constexpr int kLateFactor = 2;
+// A validation is late after this time beyond the hedge delay. Most stalls of a host are shorter.
+constexpr Duration kLateDelay = std::chrono::milliseconds(150);
 constexpr Duration kMinResendDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxResendDelay = std::chrono::seconds(1);
 // A relay reports a failure after 2 s.
@@ -103,16 +103,21 @@ class RelayedReads::Queue final : public Operation {
     return std::ranges::min(attempts_, {}, &Attempt::tag).send_time;
   }
 
+  // The gaps grow with the time for which no relay has answered.
+  [[nodiscard]] TimePoint get_pipelined_time() const {
+    return send_time_ + std::max(route_.interval, (send_time_ - get_first_send_time()) / 3);
+  }
+
   // New reads are validated beside earlier validations, until the oldest of those is late.
   [[nodiscard]] bool can_pipeline() const {
-    return has_unsent_reads_ && std::max(send_time_ + route_.interval, unsent_time_) <
-                                    get_first_send_time() + kLateFactor * get_hedge_delay();
+    return has_unsent_reads_ && std::max(get_pipelined_time(), unsent_time_) <
+                                    get_first_send_time() + get_hedge_delay() + kLateDelay;
   }
 
   // Otherwise only a hedge or a slow resend adds to what may be an overload.
   [[nodiscard]] TimePoint get_next_send_time() const {
-    if (waiters_.empty() || attempts_.empty() || can_pipeline())
-      return send_time_ + route_.interval;
+    if (waiters_.empty() || attempts_.empty()) return send_time_ + route_.interval;
+    if (can_pipeline()) return get_pipelined_time();
     const Duration backoff = std::min(2 * (send_time_ - get_first_send_time()), kMaxResendDelay);
     return send_time_ + std::max(backoff, can_hedge() ? get_hedge_delay() : kMinResendDelay);
   }

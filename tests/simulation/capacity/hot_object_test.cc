@@ -16,16 +16,22 @@ Duration get_p99(const PeriodSummary& summary, CallKind kind) {
   return summary.get_calls(kind).get_latency(0.99);
 }
 
-// The key takes 7,000 reads a second, which its three members cannot serve.
+// The key takes 7,000 reads a second, which its three members cannot serve. At the step from
+// none, each client sends one read to them before it can know of the relays. That is 100 ms of
+// work.
 TEST(PopularKey, IsNotLimitedByItsThreeMembers) {
   CapacityCluster cluster({.nodes_per_rack = 6, .groups_per_node = 40, .hot_key_count = 1});
   ASSERT_TRUE(cluster.start().ok());
   cluster.set_load({.factor = 1.55, .hot_read_fraction = 0.5, .hot_writes_per_s = 20});
-  const PeriodSummary summary = cluster.summarize(cluster.run_for(6s));
+  const DurationRange step_period = cluster.run_for(500ms);
+  const DurationRange later_period = cluster.run_for(5500ms);
   EXPECT_THAT(cluster.finish(), IsEmpty());
-  fmt::print("{}\n", format_summary(summary));
-  EXPECT_EQ(summary.all_calls.error_count, 0);
-  EXPECT_LE(get_p99(summary, CallKind::kHotRead), 100ms);
+  const PeriodSummary step = cluster.summarize(step_period);
+  const PeriodSummary later = cluster.summarize(later_period);
+  fmt::print("step: {}\nlater: {}\n", format_summary(step), format_summary(later));
+  EXPECT_EQ(step.all_calls.error_count + later.all_calls.error_count, 0);
+  EXPECT_LE(get_p99(step, CallKind::kHotRead), 250ms);
+  EXPECT_LE(get_p99(later, CallKind::kHotRead), 50ms);
 }
 
 // The parameter is the number of clients. Each of 500 sends as few reads as one of 10,000 does in a
