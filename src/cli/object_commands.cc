@@ -90,7 +90,7 @@ void put_object(Session& session, const ObjectArguments& arguments) {
       session.get_client().put_stream(path.bucket, path.key, read_next_block, options));
   if (session.is_json()) {
     print_json({{"key", path.key},
-                {"version", format_version(version)},
+                {"version", format_version({version.epoch, version.sequence})},
                 {"version_id", version.version_id},
                 {"size", progress.get_byte_count()}});
   }

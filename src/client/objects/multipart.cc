@@ -161,7 +161,7 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
         {.key = sweep_.make_record_key(),
          .attributes = make_upload_attributes(dispatcher_, upload_, {}, {}).SerializeAsString(),
          .if_absent = true},
-        dispatcher_.make_deadline(), [self = shared_from_this()](const Result<WriteInfo>& version) {
+        dispatcher_.make_deadline(), [self = shared_from_this()](const Result<Version>& version) {
           if (version.ok()) return self->list_parts(*version);
           if (version.status().code() == StatusCode::kConditionFailed) {
             return self->check_sweep_record(std::nullopt, version.status());

@@ -160,7 +160,7 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   report_written_version(exchange, version->version_id);
   add_expiration_header(exchange, commit_time, options.tags);
   digests.etag = get_stored_etag(options, *version);
-  StoredPayload stored{std::move(digests), *version};
+  StoredPayload stored{std::move(digests), {version->epoch, version->sequence}};
   co_return stored;
 }
 

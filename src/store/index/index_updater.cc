@@ -106,7 +106,8 @@ class IndexUpdater::Editor final : public RowEditor {
   RowChange& fetch_row(std::string_view storage_key) {
     std::string row_key = make_row_key(RowKind::kObject, table_, storage_key);
     if (const auto found = rows_.find(row_key); found != rows_.end()) return found->second;
-    RowChanges fetched{{std::move(row_key), {}}};
+    RowChanges fetched;
+    fetched.try_emplace(std::move(row_key));
     if (status_.ok()) status_ = updater_.fetch_rows(fetched);
     return rows_.insert(fetched.extract(fetched.begin())).position->second;
   }

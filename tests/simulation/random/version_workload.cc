@@ -124,8 +124,9 @@ Callback<WriteInfo> VersionWorkload::make_write_callback(const std::string& key,
   return [this, key, adds_version](const Result<WriteInfo>& info) {
     --pending_count_;
     if (!info.ok() || !adds_version) return;
+    const Version version{info->epoch, info->sequence};
     known_versions_[key].push_back(
-        {.version = *info, .version_id = info->version_id, .change_version = *info});
+        {.version = version, .version_id = info->version_id, .change_version = version});
   };
 }
 
