@@ -290,9 +290,10 @@ void show_bucket_usage(Session& session, const ObjectArguments& arguments) {
                        {"history_count", usage.history_count},
                        {"body_bytes", usage.body_bytes}});
   }
-  print_table({{"objects", fmt::to_string(usage.object_count)},
-               {"history", fmt::to_string(usage.history_count)},
-               {"bytes", fmt::to_string(usage.body_bytes)}});
+  std::vector<TableRow> rows{{"objects", fmt::to_string(usage.object_count)},
+                             {"bytes", fmt::to_string(usage.body_bytes)}};
+  if (usage.history_count != 0) rows.push_back({"history", fmt::to_string(usage.history_count)});
+  print_table(rows);
 }
 
 }  // namespace
