@@ -47,6 +47,6 @@ Right after a preload, 62,000 rows paused for 158 ms. The group then still had 6
 
 ## Open
 
-- On a full file system, a node that has missed a split keeps that replica stopped until there is space. The other two members serve.
+- On a full file system, a node that has missed a split [keeps that replica stopped](bug-missed-split-on-full-disk.md) until there is space.
 - Both children start with a cold object cache.
 - The parent's rows are removed at full speed, as those of a group that has moved.

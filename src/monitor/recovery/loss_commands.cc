@@ -368,12 +368,29 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
 }
 
 void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
+  for (const NodeId id : view.get_node_ids()) {
+    const NodeObservation& node = view.get_node(id);
+    if (view.get_map().get_node(id).up && !node.unsplit_groups.empty() &&
+        node.disk.free_bytes() < kMaxBodyBytes) {
+      status.add_problems(
+          fmt::format("node {} cannot split {} replicas, and does not serve their groups: free "
+                      "space on its disk",
+                      to_number(id), node.unsplit_groups.size()));
+      break;
+    }
+  }
   std::set<NodeId> awaited_nodes;
   size_t waiting_count = 0;
   size_t lost_count = 0;
   for (const GroupId group : view.get_map().get_group_ids()) {
     if (!is_lost(view, group, kAdviceDelay)) continue;
     const std::optional<NodeId> node = find_awaited_node(view, group);
+    const auto is_splitting = [&](Member member) {
+      return view.is_available(member) && view.has_unsplit_ancestor(group, member.node);
+    };
+    // Such a group lacks that member's reply, and not the absent one's.
+    if (node && std::ranges::any_of(view.get_map().get_group(group).members, is_splitting))
+      continue;
     if (node) awaited_nodes.insert(*node);
     ++(node ? waiting_count : lost_count);
   }

@@ -26,6 +26,33 @@ TEST_F(KnownIssues, DeletePassesABodyThatTwoMembersCannotStore) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
 }
 
+TEST_F(KnownIssues, MemberThatMissedASplitRejoinsOnAFullFileSystem) {
+  start_cluster({.settings = {{"split_delay_ms", "0"}}});
+  put_object("old");
+  c->kill();
+  proto::AdminRequest request;
+  request.mutable_split_groups()->set_force(true);
+  ASSERT_TRUE(client->run_command(request).ok());
+  fill_disk(*c);
+  c->get_index().is_space_short = true;
+  c->start();
+  run_for(10s);
+  const auto names_full_node = testing::HasSubstr("node " + std::to_string(to_number(c->get_id())) +
+                                                  " cannot split 1 replicas");
+  EXPECT_THAT(get_problems(), names_full_node);
+  p->kill();
+  run_for(60s);
+  EXPECT_THAT(get_problems(), names_full_node);
+  EXPECT_THAT(get_problems(), testing::Not(testing::HasSubstr("picket node lost")));
+  const bool is_deleted = client->remove("old").is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+
+  c->get_disk().conditions = {};
+  c->get_index().is_space_short = false;
+  wait_until([&] { return cluster->are_all_groups_active(); });
+  remove_object("old");
+}
+
 using HeavyPuts = Scenario;
 
 // A closed loop of 16 puts saturates the links throughout.
