@@ -45,7 +45,7 @@ def test_bucket_usage(shared_cluster, bucket):
     shared_cluster.put(f"{bucket}/chunked", bytes(9 * MEBIBYTE))
     size = 9 * MEBIBYTE + 3
     assert shared_cluster.run_json("bucket", "usage", bucket) == {
-        "name": bucket, "object_count": 2, "body_bytes": size}
+        "name": bucket, "object_count": 2, "history_count": 0, "body_bytes": size}
     text = shared_cluster.run("bucket", "usage", bucket).stdout.decode()
     assert text.split() == ["objects", "2", "bytes", str(size)]
     shared_cluster.run("bucket", "usage", "absent-bucket", expected_code=EXIT_NOT_FOUND)
