@@ -105,7 +105,7 @@ class BootedNode {
   BodyRecovery recovery_;
   Scrubber scrubber_;
   PeerRouter peer_router_;
-  HotKeyDetector detector_{context_, settings_, hot_keys_};
+  HotKeyDetector detector_{context_, settings_, delays_, hot_keys_};
   ReadRelay relay_{context_, monitors_};
   RequestRouter request_router_;
   RequestForwarder forwarder_;

@@ -21,6 +21,10 @@ constexpr double kSurgeFactor = 1.5;
 // A surge needs the reads of this time if the key's relays are new or have just had a surge, and
 // otherwise those of a whole window, because delayed reports arrive in bursts.
 constexpr Duration kSurgeWindow = 20ms;
+// A request costs its host less than a round trip, kernel and queue included. So a node whose round
+// trips are shorter than this takes proportionally more than hot_object_reads_per_s.
+constexpr Duration kSlowRoundTrip = 400us;
+constexpr double kMaxSpeedFactor = 8;
 // A hot key stays hot down to this fraction of the threshold.
 constexpr double kCoolingFraction = 0.5;
 // One window changes the number of relays by a factor between these.
@@ -83,8 +87,13 @@ HotKeyDetector::Slot& HotKeyDetector::find_slot(uint64_t key_hash, TimePoint now
 }
 
 double HotKeyDetector::compute_threshold(const Slot& slot, Duration duration) const {
+  const Duration round_trip = delays_.get_min_round_trip();
+  const double speed_factor =
+      round_trip == Duration()
+          ? 1
+          : std::clamp(to_seconds(kSlowRoundTrip) / to_seconds(round_trip), 1.0, kMaxSpeedFactor);
   return std::max(
-      static_cast<double>(std::max<uint64_t>(settings_.hot_object_reads_per_s, 1)),
+      speed_factor * static_cast<double>(std::max<uint64_t>(settings_.hot_object_reads_per_s, 1)),
       static_cast<double>(background_count_ - slot.excluded_count) / to_seconds(duration));
 }
 

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "client/records/hot_key_table.h"
+#include "node/delay_tracker.h"
 #include "node/node_context.h"
 #include "node/node_settings.h"
 
@@ -21,8 +22,9 @@ class HotKeyDetector {
  public:
   static constexpr size_t kSlotCount = 64;
 
-  HotKeyDetector(NodeContext& context, const NodeSettings& settings, HotKeyTable& hot_keys)
-      : context_(context), settings_(settings), hot_keys_(hot_keys) {}
+  HotKeyDetector(NodeContext& context, const NodeSettings& settings, const DelayTracker& delays,
+                 HotKeyTable& hot_keys)
+      : context_(context), settings_(settings), delays_(delays), hot_keys_(hot_keys) {}
 
   // Returns the key's hash.
   uint64_t count_read(const ClientCall& call, const proto::ReadRequest& request);
@@ -55,6 +57,7 @@ class HotKeyDetector {
 
   NodeContext& context_;
   const NodeSettings& settings_;
+  const DelayTracker& delays_;
   HotKeyTable& hot_keys_;
   uint64_t background_count_ = 0;
   std::array<Slot, kSlotCount> slots_{};
