@@ -40,8 +40,8 @@ uint64_t HotKeyDetector::count_read(const ClientCall& call, const proto::ReadReq
   const TimePoint now = call.arrival_stamp;
   Slot& slot = find_slot(key_hash, now);
   if (slot.key_hash != key_hash) {
-    if (slot.is_current(now) &&
-        (slot.relay_count != 0 || (slot.read_count != 0 && --slot.read_count != 0))) {
+    if (slot.relay_count == 0 && slot.read_count != 0) --slot.read_count;
+    if (slot.is_current(now) && (slot.relay_count != 0 || slot.read_count != 0)) {
       ++background_count_;
       return key_hash;
     }
