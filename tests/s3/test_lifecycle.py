@@ -7,9 +7,9 @@ from email.utils import parsedate_to_datetime
 
 import pytest
 
-from harness import PICKET, wait_until
-from s3_harness import (Gateway, create_key, expect_error, format_expiry_rule, read_access_log,
-                        read_metrics, start_small_cluster)
+from harness import EXIT_UNAVAILABLE, PICKET, wait_until
+from s3_harness import (MIB, Gateway, create_key, expect_error, format_expiry_rule,
+                        read_access_log, read_metrics, start_small_cluster)
 from stored_data import has_new_feature_version
 
 DAY_S = 0.5
@@ -136,6 +136,46 @@ def test_versions_and_markers_expire_across_a_split_and_a_crash(clients, start_c
     cluster.inject_fault("restart", "node:0")
     cluster.wait_until_clean()
     wait_until(lambda: list_version_ids() == expected_ids, "the children expire the new versions")
+
+
+@pytest.mark.fault
+def test_versioning_and_new_rules_wait_for_the_last_old_gateway(start_cluster, previous_binary):
+    cluster = start_cluster(nodes=3, monitors=1, groups=4, gateways=2)
+    gateway = Gateway.from_cluster(cluster)
+    cluster.run("bucket", "create", "bucket")
+    tag_rule = format_expiry_rule("<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>")
+
+    def put_tag_rule():
+        return gateway.send_request("PUT", "/bucket?lifecycle", tag_rule)
+
+    cluster.inject_fault("restart", "gateway:1", binary=previous_binary, graceful=True)
+    wait_until(lambda: b"picket gateway forget" in put_tag_rule().body, "the rule is refused")
+    assert gateway.send_request("PUT", "/bucket?lifecycle", RULE).status == 200
+    assert put_tag_rule().status == 503
+    assert b"<Tag>" not in gateway.send_request("GET", "/bucket?lifecycle").body
+    enabling = ("bucket", "versioning", "bucket", "enable")
+    assert "upgrade it" in cluster.run(*enabling, expected_code=EXIT_UNAVAILABLE).stderr
+    cluster.inject_fault("restart", "gateway:1", binary=PICKET, graceful=True)
+    wait_until(lambda: put_tag_rule().status == 200, "the rule is accepted")
+    cluster.run(*enabling)
+
+
+def test_size_filter_has_exclusive_bounds_and_uses_a_chunked_objects_size(clients, start_cluster):
+    cluster, gateway = start_small_cluster(start_cluster, **SHORT_DAYS)
+    s3 = gateway.create_boto_client()
+    sizes = {"empty": 0, "lower": 3, "small": 4, "chunked": 5 * MIB, "upper": 5 * MIB + 1}
+    for key, size in sizes.items():
+        cluster.put(f"bucket/{key}", bytes(size))
+    rules = [{"ID": "sizes", "Status": "Enabled", "Expiration": {"Days": 1}, "Filter": {
+        "And": {"ObjectSizeGreaterThan": 3, "ObjectSizeLessThan": sizes["upper"]}}}]
+    put_rules(s3, "bucket", rules)
+    assert s3.get_bucket_lifecycle_configuration(Bucket="bucket")["Rules"] == rules
+    assert "Expiration" not in s3.head_object(Bucket="bucket", Key="upper")
+    expected_keys = ["empty", "lower", "upper"]
+    wait_until(lambda: list_keys(cluster) == expected_keys, "the two objects expire")
+    assert "Expiration" in s3.put_object(Bucket="bucket", Key="later", Body=bytes(4))
+    wait_until(lambda: "later" not in list_keys(cluster), "a later object expires")
+    assert list_keys(cluster) == expected_keys
 
 
 def test_rules_that_destroy_versions_need_the_purge_right(clients, s3_cluster, bucket):

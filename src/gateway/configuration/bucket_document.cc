@@ -87,6 +87,8 @@ proto::DocumentChange make_document_change(DocumentKey key, const Document& docu
   encoded.set_blocks_public_policy(document.public_access_block.blocks_public_policy);
   encoded.set_restricts_public_buckets(document.public_access_block.restricts_public_buckets);
   encoded.set_has_varying_transition_size(document.has_varying_transition_size);
+  change.set_needs_current_gateways(
+      std::ranges::any_of(document.lifecycle_rules, &LifecycleRule::has_new_elements));
   return change;
 }
 

@@ -2,7 +2,8 @@
 
 namespace picket::gateway {
 
-void add_expiration_header(Exchange& exchange, WallTime modified_time, const Tags& tags) {
+void add_expiration_header(Exchange& exchange, WallTime modified_time, const Tags& tags,
+                           uint64_t size) {
   const auto& documents = exchange.services.cache.get_documents();
   if (!documents || documents->empty()) return;
   const std::optional<BucketId> bucket = find_bucket_id(exchange.client, exchange.request.bucket);
@@ -10,7 +11,7 @@ void add_expiration_header(Exchange& exchange, WallTime modified_time, const Tag
   const auto stored = documents->find({*bucket, proto::DOCUMENT_LIFECYCLE});
   if (stored == documents->end()) return;
   const LifecycleRule* rule =
-      find_first_expiry(stored->second.document->lifecycle_rules, exchange.request.key, tags);
+      find_first_expiry(stored->second.document->lifecycle_rules, exchange.request.key, tags, size);
   if (rule == nullptr) return;
   // S3 rounds up to midnight, and deletes only then. Here the object could be gone by that time.
   const WallTime date = std::chrono::ceil<std::chrono::seconds>(modified_time) +

@@ -17,6 +17,8 @@ constexpr size_t kMaxRuleCount = 1000;
 constexpr size_t kMaxRuleIdBytes = 255;
 constexpr uint32_t kMaxDays = 36'500;
 constexpr uint32_t kMaxRetainedCount = 100;
+constexpr std::string_view kSizeGreaterThan = "ObjectSizeGreaterThan";
+constexpr std::string_view kSizeLessThan = "ObjectSizeLessThan";
 
 uint32_t parse_count(const XmlElement& action, std::string_view name, uint32_t max_count) {
   const auto count = parse_unsigned<uint32_t>(trim_whitespace(action.get_text(name)));
@@ -54,16 +56,31 @@ void parse_action(const XmlElement& action, ExpiryAges& ages) {
   }
 }
 
+std::optional<uint64_t> parse_size(const XmlElement& terms, std::string_view name) {
+  const std::optional<std::string_view> text = terms.find_text(name);
+  if (!text) return std::nullopt;
+  const auto size = parse_unsigned<uint64_t>(trim_whitespace(*text));
+  if (!size) throw_s3_error(kInvalidArgument, "{} must be a whole number of bytes", name);
+  return size;
+}
+
 void parse_filter(const XmlElement& filter, LifecycleRule& rule) {
-  filter.check_children({"Prefix", "Tag", "And"});
+  filter.check_children({"Prefix", "Tag", "And", kSizeGreaterThan, kSizeLessThan});
   if (filter.children.size() > 1) {
-    throw_s3_error(kMalformedXml, "a Filter has one Prefix, Tag or And: combine them with And");
+    throw_s3_error(kMalformedXml,
+                   "a Filter has one Prefix, Tag, size or And: combine them with And");
   }
   rule.has_conjunction = !filter.children.empty() && filter.children.front().name == "And";
   XmlElement terms = rule.has_conjunction ? filter.children.front() : filter;
-  terms.check_children({"Prefix"}, {"Tag"});
+  terms.check_children({"Prefix", kSizeGreaterThan, kSizeLessThan}, {"Tag"});
   rule.prefix = terms.find_text("Prefix").value_or("");
-  std::erase_if(terms.children, [](const XmlElement& term) { return term.name == "Prefix"; });
+  rule.size_greater_than = parse_size(terms, kSizeGreaterThan);
+  rule.size_less_than = parse_size(terms, kSizeLessThan);
+  if (rule.size_less_than && *rule.size_less_than <= rule.size_greater_than.value_or(0)) {
+    throw_s3_error(kInvalidArgument, "{} must be above 0 and above {}", kSizeLessThan,
+                   kSizeGreaterThan);
+  }
+  std::erase_if(terms.children, [](const XmlElement& term) { return term.name != "Tag"; });
   rule.tags = parse_tags(terms, kMaxTagCount);
 }
 
@@ -91,10 +108,10 @@ LifecycleRule parse_rule(const XmlElement& element) {
                    "each Rule needs a Filter or a Prefix, the Status Enabled or Disabled, and an "
                    "action");
   }
-  if (!rule.tags.empty() && (rule.ages.upload_days || rule.expires_sole_markers())) {
+  if (rule.has_tags_or_sizes() && (rule.ages.upload_days || rule.expires_sole_markers())) {
     throw_s3_error(kInvalidRequest,
                    "AbortIncompleteMultipartUpload and ExpiredObjectDeleteMarker cannot have a "
-                   "Tag in their Filter, because uploads and markers have no tags");
+                   "Tag or a size in their Filter, because uploads and markers have neither");
   }
   if (rule.id.size() > kMaxRuleIdBytes || !is_xml_text(rule.id) || !is_xml_text(rule.prefix)) {
     throw_s3_error(kInvalidArgument,
@@ -108,11 +125,14 @@ LifecycleRule parse_rule(const XmlElement& element) {
 void format_filter(const LifecycleRule& rule, XmlWriter& document) {
   if (rule.has_filter) document.open_element("Filter");
   if (rule.has_conjunction) document.open_element("And");
-  if (!rule.prefix.empty() || rule.tags.empty()) document.add_element("Prefix", rule.prefix);
+  if (!rule.prefix.empty() || !rule.has_tags_or_sizes())
+    document.add_element("Prefix", rule.prefix);
   for (const auto& [key, value] : rule.tags) {
     document.open_element("Tag").add_element("Key", key).add_element("Value", value);
     document.close_element();
   }
+  if (rule.size_greater_than) document.add_number(kSizeGreaterThan, *rule.size_greater_than);
+  if (rule.size_less_than) document.add_number(kSizeLessThan, *rule.size_less_than);
   if (rule.has_conjunction) document.close_element();
   if (rule.has_filter) document.close_element();
 }
@@ -140,8 +160,11 @@ void format_actions(const ExpiryAges& ages, XmlWriter& document) {
 
 }  // namespace
 
-bool LifecycleRule::matches_object(std::string_view key, const Tags& object_tags) const {
-  return key.starts_with(prefix) && std::ranges::includes(object_tags, tags);
+bool LifecycleRule::matches_object(std::string_view key, const Tags& object_tags,
+                                   uint64_t size) const {
+  return key.starts_with(prefix) && std::ranges::includes(object_tags, tags) &&
+         (!size_greater_than || size > *size_greater_than) &&
+         (!size_less_than || size < *size_less_than);
 }
 
 LifecycleRules parse_lifecycle_rules(std::string_view document) {
@@ -169,10 +192,10 @@ std::string format_lifecycle_rules(const LifecycleRules& rules) {
 }
 
 const LifecycleRule* find_first_expiry(const LifecycleRules& rules, std::string_view key,
-                                       const Tags& tags) {
+                                       const Tags& tags, uint64_t size) {
   const LifecycleRule* first = nullptr;
   for (const LifecycleRule& rule : rules) {
-    if (rule.is_enabled && rule.ages.object_days && rule.matches_object(key, tags) &&
+    if (rule.is_enabled && rule.ages.object_days && rule.matches_object(key, tags, size) &&
         (first == nullptr || rule.ages.object_days < first->ages.object_days)) {
       first = &rule;
     }
@@ -180,11 +203,13 @@ const LifecycleRule* find_first_expiry(const LifecycleRules& rules, std::string_
   return first;
 }
 
-// Neither a prefix nor a tag contains NUL.
+// Neither a prefix nor a tag contains NUL, and no tag contains '<' or '>'.
 uint64_t hash_age_scope(const LifecycleRule& rule, ExpiryAction action) {
   std::string scope = to_number(action) + rule.prefix;
   for (const auto& [key, value] : rule.tags)
     scope.append(1, '\0').append(key).append(1, '\0') += value;
+  if (rule.size_greater_than) scope.append(1, '\0') += fmt::format(">{}", *rule.size_greater_than);
+  if (rule.size_less_than) scope.append(1, '\0') += fmt::format("<{}", *rule.size_less_than);
   return compute_checksum(scope);
 }
 

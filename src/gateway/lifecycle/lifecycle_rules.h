@@ -31,8 +31,15 @@ struct LifecycleRule {
   ExpiryAges ages;
   Tags tags;                     // An object must have all of them.
   bool has_conjunction = false;  // The filter is an And.
+  std::optional<uint64_t> size_greater_than;
+  std::optional<uint64_t> size_less_than;
 
-  [[nodiscard]] bool matches_object(std::string_view key, const Tags& object_tags) const;
+  // Markers and uploads match no filter that has these.
+  [[nodiscard]] bool has_tags_or_sizes() const {
+    return !tags.empty() || size_greater_than || size_less_than;
+  }
+  [[nodiscard]] bool matches_object(std::string_view key, const Tags& object_tags,
+                                    uint64_t size) const;
   [[nodiscard]] bool expires_sole_markers() const { return ages.expires_markers.value_or(false); }
   [[nodiscard]] bool removes_versions() const {
     return ages.noncurrent_days || expires_sole_markers();
@@ -40,7 +47,7 @@ struct LifecycleRule {
   [[nodiscard]] bool deletes_objects() const { return ages.object_days || removes_versions(); }
   // Release 0.4.0 cannot parse such a rule.
   [[nodiscard]] bool has_new_elements() const {
-    return !tags.empty() || has_conjunction || ages.noncurrent_days || ages.expires_markers;
+    return has_tags_or_sizes() || has_conjunction || ages.noncurrent_days || ages.expires_markers;
   }
 };
 
@@ -56,7 +63,7 @@ std::string format_lifecycle_rules(const LifecycleRules& rules);
 
 // Returns the enabled rule that expires the current object first, or null.
 const LifecycleRule* find_first_expiry(const LifecycleRules& rules, std::string_view key,
-                                       const Tags& tags);
+                                       const Tags& tags, uint64_t size);
 
 // The values are stored.
 enum class ExpiryAction : char { kObjects = 'o', kUploads = 'u', kNoncurrentVersions = 'n' };

@@ -287,7 +287,7 @@ Task<> complete_multipart_upload(Exchange& exchange) {
     const Result<WriteInfo> version = co_await completion;
     if (version.ok()) {
       selection.digests.etag = get_stored_etag(options, *version);
-      add_expiration_header(exchange, commit_time, options.tags);
+      add_expiration_header(exchange, commit_time, options.tags, selection.size);
       co_return report_completion(exchange, selection.digests, version->version_id);
     }
     status = version.status();

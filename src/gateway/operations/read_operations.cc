@@ -39,7 +39,7 @@ bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) 
   report_read_version(exchange, info.version_id);
   // A policy does not allow reading rules or tags.
   if (info.is_latest && !exchange.public_bucket_id && has_spare_header(info)) {
-    add_expiration_header(exchange, info.modified_time, info.tags);
+    add_expiration_header(exchange, info.modified_time, info.tags, info.size);
   }
   if (!info.tags.empty() && !exchange.public_bucket_id) {
     exchange.add_header("x-amz-tagging-count", fmt::to_string(info.tags.size()));

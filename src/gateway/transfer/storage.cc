@@ -136,7 +136,8 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   const uint64_t max_size = source.get_max_size();
   if (max_size != UINT64_MAX) check_upload_size(max_size);
   BlockWriter writer(exchange, request, max_size);
-  for (uint64_t size = 0;;) {
+  uint64_t size = 0;
+  while (true) {
     const std::string_view bytes = co_await source.read_bytes();
     if (bytes.empty()) break;
     check_upload_size(size += bytes.size());
@@ -158,7 +159,7 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   const Status status = version.status();
   co_await check_write(exchange, key, request.condition, status, kNoSuchUpload);
   report_written_version(exchange, version->version_id);
-  add_expiration_header(exchange, commit_time, options.tags);
+  add_expiration_header(exchange, commit_time, options.tags, size);
   digests.etag = get_stored_etag(options, *version);
   StoredPayload stored{std::move(digests), {version->epoch, version->sequence}};
   co_return stored;

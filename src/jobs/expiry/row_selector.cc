@@ -63,10 +63,16 @@ void RowSelector::finish_key() {
 
 bool RowSelector::matches_filter(const RuleLimits& limits, const proto::ObjectRecord& row) const {
   const gateway::LifecycleRule& rule = *limits.rule;
-  if (rule.tags.empty()) return rule.matches_object(state_.key, {});
-  if (row.version_state().tags().empty()) return false;
+  if (!rule.has_tags_or_sizes()) return rule.matches_object(state_.key, {}, 0);
+  if (row.version_state().is_delete_marker() ||
+      (!rule.tags.empty() && row.version_state().tags().empty())) {
+    return false;
+  }
   const Result<Tags> tags = decode_tags(row.version_state().tags());
-  return tags.ok() && rule.matches_object(state_.key, *tags);
+  const Result<proto::Attributes> attributes = decode_attributes(row.attributes());
+  return tags.ok() && attributes.ok() &&
+         rule.matches_object(state_.key, *tags,
+                             make_object_info({}, {}, row.size(), *attributes).size);
 }
 
 void RowSelector::add_upload(const proto::ObjectRecord& row) {

@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "map/recovered_names.h"
 #include "monitor/commands/admin_commands.h"
+#include "monitor/commands/gateway_versions.h"
 
 namespace picket {
 namespace {
@@ -145,6 +146,9 @@ CommandResult BucketCommands::set_versioning(const proto::VersioningChange& chan
   const BucketId id = found->second;
   const auto versioning = static_cast<Versioning>(change.versioning());
   if (view_.get_map().buckets.at(id).versioning == versioning) return proto::AdminResult();
+  if (view_.get_map().buckets.at(id).versioning == Versioning::kOff) {
+    if (Status status = check_gateway_versions(view_.get_draft()); !status.ok()) return status;
+  }
   view_.get_draft().edit_bucket(id).buckets.at(id).versioning = versioning;
   view_.get_draft().add_event(
       fmt::format("{} the versioning of bucket {:?}",

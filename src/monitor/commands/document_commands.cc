@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/test_hooks.h"
+#include "monitor/commands/gateway_versions.h"
 #include "monitor/commands/public_access.h"
 #include "monitor_client/command_kind.h"
 
@@ -138,6 +139,9 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
         StatusCode::kNoSpace,
         fmt::format("the policies, rules and tags of all buckets may have {} bytes in total",
                     kMaxTotalDocumentBytes));
+  }
+  if (change.needs_current_gateways() && !change.is_import()) {
+    if (Status status = check_gateway_versions(view.get_draft()); !status.ok()) return status;
   }
   if (Status status = check_public_access(tables, document); !status.ok()) return status;
   std::string event = describe_change(change, bucket->second.name);

@@ -70,7 +70,7 @@ TEST(LifecycleRulesTest, RefusesEveryRuleThatItCannotApplyExactly) {
       {prefix, prefix + tag, "MalformedXML"},
       {prefix, "<And>" + tag + tag + "</And>", "InvalidTag"},
       {prefix, "<Tag><Key>a</Key></Tag>", "MalformedXML"},
-      {prefix, "<And>" + prefix + "<ObjectSizeLessThan/></And>", "NotImplemented"},
+      {prefix, "<And>" + prefix + "<ObjectSizeLessThan/></And>", "InvalidArgument"},
       {prefix + "</Filter>",
        tag + "</Filter><AbortIncompleteMultipartUpload><DaysAfterInitiation>1"
              "</DaysAfterInitiation></AbortIncompleteMultipartUpload>",
