@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "client/records/tune.h"
-
 namespace picket {
 namespace {
 
@@ -132,7 +130,7 @@ void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& env
   proto::PeerMessage& message = *envelope.mutable_peer();
   const TimePoint now = runtime_.get_time();
   echoes_.fill_header(peer.node, now, message);
-  if (!tune("NOGOSSIP", 0)) hot_keys_.attach_hints(envelope, now);
+  hot_keys_.attach_hints(envelope, now);
   message.set_receiver_boot_id(to_number(peer.boot_id));
   message.set_wall_time_s(
       std::chrono::ceil<std::chrono::seconds>(runtime_.get_wall_time()).time_since_epoch().count());

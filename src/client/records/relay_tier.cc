@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/storage_key.h"
-#include "client/records/tune.h"
 #include "map/members.h"
 #include "proto/client.pb.h"
 
@@ -13,7 +12,7 @@ namespace picket {
 namespace {
 
 constexpr uint32_t kRelayFanIn = 6;
-const uint32_t kMaxRelayCount = tune("MAXR", 216);
+constexpr uint32_t kMaxRelayCount = kRelayFanIn * kRelayFanIn * kRelayFanIn;
 constexpr Duration kMaxInterval = std::chrono::milliseconds(12);
 // A client sends at most this many times the rate of one relay, divided by the number of relays. So
 // its interval is short until the key needs many relays.

@@ -9,7 +9,6 @@
 #include "base/test_hooks.h"
 #include "client/records/read_messages.h"
 #include "client/records/shared_reads.h"
-#include "client/records/tune.h"
 
 namespace picket {
 namespace {
@@ -111,9 +110,8 @@ class RelayedReads::Queue final : public Operation {
 
   // New reads are validated beside earlier validations, until the oldest of those is late.
   [[nodiscard]] bool can_pipeline() const {
-    return tune("PIPE", 1) && has_unsent_reads_ &&
-           std::max(get_pipelined_time(), unsent_time_) <
-               get_first_send_time() + get_hedge_delay() + kLateDelay;
+    return has_unsent_reads_ && std::max(get_pipelined_time(), unsent_time_) <
+                                    get_first_send_time() + get_hedge_delay() + kLateDelay;
   }
 
   // Otherwise only a hedge or a slow resend adds to what may be an overload.

@@ -5,7 +5,6 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
-#include "client/records/tune.h"
 
 namespace picket {
 namespace {
@@ -13,9 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // The pause is this multiple of the queueing delay above kTolerableDelay.
-const int kPauseFactor = tune("PAUSEFACTOR", 4);
+constexpr int kPauseFactor = 4;
 constexpr Duration kTolerableDelay = 2ms;
-const Duration kMaxPause = 1ms * tune("MAXPAUSE", 20);
+constexpr Duration kMaxPause = 20ms;
 
 uint64_t make_queue_id(const ReadSpec& spec, uint64_t key_hash) {
   boost::hash_combine(key_hash, get_requested_bytes(spec));
@@ -112,7 +111,7 @@ void SharedReads::on_batch_result(uint64_t id, const Result<Record>& result) {
   const Duration latency = now - queue.send_time;
   const Duration delay = std::min(latency, std::exchange(queue.previous_latency, latency)) -
                          dispatcher_.get_limiter().get_base_latency();
-  if (std::ssize(batch) > tune("PAUSEBATCH", 1) && result.ok() && delay > kTolerableDelay) {
+  if (batch.size() > 1 && result.ok() && delay > kTolerableDelay) {
     PICKET_COVER("client_paces_popular_key");
     dispatcher_.get_runtime().start_timer(
         std::min(kPauseFactor * (delay - kTolerableDelay), kMaxPause),
