@@ -1,4 +1,4 @@
-"""Expected failures, for the bugs in the README's known issues."""
+"""Expected failures, for the bugs in docs/known-issues.md."""
 
 import pytest
 

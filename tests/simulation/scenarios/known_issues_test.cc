@@ -1,5 +1,5 @@
-// The README's known issues that the simulator can show. Each promise that is still broken is
-// inside EXPECT_NONFATAL_FAILURE, so its fix fails the test until that wrapper is removed.
+// The issues of docs/known-issues.md that the simulator can show. Each promise that is still broken
+// is inside EXPECT_NONFATAL_FAILURE, so its fix fails the test until that wrapper is removed.
 #include <gtest/gtest-spi.h>
 
 #include "node/recovery_settings.h"
