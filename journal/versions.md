@@ -35,7 +35,8 @@ would let a stream of puts starve a removal, and n concurrent removals of one ke
 - **The index's journal.** The design admits every expiry and version delete on a full disk. Markers and promotions write whole rows, and the journal has room
   for a quarter of the tables. Once it overflowed, no delete could free space. They are refused while the primary's journal is short. A backup's is not known to it.
 - **A rebuild of the monitors** reset each bucket's record to its name and time, which would have turned versioning off even with a current map.
-  History alone is not enough evidence either, so the bucket's totals also count current objects with an id.
+  History alone is not enough evidence either, so the bucket's totals also count current objects with an id. A tester (a model) then showed
+  that a cold bucket has neither, and that its next overwrite was final. My first answer had been a sentence in the manual. Enabling now also puts one record.
 - **Listings after removals.** Each table's scan stepped over all removed rows up to the end of the prefix. After a million markers were removed, a
   listing of a million keys took 112 s. A table's scan now ends where the page does.
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/versioning_record.h"
+
 namespace picket {
 
 BucketLister::BucketLister(Store& store, std::span<const RecoveredGroup> groups) : store_(store) {
@@ -10,6 +12,7 @@ BucketLister::BucketLister(Store& store, std::span<const RecoveredGroup> groups)
     request_.groups.push_back(group.group);
     for (const RecoveredEntry& item : group.log) {
       const std::string& key = item.entry.object().key();
+      if (const auto bucket = parse_versioning_record_key(key)) versioned_buckets_.insert(*bucket);
       const bool is_versioned =
           item.entry.object().version_state().is_versioned() || item.entry.replaces_null_version();
       if ((item.entry.type() == proto::ENTRY_PUT || is_versioned) && is_valid_storage_key(key) &&
@@ -19,6 +22,8 @@ BucketLister::BucketLister(Store& store, std::span<const RecoveredGroup> groups)
       }
     }
   }
+  // Of this key space, only the versioning records are listed.
+  key_spaces_.push_back(KeySpace::kPart);
   if (groups.empty()) key_spaces_.clear();
 }
 
@@ -31,6 +36,7 @@ void BucketLister::start() {
             [this](const Result<BucketTotals>& totals) { on_totals(totals); }));
   }
   request_.prefix = to_number(key_spaces_.back());
+  if (key_spaces_.back() == KeySpace::kPart) request_.prefix = make_versioning_record_prefix();
   store_.scan(request_,
               lifetime_.guard_callback([this](const Result<RecordPage>& page) { on_page(page); }));
 }
@@ -44,7 +50,10 @@ void BucketLister::on_page(const Result<RecordPage>& page) {
     if (key_spaces_.empty()) unchecked_buckets_.assign(buckets_.begin(), buckets_.end());
   } else {
     request_.start_after = page->records.front().key();
-    if (is_valid_storage_key(request_.start_after)) {
+    if (key_spaces_.back() == KeySpace::kPart) {
+      if (const auto bucket = parse_versioning_record_key(request_.start_after))
+        versioned_buckets_.insert(*bucket);
+    } else if (is_valid_storage_key(request_.start_after)) {
       buckets_.insert(get_bucket_id(request_.start_after));
       // This follows every key of the bucket.
       request_.start_after.resize(kStorageKeyPrefixBytes);

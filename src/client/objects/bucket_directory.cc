@@ -6,10 +6,19 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "base/versioning_record.h"
 #include "client/records/record.h"
 #include "map/recovered_names.h"
 
 namespace picket {
+namespace {
+
+bool has_versioning(const ClusterMap& map, BucketId id) {
+  const auto bucket = map.buckets.find(id);
+  return bucket != map.buckets.end() && bucket->second.versioning != Versioning::kOff;
+}
+
+}  // namespace
 
 Status BucketDirectory::make_no_bucket(const std::string& name) const {
   return make_missing_bucket_error(dispatcher_.get_map(), name);
@@ -118,23 +127,21 @@ void BucketDirectory::stat_bucket(const std::string& name, Callback<BucketInfo> 
 }
 
 void BucketDirectory::check_empty(const std::string& name, BucketId id, StatusCallback done) {
-  const auto bucket = dispatcher_.get_map().buckets.find(id);
-  const bool has_versioning = bucket != dispatcher_.get_map().buckets.end() &&
-                              bucket->second.versioning != Versioning::kOff &&
-                              !PICKET_WEAKENED("delete_bucket_with_history");
+  const bool has_history =
+      has_versioning(dispatcher_.get_map(), id) && !PICKET_WEAKENED("delete_bucket_with_history");
   scan_records(
       dispatcher_,
-      {.prefix = make_storage_key(has_versioning ? KeySpace::kHistory : KeySpace::kObject, id, {}),
+      {.prefix = make_storage_key(has_history ? KeySpace::kHistory : KeySpace::kObject, id, {}),
        .expected_count = 1,
        .visit = [](const proto::ObjectRecord&) { return ScanStep{.stop = true}; }},
       dispatcher_.make_deadline(),
-      [this, name, id, has_versioning, done = std::move(done)](const Result<ScanEnd>& end) {
+      [this, name, id, has_history, done = std::move(done)](const Result<ScanEnd>& end) {
         if (!end.ok()) return done(end.status());
         if (*end == ScanEnd::kExhausted) return check_zero_usage(name, id, done);
-        done({StatusCode::kNotEmpty,
-              fmt::format(
-                  "bucket {:?} is not empty{}", name,
-                  has_versioning ? ": it has objects, older versions or delete markers" : "")});
+        done(
+            {StatusCode::kNotEmpty,
+             fmt::format("bucket {:?} is not empty{}", name,
+                         has_history ? ": it has objects, older versions or delete markers" : "")});
       });
 }
 
@@ -211,8 +218,17 @@ void BucketDirectory::remove_marked(const std::string& name, const proto::Bucket
     proto::AdminRequest request;
     *(check.ok() ? request.mutable_remove_bucket() : request.mutable_unmark_bucket()) = mark;
     if (check.ok()) request.mutable_remove_bucket()->set_has_checked_history(true);
-    dispatcher_.run_command(request, [name, check, done](const Result<proto::AdminResult>& result) {
+    const BucketId id{mark.bucket_id()};
+    dispatcher_.run_command(request, [this, name, id, check, done,
+                                      has_record = has_versioning(dispatcher_.get_map(), id)](
+                                         const Result<proto::AdminResult>& result) {
       if (!check.ok()) return done(check);
+      if (result.ok() && has_record) {
+        // A record that remains does no harm, because no id is used twice.
+        return write_record(dispatcher_, {.key = make_versioning_record_key(id), .is_delete = true},
+                            dispatcher_.make_deadline(),
+                            [done](const Result<WriteInfo>&) { done({}); });
+      }
       if (get_status_code(result) != StatusCode::kConditionFailed) return done(result.status());
       done({StatusCode::kUnavailable,
             fmt::format("the deletion of bucket {:?} was interrupted: try again", name)});

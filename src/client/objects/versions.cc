@@ -4,6 +4,7 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "base/versioning_record.h"
 #include "client/objects/attributes.h"
 #include "client/objects/listing.h"
 #include "client/objects/validation.h"
@@ -57,11 +58,32 @@ void change_version(ClientContext& context, std::string bucket, std::string key,
 // later maps.
 void wait_for_primaries(ClientContext& context, const std::string& bucket, StatusCallback done) {
   sum_bucket_usage(context, bucket, [done = std::move(done)](const Result<BucketUsage>& usage) {
-    if (usage.ok() || get_status_code(usage) == StatusCode::kNoBucket) return done(usage.status());
+    done(usage.status());
+  });
+}
+
+void put_versioning_record(ClientContext& context, const std::string& bucket, StatusCallback done) {
+  auto start = [&dispatcher = context.dispatcher](BucketId id, TimePoint deadline, auto callback) {
+    write_record(dispatcher, {.key = make_versioning_record_key(id), .is_repeatable = true},
+                 deadline, [callback = std::move(callback)](const Result<WriteInfo>& result) {
+                   callback(result.status());
+                 });
+  };
+  context.buckets.run_in_bucket(bucket, {}, std::move(done), std::move(start));
+}
+
+// The monitors have stored the state.
+void publish_versioning(ClientContext& context, const std::string& bucket, StatusCallback done) {
+  if (PICKET_WEAKENED("versioning_without_fence")) return done({});
+  const StatusCallback finish = [done = std::move(done)](const Status& status) {
+    if (status.ok() || status.code() == StatusCode::kNoBucket) return done(status);
     done({StatusCode::kOutcomeUnknown,
           "the versioning state is stored, but some groups may not follow it yet; repeat the "
           "call: " +
-              usage.status().message()});
+              status.message()});
+  };
+  wait_for_primaries(context, bucket, [&context, bucket, finish](const Status& status) {
+    status.ok() ? put_versioning_record(context, bucket, finish) : finish(status);
   });
 }
 
@@ -85,10 +107,7 @@ void set_bucket_versioning(ClientContext& context, const std::string& bucket, Ve
       static_cast<proto::BucketVersioning>(versioning));
   dispatcher.run_command(request, [&context, bucket, done = std::move(done)](
                                       const Result<proto::AdminResult>& result) {
-    if (!result.ok() || PICKET_WEAKENED("versioning_without_fence")) {
-      return done(result.status());
-    }
-    wait_for_primaries(context, bucket, done);
+    result.ok() ? publish_versioning(context, bucket, done) : done(result.status());
   });
 }
 

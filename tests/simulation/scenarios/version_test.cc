@@ -393,15 +393,19 @@ TEST_F(Versions, SurviveAnAcceptedLoss) {
 TEST_F(Versions, NodeReportsItsVersionedBucketsForARebuild) {
   start_cluster();
   std::map<std::string, VersionCalls> buckets;
-  for (const char* name : {"current", "marker", "unversioned"}) {
+  for (const char* name : {"current", "marker", "unversioned", "idle"}) {
     VersionCalls& bucket = buckets.emplace(name, make_calls(*client)).first->second;
     bucket.bucket = name;
     ASSERT_TRUE(run_call<Status>(bucket.world, [&](auto done) {
                   bucket.core.create_bucket(name, done);
                 }).ok());
+    if (bucket.bucket == "idle") {
+      ASSERT_TRUE(bucket.put("a", "1").ok());
+    }
     if (bucket.bucket != "unversioned") {
       ASSERT_TRUE(bucket.set_versioning(Versioning::kEnabled).ok());
     }
+    if (bucket.bucket == "idle") continue;
     ASSERT_TRUE(bucket.bucket == "marker" ? bucket.remove("a").ok() : bucket.put("a", "1").ok());
   }
   run_for(1s);
@@ -421,7 +425,8 @@ TEST_F(Versions, NodeReportsItsVersionedBucketsForARebuild) {
   const auto get_id = [&](const char* name) {
     return to_number(cluster->get_map().bucket_ids.at(name));
   };
-  EXPECT_THAT(request.versioned_bucket_ids(), ElementsAre(get_id("current"), get_id("marker")));
+  EXPECT_THAT(request.versioned_bucket_ids(),
+              ElementsAre(get_id("current"), get_id("marker"), get_id("idle")));
   EXPECT_THAT(request.bucket_ids(), Contains(get_id("marker")));
 }
 

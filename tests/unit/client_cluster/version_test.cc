@@ -139,6 +139,7 @@ TEST_F(VersionTest, SuspensionKeepsOneNullVersion) {
   EXPECT_EQ(calls->get_body("a"), "3");
   ASSERT_TRUE(versions->remove_version("a", first).ok());
   ASSERT_TRUE(versions->remove_version("a", third).ok());
+  ASSERT_TRUE(calls->delete_bucket().ok());
   for (uint32_t group = 0; group < cluster.get_map().groups.size(); ++group) {
     const auto page = run_call<Result<RecordPage>>(world, [&](auto done) {
       cluster.get_primary(GroupId{group}).get_store().scan({.groups = {GroupId{group}}}, done);
