@@ -1,5 +1,7 @@
 #include "node/read_relay.h"
 
+#include <set>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "client/records/read_cache.h"
@@ -39,6 +41,8 @@ class SharedMap final : public MonitorClient {
   MonitorClient& monitors_;
 };
 
+bool has_body(const Record& record) { return record.body.size() == record.size; }
+
 void send_record(ClientOutbox& clients, const ReadCall& read, const Record& record) {
   proto::ObjectRecord object;
   set_version(object, record.version);
@@ -47,7 +51,7 @@ void send_record(ClientOutbox& clients, const ReadCall& read, const Record& reco
   object.set_attributes(record.attributes);
   *object.mutable_version_state() = record.version_state;
   object.set_is_current(record.is_current);
-  send_object(clients, read, object, &record.body);
+  send_object(clients, read, object, has_body(record) ? &record.body : nullptr);
 }
 
 }  // namespace
@@ -65,6 +69,7 @@ struct ReadRelay::Reader {
   std::function<void(const MapChange&)> on_map;
   Dispatcher dispatcher;
   ReadCache cache{dispatcher};
+  std::set<std::string> loading_keys;
 };
 
 ReadRelay::ReadRelay(NodeContext& context, MonitorClient& monitors)
@@ -86,16 +91,31 @@ void ReadRelay::read_object(const ClientCall& call, const proto::ReadRequest& re
   const RelayRoute route{tier.get_parent(), tier.get_relay_interval(), context_.self.node,
                          relayed_count};
   reader_->cache.read_through(
-      route, {.key = request.key(), .include_body = true}, reader_->dispatcher.make_deadline(),
-      [this, read](const Result<Record>& record) {
+      route, {.key = request.key(), .include_body = true, .omits_large_body = true},
+      reader_->dispatcher.make_deadline(),
+      [this, read, key = request.key()](const Result<Record>& record) {
         ClientOutbox& clients = context_.clients;
-        if (record.ok()) return send_record(clients, read, *record);
+        if (record.ok()) {
+          send_record(clients, read, *record);
+          const bool needs_body = read.call.client.role != Role::kNode && read.include_body &&
+                                  read.known_version != record->version;
+          if (needs_body && !has_body(*record)) load_body(key);
+          return;
+        }
         const StatusCode code = record.status().code();
         const bool is_absent = code == StatusCode::kNotFound;
         clients.send_status(read.call, is_absent                       ? proto::REPLY_NOT_FOUND
                                        : code == StatusCode::kNoBucket ? proto::REPLY_NO_BUCKET
                                                                        : proto::REPLY_UNAVAILABLE);
       });
+}
+
+// No read waits for a large body. Its readers get it from the members meanwhile.
+void ReadRelay::load_body(const std::string& key) {
+  if (!reader_->loading_keys.insert(key).second) return;
+  reader_->cache.load_body(
+      key, context_.runtime.get_time() + kMaxRequestTimeout,
+      [this, key](const Result<Record>& /*record*/) { reader_->loading_keys.erase(key); });
 }
 
 bool ReadRelay::send_cached_body(const ClientCall& call, const proto::ReadRequest& request) {

@@ -24,6 +24,11 @@ class ReadCache {
   // The same on a relay, whose route depends on the request and not on a hint.
   void read_through(const RelayRoute& route, ReadSpec spec, TimePoint deadline,
                     Callback<Record> done);
+  // Reads the whole body from the members, and caches it if `key` has an entry.
+  void load_body(std::string key, TimePoint deadline, Callback<Record> done) {
+    send_read({.key = std::move(key), .include_body = true, .is_popular = true}, deadline,
+              std::move(done));
+  }
   // Returns null, or a version of `key` that may be outdated.
   std::shared_ptr<const Record> find_record(std::string_view key);
   // Evicts the keys that were not read since the previous call.

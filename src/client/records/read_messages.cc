@@ -57,7 +57,7 @@ bool take_body(Dispatcher& dispatcher, const ReadSpec& spec, Record& record,
     return true;
   }
   const uint64_t length = get_requested_length(spec, record.size);
-  if (length == 0) return true;
+  if (length == 0 || (spec.omits_large_body && length >= kMinBulkBodyBytes)) return true;
   if (!reply.has_body()) return false;
   const uint64_t checksum = length == record.size ? record.checksum : reply.range_checksum();
   if (body.size() != length || get_checksum(body) != checksum) {

@@ -16,7 +16,7 @@ Record make_record(const proto::ObjectRecord& object);
 uint64_t get_requested_length(const ReadSpec& spec, uint64_t size);
 // Whether `spec.cached` has the body of `record`.
 bool is_cached(const ReadSpec& spec, const Record& record);
-// Sets `record.body` from `spec.cached` or the reply, and returns whether that was possible.
+// Sets `record.body` from `spec.cached` or the reply, and returns whether the record is complete.
 bool take_body(Dispatcher& dispatcher, const ReadSpec& spec, Record& record,
                const proto::ClientReply& reply, const Buffer& body);
 

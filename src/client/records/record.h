@@ -44,7 +44,8 @@ struct ReadSpec {
   bool is_popular = false;             // It has waited for another read of the same bytes.
   // If set, it is the result, unless no node has its body any more.
   std::shared_ptr<const ResolvedRecord> resolved;
-  uint32_t relayed_count = 0;  // As in ReadRequest.
+  bool omits_large_body = false;  // The result lacks a large body unless `cached` has it.
+  uint32_t relayed_count = 0;     // As in ReadRequest.
 };
 
 // Two reads of a key can share a result only if these values are equal.

@@ -15,6 +15,7 @@ namespace {
 
 // A validation is late after this time beyond the hedge delay. Most stalls of a host are shorter.
 constexpr Duration kLateDelay = std::chrono::milliseconds(150);
+constexpr Duration kBypassDelay = std::chrono::milliseconds(300);
 constexpr Duration kMinResendDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxResendDelay = std::chrono::seconds(1);
 // A relay reports a failure after 2 s.
@@ -36,7 +37,10 @@ class RelayedReads::Queue final : public Operation {
       : Operation(dispatcher, TimePoint::max()),
         owner_(owner),
         id_(id),
-        spec_{.key = spec.key, .include_body = spec.include_body, .range = spec.range},
+        spec_{.key = spec.key,
+              .include_body = spec.include_body,
+              .range = spec.range,
+              .omits_large_body = spec.omits_large_body},
         done_(std::move(done)) {}
 
   [[nodiscard]] bool can_share(const ReadSpec& spec) const {
@@ -52,7 +56,7 @@ class RelayedReads::Queue final : public Operation {
     if (!std::exchange(has_unsent_reads_, true)) unsent_time_ = now;
     const TimePoint fallback_time = route.self ? deadline : now + (deadline - now) / 2;
     next_fallback_time_ = std::min(next_fallback_time_, fallback_time);
-    waiters_.push_back({std::move(spec), deadline, fallback_time, std::move(done),
+    waiters_.push_back({std::move(spec), now, deadline, fallback_time, std::move(done),
                         std::move(backlog_entry), read_count_++});
     if (PICKET_WEAKENED("relay_joins_sent_validation")) {
       for (Attempt& attempt : attempts_) attempt.context = read_count_;
@@ -64,6 +68,7 @@ class RelayedReads::Queue final : public Operation {
  private:
   struct Waiter {
     ReadSpec spec;
+    TimePoint arrival_time;
     TimePoint deadline;
     TimePoint fallback_time;  // From then on, it is read from the members.
     Callback<Record> done;
@@ -119,10 +124,21 @@ class RelayedReads::Queue final : public Operation {
     if (waiters_.empty() || attempts_.empty()) return send_time_ + route_.interval;
     if (can_pipeline()) return get_pipelined_time();
     const Duration backoff = std::min(2 * (send_time_ - get_first_send_time()), kMaxResendDelay);
-    return send_time_ + std::max(backoff, can_hedge() ? get_hedge_delay() : kMinResendDelay);
+    return std::min(
+        send_time_ + std::max(backoff, can_hedge() ? get_hedge_delay() : kMinResendDelay),
+        get_bypass_time());
   }
 
-  [[nodiscard]] bool can_hedge() const { return owner_.hedge_credit_ >= 1; }
+  // Relays are few, so they can ask the members once the tier above has not answered.
+  [[nodiscard]] TimePoint get_bypass_time() const {
+    return route_.self ? waiters_.front().arrival_time + kBypassDelay : TimePoint::max();
+  }
+
+  // One hedge is in flight at most.
+  [[nodiscard]] bool can_hedge() const {
+    return owner_.hedge_credit_ >= 1 &&
+           std::ranges::count(attempts_, hedge_tag_, &Attempt::tag) == 0;
+  }
 
   void add_hedge_credit(double credit) {
     owner_.hedge_credit_ = std::clamp(owner_.hedge_credit_ + credit, 0.0, kMaxHedgeCredit);
@@ -207,7 +223,8 @@ class RelayedReads::Queue final : public Operation {
     has_unsent_reads_ = false;
     if (is_hedge) PICKET_COVER("relayed_read_hedged");
     add_hedge_credit(is_hedge ? -1 : kHedgeFraction);
-    const std::optional<NodeId> relay = choose_relay();
+    const std::optional<NodeId> relay =
+        send_time_ < get_bypass_time() ? choose_relay() : std::nullopt;
     if (!relay) return start_fetch(read_count_, nullptr);
     const std::shared_ptr<const Record> cached = owner_.callbacks_.find_cached(spec_);
     proto::Envelope& envelope = make_read_request(dispatcher_, spec_, proto::READ_RELAY, true,
@@ -227,7 +244,8 @@ class RelayedReads::Queue final : public Operation {
       for (Waiter& waiter : take_waiters(read_count_)) read_from_members(std::move(waiter));
       return advance();
     }
-    if (reply.status() != proto::REPLY_OK && reply.status() != proto::REPLY_NOT_FOUND) {
+    if (reply.status() != proto::REPLY_OK && reply.status() != proto::REPLY_NOT_FOUND &&
+        reply.status() != proto::REPLY_BODY_MISSING) {
       attempts_.push_back(attempt);  // It counts towards the backoff.
       return;
     }
@@ -249,8 +267,10 @@ class RelayedReads::Queue final : public Operation {
     }
     // One body is fetched at a time. The reads that it does not answer are validated again.
     if (!is_fetching_ && !waiters_.empty() && waiters_.front().is_among_first(attempt.context)) {
-      start_fetch(attempt.context,
-                  std::make_shared<ResolvedRecord>(std::move(record), attempt.node));
+      const bool has_body = reply.status() == proto::REPLY_OK;
+      start_fetch(
+          attempt.context,
+          has_body ? std::make_shared<ResolvedRecord>(std::move(record), attempt.node) : nullptr);
     }
     advance();
   }
