@@ -11,6 +11,7 @@ from harness.system import HarnessError, Json, run_command, run_json, wait_until
 INITIAL_NODE_COUNT = 6
 FAILED_RACK = 1
 FAILURE_S = 10
+START_S = 10  # The new nodes start at once, on the cores and the disk that serve the load.
 LISTED_PREFIX = "listed/"
 LISTED_OBJECT_COUNT = 3000
 TIMEOUT_S = 3600
@@ -100,6 +101,7 @@ def add_latency_figures(run: ScenarioRun, fault_s: int | None, end_s: int) -> No
     if fault_s is not None:
         windows = [(STEADY_S, fault_s), (fault_s + FAILURE_S, end_s)]
     reports = [run.get_window(*window) for window in windows]
+    later_reports = [run.get_window(STEADY_S + START_S, windows[0][1]), *reports[1:]]
     for kind in KINDS:
         steady_ms = steady[kind]["p999_ms"]
         run.add_figure(f"{kind.upper()} p99.9, steady (ms)", steady_ms)
@@ -109,6 +111,10 @@ def add_latency_figures(run: ScenarioRun, fault_s: int | None, end_s: int) -> No
         ):
             value_ms = max(report[kind][field] for report in reports)
             run.add_figure(f"{kind.upper()} {label}, growth (ms)", value_ms, limit_ms)
+        run.add_figure(
+            f"{kind.upper()} p99.9, growth without its first {START_S} s (ms)",
+            max(report[kind]["p999_ms"] for report in later_reports),
+        )
         if fault_s is not None:
             run.add_figure(
                 f"{kind.upper()} p99.9, 10 s without the rack (ms)",
