@@ -71,7 +71,7 @@ Status check_old_clients(const ClusterView& view) {
           fmt::format("{} {} minutes ago, and clients of release 0.4.0 cannot read a larger map: "
                       "wait until none has called for a day, or run `picket split --force`",
                       client->address().empty()
-                          ? "the cluster was upgraded"
+                          ? "the cluster was upgraded, or its monitors were rebuilt,"
                           : fmt::format("an old client called from {}", client->address()),
                       std::max(age, 0s) / 1min)};
 }

@@ -6,6 +6,7 @@
 #include "base/storage_key.h"
 #include "map/losses.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/placement/split_policy.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
 #include "proto/envelope.pb.h"
@@ -237,6 +238,7 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   }
   view_.get_draft().restore(std::move(map), std::move(tables), next_epoch);
   view_.rebuild_indexes();
+  record_old_client(view_, "");  // The lost monitors may have heard one after their backup.
   if (backup_map.groups.empty()) skip_document_import(view_.get_draft());
   record_document_trust(view_.get_draft());
   const std::string text = fmt::format(

@@ -137,6 +137,17 @@ TEST_F(RebuildTest, RebuildsLostMonitorsFromRunningNodesWithoutRepeatingAnEpoch)
   EXPECT_EQ(list_access_keys()->access_keys_size(), 1);
 }
 
+TEST_F(RebuildTest, TheFirstSplitWaitsForOldClientsThatTheLostMonitorsMayHaveHeard) {
+  const std::string backup = get_backup();
+  replace_monitors();
+  ASSERT_TRUE(rebuild(backup).ok());
+  proto::AdminRequest request;
+  request.mutable_split_groups();
+  EXPECT_THAT(run_command(request).status().message(), HasSubstr("monitors were rebuilt"));
+  for (const auto& [id, host] : monitor_hosts) host->wall_clock_offset += 25h;
+  EXPECT_TRUE(run_command(request).ok());
+}
+
 TEST_F(RebuildTest, ARebuildFromAnOldBackupFollowsTheNewestLogsOfRestartedNodes) {
   const std::string backup = get_backup();
   ASSERT_TRUE(change_node(0, proto::NODE_DRAIN).ok());
