@@ -25,7 +25,10 @@ class ThinVector {
   ThinVector(const ThinVector& other)
       : ThinVector(std::vector<Element>(other.begin(), other.end())) {}
   ThinVector(ThinVector&&) noexcept = default;
-  ThinVector& operator=(const ThinVector& other) { return *this = ThinVector(other); }
+  ThinVector& operator=(const ThinVector& other) {
+    if (this != &other) *this = ThinVector(other);
+    return *this;
+  }
   ThinVector& operator=(ThinVector&&) noexcept = default;
   ~ThinVector() = default;
 

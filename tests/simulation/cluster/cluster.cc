@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 
 Cluster::Cluster(const ClusterOptions& options)
     : world_(std::make_unique<World>(options.seed)),
-      transcript_(*world_, options.transcript_level) {
+      transcript_(*world_, options.transcript_level),
+      partition_depth_(options.partition_depth) {
   context_.zone_count = options.zone_count;
   Settings& settings = context_.settings;
   settings.monitor.group_count = options.group_count;
@@ -71,6 +72,7 @@ Status Cluster::start() {
   }
   proto::AdminRequest request;
   request.mutable_create_bucket()->set_name(kBucket);
+  request.mutable_create_bucket()->set_partition_depth(partition_depth_);
   return get_admin().run_command(request).status();
 }
 

@@ -35,6 +35,7 @@ struct ClusterOptions {
   uint32_t zone_count = 0;  // Rack n is in zone n % zone_count. 0: no node has a zone.
   uint64_t group_count = 1;
   SettingValues settings;
+  uint32_t partition_depth = 0;  // Of kBucket.
   TranscriptLevel transcript_level = get_default_transcript_level();
   bool check_node_maps = true;  // Costs O(groups) for each map of each node.
   bool check_writes = true;     // Costs memory for each acknowledged write.
@@ -107,6 +108,7 @@ class Cluster {
   InvariantChecker invariants_;
   VersionModel version_model_;
   std::map<GroupId, Duration> loss_times_;
+  uint32_t partition_depth_;
   std::deque<MonitorServer> monitors_;
   std::deque<NodeServer> nodes_;
   std::deque<SimulatedClient> clients_;

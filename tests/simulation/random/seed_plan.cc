@@ -150,6 +150,9 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   }
   // The model of versions does not allow for an accepted loss.
   plan.has_versions = seed % 4 == 1 && plan.damage_model != DamageModel::kEvidentDamage;
+  if (seed % 4 == 0 && !plan.cluster.settings.contains("max_feature_version")) {
+    plan.cluster.partition_depth = 1;
+  }
   // Equal bodies share one token, so P1's check cannot tell which of their puts a read returned.
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
   plan.cluster.settings["hot_object_reads_per_s"] = random.draw_choice({"1", "1", "600"});
