@@ -133,7 +133,7 @@ test-cluster: test-packages s3-clients previous-release package
 	$(PYTEST) -n $(CLUSTER_JOBS) -m 'not exclusive$(if $(IS_ROOT),, and not root)' tests
 
 test-exclusive: test-packages s3-clients build
-	$(PYTEST) -n 0 -m exclusive tests
+	$(PYTEST) -n 0 -m 'exclusive$(if $(IS_ROOT),, and not root)' tests
 
 # Writes nothing that root owns into the checkout.
 test-root: test-packages build

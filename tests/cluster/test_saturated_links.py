@@ -48,6 +48,8 @@ def test_saturated_links_cause_no_wrong_result(network_namespace, start_cluster)
         assert report["put"]["count"] > report["put"]["error_count"]
 
 
+# A stall of the shared disk or of the processors would delay the thumbnails too.
+@pytest.mark.exclusive
 def test_thumbnails_do_not_wait_for_photos(network_namespace, start_cluster):
     photos, small = run_saturating_load(start_cluster)
     assert photos["error_count"] == small["error_count"] == 0, (photos, small)
