@@ -40,7 +40,6 @@ The first matrix had every configuration near saturation. The cause was not the 
 late node directly and through two backups, and 3,400 of the primary's 4,600 requests a second were probes, which
 kept it late. See [forwarding.md](forwarding.md).
 
-## Open: without leases
+## Without leases
 
-Relays depended on leases and were removed with them. A hot object is limited by its three members, as it was with the default settings of 0.4.0.
-The expected failure is `PopularKey.KnownIssueIsLimitedByItsThreeMembers`.
+These relays depended on leases and were removed with them. [hot-objects.md](hot-objects.md) has their successor.
