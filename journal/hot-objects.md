@@ -96,7 +96,7 @@ which favors 150 clients with many reads each. The case for tiers therefore rest
 
 - **Three stages of pauses exceed the limit in the model:** 34 and 39 ms on 600 nodes, against 28. The limit is that tight because the model's other reads have a p99 of 4 ms. With 10,000 clients, the
   same primary's PUT p99 was 23 ms against 6 in steady state, from about 80 samples. With stalls, the hot object's 79 ms exceed its limit of 44.
-- **The other objects exceeded 1.5 times steady** in one of five real runs at 3,200 reads a second, and in three of five at 26,000. Their p99 stayed within 15% of the floor's, which rose as much, so the hosts are the cause. But
+- **The other objects exceeded 1.5 times steady** in one of five real runs at 3,200 reads a second, and in three of five at 26,000. Their GET p99 stayed within a fifth of the floor's, which rose as much, so the hosts are the likely cause. But
   relays add 10 points of CPU at 26,000, which is 68% of all reads, and a busier host stalls more. That may also be why more nodes were marked slow.
 - **The most popular ordinary keys of a large cluster are relayed too.** On slow hosts their median is about 10 ms, and by arithmetic they are 4% of the reads on 600 nodes. That works against a GET p99 of 10 ms.
-- **A 5 s outage with 133 clients for each node** left the model's cluster overloaded 6 s later, when the run's load ended. Most messages were then hedges and probes for other objects. With 20 clients for each node it recovered in 3 s.
+- **A 5 s outage with 133 clients for each node** left the model's cluster still overloaded 6 s later. Most messages were then hedges and probes for other objects. With 20 clients for each node it recovered in 3 to 4 s.
