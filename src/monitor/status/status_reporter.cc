@@ -413,7 +413,7 @@ void StatusReporter::add_separation(proto::ClusterStatus& status) const {
       count, status.groups().total(), domains.get_kind(), fmt::join(examples, ", ")));
 }
 
-void StatusReporter::add_recovery(proto::ClusterStatus& status) const {
+void StatusReporter::add_recovery(proto::ClusterStatus& status) {
   proto::RecoveryStatus& recovery = *status.mutable_recovery();
   uint32_t uncounted_group_count = recovery.waiting_move_count();
   std::vector<double> objects_per_replica;
@@ -440,13 +440,13 @@ void StatusReporter::add_recovery(proto::ClusterStatus& status) const {
       static_cast<double>(recovery.missing_body_count()) +
       uncounted_group_count * compute_median(std::move(objects_per_replica));
   recovery.set_remaining_body_count(remaining_body_count);
-  if (remaining_body_count > 0 && bodies_per_s_ > 0 && !recovery.paused()) {
-    recovery.set_remaining_s(remaining_body_count / bodies_per_s_);
+  if (const auto time_s = recovery_estimator_.estimate_remaining_s(view_.get_time(), recovery)) {
+    recovery.set_remaining_s(*time_s);
   }
   if (recovery.paused()) status.add_problems("recovery is paused");
 }
 
-proto::ClusterStatus StatusReporter::make_status() const {
+proto::ClusterStatus StatusReporter::make_status() {
   proto::ClusterStatus status = describe_map(view_.get_map(), view_.get_draft().get_tables());
   status.set_epoch(to_number(view_.get_draft().get_latest_epoch()));
   if (view_.get_map().groups.empty()) {

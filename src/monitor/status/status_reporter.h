@@ -6,6 +6,7 @@
 
 #include "monitor/commands/admin_commands.h"
 #include "monitor/placement/planner.h"
+#include "monitor/status/recovery_estimator.h"
 
 namespace picket {
 
@@ -20,7 +21,7 @@ class StatusReporter {
   void sample_progress();
 
   // Leaves `monitors`, `monitor_leader` and `health` to the caller.
-  [[nodiscard]] proto::ClusterStatus make_status() const;
+  [[nodiscard]] proto::ClusterStatus make_status();
   [[nodiscard]] CommandResult describe_group(uint32_t group) const;
   [[nodiscard]] CommandResult describe_scrub() const;
   [[nodiscard]] CommandResult list_events(uint32_t limit) const;
@@ -37,7 +38,7 @@ class StatusReporter {
   void add_nodes(proto::ClusterStatus& status) const;
   void add_groups(proto::ClusterStatus& status) const;
   void add_separation(proto::ClusterStatus& status) const;
-  void add_recovery(proto::ClusterStatus& status) const;
+  void add_recovery(proto::ClusterStatus& status);
 
   const ClusterView& view_;
   const Planner& planner_;
@@ -47,6 +48,7 @@ class StatusReporter {
   uint64_t sampled_bytes_ = 0;
   double bodies_per_s_ = 0;
   double bytes_per_s_ = 0;
+  RecoveryEstimator recovery_estimator_;
 };
 
 }  // namespace picket
