@@ -77,8 +77,8 @@ std::string render_load_plots(const proto::ClusterStatus& status) {
   const auto get_reads = [](const Sample& sample) { return sample.reads().requests_per_s(); };
   const auto get_writes = [](const Sample& sample) { return sample.writes().requests_per_s(); };
   return fmt::format(
-      R"(<h2>Served requests</h2><p class="note">In a gap, this monitor did not hear every )"
-      R"(node that was up.</p><div class="plots">{}{}{}</div>)",
+      R"(<h2>Served requests</h2><p class="note">In a gap, this monitor was paused, or did not )"
+      R"(hear every node that was up.</p><div class="plots">{}{}{}</div>)",
       render_plot(status, "Rate", "/s", {{{"reads", get_reads}, {"writes", get_writes}}}),
       render_latency("Reads", &Sample::reads), render_latency("Writes", &Sample::writes));
 }

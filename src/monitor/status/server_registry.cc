@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "raft/replicated_log.h"
 
@@ -248,8 +249,13 @@ std::optional<Epoch> ServerRegistry::find_gateway_epoch() const {
 }
 
 void ServerRegistry::sample_load(const ClusterMap& map) {
-  if (load_history_.size() == kLoadSampleCount) load_history_.pop_front();
-  proto::LoadSample& sample = load_history_.emplace_back();
+  const TimePoint now = runtime_.get_time();
+  const Duration elapsed = now - std::exchange(load_sample_time_, now);
+  const size_t interval_count = load_history_.empty() ? 1 : elapsed / kSampleInterval;
+  load_history_.resize(load_history_.size() +
+                       std::clamp<size_t>(interval_count, 1, kLoadSampleCount));
+  while (load_history_.size() > kLoadSampleCount) load_history_.pop_front();
+  proto::LoadSample& sample = load_history_.back();
   if (map.nodes.empty()) return;
   std::vector<double> read_rates;
   std::vector<double> write_rates;

@@ -40,7 +40,8 @@ class ServerRegistry {
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
   // Returns the newest epoch that every gateway process has reported, or nothing if there is none.
   [[nodiscard]] std::optional<Epoch> find_gateway_epoch() const;
-  // Sums the load of the nodes that are up in `map`. Call every kSampleInterval.
+  // Sums the load of the nodes that are up in `map`. Call every kSampleInterval. A late call
+  // first adds an empty sample for each interval that it has missed.
   void sample_load(const ClusterMap& map);
 
   // Adds the versions, the gateways and the related problems. `status` has its monitors and nodes.
@@ -89,6 +90,7 @@ class ServerRegistry {
   std::map<uint64_t, UnlistedProcess> unlisted_processes_;
   std::map<uint64_t, TimePoint> foreign_node_times_;
   std::deque<proto::LoadSample> load_history_;
+  TimePoint load_sample_time_;
 };
 
 }  // namespace picket

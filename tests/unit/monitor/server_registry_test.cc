@@ -238,8 +238,26 @@ TEST_F(ServerRegistryTest, SumsTheLoadOfTheNodesThatAreUpOnlyIfAllOfThemReport) 
   EXPECT_EQ(status.load_history(0).reads().requests_per_s(), 200);
   EXPECT_EQ(status.load_history(0).reads().median_latency_s(), 125e-6);
   EXPECT_EQ(status.load_history(0).reads().p99_latency_s(), 500e-6);
-  EXPECT_FALSE(status.load_history(1).has_reads());
-  EXPECT_EQ(status.load_history(2).reads().requests_per_s(), 100);
+  const auto last_sample = status.load_history().rbegin();
+  EXPECT_FALSE(last_sample[1].has_reads());
+  EXPECT_EQ(last_sample[0].reads().requests_per_s(), 100);
+}
+
+TEST_F(ServerRegistryTest, LeavesAGapInTheLoadHistoryForAPauseOfTheMonitor) {
+  ClusterMap map;
+  map.nodes.resize(1);
+  const auto sample_after = [&](Duration delay) {
+    world_.run_for(delay);
+    registry_.sample_load(map);
+    const proto::ClusterStatus status = get_status(registry_);
+    std::string pattern;
+    for (const auto& sample : status.load_history()) pattern += sample.has_reads() ? 'x' : '.';
+    return pattern;
+  };
+  EXPECT_EQ(sample_after(1min), "x");
+  EXPECT_EQ(sample_after(2100ms), "xx");
+  EXPECT_EQ(sample_after(10s), "xx....x");
+  EXPECT_EQ(sample_after(1h), std::string(299, '.') + "x");
 }
 
 }  // namespace
