@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "http/load_plots.h"
+#include "http/monitor_links.h"
 #include "http/units.h"
 #include "proto/admin.pb.h"
 
@@ -47,8 +48,9 @@ th { white-space: nowrap; }
 .stale #age { background: #c5221f; color: #fff; position: sticky; top: 0; z-index: 3; }
 .stale #age a { color: inherit; }
 #nodes { max-height: 85vh; overflow-y: auto; }
-#nodes td, #unhealthy td { white-space: nowrap; }
-#unhealthy td:last-child { white-space: normal; overflow-wrap: anywhere; min-width: 8rem; }
+#nodes td { white-space: nowrap; }
+li, #unhealthy td:nth-child(n+4) { overflow-wrap: anywhere; }
+#unhealthy td:nth-child(4) { min-width: 6rem; }
 th, td:first-child { position: sticky; background: Canvas; }
 th { top: 0; z-index: 1; }
 th:first-child, td:first-child { left: 0; }
@@ -63,6 +65,13 @@ path { fill: none; stroke: currentColor; stroke-width: 2; vector-effect: non-sca
 .series0 { color: light-dark(#0b61c9, #6cb2ff); }
 .series1 { color: light-dark(#b35200, #ffab5e); }
 figure .note { display: flex; justify-content: space-between; font-size: .8rem; margin: 0; }
+@media (max-width: 45rem) {
+  #unhealthy tr { display: grid; grid-template-columns: 3.6rem 7.8rem 3.2rem 1fr;
+                  border-bottom: 1px solid #8883; padding: .25rem 0; }
+  #unhealthy :is(th, td) { position: static; border: 0; padding: 0; }
+  #unhealthy tr > :last-child { grid-column: 1 / -1; }
+  #unhealthy .badge { white-space: normal; }
+}
 </style></head><body>
 )";
 
@@ -119,14 +128,15 @@ std::string render_figures(const std::vector<std::pair<std::string_view, std::st
   return "<dl>" + html + "</dl>\n";
 }
 
+// Text between rows would make the script replace the rows that follow a removed one.
 std::string render_row(const std::vector<std::string>& cells) {
-  return fmt::format("<tr><td>{}</td></tr>\n", fmt::join(cells, "</td><td>"));
+  return fmt::format("<tr><td>{}</td></tr>", fmt::join(cells, "</td><td>"));
 }
 
 std::string render_table(std::string_view id, const std::vector<std::string_view>& headings,
                          const std::string& rows) {
   return fmt::format(
-      "<div class=\"scroll\" id=\"{}\"><table><tr><th>{}</th></tr>\n{}</table></div>\n", id,
+      "<div class=\"scroll\" id=\"{}\"><table><tr><th>{}</th></tr>{}</table></div>\n", id,
       fmt::join(headings, "</th><th>"), rows);
 }
 
@@ -137,9 +147,10 @@ std::string render_version(const std::string& version) {
 std::string render_age(const proto::ClusterStatus& status) {
   std::string links;
   for (const proto::MonitorStatus& monitor : status.monitors()) {
-    if (monitor.status_address().empty()) continue;
-    links += fmt::format(R"( <a href="http://{}/">monitor&nbsp;{}</a>)",
-                         escape_html(monitor.status_address()), monitor.id());
+    const std::string address = find_status_address(status, monitor);
+    if (address.empty()) continue;
+    links += fmt::format(R"( <a href="http://{}/">monitor&nbsp;{}</a>)", escape_html(address),
+                         monitor.id());
   }
   return fmt::format(R"(<p id="age" class="note"><span id="age-text">The data was {:.0f} s old )"
                      R"(when it loaded.</span> <span id="links">{}{}</span></p>)",
@@ -148,9 +159,12 @@ std::string render_age(const proto::ClusterStatus& status) {
 
 std::string render_summary(const proto::ClusterStatus& status) {
   std::string html = fmt::format(
-      "<h1>Picket {}</h1>\n<p class=\"note\">Cluster {:016x}, epoch {}.</p>\n",
-      render_badge(status.health() == "unknown" ? "inactive" : status.health(), status.health()),
-      status.cluster_id(), status.epoch());
+      "<h1>Picket {}</h1>\n",
+      render_badge(status.health() == "unknown" ? "inactive" : status.health(), status.health()));
+  if (status.cluster_id() != 0) {
+    html += fmt::format("<p class=\"note\">Cluster {:016x}, epoch {}.</p>\n", status.cluster_id(),
+                        status.epoch());
+  }
   if (status.problems().empty()) return html;
   html += "<ul>";
   for (const std::string& problem : status.problems()) {
@@ -241,6 +255,7 @@ std::string render_racks(const proto::ClusterStatus& status) {
          status.is_from_map() ? "unknown" : fmt::format("{}/{}", up_count, members.size()),
          badges});
   }
+  if (rows.empty()) return {};
   return "<h2>Racks</h2>" + render_table("racks", {"Rack", "Up", "Nodes"}, rows);
 }
 
@@ -282,6 +297,7 @@ std::string render_nodes(const proto::ClusterStatus& status) {
   for (const proto::NodeStatus& node : status.nodes()) {
     rows += render_node_row(node, status.is_from_map());
   }
+  if (rows.empty()) return {};
   return "<h2>Nodes</h2><p class=\"note\">Disk latency is the median / maximum of the last "
          "second.</p>" +
          render_table("nodes",
@@ -323,9 +339,10 @@ std::string render_gateways(const proto::ClusterStatus& status) {
 
 std::string render_status_page(const proto::ClusterStatus& status) {
   const bool has_reports = !status.is_from_map();
-  // The script relies on a fixed sequence of sections. The one whose height varies most is first.
+  // The script relies on a fixed sequence of sections.
   const std::array sections{
-      render_summary(status) + render_unhealthy_nodes(status),
+      render_summary(status),
+      render_unhealthy_nodes(status),
       has_reports ? render_groups(status.groups()) + render_splits(status) : "",
       has_reports ? render_recovery(status.recovery()) : "",
       has_reports ? render_space(status.space()) : "",

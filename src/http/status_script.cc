@@ -40,13 +40,24 @@ function updateNode(target, source) {
   while (target.childNodes.length > children.length) target.lastChild.remove();
 }
 
-// On a scrolled page, the section in the middle of the window keeps its position.
+const getTop = element => element.getBoundingClientRect().top;
+const reachesMiddle = element => element.getBoundingClientRect().bottom > innerHeight / 2;
+
+// Returns the elements that could keep their position, the best first: the section in the middle
+// of the window, preceded by its rows from there on if its heading is scrolled out of view.
+// The rows of #nodes scroll separately.
+function findAnchors() {
+  const section = scrollY > 0 && [...document.querySelectorAll("section")].find(reachesMiddle);
+  if (!section) return [];
+  const rows = getTop(section) < 0 ? section.querySelectorAll("tr:not(#nodes tr), li") : [];
+  return [...[...rows].filter(reachesMiddle), section];
+}
+
 function keepPosition(changePage) {
-  const anchor = scrollY > 0 && [...document.querySelectorAll("section")].find(
-      section => section.getBoundingClientRect().bottom > innerHeight / 2);
-  const top = anchor && anchor.getBoundingClientRect().top;
+  const anchors = findAnchors(), tops = anchors.map(getTop);
   changePage();
-  const offset = anchor && anchor.getBoundingClientRect().top - top;
+  const index = anchors.findIndex(anchor => anchor.isConnected);
+  const offset = index < 0 ? 0 : getTop(anchors[index]) - tops[index];
   if (offset) scrollBy(0, offset);  // Even a scroll by 0 could interrupt the user's.
 }
 

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import TIMEOUT_S, wait_until
+from test_monitoring import fetch_page
 
 pytestmark = pytest.mark.fault
 
@@ -106,10 +107,43 @@ def test_refresh_keeps_the_position_and_the_selection(cluster, open_page, elemen
                      "getSelection().selectAllChildren(nodes.querySelectorAll('tr')[2].cells[4])")
     top = browser.get_position(element)
     cluster.inject_fault("kill", "node:0")
-    browser.wait_for_text(r"Reason\n0\tdown\t.*\t\w+")
+    browser.wait_for_text(r"Reason\n0\ndown\n0\nnode-0\n\w+")
     assert browser.evaluate("nodes.scrollLeft") == 200
     assert abs(browser.get_position(element) - top) <= 1
     assert browser.evaluate("String(getSelection())") == cluster.get_process("node", 1)["address"]
+
+
+def test_unhealthy_table_fits_the_screen_and_keeps_its_position(start_cluster, open_page):
+    cluster = start_cluster(nodes=12, gateways=0)
+    browser = open_page(cluster)
+    for node in (5, 8, 11):
+        cluster.inject_fault("kill", f"node:{node}")
+        browser.wait_for_text(rf"\sdown\s2\snode-{node}\s\w")
+    assert browser.evaluate("unhealthy.scrollWidth - unhealthy.clientWidth") == 0
+    browser.call_method("Emulation.setDeviceMetricsOverride", width=390, height=200,
+                        deviceScaleFactor=1, mobile=True)
+    top = browser.evaluate("""
+        row = [...unhealthy.querySelectorAll("tr")].find(row => row.cells[0].textContent === "8");
+        row.scrollIntoView({block: "center"});
+        row.getBoundingClientRect().top""")
+    cluster.inject_fault("kill", "node:2")
+    browser.wait_for_text(r"\sdown\s2\snode-2\s")
+    # A row is over 50 pixels high, and each refresh may round the position.
+    assert abs(browser.get_position("row") - top) <= 10
+    cluster.inject_fault("restart", "node:5")
+    wait_until(lambda: browser.evaluate("!unhealthy.textContent.includes('down2node-5')"),
+               "node 5 is no longer shown as down")
+    assert abs(browser.get_position("row") - top) <= 10
+
+
+def test_monitor_that_restarts_while_cut_off_links_to_the_others(cluster, open_page):
+    addresses = [cluster.get_process("monitor", index)["status_address"] for index in range(3)]
+    cluster.inject_fault("partition", "monitor:0", peers="servers")
+    cluster.inject_fault("restart", "monitor:0")
+    wait_until(lambda: "View from" in fetch_page(addresses[0], "/")[1], "the page has a link")
+    browser = open_page(cluster)
+    browser.wait_for_text("knows no leader")
+    assert browser.evaluate("[...document.links].map(link => link.host)") == addresses
 
 
 def test_node_table_keeps_its_headings_and_node_numbers_in_view(start_cluster, open_page):
@@ -134,15 +168,15 @@ def test_failed_disk_differs_from_a_crash(cluster, open_page):
     browser = open_page(cluster)
     cluster.inject_fault("fail_disk", "node:0")
     cluster.inject_fault("kill", "node:3")
-    browser.wait_for_text(r"\n0\tdown\t.*the store cannot .*Input/output error")
-    browser.wait_for_text(r"\n3\tdown\t.*refuses connections")
+    browser.wait_for_text(r"\n0\ndown\n0\nnode-0\n.*the store cannot .*Input/output error")
+    browser.wait_for_text(r"\n3\ndown\n0\nnode-3\n.*refuses connections")
 
 
 def test_demoted_node_has_the_reason_of_its_event(cluster, open_page):
     cluster.start_load()
     browser = open_page(cluster)
     cluster.inject_fault("slow_link", "node:0", delay_ms=60)
-    reason = browser.wait_for_text(r"Reason\n(?:.*\n)*?0\tslow\t0\tnode-0\t(\w.*)")[1]
+    reason = browser.wait_for_text(r"Reason\n(?:.*\n)*?0\nslow\n0\nnode-0\n(\w.*)")[1]
     assert f"node 0 is slow: {reason}" in cluster.run("events").stdout.decode()
 
 

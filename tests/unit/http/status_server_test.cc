@@ -145,6 +145,20 @@ TEST(StatusPage, KeepsReportedTextAsText) {
               AllOf(Not(HasSubstr("<img")), HasSubstr("&#60;img src=x&#62;")));
 }
 
+TEST(StatusPage, InfersTheLinkOfAMonitorThatHasNotReported) {
+  proto::ClusterStatus status;
+  for (const char* address : {"a:7000", "[fd00::2]:8000", "c:7000", "d:65500", "e"}) {
+    status.add_monitors()->set_address(address);
+  }
+  status.mutable_monitors(0)->set_status_address("a:7100");
+  status.mutable_monitors(2)->set_version("0.4.0");  // It has reported that it has no page.
+  EXPECT_THAT(render_status_page(status),
+              AllOf(HasSubstr("//a:7100/"), HasSubstr("//[fd00::2]:8100/"), Not(HasSubstr("//c")),
+                    Not(HasSubstr("//d")), Not(HasSubstr("//e"))));
+  status.mutable_monitors(0)->set_status_address("127.0.0.1:7100");
+  EXPECT_THAT(render_status_page(status), Not(HasSubstr("//[fd00::2]")));
+}
+
 TEST(StatusPage, ListsEveryNodeInOrderAndWhyOneIsDown) {
   proto::ClusterStatus status = make_status(600);
   status.mutable_nodes(599)->set_up(false);
