@@ -41,4 +41,5 @@ install(FILES ${PROJECT_BINARY_DIR}/picket-config-version.cmake DESTINATION ${pa
 install(DIRECTORY include/picket TYPE INCLUDE)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC USE_SOURCE_PERMISSIONS)
-install(DIRECTORY packaging/systemd packaging/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/picket)
+install(DIRECTORY packaging/systemd packaging/prometheus packaging/grafana
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/picket)

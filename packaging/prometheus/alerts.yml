@@ -69,6 +69,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} bodies are missing, and none is being copied."
+      # After an upgrade, the first split waits for a day by design.
+      - alert: PicketSplitsBlocked
+        expr: max(picket_cluster_splits_blocked) > 0
+        for: 2d
+        labels: {severity: warning}
+        annotations:
+          summary: Groups are due to split, and cannot. `picket status` says why.
 
   - name: picket-servers
     rules:
@@ -111,6 +118,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An index on {{ $labels.instance }} does not match its checksum."
+      - alert: PicketExpiryFailing
+        expr: increase(picket_expiry_failures_total[30m]) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to apply lifecycle rules. Its log says why."
       - alert: PicketNodeOverloaded
         expr: rate(picket_node_replies_total{status="overloaded"}[5m]) > 1
         for: 5m

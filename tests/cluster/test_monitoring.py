@@ -1,9 +1,10 @@
-"""The metrics, health endpoints and alert rules, checked with a real Prometheus."""
+"""The metrics, health endpoints, alert rules and dashboard, checked with a real Prometheus."""
 
 import json
 import re
 import subprocess
 import urllib.error
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -11,6 +12,7 @@ import pytest
 from harness import REPOSITORY, TIMEOUT_S, find_free_ports, wait_until
 
 PROMETHEUS_FILES = REPOSITORY / "packaging/prometheus"
+DASHBOARD = REPOSITORY / "packaging/grafana/picket.json"
 DIRECT_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -69,6 +71,23 @@ def test_alert_rules_use_only_exported_metrics(start_cluster):
                            (PROMETHEUS_FILES / "alerts.yml").read_text())
     assert len(selectors) > 10
     assert [selector for selector in selectors if f"\n{selector}" not in exported] == []
+
+
+def test_every_query_of_the_dashboard_returns_a_number(cluster, query_prometheus):
+    queries = [target["expr"].replace("$__rate_interval", "5m")
+               for panel in json.loads(DASHBOARD.read_text())["panels"]
+               for target in panel.get("targets", [])]
+    assert len(queries) > 30
+    gateway = cluster.read_record()["s3"]["endpoints"][0].removeprefix("http://")
+    cluster.start_load(rate=50, objects=20, initial_write_count=1)
+
+    def has_number(query):
+        fetch_page(gateway, "/")  # The metrics of an S3 operation exist from its first request on.
+        series = query_prometheus(f"query?query={urllib.parse.quote(query)}")["result"]
+        return any(sample["value"][1] != "NaN" for sample in series)
+
+    for query in queries:
+        wait_until(lambda: has_number(query), f"{query} returns a number")
 
 
 def test_alerts_follow_failures(cluster, query_prometheus):
