@@ -4,6 +4,7 @@ write_archives.py describes what the archives contain.
 """
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -87,14 +88,15 @@ def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster,
     group_count = cluster.wait_until_clean()["groups"]["total"]
     options = {"rate": 100, "objects": 20, "clients": 1, "read_fraction": 0.7, "delete_fraction": 0,
                "key_prefix": "shared/", "initial_write_count": 5}
-    old_load = cluster.start_load(binary=previous_binary, seed=1,
-                                  set="client_request_timeout_ms=3000", **options)
+    old_load = cluster.start_load(binary=previous_binary, seed=1, **options)
     new_load = cluster.start_load(seed=2, **options)
     wait_until(lambda: "an old client called" in cluster.run(
         "split", expected_code=EXIT_CONDITION_FAILED).stderr, "the monitors know the old client")
 
     cluster.run("split", "--force", "--wait")
     new_load.wait_for_writes(20)
+    wait_until(lambda: re.search(r'"(failed|unknown)"', old_load.history.read_text()),
+               "a request of the old client fails")
     old_load.process.send_signal(signal.SIGINT)
     old_load.process.wait(TIMEOUT_S)
     old_report = json.loads(old_load.report.read_text())
