@@ -81,6 +81,9 @@ struct WriteOptions {
   // that check (0.8 s more for each MiB that it carries), or twice as late after one has expired.
   std::function<bool()> is_cancelled;
   Tags tags;  // Stored with a put.
+  // The change_version of the key's current object or, for a put, of its latest delete marker.
+  // Unlike if_version and if_absent, it fails after a change of tags, and after a put and a delete.
+  std::optional<Version> if_change_version;
 };
 
 // A call fails with kConditionFailed unless the version exists and meets each of these that is set.

@@ -200,8 +200,7 @@ Task<Status> Restorer::write_copy(ClientCore& core, const KeyHistory& history) {
     if (!status.ok()) co_return status;
   }
   WriteOptions options = make_copy_options((*reader)->get_info());
-  options.if_absent = history.latest.is_delete_marker;
-  if (!options.if_absent) options.if_version = history.latest.version;
+  options.if_change_version = history.latest.change_version;
   Completion<Result<WriteInfo>> commit;
   writer->commit(std::move(options), commit.get_callback());
   const Result<WriteInfo> write = co_await commit;
@@ -226,8 +225,8 @@ Task<Status> Restorer::delete_latest(ClientCore& core, const KeyHistory& history
   Status status;
   if (!options_.is_dry_run) {
     Completion<Status> removal;
-    core.remove(options_.scope.bucket, history.latest.key, {.if_version = history.latest.version},
-                removal.get_callback());
+    core.remove(options_.scope.bucket, history.latest.key,
+                {.if_change_version = history.latest.change_version}, removal.get_callback());
     status = co_await removal;
   }
   if (!status.ok() && status.code() != StatusCode::kConditionFailed) co_return status;

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/restore.h"
+#include "client/records/version_id.h"
 
 namespace picket {
 namespace {
@@ -198,7 +199,8 @@ void purge_versions(Session& session, const VersionArguments& arguments) {
     KeyVersions versions;
     scan_versions([&](const ObjectInfo& info) {
       if (info.key != versions.key) purge_key(std::exchange(versions, {info.key}));
-      versions.version_ids.push_back(info.version_id);
+      // The id "null" could name a newer version by the time of its removal.
+      versions.version_ids.push_back(format_version_id(info.version));
     });
     purge_key(versions);
   });

@@ -29,8 +29,14 @@ std::string make_target_key(const proto::WriteRequest& request) {
 
 bool is_target_acceptable(const proto::WriteRequest& request,
                           const std::optional<VersionPosition>& target) {
-  if (!target || (!request.is_delete() && target->record.version_state().is_delete_marker())) {
-    return false;
+  if (!target) return false;
+  if (target->record.version_state().is_delete_marker()) {
+    // A marker can be removed by its id or be followed by a put. It is no current object.
+    const std::string& key = request.object().key();
+    const bool is_allowed = is_history_key(key) ? request.is_delete() && get_history_version(key) !=
+                                                                             kCurrentVersionSelector
+                                                : !request.is_delete();
+    if (!is_allowed) return false;
   }
   const proto::VersionCondition& condition = request.version_condition();
   const Version change_version{Epoch{condition.change_epoch()}, condition.change_sequence()};

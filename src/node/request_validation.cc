@@ -26,11 +26,12 @@ std::string_view find_version_error(const proto::WriteRequest& write) {
     return object.has_version_state() && space != KeySpace::kObject ? "only an object has tags"
                                                                     : "";
   }
-  if (space != KeySpace::kHistory && (space != KeySpace::kObject || !write.is_delete())) {
-    return "version_condition needs a history key, or the delete of an object";
+  if (space != KeySpace::kHistory && space != KeySpace::kObject) {
+    return "version_condition needs a history key, or that of an object";
   }
-  if (write.condition() != proto::CONDITION_NONE || !write.consumed_key().empty() ||
-      write.has_required() || object.size() != 0) {
+  const bool is_put = space == KeySpace::kObject && !write.is_delete();
+  if (write.condition() != proto::CONDITION_NONE ||
+      (!is_put && (!write.consumed_key().empty() || write.has_required() || object.size() != 0))) {
     return "a write of one version takes no body, no other key and only version_condition";
   }
   return write.version_condition().min_newer_count() > kMaxListLimit

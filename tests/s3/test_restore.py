@@ -1,5 +1,6 @@
 """`picket restore` undoes a bad deploy, and `picket purge` destroys versions."""
 
+import contextlib
 import datetime
 import signal
 import subprocess
@@ -158,6 +159,58 @@ def test_purge_never_makes_an_old_version_current(s3_cluster, gateway, versioned
     assert [info["key"] for info in list_versions(s3_cluster, versioned)] == ["user/12"]
     s3_cluster.run("purge", versioned, "--all")
     s3_cluster.run("bucket", "delete", versioned)
+
+
+def test_commands_with_an_outdated_listing_revive_no_object(clients, start_cluster):
+    cluster = start_cluster(nodes=3, monitors=1, groups=1)
+    s3 = Gateway.from_cluster(cluster).create_boto_client()
+    s3.create_bucket(Bucket="photos")
+    target = {"Bucket": "photos", "Key": "target"}
+
+    def set_versioning(action):
+        cluster.run("bucket", "versioning", "photos", action)
+
+    def add_versions(key, count):
+        for index in range(count):
+            s3.put_object(Bucket="photos", Key=key, Body=b"%d" % index)
+
+    @contextlib.contextmanager
+    def run_paused(*arguments):
+        """Pauses the command after its listing, usually while it works on the key "first"."""
+        version_count = len(list_versions(cluster, "photos/first"))
+        with subprocess.Popen([PICKET, *arguments, "--config", cluster.config,
+                               "--concurrency", "1"]) as process:
+            wait_until(lambda: len(list_versions(cluster, "photos/first")) < version_count
+                       or process.poll(), "the command has started")
+            process.send_signal(signal.SIGSTOP)
+            try:
+                yield
+            finally:
+                process.send_signal(signal.SIGCONT)
+            assert process.wait(TIMEOUT_S) == 0
+
+    set_versioning("enable")
+    for key in ("first", "target"):
+        add_versions(key, 1)
+    time = get_time()
+    add_versions("target", 1)
+    s3.delete_object(**target)
+    s3.delete_objects(Bucket="photos", Delete={"Objects": [{"Key": "first"}] * 900})
+    with run_paused("restore", "photos", "--time", time):
+        add_versions("target", 1)
+        s3.delete_object(**target)
+    assert list_versions(cluster, "photos/target")[0]["is_delete_marker"]
+
+    set_versioning("suspend")
+    add_versions("target", 1)
+    set_versioning("enable")
+    add_versions("target", 1)
+    s3.delete_objects(Bucket="photos", Delete={"Objects": [{"Key": "first"}] * 900})
+    set_versioning("suspend")
+    with run_paused("purge", "photos", "--all"):
+        s3.delete_object(**target)
+    assert [(info["version_id"], info["is_delete_marker"])
+            for info in list_versions(cluster, "photos")] == [("null", True)]
 
 
 def test_interrupted_restore_finishes_beside_writers_and_faults(clients, start_cluster):

@@ -288,6 +288,20 @@ def test_tags_belong_to_one_version_and_change_nothing_else(s3, other_s3, versio
         put_tags(s3, versioned, {"a": "b"}, "absent")
 
 
+@pytest.mark.parametrize("size", [100, 300_000, 5 * MIB])
+def test_copy_in_place_never_restores_replaced_tags(s3, gateway, bucket, size):
+    put_version(s3, bucket, bytes(size))
+    headers = {"x-amz-copy-source": f"{bucket}/key", "x-amz-metadata-directive": "REPLACE"}
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(20):
+            copy = executor.submit(gateway.send_request, "PUT", f"/{bucket}/key", b"", headers)
+            document = TAGGING.replace(b">b<", b">%d<" % index)
+            assert gateway.send_request("PUT", f"/{bucket}/key?tagging", document).status == 200
+            assert copy.result().code in (None, "ConditionalRequestConflict")
+            assert read_tags(s3, bucket) == {"a": str(index)}
+    assert gateway.send_request("PUT", f"/{bucket}/key", b"", headers).code is None
+
+
 @pytest.mark.parametrize("header", [
     "&".join(f"k{index}=v" for index in range(11)), "a=1&a=2", "=v", "aws:x=1", "k=%FF", "k=%0A",
     "k" * 129, "k=" + "v" * 257])

@@ -22,7 +22,7 @@ void put_small_object(ClientContext& context, std::string bucket, std::string ke
   Dispatcher& dispatcher = context.dispatcher;
   auto start = [&dispatcher, key = std::move(key), body = std::move(body),
                 options = std::move(options)](BucketId id, TimePoint deadline, auto callback) {
-    if (Status status = check_tag_support(dispatcher.get_map(), options.tags); !status.ok()) {
+    if (Status status = check_option_support(dispatcher.get_map(), options); !status.ok()) {
       return dispatcher.defer_result(std::move(callback), std::move(status));
     }
     const WallTime now = dispatcher.get_runtime().get_wall_time();
@@ -34,7 +34,8 @@ void put_small_object(ClientContext& context, std::string bucket, std::string ke
          .if_absent = options.if_absent,
          .if_version = options.if_version,
          .is_cancelled = options.is_cancelled,
-         .tags = encode_tags(options.tags)},
+         .tags = encode_tags(options.tags),
+         .version_condition = {options.if_change_version}},
         deadline, std::move(callback));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),
@@ -87,8 +88,8 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     commit_done_ = std::move(done);
     options_ = std::move(options);
     set_failure(validate_write_options(options_));
-    if (part_number_ != 0 &&
-        (options_.if_absent || options_.if_version || !options_.tags.empty())) {
+    if (part_number_ != 0 && (options_.if_absent || options_.if_version ||
+                              options_.if_change_version || !options_.tags.empty())) {
       set_failure(
           {StatusCode::kInvalidArgument, "the commit of a part takes no conditions or tags"});
     }
@@ -480,12 +481,16 @@ void remove_object(ClientContext& context, std::string bucket, std::string key,
   Status validation = find_failure({validate_key(key), validate_write_options(options)});
   auto start = [&dispatcher = context.dispatcher, key = std::move(key), options](
                    BucketId id, TimePoint deadline, auto callback) {
+    if (Status status = check_option_support(dispatcher.get_map(), options); !status.ok()) {
+      return dispatcher.defer_result(std::move(callback), std::move(status));
+    }
     write_record(dispatcher,
                  {.key = make_storage_key(KeySpace::kObject, id, key),
                   .is_delete = true,
                   .if_absent = options.if_absent,
                   .if_version = options.if_version,
-                  .is_cancelled = options.is_cancelled},
+                  .is_cancelled = options.is_cancelled,
+                  .version_condition = {options.if_change_version}},
                  deadline, std::move(callback));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),

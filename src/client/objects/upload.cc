@@ -194,7 +194,7 @@ void fence_completions(Dispatcher& dispatcher, const Upload& upload, const Write
 void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                      std::optional<Version> sweep_version, const proto::Attributes& attributes,
                      Buffer body, const WriteOptions& options, Callback<WriteInfo> done) {
-  if (Status status = check_tag_support(dispatcher.get_map(), options.tags); !status.ok()) {
+  if (Status status = check_option_support(dispatcher.get_map(), options); !status.ok()) {
     return dispatcher.defer_result(std::move(done), std::move(status));
   }
   WriteSpec spec{.key = upload.make_object_key(),
@@ -205,7 +205,8 @@ void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                  .if_version = options.if_version,
                  .consumed_key = upload.make_record_key(),
                  .is_cancelled = options.is_cancelled,
-                 .tags = encode_tags(options.tags)};
+                 .tags = encode_tags(options.tags),
+                 .version_condition = {options.if_change_version}};
   if (sweep_version) {
     spec.required_key = upload.make_completion_sweep().make_record_key();
     spec.required_version = *sweep_version;

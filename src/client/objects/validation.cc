@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 
@@ -97,13 +98,15 @@ Status validate_tags(const Tags& tags) {
   return {};
 }
 
-Status check_tag_support(const ClusterMap& map, const Tags& tags) {
-  return tags.empty() ? Status() : check_version_support(map);
+Status check_option_support(const ClusterMap& map, const WriteOptions& options) {
+  return options.tags.empty() && !options.if_change_version ? Status() : check_version_support(map);
 }
 
 Status validate_write_options(const WriteOptions& options) {
-  if (options.if_absent && options.if_version) {
-    return reject("if_absent and if_version exclude each other");
+  if (std::ranges::count(std::array{options.if_absent, options.if_version.has_value(),
+                                    options.if_change_version.has_value()},
+                         true) > 1) {
+    return reject("if_absent, if_version and if_change_version exclude each other");
   }
   return find_failure(
       {validate_metadata(options.metadata, options.etag), validate_tags(options.tags)});

@@ -16,8 +16,8 @@ Status validate_metadata(const std::map<std::string, std::string>& metadata, std
 // S3's rules, so that both APIs can read and copy every tag.
 Status validate_tag(std::string_view key, std::string_view value);
 Status validate_tags(const Tags& tags);
-// As check_version_support(), unless `tags` is empty.
-Status check_tag_support(const ClusterMap& map, const Tags& tags);
+// As check_version_support(), if `options` has tags or if_change_version.
+Status check_option_support(const ClusterMap& map, const WriteOptions& options);
 Status validate_write_options(const WriteOptions& options);
 Status validate_read_options(const ReadOptions& options);
 Status validate_part_number(uint32_t number);

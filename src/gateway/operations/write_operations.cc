@@ -31,12 +31,12 @@ StoreRequest make_copy_request(const FieldList& headers, const CopySource& sourc
   if (!replaces_metadata && kind == nullptr) {
     throw_s3_error(kInvalidRequest, "copying an object to itself must replace its metadata");
   }
-  // It must not bring back content or metadata that another write has replaced meanwhile.
+  // It must not bring back content, metadata or tags that another write has replaced meanwhile.
   WriteCondition& condition = request.condition;
   if (!condition.holds_for(source.get_info())) {
     throw_s3_error(kPreconditionFailed, "If-Match or If-None-Match does not hold");
   }
-  condition.if_version = source.get_info().version;
+  condition.if_version = source.get_info().change_version;
   return request;
 }
 

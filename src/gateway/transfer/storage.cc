@@ -105,7 +105,9 @@ void authorize_condition(const Exchange& exchange, std::string_view key,
 Task<> resolve_condition(Exchange& exchange, const std::string& key,
                          const WriteCondition& condition, WriteOptions& options) {
   options.if_absent = condition.if_absent;
-  options.if_version = condition.if_version;
+  // Without versions and tags, the change version is the version.
+  (supports_versions(exchange) ? options.if_change_version : options.if_version) =
+      condition.if_version;
   if (!condition.compares_etag() || condition.if_version) co_return;
   Result<std::optional<Version>> version = co_await match_version(exchange, key, condition);
   if (!version.ok()) {

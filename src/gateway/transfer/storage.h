@@ -24,7 +24,7 @@ struct WriteCondition {
   bool if_absent = false;
   std::optional<std::string> if_match;
   std::optional<std::string> if_none_match;  // ETags. "*" is `if_absent`.
-  std::optional<Version> if_version;         // The version that a copy in place has read.
+  std::optional<Version> if_version;         // The change version that a copy in place has read.
 
   // Throws S3Error for a condition that cannot be made atomic.
   static WriteCondition from_headers(const FieldList& headers);

@@ -29,6 +29,21 @@ Result<std::optional<VersionRow>> find_history_row(IndexReader& snapshot, TableI
   return read_row(snapshot, table, make_history_key(history_key, get_version(found->row)));
 }
 
+Result<std::optional<VersionRow>> find_latest_history_row(IndexReader& snapshot, TableId table,
+                                                          std::string_view history_key) {
+  history_key.remove_suffix(kHistorySuffixBytes - 1);
+  std::optional<VersionRow> latest;
+  Status status = scan_rows<ObjectRow>(
+      snapshot, make_row_range(RowKind::kObject, table, {}, history_key),
+      [&](std::string_view row_key, const ObjectRow& row) {
+        latest = VersionRow{std::string(row_key), row};
+        return false;
+      },
+      &IndexReader::scan_verified_range);
+  if (!status.ok()) return status;
+  return latest;
+}
+
 // The result has no record. The history of `history_key` follows a current row if `has_current`.
 Result<VersionPosition> scan_history(IndexReader& snapshot, TableId table,
                                      std::string_view history_key, bool has_current,
@@ -82,7 +97,10 @@ Result<std::optional<VersionRow>> find_version_row(IndexReader& snapshot, TableI
 Result<std::optional<VersionPosition>> find_version_position(IndexReader& snapshot, TableId table,
                                                              std::string_view history_key,
                                                              uint32_t max_newer_count) {
-  const auto target = find_version_row(snapshot, table, history_key);
+  auto target = find_version_row(snapshot, table, history_key);
+  if (target.ok() && !*target && get_history_version(history_key) == kCurrentVersionSelector) {
+    target = find_latest_history_row(snapshot, table, history_key);
+  }
   if (!target.ok()) return target.status();
   const std::optional<VersionRow>& found = *target;
   if (!found) return std::optional<VersionPosition>();

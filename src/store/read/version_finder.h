@@ -17,7 +17,8 @@ struct VersionRow {
 // Returns the row, current or not, that `history_key` names.
 Result<std::optional<VersionRow>> find_version_row(IndexReader& snapshot, TableId table,
                                                    std::string_view history_key);
-// As Store::find_version().
+// As Store::find_version(). Without a current object, kCurrentVersionSelector finds the latest
+// marker.
 Result<std::optional<VersionPosition>> find_version_position(IndexReader& snapshot, TableId table,
                                                              std::string_view history_key,
                                                              uint32_t max_newer_count);

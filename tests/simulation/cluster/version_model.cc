@@ -80,6 +80,12 @@ bool do_conditions_hold(const Stack& stack, const proto::WriteRequest& request) 
                          Version{Epoch{request.condition_epoch()}, request.condition_sequence()};
   }
   if (!is_history_key(request.object().key()) && !request.has_version_condition()) return true;
+  if (!is_history_key(request.object().key()) && !request.is_delete()) {
+    const proto::VersionCondition& condition = request.version_condition();
+    return !stack.empty() &&
+           stack.front().change_version ==
+               Version{Epoch{condition.change_epoch()}, condition.change_sequence()};
+  }
   if (!exists || (!request.is_delete() && stack[index].is_delete_marker)) return false;
   const proto::VersionCondition& condition = request.version_condition();
   const Version change_version{Epoch{condition.change_epoch()}, condition.change_sequence()};

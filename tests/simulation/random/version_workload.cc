@@ -161,7 +161,13 @@ void VersionWorkload::start_put(ClientCore& client, const std::string& key,
   WriteOptions options{.if_absent = random_.draw_bool(0.1),
                        .etag = make_etag(value),
                        .tags = random_.draw_bool(0.2) ? draw_tags() : Tags()};
-  if (!options.if_absent && random_.draw_bool(0.15)) options.if_version = known.version;
+  if (!options.if_absent && random_.draw_bool(0.15)) {
+    if (known.version.sequence % 2 == 0) {
+      options.if_version = known.version;
+    } else {
+      options.if_change_version = known.change_version;
+    }
+  }
   client.put(kVersionedBucket, key, Buffer::from_string(make_body(value, size)), std::move(options),
              make_write_callback(key, true));
 }

@@ -210,6 +210,37 @@ TEST_F(VersionTest, ConditionalDeleteDoesNothingAfterAnyChange) {
   EXPECT_TRUE(versions->remove_version("b", only_marker, {.is_only_version = true}).ok());
 }
 
+TEST_F(VersionTest, PutOnAChangeVersionFailsAfterAnyChangeOfTheKey) {
+  set_versioning(Versioning::kEnabled);
+  const auto get_latest = [&] {
+    return versions->list_versions({.prefix = "a", .is_whole_key = true})
+        ->versions.at(0)
+        .change_version;
+  };
+  for (const std::string& body : {std::string("small"), make_body(250, 1)}) {
+    const auto put_after = [&](Version change_version) {
+      return calls->put("a", body, {.if_change_version = change_version}).status().code();
+    };
+    versions->put_version("a", "1");
+    const Version before_tags = get_latest();
+    ASSERT_TRUE(versions->set_tags("a", "", {{"k", "v"}}).ok());
+    EXPECT_EQ(put_after(before_tags), StatusCode::kConditionFailed);
+    EXPECT_EQ(put_after(get_latest()), StatusCode::kOk);
+
+    ASSERT_TRUE(versions->remove_current("a").ok());
+    const Version first_marker = get_latest();
+    versions->put_version("a", "2");
+    ASSERT_TRUE(versions->remove_current("a").ok());
+    EXPECT_EQ(put_after(first_marker), StatusCode::kConditionFailed);
+    const Version second_marker = get_latest();
+    EXPECT_EQ(put_after(second_marker), StatusCode::kOk);
+    EXPECT_EQ(put_after(second_marker), StatusCode::kConditionFailed);
+    EXPECT_TRUE(calls->get_body("a") == body);
+    EXPECT_EQ(calls->put("b", body, {.if_change_version = second_marker}).status().code(),
+              StatusCode::kConditionFailed);
+  }
+}
+
 // Ceph 45754.
 TEST_F(VersionTest, RepeatedExpiryOfACurrentObjectAddsOneMarker) {
   set_versioning(Versioning::kEnabled);
