@@ -91,6 +91,11 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
     return proto::REPLY_NO_BUCKET;
   if (request.is_delete()) {
     if (!is_object || bucket->second.versioning == Versioning::kOff) return proto::REPLY_OK;
+    // A gateway of release 0.4.0 ages an object from its put, and would expire a restored one.
+    if (request.access_key_version() != 0 && request.condition() == proto::CONDITION_VERSION &&
+        !PICKET_WEAKENED("expiry_ignores_tag_version")) {
+      return proto::REPLY_UNAVAILABLE;
+    }
     // V8: a marker frees nothing. That of an expiry lets a rule for noncurrent versions do so.
     const bool is_full = request.access_key_version() == 0 && !has_space(replica, 0);
     return is_full || environment.gauges.is_index_space_short() ? proto::REPLY_NO_SPACE

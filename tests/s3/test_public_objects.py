@@ -132,8 +132,14 @@ def test_rebuild_suspends_the_documents_of_an_old_backup(start_cluster, tmp_path
     if is_outdated:
         wait_until(lambda: b"suspended" in get_anonymously(gateway, "a").body, "it is suspended")
         assert 'the policy of "bucket"' in " ".join(cluster.get_status()["problems"])
-        # This takes 3 s, which is many times the rule's age.
         assert put_policy(gateway, "a").status == 204
+        # Younger objects expire twice under the same rule, where that is not suspended.
+        assert gateway.send_request("PUT", "/control").status == 200
+        assert gateway.send_request("PUT", "/control?lifecycle", rule).status == 200
+        for _ in range(2):
+            for index in range(20):
+                assert gateway.send_request("PUT", f"/control/new/{index}").status == 200
+            wait_until(lambda: not cluster.run("list", "control").stdout, "the control expires")
         assert gateway.send_request("GET", "/bucket/new/a").status == 200
         assert gateway.send_request("PUT", "/bucket?lifecycle", rule).status == 200
     assert get_anonymously(gateway, "a").status == 200

@@ -32,7 +32,7 @@ Task<> BucketConfiguration::wait_for_import() {
 }
 
 void BucketConfiguration::require_fresh_copy() const {
-  if (cache_.is_fresh()) return;
+  if (cache_.is_fresh() || PICKET_WEAKENED("stale_documents")) return;
   cache_.refuse_request();
 }
 
@@ -71,7 +71,9 @@ Task<DocumentPointer> BucketConfiguration::get_stored_document(BucketId bucket,
   const bool may_be_stale =
       kind == proto::DOCUMENT_CORS ? cache_.is_loaded() : !is_lifecycle && cache_.is_usable();
   if (!may_be_stale) require_fresh_copy();
-  if (is_lifecycle && cache_.is_outdated()) cache_.refuse_request();
+  if (is_lifecycle && cache_.is_outdated() && !PICKET_WEAKENED("stale_documents")) {
+    cache_.refuse_request();
+  }
   const ConfigurationCache::Documents& documents = get_imported_documents(cache_);
   const auto found = documents.find({bucket, kind});
   co_return found == documents.end() ? parse_document(kind, {}) : found->second.document;

@@ -268,6 +268,21 @@ TEST_F(VersionTest, RepeatedExpiryOfACurrentObjectAddsOneMarker) {
   EXPECT_THAT(versions->describe_versions(), ElementsAre("a=-*", "a=1"));
 }
 
+TEST_F(VersionTest, ExpiryOfAnOldGatewayIsRefused) {
+  set_versioning(Versioning::kEnabled);
+  versions->put_version("a", "1");
+  Dispatcher& dispatcher = calls->core.get_dispatcher();
+  const WriteSpec expiry{.key = make_storage_key(KeySpace::kObject, get_bucket_id(), "a"),
+                         .is_delete = true,
+                         .if_version = calls->stat("a")->version,
+                         .access_key_version = UINT64_MAX};
+  const auto result = run_call<Result<WriteInfo>>(world, [&](auto done) {
+    write_record(dispatcher, expiry, dispatcher.make_deadline(), done);
+  });
+  EXPECT_EQ(result.status().code(), StatusCode::kUnavailable);
+  EXPECT_THAT(versions->describe_versions(), ElementsAre("a=1*"));
+}
+
 TEST_F(VersionTest, ListingPagesThroughKeysVersionsAndCommonPrefixes) {
   versions->put_version("a", "0");
   set_versioning(Versioning::kEnabled);

@@ -154,6 +154,36 @@ TEST_F(LifecycleAgeTest, ObjectsExpireOnFullDisksAcrossARestart) {
   EXPECT_EQ(count_objects("tmp/"), 0);
 }
 
+TEST_F(LifecycleAgeTest, ResetOfTheAgesOnFullDisksSurvivesARestart) {
+  put_objects("tmp/", 20);
+  store_rule({.object_days = 365, .upload_days = 1});
+  world.run_for(2 * kDay);
+  fill_disks();
+  store_rule({.upload_days = 1});
+  run_with_full_disks_until(world.get_time() + 5s);
+  const Duration expiry_time = world.get_time() + kDay;
+  store_rule();
+  restart_expirers();
+  const Duration deadline = world.get_time() + kDay + kMaxLateness;
+  run_with_full_disks_until(expiry_time - 1s);
+  EXPECT_EQ(count_objects("tmp/"), 20);
+  run_with_full_disks_until(deadline);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+TEST_F(LifecycleAgeTest, DisabledRuleKeepsTheAgesOnFullDisks) {
+  put_objects("tmp/", 5);
+  fill_disks();
+  store_rule();
+  run_with_full_disks_until(world.get_time() + 5s);
+  store_rules({{.prefix = "tmp/", .is_enabled = false, .ages = {.object_days = 1}}});
+  run_with_full_disks_until(world.get_time() + kDay);
+  EXPECT_EQ(count_objects("tmp/"), 5);
+  store_rule();
+  run_with_full_disks_until(world.get_time() + kMaxLateness);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
 TEST_F(LifecycleAgeTest, RuleThatIsRemovedAndStoredAgainDeletesNothingEarly) {
   put_objects("tmp/", 5);
   store_rule({.object_days = 365});
@@ -195,6 +225,23 @@ TEST_F(LifecycleAgeTest, DisabledRuleKeepsTheAgesAndDeletesNothing) {
   world.run_for(kDay / 2);
   store_rules({{.prefix = "tmp/", .is_enabled = false, .ages = {.object_days = 1}}});
   world.run_for(kDay);
+  EXPECT_EQ(count_objects("tmp/"), 5);
+  store_rule();
+  world.run_for(kMaxLateness);
+  EXPECT_EQ(count_objects("tmp/"), 0);
+}
+
+TEST_F(LifecycleAgeTest, SuspendedRuleAgesObjectsAndDeletesNothing) {
+  put_objects("tmp/", 5);
+  const std::string text =
+      format_lifecycle_rules({{.prefix = "tmp/", .is_enabled = true, .ages = {.object_days = 1}}});
+  proto::AdminRequest request;
+  proto::DocumentChange& change = *request.mutable_change_document();
+  change = make_document_change({bucket_id, proto::DOCUMENT_LIFECYCLE},
+                                *parse_document(proto::DOCUMENT_LIFECYCLE, text));
+  change.mutable_document()->set_is_suspended(true);
+  ASSERT_TRUE(cluster.get_admin().run_command(request).ok());
+  world.run_for(kDay + kMaxLateness);
   EXPECT_EQ(count_objects("tmp/"), 5);
   store_rule();
   world.run_for(kMaxLateness);
@@ -263,6 +310,36 @@ TEST(AgeOriginTest, SuspensionByARebuildKeepsTheOrigins) {
     ASSERT_EQ(document->age_origins.size(), 1);
     EXPECT_EQ(document->age_origins.begin()->second.epoch, Epoch{7});
   }
+}
+
+class StaleRulesTest : public LifecycleTest {
+ protected:
+  // Returns the rules that a gateway without monitors reports after their removal.
+  size_t count_rules_after_unseen_removal() {
+    SimulatedGateway& gateway = reader_.emplace(cluster.add_client());
+    const auto count_rules = [&] {
+      return finish_task(gateway.configuration.get_document(bucket_id, proto::DOCUMENT_LIFECYCLE))
+          ->lifecycle_rules.size();
+    };
+    store_rule();
+    EXPECT_EQ(count_rules(), 1);
+    disconnect_from_monitors(gateway);
+    store_rules({});
+    world.run_for(10s);
+    return count_rules();
+  }
+
+ private:
+  std::optional<SimulatedGateway> reader_;
+};
+
+TEST_F(StaleRulesTest, GatewayWithoutMonitorsReportsNoRules) {
+  EXPECT_THROW(count_rules_after_unseen_removal(), S3Error);
+}
+
+TEST_F(StaleRulesTest, DetectsAGatewayThatReportsARemovedRule) {
+  test_hooks.weakened_rule = "stale_documents";
+  EXPECT_EQ(count_rules_after_unseen_removal(), 1);
 }
 
 class LifecycleRuleTest : public LifecycleTest {
