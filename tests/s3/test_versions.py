@@ -349,3 +349,23 @@ def test_versions_and_tags_are_refused_until_the_upgrade_ends(clients, start_clu
     assert read_body(s3, "bucket", VersionId="null") == b"photo"
     s3.delete_object(Bucket="bucket", Key="key", VersionId="null")
     assert list_versions(s3, "bucket") == []
+
+
+def test_tools_work_on_a_versioned_bucket_without_the_new_rights(s3_cluster, s3, gateway, versioned,
+                                                                 tmp_path):
+    application = create_key(s3_cluster, "--read", versioned, "--write", versioned)
+    video = make_bytes(9 * MIB)
+    put_version(s3, versioned, video, Tagging="a=b")
+    for arguments in (("aws", "s3", "cp", f"s3://{versioned}/key", f"s3://{versioned}/aws"),
+                      ("mc", "mv", f"picket/{versioned}/aws", f"picket/{versioned}/mc"),
+                      ("rclone", "moveto", f"picket:{versioned}/mc", f"picket:{versioned}/rclone"),
+                      ("mc", "cp", f"picket/{versioned}/rclone", "video"),
+                      ("aws", "s3", "rm", "--recursive", f"s3://{versioned}/")):
+        application.run_program(*arguments, home=tmp_path)
+    assert (tmp_path / "video").read_bytes() == video
+    assert "Contents" not in s3.list_objects_v2(Bucket=versioned)
+    gateway.run_program("mc", "undo", f"picket/{versioned}/rclone", home=tmp_path)
+    assert read_body(s3, versioned, "rclone") == video
+    assert read_tags(s3, versioned, "rclone") == {"a": "b"}
+    gateway.run_program("mc", "rb", "--force", f"picket/{versioned}", home=tmp_path)
+    assert gateway.send_request("HEAD", f"/{versioned}").status == 404
