@@ -55,8 +55,8 @@ therefore starts after 20 s instead of 2 s, and only a slower copy lacks `x-amz-
 
 ## Other clients
 
-Of the 886 cases in `test_s3.py` and `test_headers.py` of ceph/s3-tests, 300 passed before and 366 after, in three processes. The second
-run had lifecycle days of 10 s. The other accounts' keys had no right in the tests' buckets. That count predates `x-amz-expiration` and the filters by size.
+Of the 886 cases in `test_s3.py` and `test_headers.py` of ceph/s3-tests, 300 passed before and 370 after, in several processes. The second
+run had lifecycle days of 10 s. The other accounts' keys had no right in the tests' buckets.
 Cases that expect RGW's answer where S3's differs still fail, such as 204 for a delete with `If-Match` of an absent key.
 
 OpenTofu 1.11.5 with the AWS provider 6.46.0 at first failed: it adds `ObjectSizeGreaterThan` 0 to every `And`. Dropping that element would expire
