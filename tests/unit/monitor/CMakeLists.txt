@@ -1,1 +1,2 @@
-picket_add_test(monitor picket_monitor picket_test_support)
+picket_add_test_program(monitor picket_monitor picket_test_support)
+picket_add_suite_tests(monitor)
