@@ -36,7 +36,7 @@ removes the old table left bodies unerased. Both now compare with the table's co
 of the new table. Discarding the whole index instead would have lost that last copy too. A row that neither
 finds is logged, and its body stays.
 
-Not covered: lookups and listings (bug-open-in-the-store.md).
+Not covered: lookups and listings (bugs/open-in-the-store.md).
 
 ## RocksDB's release notes, 7.9.0 to 11.14.0
 

@@ -47,7 +47,7 @@ Right after a preload, 62,000 rows paused for 158 ms. The group then still had 6
 
 ## Open
 
-- On a full file system, a node that has missed a split [keeps that replica stopped](bug-missed-split-on-full-disk.md) until there is space.
+- On a full file system, a node that has missed a split [keeps that replica stopped](bugs/missed-split-on-full-disk.md) until there is space.
 - A doubling on six nodes raised the p99 by 1.1 to 2.0 times, against 1.5. Each split takes two checkpoints, and the nodes shared one disk. That cause is a guess.
 - Both children start with a cold object cache.
 - The parent's rows are removed at full speed, as those of a group that has moved.

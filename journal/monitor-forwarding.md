@@ -5,9 +5,9 @@
 Commands, boots and reports went only to the leader, so each caller depended on one link.
 
 - A gateway without that link answered 503 to everything once any access key changed, although it reached every node and two monitors.
-- A node without it could not boot. [A handover](bug-boot-without-link-to-leader.md) helped only if some follower reached more nodes, and
+- A node without it could not boot. [A handover](bugs/boot-without-link-to-leader.md) helped only if some follower reached more nodes, and
   only once an hour.
-- A leader that reached no node replaced no primary until [another handover](bug-leader-reaches-no-node.md), 7 to 9 s later.
+- A leader that reached no node replaced no primary until [another handover](bugs/leader-reaches-no-node.md), 7 to 9 s later.
 
 ## Options
 

@@ -3,8 +3,8 @@
 ## Problem
 
 A single monitor could lead without confirmed changes of buckets and access keys: on
-[an old disk after every node had restarted](bug-sole-monitor-with-restarted-nodes.md), and on
-[a previous directory if it heard no node for 3 s](bug-sole-monitor-previous-directory.md). The nodes stored an epoch up to 500 ms after
+[an old disk after every node had restarted](bugs/sole-monitor-with-restarted-nodes.md), and on
+[a previous directory if it heard no node for 3 s](bugs/sole-monitor-previous-directory.md). The nodes stored an epoch up to 500 ms after
 the reply, any two hosts sufficed as witnesses, and each uncommitted log entry was assumed to issue an epoch.
 
 ## Options
