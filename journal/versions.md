@@ -48,3 +48,21 @@ Its first fault was its own: after a split, it took the sibling's record of an e
 
 Of the twelve weakened rules that were first tried, 300 seeds detected nine, the last at seed 61. Two others have scenarios. The third, which made a reclaim record
 for a noncurrent object, loses nothing, because the reclaimer searches the history too. It was deleted.
+
+## Measurements
+
+`tools/measure_versions.py` ran three times, alternating with the last commit before versions. Runs marked * lost 56 to 176 s of CPU to other tenants.
+
+| | Before | Off | Enabled |
+| --- | --- | --- | --- |
+| 25,000 overwrites a second, p99 in ms | 62*, 3.01, 3.07 | 49*, 2.75, 3.01* | 68*, 3.46, 4.48* |
+| The nodes' CPU, s | 58.5*, 55.2, 56.2 | 63.4*, 55.0, 55.5* | 70.6*, 61.5, 65.5* |
+| A page of 1,000 keys after 100 overwrites of each, median in ms | 10.8*, 6.5, 6.4 | 9.5*, 5.5, 9.0* | 36.9*, 10.2, 12.8* |
+
+A bucket without versioning is no slower. Both targets for a bucket with it, 5% and 10%, are missed.
+
+- Every write of that load is an overwrite, which adds a lookup and a row. A put of a new key does neither, and was not measured by itself.
+- My first guess for the listings was the number of RocksDB's tables. A profile showed segment compaction instead: with bodies of 128 bytes, all
+  old versions are live and are copied. On a busy machine with 3 nodes, that lasted 47 s. After it, the same listings took 3.18 s of CPU against 2.70 without versioning,
+  and after a restart 1.57 and 1.25 s against 1.03. The rest of that gap is not explained. The tool should wait for compaction to end.
+- The removal of a version costs the nodes about 330 µs of CPU, against 100 µs for a put. It forces an index batch and scans the key's newest rows.
