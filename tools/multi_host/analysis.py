@@ -315,7 +315,8 @@ class Analysis:
                 yield Figure(f"{kind.upper()} p99 before the mark-out (ms)", report[kind]["p99_ms"])
         report = self._results.get_window(start_s, end_s)
         yield from list_p99_figures("during recovery", [report], self._steady, 1.5)
-        yield Figure("client errors", report["error_count"], 0)
+        error_count = self._results.get_window(event.start_s, event.end_s)["error_count"]
+        yield Figure("client errors", error_count, 0)
         yield from self._list_attribution_figures(start_s, end_s)
         yield from self._list_health_figures(event.start_s, event.end_s, nodes)
 
