@@ -74,6 +74,9 @@ with 8 load threads, in thousands of requests a second:
 The default is now at most 12. More threads make smaller batches: 16 send 6.3 TCP segments for a request, and 8 send 4.4. With 256 callers, 0.4.0 got
 *slower* with 16 threads (88 to 93), at 10 segments for a request.
 
+With 12, runs of 6 s gave 124 to 143 against 98 to 108. Saturated PUT p99.9 stayed worse, 21 to 24 ms against 14 to 17, with a third more puts on the one
+disk. At 70,000 requests a second it was 16 and 20 against 22 to 23, but 102 in a third run, which was not traced.
+
 The earlier runs had 4 load threads, which were 85 to 92% busy. They could not have shown 1.25 times 0.4.0's rate. The gateway's own code has no
 hot spot: in user time, signatures take 12%, allocation 12%, parsing 7%, and the exceptions of 404 answers 4%. None of that was changed.
 

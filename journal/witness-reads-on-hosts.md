@@ -100,5 +100,24 @@ A log line for each period of 100 ms showed where the time goes:
 | The middle | 4 to 6 MiB/s are copied. Periods that use more are no later. | |
 | The last half of the time | A tenth of the groups remain. | The hosts with the most steal time stay at the floor. Each had 42 to 163 "saturated" periods, where a median node had 1. |
 
-**T5's latency cannot hold on these hosts at any rate.** GET p99 is 60 to 200 during a rack's pause without any re-copy, for the reason above. The
-fastest copy had the best latency, probably because it ends that state soonest. Not tried: giving a demoted node's pending moves to other receivers.
+We concluded from these runs that T5's latency could not hold at any rate, because a rack's pause alone had a GET p99 of 60 to 200. That was true only
+of those hosts: it held in all three final runs.
+
+## The final runs
+
+They used a79e4c42, which also has relays, on other hosts with 15 load hosts.
+
+| Miss | Cause | Not tried |
+| --- | --- | --- |
+| The node host's CPU is 75% of 0.4.0's, against 70%. | Packets. A node receives 930 messages a second: about 330 reads and writes, as many witness queries, 170 for replication and 90 heartbeats. Its process uses 10.7 of the 40 points; the rest is the tunnel and the disk's threads. | Asking the second witness later, estimated at 2%. Preferring a witness whose reply is not yet acknowledged, estimated at 3% with 150 clients and at nothing with 10,000. |
+| The pooled p99.9 is up to 1.2 times the floor. | A client cannot avoid its own host. In the worst run, one load host of 15 had 104 of the floor's 137 probes above 100 ms. At the median load host, GET p99.9 was below the floor in every run. | |
+| GET p99.9 in a rack's pause is 2.5 to 3.4 times the steady one, at the median load host. | Groups with two members, as above. | |
+| The re-copy takes 66 to 68 s, against 13. | After 30 s, 96% of the groups were clean. In the first run one receiver, the busiest host, then installed 29 snapshots in 35 s at a rate of about 3 MiB/s. Each is charged 4 MiB, for a group with 2.4 MiB of bodies. | Charging a snapshot by its rows. Moving a slow receiver's pending groups to others. |
+
+**Witnesses cost the client.** A load host needs 29% of its two cores, against 22% with 0.4.0, and the steady floor was higher in two of the three pairs of runs.
+
+With the two changes to the controller, the snapshot's cost matters more than it did above: at 1 MiB, one run took 37 s, within both limits of the latency.
+That default was not changed, for lack of time to repeat the one-machine scenarios that chose 4 MiB. It does not matter for groups of production size.
+With the default cost, the merged changes took the rate only from 1.4 to 1.8 MiB/s, on different hosts.
+
+The signal for stalls has no measured gain on hosts, because the noise between runs is larger. One host lost half of its time for 30 s and still kept its roles. That was not traced.
