@@ -76,4 +76,10 @@ scenarios `Witnesses` add clones, which the model lacks.
 ## Against the first version
 
 Commit 370fa11 read with leases. In three alternating runs of 8 s of the Zipf case on six nodes, it served 379,000 to 397,000 requests a
-second, and 5f2c756 served 360,000 to 414,000.
+second, and 5f2c756 served 360,000 to 414,000. The command of those runs was not recorded. This one shows a gap:
+
+    picket local up --dir cluster --nodes 6
+    picket bench --size 4096 --read-fraction 0.88 --zipf 0.99 --objects 50000 --duration 8 --clients 8 --concurrency 512
+
+370fa11 served 316,000 to 338,000, and ded162d 271,000 to 284,000, which misses T9. Relays and versions are not the cause: beside d77fed5,
+which has neither and served 268,000 to 297,000, it served 275,000 to 284,000.

@@ -69,11 +69,14 @@ def test_mc_ilm(mc, s3, gateway, bucket):
     assert (rule["Filter"], rule["Expiration"]) == ({"Prefix": "incoming/"}, {"Days": 7})
     assert rule["ID"] in mc("ilm", "rule", "ls", target)
     mc("ilm", "rule", "edit", "--id", rule["ID"], "--expire-days=9", target)
-    mc("ilm", "rule", "add", "--size-gt=1MiB", "--expire-days=1", target, expected_code=1)
+    mc("ilm", "rule", "add", "--transition-days=1", "--transition-tier=COLD", target,
+       expected_code=1)
     assert list_rules() == [{**rule, "Expiration": {"Days": 9}}]
     mc("ilm", "rule", "add", "--tags=a=b", "--expire-days=1", target)
     assert list_rules()[1]["Filter"] == {"Tag": {"Key": "a", "Value": "b"}}
-    assert len(json.loads(mc("ilm", "rule", "export", target))["Rules"]) == 2
+    mc("ilm", "rule", "add", "--size-gt=1MiB", "--expire-days=1", target)
+    assert list_rules()[2]["Filter"] == {"ObjectSizeGreaterThan": 1 << 20}
+    assert len(json.loads(mc("ilm", "rule", "export", target))["Rules"]) == 3
     mc("ilm", "rule", "rm", "--all", "--force", target)
     assert gateway.send_request("GET", f"/{bucket}?lifecycle").status == 404
 
