@@ -212,7 +212,7 @@ class Load:
     """A running `picket bench`: 88% reads, Zipf keys, replaces and deletes, with a history.
 
     It is an open loop against the release build. Against a sanitized one it is a closed loop,
-    because an open loop without errors asserts a speed.
+    because an open loop without errors asserts a speed. With `expects_errors` it stays open.
     """
 
     def __init__(self, cluster, name, binary, options):
@@ -223,7 +223,7 @@ class Load:
         options = {"rate": 600, "duration": 1800, "objects": 300, "size": 4096, "clients": 3,
                    "read_fraction": 0.88, "delete_fraction": 0.02, "zipf": 0.99, "seed": 1,
                    "key_prefix": f"{name}/", **options}
-        if IS_SANITIZED:
+        if not options.pop("expects_errors", False) and IS_SANITIZED:
             options |= get_closed_loop_options(binary, options.pop("rate"), options["clients"])
         self.history.touch()
         with self.report.open("w") as report, self.errors.open("w") as errors:

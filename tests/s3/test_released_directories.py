@@ -88,7 +88,8 @@ def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster,
     group_count = cluster.wait_until_clean()["groups"]["total"]
     options = {"rate": 100, "objects": 20, "clients": 1, "read_fraction": 0.7, "delete_fraction": 0,
                "key_prefix": "shared/", "initial_write_count": 5}
-    old_load = cluster.start_load(binary=previous_binary, seed=1, **options)
+    # A closed loop of timeouts would not fill the batch in which the history is written.
+    old_load = cluster.start_load(binary=previous_binary, seed=1, expects_errors=True, **options)
     new_load = cluster.start_load(seed=2, **options)
     wait_until(lambda: "an old client called" in cluster.run(
         "split", expected_code=EXIT_CONDITION_FAILED).stderr, "the monitors know the old client")
