@@ -76,6 +76,7 @@ class Versions : public Scenario {
     wait_for_failover(*p);
     put_version("demoted");
     remove_version("promoted", newest);
+    run_for(5s);  // The index has the moved rows, and earlier requests for bodies have ended.
   }
 
   std::optional<VersionCalls> calls;
