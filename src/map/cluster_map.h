@@ -6,11 +6,13 @@
 #include <compare>
 #include <cstdint>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/erasure_code.h"
 #include "base/feature_version.h"
 #include "base/group_layout.h"
 #include "base/types.h"
@@ -25,6 +27,7 @@ class GroupRecord;
 
 inline constexpr size_t kMaxNodeCount = 16384;  // Node ids are below this.
 inline constexpr size_t kMaxFormerMemberCount = 15;
+inline constexpr size_t kMaxFormerHolderCount = 64;  // Of one set.
 inline constexpr size_t kMaxBucketCount = 10000;
 inline constexpr size_t kMaxAddressBytes = 300;
 inline constexpr double kMaxNodeWeight = 1e6;
@@ -83,6 +86,42 @@ struct GroupRecord {
   bool operator==(const GroupRecord&) const = default;
 };
 
+// A set is the hash range of some neighboring groups, whose fragments have the same holders. Sets
+// are numbered like groups (S20a): set s has the range of the `width` groups from id s * width on,
+// and splits together with the last of them.
+enum class SetId : uint32_t {};
+
+inline uint32_t get_set_width(GroupLayout groups) { return std::gcd(groups.initial_count, 16U); }
+inline GroupLayout get_set_layout(GroupLayout groups) {
+  return {groups.initial_count / get_set_width(groups), groups.split_count / get_set_width(groups)};
+}
+
+// E6: it keeps and serves its fragments in the set's range until the monitors release them.
+struct FormerHolder {
+  Member member;
+  FragmentTableId table;
+
+  bool operator==(const FormerHolder&) const = default;
+};
+
+struct SetRecord {
+  Epoch epoch{};              // Of the last change of `holders`. The halves of a split inherit it.
+  bool is_separated = false;  // `holders` satisfy E10.
+  // By fragment index, on distinct nodes. Empty until the set has been placed.
+  std::vector<Member> holders = {};
+  ThinVector<FormerHolder> former_holders = {};  // Oldest first.
+
+  bool operator==(const SetRecord&) const = default;
+};
+
+// What the setting `erasure_code` asks of the primaries. They repair fragments in every mode, and
+// convert back the rows whose code is not the map's.
+enum class ErasureMode : uint8_t {
+  kOff,       // No row becomes pending.
+  kCoding,    // Old bodies are coded.
+  kReplicas,  // E8: rows are converted back.
+};
+
 struct BucketRecord {
   std::string name;
   std::chrono::system_clock::time_point creation_time;
@@ -100,6 +139,11 @@ struct ClusterMap {
   uint32_t split_count = 0;  // S20a: the ids below it have split.
   // The ids from `split_count` up to this one are about to split, so nodes copy them in advance.
   uint32_t split_target = 0;
+  // The live sets, by get_set_index(). Empty, with a zero `erasure_code`, until a code is first
+  // set.
+  std::vector<SetRecord> sets;
+  ErasureCode erasure_code;
+  ErasureMode erasure_mode = ErasureMode::kOff;
   std::map<BucketId, BucketRecord> buckets;  // An id is never used twice.
   std::map<std::string, BucketId, std::less<>> bucket_ids;
   BucketId last_bucket_id{};
@@ -127,7 +171,20 @@ struct ClusterMap {
   [[nodiscard]] const GroupRecord& get_group(GroupId group) const {
     return groups[get_layout().get_index(group)];
   }
-  // Every node that a group names is in the table.
+  [[nodiscard]] GroupLayout get_set_layout() const { return picket::get_set_layout(get_layout()); }
+  // This and the next three require that the sets exist. See also map/fragment_sets.h.
+  [[nodiscard]] auto get_set_ids() const {
+    return get_set_layout().get_live_ids() |
+           std::views::transform([](GroupId id) { return SetId{to_number(id)}; });
+  }
+  [[nodiscard]] bool is_live(SetId set) const {
+    return get_set_layout().is_live(GroupId{to_number(set)});
+  }
+  [[nodiscard]] uint32_t get_set_index(SetId set) const {
+    return get_set_layout().get_index(GroupId{to_number(set)});
+  }
+  [[nodiscard]] const SetRecord& get_set(SetId set) const { return sets[get_set_index(set)]; }
+  // Every node that a group or set names is in the table.
   [[nodiscard]] const NodeRecord& get_node(NodeId node) const { return nodes[to_number(node)]; }
   [[nodiscard]] bool is_retired(Member member) const {
     return get_node(member.node).incarnation != member.incarnation;
@@ -141,6 +198,7 @@ struct MapChange {
   bool has_globals = false;     // Anything that is neither a node nor a group.
   // With has_globals: the only buckets that changed. If unset, any may have.
   std::optional<std::vector<BucketId>> buckets;
+  std::vector<SetId> sets = {};  // Live ones. A change of the code or mode sets has_globals.
 };
 
 Status check_bucket_name(std::string_view name);

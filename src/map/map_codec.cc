@@ -7,6 +7,7 @@
 #include <ranges>
 #include <span>
 
+#include "map/set_codec.h"
 #include "proto/map.pb.h"
 
 namespace picket {
@@ -298,6 +299,7 @@ Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
     }
     next_node = node.node() + 1;
   }
+  if (!has_valid_sets(delta, map)) return make_malformed_error("a set is invalid or missing");
   const auto is_new = [&](GroupId group) { return !map.is_live(group); };
   ptrdiff_t new_group_count = 0;
   Status status = visit_groups(
@@ -340,6 +342,7 @@ std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapC
       encoded.set_original_sequence(loss.original_version->sequence);
     }
   }
+  encode_sets(map, change.sets, delta);
   if (change.has_globals) encode_globals(map, change, delta);
   return delta.SerializeAsString();
 }
@@ -349,6 +352,7 @@ std::string encode_map_snapshot(const ClusterMap& map) {
   change.has_globals = true;
   for (uint32_t node = 0; node < map.nodes.size(); ++node) change.nodes.push_back(NodeId{node});
   for (const GroupId group : map.get_group_ids()) change.groups.push_back(group);
+  if (!map.sets.empty()) std::ranges::copy(map.get_set_ids(), std::back_inserter(change.sets));
   return encode_map_delta(map, Epoch{}, change);
 }
 
@@ -372,6 +376,7 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
     }
     next.nodes = std::move(map.nodes);
     next.groups = std::move(map.groups);
+    next.sets = std::move(map.sets);
     map = std::move(next);
   }
 
@@ -384,6 +389,7 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
   map.groups.resize(layout.count_live_groups());
   map.split_count = delta.split_count();
   map.split_target = delta.split_target();
+  applied.change.sets = apply_sets(delta, map);
   for (const proto::NodeRecord& node : delta.nodes()) {
     map.nodes[node.node()] = decode_node(node);
     applied.change.nodes.push_back(NodeId{node.node()});

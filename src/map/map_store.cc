@@ -14,7 +14,8 @@ constexpr size_t kMaxHistoryIdCount = size_t{1} << 16;
 constexpr size_t kMaxEncodedDeltaCount = 8;
 
 size_t count_ids(const MapChange& change) {
-  return change.nodes.size() + change.groups.size() + (change.buckets ? change.buckets->size() : 0);
+  return change.nodes.size() + change.groups.size() + change.sets.size() +
+         (change.buckets ? change.buckets->size() : 0);
 }
 
 template <class Id>
@@ -65,6 +66,7 @@ Buffer MapStore::encode_delta(Epoch known_epoch) {
     const MapChange& change = step->change;
     merged.nodes.insert(merged.nodes.end(), change.nodes.begin(), change.nodes.end());
     merged.groups.insert(merged.groups.end(), change.groups.begin(), change.groups.end());
+    merged.sets.insert(merged.sets.end(), change.sets.begin(), change.sets.end());
     merged.has_globals |= change.has_globals;
     if (merged.buckets && change.buckets) {
       merged.buckets->insert(merged.buckets->end(), change.buckets->begin(), change.buckets->end());
@@ -75,6 +77,7 @@ Buffer MapStore::encode_delta(Epoch known_epoch) {
   if (merged.buckets) sort_and_deduplicate(*merged.buckets);
   sort_and_deduplicate(merged.nodes);
   sort_and_deduplicate(merged.groups);
+  sort_and_deduplicate(merged.sets);
   return encoded_deltas_[base_epoch] =
              Buffer::from_string(encode_map_delta(map_, base_epoch, merged));
 }

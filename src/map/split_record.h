@@ -13,7 +13,11 @@ inline void split_next_record(ClusterMap& map, Epoch epoch) {
   GroupRecord second_child = first_child;
   if (PICKET_WEAKENED("split_forgets_losses")) second_child.losses.clear();
   map.groups.push_back(std::move(second_child));
+  const SetId next_set{map.get_set_layout().split_count};
   ++map.split_count;
+  if (!map.sets.empty() && !map.is_live(next_set)) {
+    map.sets.push_back(SetRecord(map.get_set(next_set)));
+  }
 }
 
 }  // namespace picket

@@ -28,6 +28,11 @@ GroupRecord& Draft::edit_group(GroupId group) {
   return map_.groups[map_.get_layout().get_index(group)];
 }
 
+SetRecord& Draft::edit_set(SetId set) {
+  changed_sets_.insert(set);
+  return map_.sets[map_.get_set_index(set)];
+}
+
 ClusterMap& Draft::edit_globals() {
   has_global_changes_ = true;
   return map_;
@@ -43,7 +48,14 @@ void Draft::create_groups(size_t group_count) {
   grow_tables();
 }
 
+void Draft::set_erasure_code(ErasureCode code) {
+  edit_globals().erasure_code = code;
+  map_.sets.resize(map_.get_set_layout().count_live_groups());
+  for (const SetId set : map_.get_set_ids()) edit_set(set).epoch = next_epoch_;
+}
+
 void Draft::split_next_group() {
+  const size_t set_count = map_.sets.size();
   const GroupId parent{map_.split_count};
   const NodeId preferred_primary =
       std::exchange(tables_.preferred_primaries[map_.get_layout().get_index(parent)], kNoNode);
@@ -53,6 +65,9 @@ void Draft::split_next_group() {
     changed_groups_.insert(child);
     set_preferred_primary(child, preferred_primary);
   }
+  if (map_.sets.size() == set_count) return;
+  const uint32_t end_id = map_.get_set_layout().get_end_id();
+  changed_sets_.insert({SetId{end_id - 2}, SetId{end_id - 1}});
 }
 
 void Draft::restore(ClusterMap map, MonitorTables tables, Epoch next_epoch) {
@@ -157,6 +172,7 @@ proto::StateChange Draft::take_change() {
       MapChange ids{{changed_nodes_.begin(), changed_nodes_.end()},
                     {changed_groups_.begin(), changed_groups_.end()},
                     has_global_changes_};
+      ids.sets.assign(changed_sets_.begin(), changed_sets_.end());
       if (base_epoch != Epoch{}) {
         ids.buckets.emplace(changed_buckets_.begin(), changed_buckets_.end());
       }
@@ -165,6 +181,7 @@ proto::StateChange Draft::take_change() {
   }
   changed_nodes_.clear();
   changed_groups_.clear();
+  changed_sets_.clear();
   changed_buckets_.clear();
   changed_details_.clear();
   has_global_changes_ = has_table_changes_ = is_restored_ = false;

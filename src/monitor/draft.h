@@ -41,11 +41,15 @@ class Draft {
   // Edits that issue an epoch. edit_node() grows the node table, which invalidates references.
   NodeRecord& edit_node(NodeId node);
   GroupRecord& edit_group(GroupId group);
+  SetRecord& edit_set(SetId set);
   ClusterMap& edit_globals();
   // The same, for an edit that creates, changes or deletes bucket `id`.
   ClusterMap& edit_bucket(BucketId id);
   void put_document(const proto::BucketDocument& document);
   void create_groups(size_t group_count);
+  // Creates the sets, without holders, if there are none. The caller removes the holders of
+  // another code.
+  void set_erasure_code(ErasureCode code);
   void split_next_group();
   // Replaces the empty state. The next change is a snapshot with epoch `next_epoch`.
   void restore(ClusterMap map, MonitorTables tables, Epoch next_epoch);
@@ -63,7 +67,8 @@ class Draft {
 
   [[nodiscard]] bool has_changes() const { return has_table_changes_ || has_map_changes(); }
   [[nodiscard]] bool has_map_changes() const {
-    return has_global_changes_ || !changed_nodes_.empty() || !changed_groups_.empty();
+    return has_global_changes_ || !changed_nodes_.empty() || !changed_groups_.empty() ||
+           !changed_sets_.empty();
   }
   // Returns the edits since the last call, as the next command of the log.
   proto::StateChange take_change();
@@ -79,6 +84,7 @@ class Draft {
 
   std::set<NodeId> changed_nodes_;
   std::set<GroupId> changed_groups_;
+  std::set<SetId> changed_sets_;
   std::set<BucketId> changed_buckets_;
   std::set<NodeId> changed_details_;
   proto::StateChange change_;  // Holds the table edits other than `changed_details_`.

@@ -19,6 +19,10 @@ void NodeSettings::register_settings(SettingRegistry& registry) {
                "An object that fewer clients read, by estimate, gets no relays.");
   registry.add("scrub_interval_ms", scrub_interval, 1000, uint64_t{366} * 24 * 3'600'000,
                "How often a node scrubs its data without being asked.");
+  registry.add("erasure_min_age_ms", erasure_min_age, 0, uint64_t{3660} * 24 * 3'600'000,
+               "The age from which a large body is coded, while erasure_code names a code.");
+  registry.add("erasure_min_body_bytes", erasure_min_body_bytes, 1, uint64_t{1} << 30,
+               "Smaller bodies keep three replicas.");
 }
 
 }  // namespace picket

@@ -22,6 +22,8 @@ struct NodeSettings {
   uint64_t hot_object_min_clients = 16;
 
   Duration scrub_interval = std::chrono::hours(7 * 24);
+  Duration erasure_min_age = std::chrono::hours(30 * 24);
+  uint64_t erasure_min_body_bytes = uint64_t{512} << 10;
 
   void register_settings(SettingRegistry& registry);
 };
