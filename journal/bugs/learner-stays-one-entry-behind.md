@@ -1,8 +1,11 @@
-# A learner stays one entry behind, and its move never ends
+# A learner stayed one entry behind, and its move never ended
 
-Open. On commit 894abe9, `picket_simulator --seed 55482` does not converge. It is the only failure among seeds 1 to 100,000.
+Fixed. On commit 894abe9, seed 55482 was the only one of 100,000 that did not converge. No data was lost.
 
-Group 20, the child of a split, has three complete members and the learner node 7, which was a learner and a former member before. The
-primary announces commit and trim sequence 80. The learner keeps reporting commit sequence 79 and one missing body, that of entry 79,
-which the primary does not supply. Entry 80 has probably replaced that object. Why the learner never commits it is not traced.
-No data is lost, and the group serves requests.
+Learners change without a new interval. The monitors removed node 7 as a learner and added it again. Node 7 applied both maps, so its
+new `Backup` had matched no entry, and took no commit position from the primary's notices. The primary skipped the first map, and kept the
+learner's acknowledgement of the last entry. It therefore sent no probe, and ignored the lower reports as delayed ones. Any later write
+would have ended that. The first guess, a body that nobody could supply, was only a consequence.
+
+The primary now probes a follower whose last report is below an earlier one. That also covers a learner whose replica was erased in
+between. A delayed report costs at most one probe, after the retransmission timeout. `ReaddedLearner` in `group_test` has both cases.

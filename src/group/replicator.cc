@@ -218,10 +218,8 @@ void Replicator::on_progress(Follower& follower, const proto::Progress& progress
   const GroupLog& log = replica_.get_log();
   const uint64_t previous_sequence = follower.progress.durable_sequence();
   if (progress.has_digest()) *follower.progress.mutable_digest() = progress.digest();
-  if (progress.durable_sequence() < previous_sequence ||
-      progress.durable_sequence() > log.get_last_sequence()) {
-    return;
-  }
+  follower.has_regressed = progress.durable_sequence() < previous_sequence;
+  if (follower.has_regressed || progress.durable_sequence() > log.get_last_sequence()) return;
   follower.progress.set_durable_sequence(progress.durable_sequence());
   follower.progress.set_commit_sequence(progress.commit_sequence());
   follower.progress.set_caught_up(progress.caught_up());
@@ -375,7 +373,7 @@ void Replicator::on_tick() {
     const uint64_t durable_sequence = follower.progress.durable_sequence();
     replicated_sequence = std::min(replicated_sequence, durable_sequence);
     send_new_entries(follower);
-    if (durable_sequence < log.get_last_sequence() &&
+    if ((durable_sequence < log.get_last_sequence() || follower.has_regressed) &&
         follower.probe_timer.take_expiry(now, timeout)) {
       // A follower that has the entries acknowledges them; one that lost any rejects the probe.
       const uint64_t sequence = std::max(follower.sent_sequence.value_or(log.get_last_sequence()),
@@ -397,7 +395,7 @@ void Replicator::on_tick() {
 bool Replicator::is_idle() const {
   return complete_ && !replica_.has_failed_check() &&
          std::ranges::all_of(followers_, [this](const Follower& follower) {
-           return follower.complete && !follower.needs_notice &&
+           return follower.complete && !follower.needs_notice && !follower.has_regressed &&
                   follower.progress.commit_sequence() == replica_.get_log().get_last_sequence();
          });
 }

@@ -37,6 +37,9 @@ class Replicator {
     std::vector<std::pair<uint64_t, Reservation>> sent_bodies;
     TimePoint notice_time;
     proto::Progress progress;
+    // Its last report was below `progress`. Either that report was delayed, or it is a learner that
+    // was removed and added again by maps that this primary skipped. A probe tells which.
+    bool has_regressed = false;
     bool caught_up = false;  // These two are what the monitors were told.
     bool complete = false;
     bool needs_notice = false;

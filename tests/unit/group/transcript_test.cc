@@ -98,7 +98,7 @@ class Transcript : public testing::Test {
   Recording recording{.text = "\n"};
   GroupSettings settings;
   ClusterMap map = make_three_node_map();
-  std::array<std::unique_ptr<RecordingNode>, 3> nodes;
+  std::array<std::unique_ptr<RecordingNode>, 4> nodes;
 };
 
 TEST_F(Transcript, PrimaryActivatesOnceAQuorumHoldsItsFirstEntry) {
@@ -114,6 +114,51 @@ TEST_F(Transcript, PrimaryActivatesOnceAQuorumHoldsItsFirstEntry) {
 0 > 1 append after 5.1; commit 1
 1 > 0 durable 1, caught up
 )");
+}
+
+// Learners change within an interval, so the primary can skip the map that lacked this one.
+class ReaddedLearner : public Transcript {
+ protected:
+  void readd_learner(bool is_erased) {
+    boot_node(3, {}, InitialTrust::kVerified);
+    activate_group();
+    set_learners({make_member(3)}, all_nodes);
+    run_nodes(all_nodes);
+    send_put(0, 1, "a");
+    run_nodes(all_nodes);
+    ASSERT_EQ(get_learner_log().get_durable_sequence(), 2);
+    ASSERT_EQ(get_learner_log().get_commit_sequence(), 1);
+    set_learners({}, {3});
+    if (is_erased) boot_node(3, {}, InitialTrust::kVerified);
+    set_learners({make_member(3)}, all_nodes);
+    for (int tick = 0; tick < 10; ++tick) {
+      recording.time += 1s;
+      for (const uint32_t id : all_nodes) nodes.at(id)->group->on_tick();
+      run_nodes(all_nodes);
+    }
+  }
+
+  void set_learners(const ThinVector<Member>& learners, const std::set<uint32_t>& ids) {
+    map.epoch = Epoch{to_number(map.epoch) + 1};
+    map.groups[0].learners = learners;
+    apply_map(ids);
+  }
+
+  const GroupLog& get_learner_log() { return nodes.at(3)->group->get_replica().get_log(); }
+
+  const std::set<uint32_t> all_nodes{0, 1, 2, 3};
+};
+
+TEST_F(ReaddedLearner, CommitsItsLastEntryWithoutAnotherWrite) {
+  readd_learner(false);
+  EXPECT_EQ(get_learner_log().get_applied_sequence(), 2);
+  EXPECT_TRUE(nodes.at(0)->group->is_idle());
+}
+
+TEST_F(ReaddedLearner, IsRefilledAfterItsReplicaWasErased) {
+  readd_learner(true);
+  EXPECT_EQ(nodes.at(3)->index.size(), 1);
+  EXPECT_TRUE(nodes.at(0)->group->is_idle());
 }
 
 TEST_F(Transcript, TwoBackupsCommitAWriteWithoutThePrimarysDisk) {
