@@ -1,0 +1,1 @@
+picket_add_library(erasure picket_base PkgConfig::isal)

@@ -1,0 +1,1 @@
+picket_add_test(erasure picket_erasure)
