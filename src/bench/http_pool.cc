@@ -12,8 +12,8 @@
 #include <boost/beast/http/read.hpp>
 #include <deque>
 #include <optional>
-#include <regex>
 
+#include "base/http_url.h"
 #include "bench/backend.h"
 
 namespace picket::bench {
@@ -33,26 +33,19 @@ constexpr auto kIdleTimeout = 3s;
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
 
 struct Server {
-  std::string url;
-  std::string host;       // Without the port.
-  std::string authority;  // The Host header.
-  bool uses_tls = false;
+  HttpUrl url;
   tcp::resolver::results_type addresses;
 };
 
 Result<Server> resolve_server(asio::io_context& context, const std::string& url) {
-  const std::regex pattern(R"((https?)://((\[[0-9a-fA-F:.]+\]|[\w.-]+)(?::(\d{1,5}))?)/?)");
-  std::smatch match;
-  if (url.size() > 300 || !std::regex_match(url, match, pattern)) {
+  const Result<HttpUrl> parsed_url = HttpUrl::parse(url);
+  if (!parsed_url.ok() || parsed_url->target != "/") {
     return Status(StatusCode::kInvalidArgument,
                   fmt::format("--endpoint {:?} is not http[s]://HOST[:PORT]", url));
   }
-  Server server{url, match[3], match[2], match[1] == "https"};
-  std::erase_if(server.host, [](char character) { return character == '[' || character == ']'; });
-  const std::string default_port = server.uses_tls ? "443" : "80";
+  Server server{*parsed_url};
   error_code error;
-  server.addresses = tcp::resolver(context).resolve(
-      server.host, match[4].matched ? match[4] : default_port, error);
+  server.addresses = tcp::resolver(context).resolve(server.url.host, server.url.port, error);
   if (error) {
     return Status(StatusCode::kUnavailable,
                   fmt::format("cannot resolve {}: {}", url, error.message()));
@@ -120,7 +113,8 @@ class BeastPool final : public HttpPool {
  public:
   BeastPool(asio::io_context& context, std::vector<Server> servers, size_t max_connection_count)
       : servers_(std::move(servers)), timer_(context) {
-    if (std::ranges::any_of(servers_, &Server::uses_tls)) tls_context_.set_default_verify_paths();
+    if (std::ranges::any_of(servers_, [](const Server& server) { return server.url.uses_tls; }))
+      tls_context_.set_default_verify_paths();
     tls_context_.set_verify_mode(asio::ssl::verify_peer);
     while (connections_.size() < max_connection_count) {
       free_connections_.push_back(&connections_.emplace_back(context));
@@ -187,15 +181,15 @@ class BeastPool final : public HttpPool {
                             std::ignore = connection.socket.set_option(tcp::no_delay(true), error);
                           if (error)
                             return fail_request(connection, StatusCode::kUnavailable, error);
-                          connection.server->uses_tls ? start_tls(connection)
-                                                      : write_request(connection);
+                          connection.server->url.uses_tls ? start_tls(connection)
+                                                          : write_request(connection);
                         });
   }
 
   void start_tls(Connection& connection) {
     auto& tls = connection.tls.emplace(connection.socket, tls_context_);
-    SSL_set_tlsext_host_name(tls.native_handle(), connection.server->host.c_str());
-    tls.set_verify_callback(asio::ssl::host_name_verification(connection.server->host));
+    SSL_set_tlsext_host_name(tls.native_handle(), connection.server->url.host.c_str());
+    tls.set_verify_callback(asio::ssl::host_name_verification(connection.server->url.host));
     tls.async_handshake(asio::ssl::stream_base::client, [this, &connection](error_code error) {
       // An overloaded server refuses handshakes, and its other connections are good.
       error ? end_connection(connection, StatusCode::kUnavailable, error)
@@ -204,7 +198,7 @@ class BeastPool final : public HttpPool {
   }
 
   void write_request(Connection& connection) {
-    connection.head = connection.request.format_head(connection.server->authority);
+    connection.head = connection.request.format_head(connection.server->url.authority);
     const std::array<asio::const_buffer, 2> buffers{asio::buffer(connection.head),
                                                     asio::buffer(connection.request.body.view())};
     // After a failed write, the read finds the server's refusal or the error.
@@ -240,7 +234,9 @@ class BeastPool final : public HttpPool {
   void end_connection(Connection& connection, StatusCode code, error_code error) {
     close_socket(connection);
     const std::string cause = Clock::now() >= connection.deadline ? "timeout" : error.message();
-    finish_request(connection, Status(code, fmt::format("{}: {}", connection.server->url, cause)));
+    finish_request(
+        connection,
+        Status(code, fmt::format("{}: {}", connection.server->url.format_origin(), cause)));
   }
 
   void finish_request(Connection& connection, Result<HttpResponse> result) {

@@ -13,7 +13,7 @@
 #include "bench/asio_backend.h"
 #include "bench/clock.h"
 #include "bench/http_pool.h"
-#include "bench/s3_signer.h"
+#include "gateway/auth/request_signer.h"
 
 namespace picket::bench {
 namespace {
@@ -118,9 +118,15 @@ class S3Backend final : public AsioBackend {
   }
 
  private:
+  std::string format_signed_head(gateway::Request request, std::string_view host) {
+    signer_.sign_request(request, host, std::chrono::system_clock::now());
+    return format_request_head(request);
+  }
+
   void send_bucket_request(std::string_view method, const StatusCallback& done) {
     const auto format_head = [this, method](std::string_view host) {
-      return signer_.format_signed_head({method, host, bucket_path_}, std::time(nullptr)) +
+      return format_signed_head({.method = std::string(method), .encoded_path = bucket_path_},
+                                host) +
              "Content-Length: 0\r\n\r\n";
     };
     pool_->send_request({format_head, {}, method == "HEAD", [done](Result<HttpResponse> result) {
@@ -144,19 +150,20 @@ class S3Backend final : public AsioBackend {
   std::string format_head(const Call& call, std::string_view host) {
     static constexpr std::array kMethods{"GET", "PUT", "DELETE", "HEAD", "GET", "GET"};
     const Request& request = call.request;
-    std::string path = bucket_path_;
-    std::string query;
+    gateway::Request s3_request{.method = kMethods[static_cast<size_t>(request.kind)],
+                                .encoded_path = bucket_path_};
     if (request.kind == RequestKind::kList) {
-      query = fmt::format("list-type=2&max-keys={}&prefix={}", request.size,
-                          encode_uri(request.key, false));
+      s3_request.query.add_field("list-type", "2");
+      s3_request.query.add_field("max-keys", std::to_string(request.size));
+      s3_request.query.add_field("prefix", request.key);
     } else {
-      path += '/' + encode_uri(request.key, true);
+      s3_request.encoded_path += '/' + gateway::encode_uri(request.key, gateway::UriPart::kPath);
     }
     const bool is_put = request.kind == RequestKind::kPut;
-    std::string head =
-        signer_.format_signed_head({kMethods[static_cast<size_t>(request.kind)], host, path, query,
-                                    is_put ? std::string_view(call.tag) : std::string_view()},
-                                   std::time(nullptr));
+    if (is_put && !call.tag.empty()) {
+      s3_request.headers.add_field(fmt::format("x-amz-meta-{}", kTagName), call.tag);
+    }
+    std::string head = format_signed_head(std::move(s3_request), host);
     if (is_put) head += fmt::format("Content-Length: {}\r\n", request.size);
     if (request.kind == RequestKind::kGetRange) {
       head +=
@@ -191,7 +198,7 @@ class S3Backend final : public AsioBackend {
   }
 
   std::string bucket_path_ = std::string("/") + kBucket;
-  S3Signer signer_;
+  gateway::RequestSigner signer_;
   uint32_t max_attempt_count_;
   std::unique_ptr<HttpPool> pool_;
   uint64_t retry_count_ = 0;

@@ -208,7 +208,8 @@ class ThreadedGateway final : public Gateway {
 Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
                                                 const GatewayOptions& options) {
   const GatewaySettings& settings = options.settings;
-  auto trusted_proxies = gateway::parse_trusted_proxies(settings.trusted_proxies);
+  auto trusted_proxies =
+      gateway::parse_ip_ranges("gateway_trusted_proxies", settings.trusted_proxies);
   if (!trusted_proxies.ok()) return trusted_proxies.status();
   Result<gateway::HttpsContext> https = load_certificate(settings);
   if (!https.ok()) return https.status();

@@ -153,23 +153,6 @@ void append_canonical_headers(std::string& text, const Request& request,
   }
 }
 
-std::string make_v4_message(const Request& request, const SignatureClaim& claim) {
-  constexpr size_t kTypicalBytes = 512;
-  std::string text;
-  text.reserve(kTypicalBytes);
-  text.append(request.method) += '\n';
-  text += encode_uri(decode_uri(request.encoded_path), UriPart::kPath);
-  text += '\n';
-  append_canonical_query(text, request);
-  text += '\n';
-  append_canonical_headers(text, request, claim.signed_headers);
-  text.append("\n").append(claim.signed_headers) += '\n';
-  text += claim.is_presigned
-              ? request.query.find_value("X-Amz-Content-Sha256").value_or(kUnsignedPayload)
-              : request.headers.get_value("x-amz-content-sha256");
-  return fmt::format("{}\n{}\n{}\n{}", kV4Algorithm, claim.time, claim.scope, hash_to_hex(text));
-}
-
 // An empty `response-` override is signed as "NAME=" if `has_override_separator`, else as "NAME".
 std::string make_v2_message(const Request& request, const SignatureClaim& claim,
                             std::string_view path, bool has_override_separator = false) {
@@ -296,6 +279,23 @@ void check_v2_url(const Request& request, std::string_view operation_parameters)
                    "the URL with signature version 4 ({})",
                    name, kV4Algorithm);
   }
+}
+
+std::string make_v4_message(const Request& request, const SignatureClaim& claim) {
+  constexpr size_t kTypicalBytes = 512;
+  std::string text;
+  text.reserve(kTypicalBytes);
+  text.append(request.method) += '\n';
+  text += encode_uri(decode_uri(request.encoded_path), UriPart::kPath);
+  text += '\n';
+  append_canonical_query(text, request);
+  text += '\n';
+  append_canonical_headers(text, request, claim.signed_headers);
+  text.append("\n").append(claim.signed_headers) += '\n';
+  text += claim.is_presigned
+              ? request.query.find_value("X-Amz-Content-Sha256").value_or(kUnsignedPayload)
+              : request.headers.get_value("x-amz-content-sha256");
+  return fmt::format("{}\n{}\n{}\n{}", kV4Algorithm, claim.time, claim.scope, hash_to_hex(text));
 }
 
 void verify_signature(const Request& request, const SignatureClaim& claim, AccessKey& key) {

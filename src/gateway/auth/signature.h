@@ -57,6 +57,8 @@ void parse_credential(std::string_view credential, SignatureClaim& claim);
 // Refuses a URL of version 2 whose holder could change its meaning. `operation_parameters` lists
 // those that the request's operation takes, in the format of is_listed().
 void check_v2_url(const Request& request, std::string_view operation_parameters);
+// Returns the "string to sign" of version 4.
+std::string make_v4_message(const Request& request, const SignatureClaim& claim);
 void verify_signature(const Request& request, const SignatureClaim& claim, AccessKey& key);
 void check_signature(std::string_view actual, std::string_view expected);
 

@@ -56,15 +56,15 @@ bool is_in_ranges(const IpAddress& address, std::span<const IpRange> ranges) {
   return std::ranges::any_of(ranges, [&](const IpRange& range) { return range.contains(address); });
 }
 
-Result<std::vector<IpRange>> parse_trusted_proxies(std::string_view text) {
+Result<std::vector<IpRange>> parse_ip_ranges(std::string_view setting_name, std::string_view text) {
   std::vector<IpRange> ranges;
   for (const std::string_view item : split_items(text, ',')) {
     const std::optional<IpRange> range = IpRange::parse(item);
     if (!range) {
-      return Status(StatusCode::kInvalidArgument,
-                    fmt::format("gateway_trusted_proxies has {:?}; expected an IP address or a "
-                                "range such as 10.0.0.0/24",
-                                item));
+      return Status(
+          StatusCode::kInvalidArgument,
+          fmt::format("{} has {:?}; expected an IP address or a range such as 10.0.0.0/24",
+                      setting_name, item));
     }
     ranges.push_back(*range);
   }

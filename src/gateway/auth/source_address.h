@@ -34,8 +34,8 @@ struct IpRange {
 
 bool is_in_ranges(const IpAddress& address, std::span<const IpRange> ranges);
 
-// Parses the value of gateway_trusted_proxies.
-Result<std::vector<IpRange>> parse_trusted_proxies(std::string_view text);
+// Parses `text`, the value of the setting `setting_name`: ranges that commas separate.
+Result<std::vector<IpRange>> parse_ip_ranges(std::string_view setting_name, std::string_view text);
 
 // Returns `peer_address`, unless that is a trusted proxy. Each of those has appended its own peer
 // to `forwarded_for`, the value of X-Forwarded-For, and a client may have written the entries

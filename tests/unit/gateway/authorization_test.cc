@@ -133,7 +133,8 @@ TEST(BucketPolicyTest, IsPublicUnlessItAllowsOnlyNarrowRanges) {
 }
 
 TEST(SourceAddressTest, OnlyEntriesOfTrustedProxiesCount) {
-  const std::vector<IpRange> proxies = *parse_trusted_proxies("10.0.0.0/24, fe80::1");
+  const std::vector<IpRange> proxies =
+      *parse_ip_ranges("gateway_trusted_proxies", "10.0.0.0/24, fe80::1");
   for (const auto& [peer, forwarded_for, expected] : std::vector<std::array<const char*, 3>>{
            {"192.0.2.1", "192.0.2.2", "192.0.2.1"},
            {"10.0.0.1", "192.0.2.2", "192.0.2.2"},
@@ -147,7 +148,7 @@ TEST(SourceAddressTest, OnlyEntriesOfTrustedProxiesCount) {
         << peer << " " << forwarded_for;
   }
   EXPECT_EQ(find_source_address("10.0.0.1", "192.0.2.2", {}), IpAddress::parse("10.0.0.1"));
-  EXPECT_FALSE(parse_trusted_proxies("proxy.example").ok());
+  EXPECT_FALSE(parse_ip_ranges("gateway_trusted_proxies", "proxy.example").ok());
 }
 
 TEST(SignatureTest, PresignedUrlIsValidOnlyWithinItsLifetime) {
