@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/numbers.h"
+#include "base/outbox_key.h"
 
 namespace picket {
 namespace {
@@ -109,6 +110,8 @@ bool is_valid_storage_key(std::string_view storage_key) {
       return storage_key.size() > kStorageKeyPrefixBytes + kUploadIdBytes;
     case KeySpace::kReclaim:
       return storage_key.size() == kReclaimKeyBytes;
+    case KeySpace::kOutbox:
+      return is_outbox_key(storage_key);
   }
   return false;
 }
@@ -122,6 +125,7 @@ BucketId get_bucket_id(std::string_view storage_key) {
 uint64_t get_placement_hash(std::string_view storage_key) {
   const KeySpace space = get_key_space(storage_key);
   if (space == KeySpace::kReclaim) return read_number(storage_key.substr(1));
+  if (space == KeySpace::kOutbox) return parse_outbox_key(storage_key).placement_hash;
   if (space == KeySpace::kPart && storage_key.size() > kStorageKeyPrefixBytes + sizeof(uint64_t) &&
       storage_key[kStorageKeyPrefixBytes] == kExplicitPlacementByte) {
     return read_number(storage_key.substr(kStorageKeyPrefixBytes + 1));

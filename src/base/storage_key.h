@@ -7,6 +7,7 @@
 //   kHistory  bucket id, the user's key, NUL, the inverted version (16 bytes): a noncurrent object
 //             or a delete marker. It lives in the object's group.
 //   kNullPointer  bucket id, the user's key. It has the version of the key's null history row.
+//   kOutbox   subscription id, version (16 bytes), placement hash: one event (base/outbox_key.h)
 //   kReclaim  placement hash (8 bytes) and version (16 bytes) of the record that was removed
 //
 // In a partitioned bucket, a key's partition is its prefix through the Nth '/'. Its placement hash
@@ -25,6 +26,7 @@
 namespace picket {
 
 enum class KeySpace : char {
+  kOutbox = 'e',
   kHistory = 'h',
   kNullPointer = 'n',
   kObject = 'o',
@@ -70,7 +72,7 @@ bool is_age_key(std::string_view storage_key);
 
 bool is_valid_storage_key(std::string_view storage_key);
 
-// These require a valid key. A reclaim key has no bucket.
+// These require a valid key. Reclaim keys and outbox keys have no bucket.
 KeySpace get_key_space(std::string_view storage_key);
 BucketId get_bucket_id(std::string_view storage_key);
 uint64_t get_placement_hash(std::string_view storage_key);

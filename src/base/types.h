@@ -12,6 +12,7 @@ namespace picket {
 enum class NodeId : uint32_t {};
 enum class GroupId : uint32_t {};
 enum class BucketId : uint64_t {};
+enum class SubscriptionId : uint64_t {};
 // Identifies one process of a node: the epoch of the first map that contains it.
 enum class BootId : uint64_t {};
 

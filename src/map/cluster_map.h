@@ -16,6 +16,7 @@
 #include "base/feature_version.h"
 #include "base/group_layout.h"
 #include "base/types.h"
+#include "map/subscription.h"
 #include "map/thin_vector.h"
 #include "picket/result.h"
 
@@ -128,6 +129,7 @@ struct BucketRecord {
   bool deleting = false;  // Primaries refuse puts, so that a listing can prove it empty.
   Epoch mark_epoch{};     // When `deleting` was set.
   Versioning versioning = Versioning::kOff;
+  std::vector<Subscription> subscriptions = {};
 };
 
 struct ClusterMap {
@@ -147,6 +149,7 @@ struct ClusterMap {
   std::map<BucketId, BucketRecord> buckets;  // An id is never used twice.
   std::map<std::string, BucketId, std::less<>> bucket_ids;
   BucketId last_bucket_id{};
+  SubscriptionId last_subscription_id{};  // 0 if the cluster has never had a subscription.
   // No release before 0.3.0 has stored an object here, so no key's modification time has ever
   // decreased. It is false if that is unknown.
   bool has_only_ordered_times = false;

@@ -93,6 +93,9 @@ void encode_bucket(BucketId id, const BucketRecord& bucket, proto::BucketRecord&
   output.set_creation_time_ms(bucket.creation_time.time_since_epoch() / milliseconds(1));
   output.set_mark_epoch(to_number(bucket.mark_epoch));
   output.set_versioning(static_cast<proto::BucketVersioning>(bucket.versioning));
+  for (const Subscription& subscription : bucket.subscriptions) {
+    encode_subscription(subscription, *output.add_subscriptions());
+  }
 }
 
 void encode_globals(const ClusterMap& map, const MapChange& change, proto::MapDelta& delta) {
@@ -116,6 +119,7 @@ void encode_globals(const ClusterMap& map, const MapChange& change, proto::MapDe
     encoded.set_value(value);
   }
   output.set_last_bucket_id(to_number(map.last_bucket_id));
+  output.set_last_subscription_id(to_number(map.last_subscription_id));
   output.set_recovery_paused(map.recovery_paused);
   output.set_scrub_id(map.scrub_id);
   output.set_access_key_version(map.access_key_version);
@@ -134,9 +138,12 @@ Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
     if (!proto::BucketVersioning_IsValid(bucket.versioning())) {
       return make_malformed_error(fmt::format("bucket {} has an unknown versioning", bucket.id()));
     }
-    const BucketRecord record{bucket.name(), std::chrono::system_clock::time_point(creation_time),
-                              bucket.mark_epoch() != 0, Epoch{bucket.mark_epoch()},
-                              static_cast<Versioning>(bucket.versioning())};
+    BucketRecord record{bucket.name(), std::chrono::system_clock::time_point(creation_time),
+                        bucket.mark_epoch() != 0, Epoch{bucket.mark_epoch()},
+                        static_cast<Versioning>(bucket.versioning())};
+    for (const proto::Subscription& subscription : bucket.subscriptions()) {
+      record.subscriptions.push_back(decode_subscription(subscription));
+    }
     if (bucket.id() > input.last_bucket_id() ||
         !output.buckets.emplace(BucketId{bucket.id()}, record).second ||
         !output.bucket_ids.emplace(bucket.name(), BucketId{bucket.id()}).second) {
@@ -147,6 +154,7 @@ Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
     output.settings[setting.name()] = setting.value();
   }
   output.last_bucket_id = BucketId{input.last_bucket_id()};
+  output.last_subscription_id = SubscriptionId{input.last_subscription_id()};
   output.recovery_paused = input.recovery_paused();
   output.scrub_id = input.scrub_id();
   output.access_key_version = input.access_key_version();
