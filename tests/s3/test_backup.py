@@ -553,6 +553,7 @@ def test_metadata_that_the_destination_drops_is_reported(pair):
     ("backup picket:photos/a backup:photos", 2, "is not REMOTE:BUCKET"),
     ("backup picket:photos picket:photos/backup", 2, "the same bucket"),
     ("backup picket:photos backup:photos --jobs 0", 2, "--jobs is 0"),
+    ("backup picket:photos backup:photos --prefix $'\\xff'", 2, "not UTF-8 at byte 0"),
     ("backup picket:photos backup:photos --config absent", 2, "No such file"),
     ("backup picket:photos no-scheme:photos", 2, "is not http[s]://"),
     ("backup picket:photos wrong-secret:photos", 1, "SignatureDoesNotMatch"),
@@ -631,3 +632,45 @@ def test_tags_are_copied_and_old_versions_are_not(pair):
     assert read_tags(pair.s3) == expected
     pair.run_script("picket-backup backup --mirror picket:photos backup:photos")
     assert read_tags(pair.remote) == expected
+
+
+# A record's name holds only the start of the last two prefixes, and is hashed for the last one.
+@pytest.mark.parametrize("prefix", ["a b/é", "p" * 150, "真" * 30], ids=["short", "long", "hashed"])
+@pytest.mark.parametrize("option", ["", "--mirror"])
+def test_prefix_leaves_other_keys_alone(pair, option, prefix):
+    def run_command(command, key_prefix, expected_code=0):
+        return pair.run_script(f"picket-backup {command} {option} --prefix '{key_prefix}' "
+                               "picket:photos backup:photos", expected_code)
+
+    for key in ("1-deleted", "1-replaced", "2-deleted", "2-replaced"):
+        pair.put_object(prefix + key)
+    assert run_command("backup", prefix + "1") == "2 copied, 0 failed\n"
+    assert run_command("backup", prefix + "2") == "2 copied, 0 failed\n"
+    for digit in "12":
+        pair.delete_object(f"{prefix}{digit}-deleted")
+        pair.put_object(f"{prefix}{digit}-replaced", b"new")
+    assert run_command("backup", prefix + "1") == (
+        "1 copied, 1 deleted, 0 failed\n" if option else "1 deleted, 1 replaced, 0 failed\n")
+    assert run_command("check", prefix + "1") == "1 equal, 0 failed\n"
+    assert run_command("check", prefix + "2", expected_code=1).endswith("\n2 failed\n")
+    pair.delete_object(prefix + "1-replaced")
+    assert run_command("backup", prefix + "1") == "1 deleted, 0 failed\n"
+
+
+def test_processes_share_a_backup_and_its_restore(pair):
+    for index in range(32):
+        pair.put_object(f"{index % 16:x}/{index}", str(index).encode())
+    expected = pair.read_bodies()
+    assert sorted(pair.run_section("Share the work among hosts", ("printf",)).splitlines()) == (
+        ["2 copied, 0 failed"] * 16 + ["2 equal, 0 failed"] * 16)
+    pair.delete_objects()
+    read_paths = []
+
+    def record_path(request, forward):
+        read_paths.append(request.path)
+        return forward()
+
+    with pair.intercept_requests("backup", record_path):
+        pair.run_script("picket-backup restore --prefix a/ backup:photos/latest picket:photos")
+    assert pair.read_bodies() == {key: expected[key] for key in ("a/10", "a/26")}
+    assert {path.partition("/latest/")[2][:1] for path in read_paths} == {"", "a"}

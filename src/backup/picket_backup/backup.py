@@ -8,7 +8,7 @@ from .absence import AbsenceChecker, AbsentKeyError
 from .errors import CopyError, FormatError, format_key
 from .location import Location
 from .object_copy import check_omissions, find_difference
-from .record import RecordEncoder, get_record_name, open_record
+from .record import RecordEncoder, get_record_name, open_record, select_records
 from .runner import Runner
 from .transfer import compute_digest, open_download, upload_object
 
@@ -16,11 +16,14 @@ LATEST_PREFIX = "latest"
 
 
 class Backup:
-    def __init__(self, source: Location, destination: Location) -> None:
+    """Changes and reports nothing for a key that does not start with `key_prefix`."""
+
+    def __init__(self, source: Location, destination: Location, key_prefix: bytes) -> None:
         timestamp = datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-        self._source = source
-        self._source_checker = AbsenceChecker(source)
-        self._latest = destination.append_prefix(LATEST_PREFIX)
+        self._key_prefix = key_prefix
+        self._source = source.select_keys(key_prefix)
+        self._source_checker = AbsenceChecker(self._source)
+        self._latest = select_records(destination.append_prefix(LATEST_PREFIX), key_prefix)
         self._replaced = destination.append_prefix(f"replaced/{timestamp}")
         self._deleted = destination.append_prefix(f"deleted/{timestamp}")
         # The records that _add_record() must not skip: it is retried, or their key is unreadable.
@@ -68,7 +71,7 @@ class Backup:
             check_omissions(download.info)
         return "replaced" if has_record else "copied"
 
-    def _update_record(self, name: bytes) -> str:
+    def _update_record(self, name: bytes) -> str | None:
         key = urllib.parse.unquote_to_bytes(name)
         if not key or get_record_name(key) != name:
             self._unfinished_names.add(name)
@@ -77,6 +80,8 @@ class Backup:
                     raise self._make_unreadable_error()
                 key = record.key
             self._unfinished_names.discard(name)
+        if not key.startswith(self._key_prefix):
+            return None
         return self._update_object(key, is_record_listed=True)
 
     def _delete_record(self, name: bytes) -> str:
@@ -101,6 +106,8 @@ class Backup:
         with open_record(self._latest, name) as record:
             if record is None:
                 raise AbsentKeyError(name)
+            if not record.key.startswith(self._key_prefix):
+                return None
             difference = find_difference(record, self._source, record.key)
             compute_digest(record)  # Verifies the bytes that the comparison did not read.
             if difference:

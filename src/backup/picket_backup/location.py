@@ -42,17 +42,24 @@ def parse_object_info(response: Response) -> ObjectInfo:
 
 @dataclass(frozen=True)
 class Location:
-    """`prefix` is empty or ends in a slash. The keys of all methods are relative to it."""
+    """`prefix` is empty or ends in a slash. The keys of all methods are relative to it.
+
+    Listings return only the keys that start with `key_prefix`.
+    """
 
     remote: Remote
     bucket: str
     prefix: bytes = b""
+    key_prefix: bytes = b""
 
     def __str__(self) -> str:
         return f"{self.remote.endpoint}/{self.bucket}/{self.prefix.decode(errors='replace')}"
 
     def append_prefix(self, name: str) -> "Location":
         return replace(self, prefix=self.prefix + f"{name}/".encode())
+
+    def select_keys(self, key_prefix: bytes) -> "Location":
+        return replace(self, key_prefix=key_prefix)
 
     def send_request(self, method: str, key: bytes | None, query: Fields | None = None,
                      headers: Fields | None = None, body: bytes = b"") -> Response:
@@ -70,7 +77,12 @@ class Location:
             body = "" if self.remote.region == "us-east-1" else (
                 f"<CreateBucketConfiguration><LocationConstraint>{self.remote.region}"
                 "</LocationConstraint></CreateBucketConfiguration>")
-            run_with_retries(lambda: self.send_request("PUT", None, body=body.encode()).close())
+            try:
+                run_with_retries(lambda: self.send_request("PUT", None, body=body.encode()).close())
+            except RequestError as creation_error:
+                # The command for another prefix has created it meanwhile.
+                if creation_error.code != "BucketAlreadyOwnedByYou":
+                    raise
 
     def has_objects(self) -> bool:
         return next(self.list_keys(), None) is not None
@@ -82,7 +94,8 @@ class Location:
             yield from keys
 
     def _list_page(self, token: str) -> tuple[list[bytes], str | None]:
-        query = {"list-type": "2", "encoding-type": "url", "prefix": self.prefix.decode()}
+        query = {"list-type": "2", "encoding-type": "url",
+                 "prefix": (self.prefix + self.key_prefix).decode()}
         if token:
             query["continuation-token"] = token
         page = self.send_request("GET", None, query).read_document()

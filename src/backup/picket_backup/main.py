@@ -27,6 +27,13 @@ COMMANDS = {
 RESTORE_COMMANDS = ("restore", "undo")
 
 
+def parse_prefix(text: str) -> bytes:
+    try:
+        return os.fsencode(text).decode().encode()
+    except UnicodeDecodeError as error:
+        raise argparse.ArgumentTypeError(f"it is not UTF-8 at byte {error.start}") from error
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="picket-backup", description="Back up, restore and migrate buckets over the S3 API.")
@@ -36,10 +43,11 @@ def parse_arguments() -> argparse.Namespace:
         is_restore = name in RESTORE_COMMANDS
         command.add_argument("source", help=PREFIX_SYNTAX if is_restore else BUCKET_SYNTAX)
         command.add_argument("destination", help=BUCKET_SYNTAX if is_restore else PREFIX_SYNTAX)
+        selection = command.add_mutually_exclusive_group()
+        selection.add_argument("--prefix", type=parse_prefix, default=b"",
+                               help="only keys that start with PREFIX")
         if is_restore:
-            selection = command.add_mutually_exclusive_group()
             selection.add_argument("--key", type=os.fsencode, help="only the key that equals KEY")
-            selection.add_argument("--prefix", default="", help="only keys that start with PREFIX")
         else:
             command.add_argument("--mirror", action="store_true", help=(
                 "for a migration: the destination holds the source's objects and NO OTHERS"))
@@ -71,11 +79,11 @@ def run_command(options: argparse.Namespace, runner: Runner) -> None:
     if (source.remote.endpoint, source.bucket) == (destination.remote.endpoint, destination.bucket):
         raise UsageError(f"the source and the destination are the same bucket, {source.bucket!r}")
     if is_restore:
-        Restore(source, destination, os.fsencode(options.prefix), options.key,
+        Restore(source, destination, options.prefix, options.key,
                 if_absent=options.command == "undo").restore_objects(runner)
         return
-    copy: Mirror | Backup = (Mirror(source, destination) if options.mirror
-                             else Backup(source, destination))
+    copy: Mirror | Backup = (Mirror(source, destination, options.prefix) if options.mirror
+                             else Backup(source, destination, options.prefix))
     source.has_objects()  # A missing source must fail before anything is written.
     if options.command == "check":
         copy.check_objects(runner)

@@ -14,12 +14,15 @@ MIN_PART_BYTES = 5 << 20
 
 
 class Mirror:
-    def __init__(self, source: Location, destination: Location) -> None:
-        self._source, self._destination = source, destination
-        self._source_checker = AbsenceChecker(source)
+    """Changes and reports nothing for a key that does not start with `key_prefix`."""
+
+    def __init__(self, source: Location, destination: Location, key_prefix: bytes) -> None:
+        self._source = source.select_keys(key_prefix)
+        self._destination = destination.select_keys(key_prefix)
+        self._source_checker = AbsenceChecker(self._source)
 
     def update_objects(self, runner: Runner) -> None:
-        if not self._source.has_objects() and self._destination.has_objects():
+        if not self._source.select_keys(b"").has_objects() and self._destination.has_objects():
             raise CopyError(f"the source {self._source} is empty, so --mirror would delete every "
                             f"object in {self._destination}")
         # A store that maps keys to files needs the delete of a/b before the write of a.

@@ -30,6 +30,12 @@ def get_record_name(key: bytes) -> bytes:
     return name.encode()
 
 
+def select_records(records: Location, key_prefix: bytes) -> Location:
+    """Selects the records of all keys with `key_prefix`. A long prefix selects others too."""
+    name_prefix = urllib.parse.quote(key_prefix, safe="")[:HASHED_NAME_PREFIX_BYTES]
+    return records.select_keys(name_prefix.encode())
+
+
 class RecordEncoder:
     """Reads as the record of `download`."""
 

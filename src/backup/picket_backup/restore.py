@@ -6,7 +6,7 @@ from typing import Iterable
 from .errors import CopyError, RequestError, TransientError, format_key
 from .location import Location
 from .object_copy import check_omissions, find_difference, write_copy
-from .record import RecordDecoder, get_record_name, open_record
+from .record import RecordDecoder, get_record_name, open_record, select_records
 from .runner import Runner
 
 
@@ -32,7 +32,7 @@ class Restore:
 
     def _select_record_names(self) -> Iterable[bytes]:
         if self.exact_key is None:
-            return self.records.list_keys()
+            return select_records(self.records, self.key_prefix).list_keys()
         name = get_record_name(self.exact_key)
         if not name or not self.records.find_object(name):
             raise CopyError(f"no key in {self.records} equals {format_key(self.exact_key)}")
