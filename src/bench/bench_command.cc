@@ -85,6 +85,11 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
                  "Skew of the preloaded objects' popularity; 0 is uniform"),
       add_number(command, "--hot-fraction", options.hot_fraction, 0, 1,
                  "Share of reads that go to object/0"),
+      command
+          .add_option("--cache-loss", options.cache_loss_s,
+                      "Between these seconds, the reads are those of a CDN with an empty cache")
+          ->type_name("FROM UNTIL")
+          ->check(CLI::Range(0.0, kMaxDurationSeconds)),
       add_number(command, "--list-rate", options.list_rate, 0, 1e6,
                  "Listings of 1,000 keys per second beside the load, over all hosts"),
       command.add_option("--key-prefix", options.key_prefix, "Prepended to every key")};

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace picket::bench {
@@ -37,6 +38,7 @@ struct BenchOptions {
   double delete_fraction = 0;
   double zipf_exponent = 0.99;
   double hot_fraction = 0;
+  std::pair<double, double> cache_loss_s;  // From and until these seconds.
   double list_rate = 0;
   uint64_t seed = 1;
   std::string key_prefix;

@@ -26,6 +26,10 @@ constexpr double kOriginalFraction = 0.27;
 // Originals are from 1 to 8 MiB. This skew makes the mean of all objects 1.2 MB.
 constexpr double kOriginalSizeExponent = 1.17;
 constexpr size_t kRecentSeconds = 60;
+// The reads during BenchOptions::cache_loss_s. The others are uniform over the preloaded objects.
+constexpr double kCacheLossAbsentFraction = 1.0 / 7;
+constexpr double kCacheLossHotFraction = 0.2;
+constexpr uint64_t kCacheLossHotCount = 256;
 constexpr uint64_t kListPageSize = 1000;
 
 // Converts between time and the expected number of requests that all hosts have sent by then.
@@ -241,6 +245,11 @@ class SyntheticWorkload final : public Workload {
   // A request for a recent upload becomes a get of a preloaded object while there is no upload.
   void choose_key(ClientState& client, Request& request) {
     Random& random = client.random;
+    const double time_s = to_seconds(request.time_ns) - options_.warmup_s;
+    if (request.kind == RequestKind::kGet && time_s >= options_.cache_loss_s.first &&
+        time_s < options_.cache_loss_s.second) {
+      return choose_uncached_key(random, request);
+    }
     uint64_t index = 0;
     if (request.kind != RequestKind::kGet || random.draw_fraction() >= options_.hot_fraction) {
       if (is_cinderlane_ &&
@@ -251,6 +260,18 @@ class SyntheticWorkload final : public Workload {
       index = zipf_.draw_index(random);
     }
     set_object_key(request, index);
+    request.must_exist = objects_must_exist_;
+  }
+
+  void choose_uncached_key(Random& random, Request& request) const {
+    const uint64_t count = options_.object_count;
+    const double choice = random.draw_fraction();
+    if (choice < kCacheLossAbsentFraction) {
+      return set_object_key(request, count + random.draw_below(count));
+    }
+    const bool is_hot = choice < kCacheLossAbsentFraction + kCacheLossHotFraction;
+    set_object_key(request,
+                   random.draw_below(is_hot ? std::min(count, kCacheLossHotCount) : count));
     request.must_exist = objects_must_exist_;
   }
 

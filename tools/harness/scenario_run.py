@@ -36,6 +36,7 @@ PARAMETERS: dict[str, float] = {
     "density_absence_hours": 24,
     "growth_nodes": 60,
     "growth_scale_nodes": 600,
+    "zone_absence_s": 120,
 }
 
 
@@ -73,6 +74,7 @@ class ScenarioRun:
     load: Load = field(init=False)
     watcher: StatusWatcher = field(init=False)
     object_count: int = 0
+    zone_count: int = 0
 
     def get_path(self, suffix: str) -> Path:
         return Path(f"{self.output_prefix}{suffix}")
@@ -88,6 +90,8 @@ class ScenarioRun:
         shape = {"nodes": self.node_count, "racks": self.rack_count, "monitors": 5}
         if group_count:
             shape["groups"] = group_count
+        if self.zone_count:
+            shape["zones"] = self.zone_count
         with create_work_directory(self.work_directory, self.keeps_data) as directory:
             self.cluster = PicketCluster(self.program, directory / "cluster", self.server_cpus)
             try:

@@ -1,4 +1,4 @@
-"""The scenarios of targets T1 to T8. Each runs the cinderlane workload in an open loop."""
+"""The scenarios of the targets. Each runs the cinderlane workload in an open loop."""
 
 import contextlib
 import math
@@ -21,6 +21,9 @@ from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, make_comm
 FAILED_RACK = 1
 SLOW_NODE = 0
 T1_LIMITS_MS = {"get": (10.0, 20.0), "put": (20.0, 40.0)}  # p99 and p99.9.
+T19_LIMIT_MS = 250  # Of p99.9 in each window.
+T19_WINDOW_S = 10
+T19_EPOCH_LIMIT = 8
 
 
 def list_rack_nodes(cluster: PicketCluster) -> list[int]:
@@ -335,6 +338,36 @@ def run_scale(run: ScenarioRun) -> None:
         measure_silent_rack(run, "pause", has_latency_targets=False)
 
 
+def run_zone_loss(run: ScenarioRun) -> None:
+    """Zone 1 and the monitor leader go silent, and return."""
+    return_s = STEADY_S + int(run.parameters["zone_absence_s"])
+    end_s = return_s + 30
+    run.zone_count = 3
+    with run.start_cluster() as cluster:
+        run.preload_objects()
+        start_status = cluster.get_status()
+        nodes = [node["id"] for node in start_status["nodes"] if node["zone"] == 1]
+        pids = [p["pid"] for p in cluster.list_processes(role="node") if p["id"] in nodes]
+        pids += cluster.list_pids(role="monitor", id=start_status["monitor_leader"])
+        with run.run_load(end_s, nodes, ["--cache-loss", STEADY_S, return_s]) as load:
+            start_epoch = cluster.get_status()["epoch"]
+            run.add_mark("zone silent")
+            signal_processes(pids, signal.SIGSTOP)
+            load.sleep_until(STEADY_S + T19_WINDOW_S)
+            run.add_figure("epochs", cluster.get_status()["epoch"] - start_epoch, T19_EPOCH_LIMIT)
+            load.sleep_until(return_s)
+            out_count = sum(not node["in"] for node in cluster.get_status()["nodes"])
+            run.add_figure("nodes marked out", out_count, 0)
+            run.add_mark("resume")
+            signal_processes(pids, signal.SIGCONT)
+    for start_s, window_end_s in split_windows(0, end_s, T19_WINDOW_S):
+        report = run.get_window(start_s, window_end_s)
+        for kind in KINDS:
+            label = f"{kind.upper()} p99.9 from {start_s} s (ms)"
+            run.add_figure(label, report[kind]["p999_ms"], T19_LIMIT_MS)
+    run.add_health_figures(nodes)
+
+
 def run_idle_clients(run: ScenarioRun) -> None:
     idle_s = 20
     clients_per_process = 250
@@ -390,4 +423,5 @@ SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
     "t12-density": run_density,
     "t16-growth": partial(run_growth, parameter="growth_nodes", fails_rack=True),
     "t16-scale": partial(run_growth, parameter="growth_scale_nodes", fails_rack=False),
+    "t19-zone": run_zone_loss,
 }

@@ -8,7 +8,9 @@ from harness.figures import Figure
 from harness.load import count_wrong_results
 from harness.picket_cluster import is_clean
 from harness.scenario_run import KINDS, get_limit_ms, get_min_recovery_rate
-from harness.scenarios import T1_LIMITS_MS, split_windows
+from harness.scenarios import (
+    T1_LIMITS_MS, T19_EPOCH_LIMIT, T19_LIMIT_MS, T19_WINDOW_S, split_windows
+)
 from harness.system import MIB, HarnessError, Json, run_json
 from multi_host.attribution import find_fault_start, get_floor_ms, list_histogram_figures
 from multi_host.results import Results, get_cpu_use, get_rate
@@ -20,6 +22,8 @@ RECOVERED_METRIC = "node_recovered_bytes_total"
 HOT_OBJECT_SLACK_MS = 20
 DEMOTION_LIMIT_S = 3
 FAILOVER_S = 2
+ZONE_RETURN_WINDOW_S = 60
+T19_SLACK_MS = 150  # Above the floor.
 Figures = Iterator[Figure]
 
 
@@ -73,6 +77,7 @@ class Analysis:
             "power_loss": ("Power loss of a rack", self._list_rack_failure_figures),
             "partition": ("Partition of a rack", self._list_rack_failure_figures),
             "recopy": ("T5, re-copy of a rack", self._list_recopy_figures),
+            "zone_loss": ("T19, loss of a zone", self._list_zone_loss_figures),
             "bad_link": ("T15, one node's link", self._list_bad_link_figures),
         }
         for event in self._timeline.events:
@@ -138,8 +143,8 @@ class Analysis:
             earlier_nodes = set(self._list_statuses(-math.inf, start_s)[-1][state])
             yield Figure(f"other nodes {label}", len(nodes - earlier_nodes - faulty), 0)
 
-    def _get_rack_nodes(self, event: Event) -> set[int]:
-        return {node["id"] for node in self._start_status["nodes"] if node["rack"] == event.rack}
+    def _get_failed_nodes(self, event: Event) -> set[int]:
+        return {node["id"] for node in self._start_status["nodes"] if event.includes_node(node)}
 
     def _list_common_figures(self, start_s: float, end_s: float, report: Json) -> Figures:
         yield Figure("served (ops/s)", report["ops_per_s"])
@@ -221,7 +226,7 @@ class Analysis:
             yield Figure(f"slowest {kind.upper()} (ms)", report[kind]["max_ms"], 1000)
         seconds = [second for second in report["seconds"] if second["second"] >= fault_s + 1.5]
         yield from list_p99_figures("worst second from 1.5 s on", seconds, self._steady, 2)
-        yield from self._list_floor_figures(fault_s, end_s, self._get_rack_nodes(event))
+        yield from self._list_floor_figures(fault_s, end_s, self._get_failed_nodes(event))
         statuses = self._list_statuses(fault_s - 1, end_s)
         yield Figure("epochs", statuses[-1]["epoch"] - statuses[0]["epoch"], 5)
 
@@ -265,7 +270,28 @@ class Analysis:
         yield Figure("clean after the return (s)", self._find_clean_time(event.end_s) - event.end_s)
         error_count = self._results.get_window(event.start_s, end_s)["error_count"]
         yield Figure("client errors", error_count, 0)
-        yield from self._list_health_figures(event.start_s, end_s, self._get_rack_nodes(event))
+        yield from self._list_health_figures(event.start_s, end_s, self._get_failed_nodes(event))
+
+    def _list_zone_loss_figures(self, event: Event) -> Figures:
+        nodes = self._get_failed_nodes(event)
+        end_s = self._get_window_end(event, ZONE_RETURN_WINDOW_S)
+        for start_s, window_end_s in split_windows(event.start_s, end_s, T19_WINDOW_S):
+            report = self._results.get_window(start_s, window_end_s)
+            probes = [p for p in self._list_probes(start_s, window_end_s) if p["node"] not in nodes]
+            for kind in KINDS:
+                limit_ms = max(T19_LIMIT_MS, get_floor_ms(probes, kind, 0.999) + T19_SLACK_MS)
+                label = f"{kind.upper()} p99.9 from {start_s - event.start_s} s (ms)"
+                yield Figure(label, report[kind]["p999_ms"], limit_ms)
+        error_count = self._results.get_window(event.start_s, end_s)["error_count"]
+        yield Figure("client errors", error_count, 0)
+        statuses = self._list_statuses(event.start_s - 1, event.start_s + T19_WINDOW_S)
+        yield Figure("epochs", statuses[-1]["epoch"] - statuses[0]["epoch"], T19_EPOCH_LIMIT)
+        statuses = self._list_statuses(event.start_s, end_s)
+        yield Figure("nodes marked out", max(len(status["out"]) for status in statuses), 0)
+        yield Figure("clean after the return (s)", self._find_clean_time(event.end_s) - event.end_s)
+        yield from self._list_floor_figures(event.start_s, event.end_s, nodes)
+        yield from self._list_cpu_figures(event.start_s, event.end_s)
+        yield from self._list_health_figures(event.start_s, end_s, nodes)
 
     def _find_clean_time(self, start_s: float) -> float:
         statuses = self._list_statuses(start_s, math.inf)
@@ -273,7 +299,7 @@ class Analysis:
         return float(min(times_s, default=math.inf))
 
     def _list_rack_failure_figures(self, event: Event) -> Figures:
-        fault_s = self._find_fault_start(event, self._get_rack_nodes(event))
+        fault_s = self._find_fault_start(event, self._get_failed_nodes(event))
         yield from self._list_failover_figures(event, fault_s)
         if self._find_mark_out(event) is None:
             yield from self._list_return_figures(event)
@@ -281,12 +307,12 @@ class Analysis:
             yield from self._list_recopy_figures(event)
 
     def _find_mark_out(self, event: Event) -> Json | None:
-        nodes = self._get_rack_nodes(event)
+        nodes = self._get_failed_nodes(event)
         statuses = self._list_statuses(event.start_s, event.end_s)
         return next((status for status in statuses if nodes & set(status["out"])), None)
 
     def _list_recopy_figures(self, event: Event) -> Figures:
-        nodes = self._get_rack_nodes(event)
+        nodes = self._get_failed_nodes(event)
         first_out = self._find_mark_out(event)
         if first_out is None:
             raise HarnessError(f"rack {event.rack} was not marked out after {event.start_s} s")

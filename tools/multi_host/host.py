@@ -125,8 +125,8 @@ class Host:
             }
 
         self.start_sampling("monitor" if is_monitor else "node", SAMPLE_INTERVAL_S, sample_server)
-        for event in self.timeline.list_events("pause", "recopy"):
-            is_target = event.with_leader if is_monitor else event.rack == config["rack"]
+        for event in self.timeline.list_events("pause", "recopy", "zone_loss"):
+            is_target = event.with_leader if is_monitor else event.includes_node(config)
             if not is_target or event.start_s < self.get_time_s():
                 continue
             self.sleep_until(event.start_s - 15)
@@ -168,6 +168,9 @@ class Host:
         for event in self.timeline.list_stage_events(stage):
             if event.kind == "slow_disk":
                 options += ["--affected-nodes", event.node]
+            elif event.kind == "zone_loss":
+                options += ["--cache-loss", event.start_s - stage.start_s]
+                options += [event.end_s - stage.start_s]
             elif event.kind == "rate":
                 for time_s, factor in ((event.start_s, event.load_factor), (event.end_s, 1)):
                     options += ["--rate-step", f"{time_s - stage.start_s}:{rate * factor}"]

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness.scenario_run import REQUESTS_PER_NODE
-from harness.system import HarnessError
+from harness.system import HarnessError, Json
 
 
 @dataclass(frozen=True)
@@ -22,21 +22,28 @@ class Stage:
 
 @dataclass(frozen=True)
 class Event:
-    """The hosts apply `pause`, `recopy` and `rate` themselves, and the operator the other faults.
+    """The hosts apply `pause`, `recopy`, `zone_loss` and `rate`, and the operator other faults.
 
     A `recopy` pauses the rack and marks it out. At its end the rack resumes and is marked in.
+    A `zone_loss` pauses the zone, and the reads are those after a CDN's loss of its cache.
     """
 
-    kind: str  # steady, rate, slow_disk, pause, recopy, power_loss, partition or bad_link.
+    # steady, rate, slow_disk, pause, recopy, zone_loss, power_loss, partition or bad_link.
+    kind: str
     start_s: int
     end_s: int
     rack: int | None = None
+    zone: int | None = None
     node: int | None = None
     with_leader: bool = False
     load_factor: float = 1
     label: str = ""
     mark_out_delay_s: int = 2  # Of a `recopy`.
     recovery_mode: str = "steered"  # Of a `recopy`. The return of its rack is never throttled.
+
+    def includes_node(self, node: Json) -> bool:
+        """Whether `node`, from a status or a configuration, is in the event's zone or rack."""
+        return bool(node["rack"] == self.rack if self.zone is None else node["zone"] == self.zone)
 
 
 @dataclass(frozen=True)

@@ -74,6 +74,31 @@ TEST(WorkloadTest, CinderlaneReadsTheLastMinuteOfEveryHostsUploads) {
   EXPECT_NEAR(remote_read_count, 90'000 * 0.7 / 2, 1000);
 }
 
+TEST(WorkloadTest, CacheLossReadsAbsentHotAndUniformKeysOnlyInItsRange) {
+  BenchOptions options{.rate = 10'250, .duration_s = 30, .warmup_s = 5, .workload = "cinderlane"};
+  options.object_count = 1'000'000;
+  options.cache_loss_s = {10, 20};
+  options.client_count = 1;
+  std::map<std::string, double> totals;
+  for (const Request& request : list_requests(*create_synthetic_workload(options, 1), 0)) {
+    if (request.kind != RequestKind::kGet) continue;
+    const bool is_upload = request.key.starts_with("upload/");
+    const uint64_t index =
+        is_upload ? 0 : std::stoull(request.key.substr(request.key.find('/') + 1));
+    const bool is_absent = index >= options.object_count;
+    if (to_seconds(request.time_ns) < 15 || to_seconds(request.time_ns) >= 25) {
+      ASSERT_FALSE(is_absent);
+      continue;
+    }
+    ASSERT_FALSE(is_upload);
+    ASSERT_EQ(request.must_exist, !is_absent);
+    ++totals[is_absent ? "absent" : index < 256 ? "hot" : "uniform"];
+  }
+  EXPECT_NEAR(totals["absent"], 90'000.0 / 7, 600);
+  EXPECT_NEAR(totals["hot"], 18'000, 700);
+  EXPECT_NEAR(totals["uniform"], 59'140, 1300);
+}
+
 TEST(WorkloadTest, CinderlaneMediaHasProductionSizesAndOneClassForEachKey) {
   BenchOptions options{.rate = 2000, .duration_s = 100, .workload = "cinderlane-media"};
   options.client_count = 1;
