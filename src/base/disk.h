@@ -35,6 +35,11 @@ struct DiskSpace {
   uint64_t free_bytes = 0;
 };
 
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
 class Disk {
  public:
   using Done = std::function<void(Status)>;
@@ -66,6 +71,13 @@ class Disk {
                             Done done) {
     write_and_sync(name, offset, std::move(parts), std::move(done));
   }
+  // Durably creates an empty file for append_and_sync(), and allocates `capacity_bytes` for it.
+  virtual void create_append_file(const std::string& name, uint64_t capacity_bytes, Done done) = 0;
+  // As write_and_sync(), where `offset` is the file's size. One runs at a time for each file.
+  virtual void append_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
+                               Done done) = 0;
+  // Durably zeroes whole blocks, and frees their space and that beyond the file's size.
+  virtual void erase_ranges(const std::string& name, std::vector<FileRange> ranges, Done done) = 0;
   virtual void read(const std::string& name, uint64_t offset, size_t length,
                     std::function<void(Result<Buffer>)> done) = 0;
   // The same, for bytes that are not worth caching.
@@ -74,6 +86,8 @@ class Disk {
     read(name, offset, length, std::move(done));
   }
   virtual void query_space(std::function<void(Result<DiskSpace>)> done) = 0;
+
+  [[nodiscard]] virtual bool is_hard_disk() const { return false; }
 
   // Memory that outlives the process but not the host, and is zero after a power loss.
   static constexpr size_t kMarkerBytes = size_t{64} << 10;

@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "base/aligned_memory.h"
@@ -237,6 +238,30 @@ Status Directory::create_file(const std::string& name, uint64_t size, bool fill_
   });
 }
 
+Status Directory::create_append_file(const std::string& name, uint64_t capacity_bytes) {
+  return write_new_file(name, 0, [capacity_bytes](int descriptor) {
+    const int result =
+        fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(capacity_bytes));
+    return result == 0 || errno == EOPNOTSUPP ? 0 : errno;
+  });
+}
+
+Status Directory::erase_ranges(const std::string& name,
+                               const std::vector<FileRange>& ranges) const {
+  const Result<OpenFile> file = open_file(name, FileAccess::kWrite);
+  if (!file.ok()) return file.status();
+  const int descriptor = file->descriptor.get();
+  // A hole ends at the file's size on ext4, and this frees the blocks beyond it.
+  if (ftruncate(descriptor, static_cast<off_t>(file->size)) != 0) return make_error("trim", name);
+  for (const FileRange range : ranges) {
+    if (fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(range.offset), static_cast<off_t>(range.length)) != 0) {
+      return make_error("punch a hole in", name);
+    }
+  }
+  return fsync(descriptor) == 0 ? Status() : make_error("sync", name);
+}
+
 Status Directory::replace_file(const std::string& name, std::string_view content) {
   return write_new_file(name, 0,
                         [content](int descriptor) { return write_fully(descriptor, content); });
@@ -287,6 +312,14 @@ Result<DiskSpace> Directory::query_space() {
   const bool has_free_inodes = space.f_files == 0 || space.f_favail != 0;
   return DiskSpace{space.f_blocks * space.f_frsize,
                    has_free_inodes ? space.f_bavail * space.f_frsize : 0};
+}
+
+bool Directory::is_on_hard_disk() const {
+  const auto device = static_cast<dev_t>(directory_.identity.device);
+  const std::string path = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  std::error_code error;
+  const bool is_partition = fs::exists(path + "/partition", error);
+  return std::ifstream(path + (is_partition ? "/.." : "") + "/queue/rotational").get() == '1';
 }
 
 Status Directory::sync_directory() const {

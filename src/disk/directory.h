@@ -51,11 +51,16 @@ class Directory {
   using Pacer = std::function<void(uint64_t filled_bytes)>;
   Status create_file(const std::string& name, uint64_t size, bool fill_with_zeros,
                      const Pacer& pace_fill);
+  // These two are as in Disk.
+  Status create_append_file(const std::string& name, uint64_t capacity_bytes);
+  Status erase_ranges(const std::string& name, const std::vector<FileRange>& ranges) const;
   Status replace_file(const std::string& name, std::string_view content);
   Status rename_file(const std::string& from, const std::string& to) const;
   Status remove_file(const std::string& name) const;
   // Also refills the ballast.
   [[nodiscard]] Result<DiskSpace> query_space();
+  // Whether the kernel reports the device as rotational.
+  [[nodiscard]] bool is_on_hard_disk() const;
   Ballast& get_ballast() { return ballast_; }
   [[nodiscard]] std::string get_path(const std::string& name) const { return path_ + "/" + name; }
 

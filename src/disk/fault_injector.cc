@@ -1,16 +1,18 @@
 #include "disk/fault_injector.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "io/fault_source.h"
 
 namespace picket {
 
-void DiskFaultInjector::admit_sync(std::function<void(int)> start) {
-  const DiskFaults faults = loop_.get_faults()->get_disk_faults();
+void DiskFaultInjector::admit_sync(uint64_t bytes, std::function<void(int)> start) {
+  const DiskFaults faults = loop_.get_faults()->get_disk_faults(device_);
   const bool is_affected = draw_fault(faults.probability);
   const int error = is_affected && faults.fail_syncs ? EIO : 0;
-  const std::chrono::milliseconds delay(is_affected ? faults.fsync_delay_ms : 0);
+  const Duration delay = queue_request(faults, bytes) +
+                         std::chrono::milliseconds(is_affected ? faults.fsync_delay_ms : 0);
   if (stalled_syncs_.empty() && delay.count() == 0 && error == 0) {
     start(0);
     return;
@@ -30,14 +32,30 @@ void DiskFaultInjector::release_next_sync() {
   start();
 }
 
-void DiskFaultInjector::admit_read(std::function<void()> start) {
-  const DiskFaults faults = loop_.get_faults()->get_disk_faults();
-  if (faults.read_delay_ms == 0 || !draw_fault(faults.probability)) {
-    start();
-    return;
+void DiskFaultInjector::admit_read(uint64_t bytes, std::function<void()> start) {
+  const DiskFaults faults = loop_.get_faults()->get_disk_faults(device_);
+  const bool is_affected = faults.read_delay_ms != 0 && draw_fault(faults.probability);
+  const Duration delay = queue_request(faults, bytes) +
+                         std::chrono::milliseconds(is_affected ? faults.read_delay_ms : 0);
+  if (delay.count() == 0) return start();
+  loop_.start_timer(delay, lifetime_.guard_callback(std::move(start)));
+}
+
+bool DiskFaultInjector::is_hard_disk() const {
+  return loop_.get_faults()->get_disk_faults(device_).seek_ms != 0;
+}
+
+Duration DiskFaultInjector::queue_request(const DiskFaults& faults, uint64_t bytes) {
+  if (faults.seek_ms == 0 && faults.megabytes_per_s == 0) {
+    busy_end_time_ = {};
+    return {};
   }
-  loop_.start_timer(std::chrono::milliseconds(faults.read_delay_ms),
-                    lifetime_.guard_callback(std::move(start)));
+  const TimePoint now = loop_.get_time();
+  const std::chrono::microseconds transfer_time(
+      faults.megabytes_per_s == 0 ? 0 : bytes / faults.megabytes_per_s);
+  busy_end_time_ =
+      std::max(busy_end_time_, now) + std::chrono::milliseconds(faults.seek_ms) + transfer_time;
+  return busy_end_time_ - now;
 }
 
 bool DiskFaultInjector::draw_fault(double probability) {

@@ -78,6 +78,21 @@ class DirectFileDisk final : public FileDisk {
                     Done done) override {
     start_write(name, offset, std::move(parts), std::move(done));
   }
+  void create_append_file(const std::string& name, uint64_t capacity_bytes, Done done) override {
+    change_namespace(
+        {name}, [=, this] { return directory_->create_append_file(name, capacity_bytes); },
+        std::move(done));
+  }
+  void append_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
+                       Done done) override {
+    start_write(name, offset, std::move(parts), std::move(done), /*is_append=*/true);
+  }
+  void erase_ranges(const std::string& name, std::vector<FileRange> ranges, Done done) override {
+    change_namespace(
+        {name},
+        [this, name, ranges = std::move(ranges)] { return directory_->erase_ranges(name, ranges); },
+        std::move(done));
+  }
   void read(const std::string& name, uint64_t offset, size_t length, ReadDone done) override {
     start_read(name, offset, length, read_access_, std::move(done));
   }
@@ -85,6 +100,9 @@ class DirectFileDisk final : public FileDisk {
     start_read(name, offset, length, FileAccess::kDirectRead, std::move(done));
   }
   void query_space(std::function<void(Result<DiskSpace>)> done) override;
+  [[nodiscard]] bool is_hard_disk() const override {
+    return is_hard_disk_ || (faults_ && faults_->is_hard_disk());
+  }
   std::span<char> get_marker() override {
     return marker_.mapping ? marker_.mapping->get_bytes() : std::span(private_marker_);
   }
@@ -107,6 +125,7 @@ class DirectFileDisk final : public FileDisk {
     std::string name;
     TimePoint start_time;
     FileAccess access = FileAccess::kWrite;
+    bool is_append = false;
     SharedFile file;
     // A direct read is padded to whole blocks: the caller's bytes are at `padding_bytes`.
     std::shared_ptr<char> memory;
@@ -122,7 +141,8 @@ class DirectFileDisk final : public FileDisk {
   void start_creation(const std::string& name, uint64_t size, const Directory::Pacer& pace_fill,
                       Done done);
   TransferPointer create_transfer(const std::string& name, uint64_t offset, size_t length);
-  void start_write(const std::string& name, uint64_t offset, std::vector<Buffer> parts, Done done);
+  void start_write(const std::string& name, uint64_t offset, std::vector<Buffer> parts, Done done,
+                   bool is_append = false);
   void start_read(const std::string& name, uint64_t offset, size_t length, FileAccess access,
                   ReadDone done);
   void open_and_start(TransferPointer transfer);
@@ -136,6 +156,8 @@ class DirectFileDisk final : public FileDisk {
 
   Reactor& reactor_;
   FileAccess read_access_;
+  DiskDevice device_;
+  bool is_hard_disk_;
   uint64_t mean_write_bytes_ = 0;              // A moving average.
   std::atomic<uint64_t> submitted_bytes_ = 0;  // Without extents. Namespace workers read it.
   std::unique_ptr<Directory> directory_;
@@ -145,6 +167,7 @@ class DirectFileDisk final : public FileDisk {
   AlignedBufferPool write_buffers_;
   Counters reads_;
   Counters writes_;
+  uint64_t change_count_ = 0;
   FileCache files_;
   IdentityWatcher identity_;
   WorkerPool namespace_workers_;
@@ -160,13 +183,16 @@ DirectFileDisk::DirectFileDisk(IoLoop& loop, const DiskSettings& settings,
                                std::unique_ptr<Directory> directory, MarkerFile marker)
     : reactor_(loop.get_reactor()),
       read_access_(settings.direct_reads ? FileAccess::kDirectRead : FileAccess::kBufferedRead),
+      device_(settings.device),
+      is_hard_disk_(settings.kind == "auto" ? directory->is_on_hard_disk()
+                                            : settings.kind == "hdd"),
       directory_(std::move(directory)),
       marker_(std::move(marker)),
       files_(reactor_, *directory_, settings.max_open_files),
       identity_(loop, *directory_),
       namespace_workers_(reactor_, "picket-files", kNamespaceThreadCount) {
   request_time_slice(kTimeSlice);
-  if (loop.get_faults() != nullptr) faults_.emplace(loop);
+  if (loop.get_faults() != nullptr) faults_.emplace(loop, device_);
   if (settings.use_io_uring) {
     auto engine = create_uring_engine(reactor_, directory_->get_write_lock());
     if (engine.ok()) {
@@ -231,10 +257,11 @@ void DirectFileDisk::write_and_sync(const std::string& name, uint64_t offset,
 }
 
 void DirectFileDisk::start_write(const std::string& name, uint64_t offset,
-                                 std::vector<Buffer> parts, Done done) {
+                                 std::vector<Buffer> parts, Done done, bool is_append) {
   const size_t length = sum_sizes(parts);
   TransferPointer transfer = create_transfer(name, offset, length);
   transfer->is_write = true;
+  transfer->is_append = is_append;
   transfer->write_done = std::move(done);
   if (offset % kDiskBlockBytes != 0 || length % kDiskBlockBytes != 0 || length == 0 ||
       length > kMaxTransferBytes) {
@@ -251,7 +278,7 @@ void DirectFileDisk::start_write(const std::string& name, uint64_t offset,
     return;
   }
   faults_->admit_sync(
-      [this, held = std::make_shared<TransferPointer>(std::move(transfer))](int error) {
+      length, [this, held = std::make_shared<TransferPointer>(std::move(transfer))](int error) {
         if (error == 0) {
           open_and_start(std::move(*held));
         } else {
@@ -269,9 +296,10 @@ void DirectFileDisk::start_read(const std::string& name, uint64_t offset, size_t
     open_and_start(std::move(transfer));
     return;
   }
-  faults_->admit_read([this, held = std::make_shared<TransferPointer>(std::move(transfer))] {
-    open_and_start(std::move(*held));
-  });
+  faults_->admit_read(length,
+                      [this, held = std::make_shared<TransferPointer>(std::move(transfer))] {
+                        open_and_start(std::move(*held));
+                      });
 }
 
 DirectFileDisk::TransferPointer DirectFileDisk::create_transfer(const std::string& name,
@@ -305,7 +333,7 @@ void DirectFileDisk::open_and_start(TransferPointer transfer) {
 
 void DirectFileDisk::start_transfer(TransferPointer transfer) {
   const size_t available_bytes = clamp_length(*transfer->file, transfer->offset, transfer->length);
-  if (transfer->is_write && available_bytes < transfer->length) {
+  if (transfer->is_write && !transfer->is_append && available_bytes < transfer->length) {
     Status status(
         StatusCode::kInvalidArgument,
         fmt::format("cannot write {} bytes at offset {} of {}: its size is {}", transfer->length,
@@ -393,6 +421,7 @@ void DirectFileDisk::finish_transfer(Transfer& transfer, Status status) {
   if (transfer.is_write && status.ok())
     status = identity_.confirm_write(transfer.name, transfer.file);
   if (transfer.is_write && !status.ok()) status = identity_.confirm_directory(status);
+  if (transfer.is_append) files_.invalidate_readers(transfer.name);  // They know the old size.
   // A scrub must not verify a file that only a cached descriptor keeps.
   if (transfer.access == FileAccess::kDirectRead && status.ok()) {
     status = directory_->check_file(transfer.name, *transfer.file);
@@ -429,6 +458,7 @@ void DirectFileDisk::change_namespace(const std::vector<std::string>& names,
     }
     const auto status = std::make_shared<Status>();
     identity_.begin_change(names);
+    ++change_count_;
     namespace_workers_.submit_work([change, status] { *status = change(); },
                                    [this, names, status, done] {
                                      for (const std::string& name : names)
@@ -437,7 +467,7 @@ void DirectFileDisk::change_namespace(const std::vector<std::string>& names,
                                    });
   };
   if (faults_) {
-    faults_->admit_sync(std::move(start));
+    faults_->admit_sync(0, std::move(start));
   } else {
     start(0);
   }
@@ -450,9 +480,12 @@ void DirectFileDisk::query_space(std::function<void(Result<DiskSpace>)> done) {
 }
 
 void DirectFileDisk::collect_metrics(MetricSink& sink) const {
-  const auto add_family = [&](std::string_view name, std::string_view help, auto get_value) {
-    sink.add_counter(name, help, static_cast<double>(get_value(reads_)), R"(operation="read")");
-    sink.add_counter(name, help, static_cast<double>(get_value(writes_)), R"(operation="write")");
+  const std::string prefix = device_ == DiskDevice::kBody ? "body_" : "";
+  const auto add_family = [&](const char* name, std::string_view help, auto get_value) {
+    sink.add_counter(prefix + name, help, static_cast<double>(get_value(reads_)),
+                     R"(operation="read")");
+    sink.add_counter(prefix + name, help, static_cast<double>(get_value(writes_)),
+                     R"(operation="write")");
   };
   add_family("disk_operations_total", "Finished reads and synced writes.",
              std::mem_fn(&Counters::operation_count));
@@ -463,8 +496,11 @@ void DirectFileDisk::collect_metrics(MetricSink& sink) const {
              [](const Counters& counters) {
                return std::chrono::duration<double>(counters.total_time).count();
              });
-  sink.add_gauge("disk_open_files", "Descriptors in the cache.", static_cast<double>(files_.size()),
-                 "");
+  sink.add_counter(prefix + "disk_file_changes_total",
+                   "Files created, renamed, removed or erased in place.",
+                   static_cast<double>(change_count_), "");
+  sink.add_gauge(prefix + "disk_open_files", "Descriptors in the cache.",
+                 static_cast<double>(files_.size()), "");
 }
 
 }  // namespace
@@ -477,6 +513,11 @@ void DiskSettings::register_settings(SettingRegistry& registry) {
   registry.add("disk_direct_reads", direct_reads, "Whether reads bypass the page cache.")
       .is_tunable = false;
   registry.add("disk_use_io_uring", use_io_uring, "Whether to use io_uring instead of threads.")
+      .is_tunable = false;
+  registry
+      .add("disk_kind", kind, {"auto", "ssd", "hdd"},
+           "The device of data_dir, which is compared only with its own kind. auto: the kernel's "
+           "rotational flag.")
       .is_tunable = false;
   registry.add("disk_max_open_files", max_open_files, 1, 1'000'000, "Descriptors to keep open.")
       .is_tunable = false;

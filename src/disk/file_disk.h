@@ -13,6 +13,7 @@
 #include "base/disk.h"
 #include "base/metrics.h"
 #include "base/settings.h"
+#include "io/fault_source.h"
 #include "io/io_loop.h"
 
 namespace picket {
@@ -27,6 +28,9 @@ struct DiskSettings {
   bool direct_reads = false;
   bool use_io_uring = true;  // A thread pool serves if this is off, or if the kernel refuses.
   uint64_t max_open_files = 4096;
+  std::string kind = "auto";
+  // Not configurable. It selects the injected faults and the names of the metrics.
+  DiskDevice device = DiskDevice::kData;
 
   void register_settings(SettingRegistry& registry);
 };

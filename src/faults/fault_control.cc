@@ -30,6 +30,17 @@ struct AddressList {
   }
 };
 
+struct DiskDelays {
+  std::atomic<uint32_t> fsync_delay_ms;
+  std::atomic<uint32_t> read_delay_ms;
+  std::atomic<double> probability;
+};
+
+struct DiskSpeed {
+  std::atomic<uint32_t> seek_ms;
+  std::atomic<uint32_t> megabytes_per_s;
+};
+
 void insert_addresses(const std::vector<std::string>& addresses, std::set<uint32_t>& result) {
   for (const std::string& address : addresses) result.insert(inet_addr(address.c_str()));
 }
@@ -38,13 +49,14 @@ void insert_addresses(const std::vector<std::string>& addresses, std::set<uint32
 
 // All zeros means no fault.
 struct FaultControl::State {
-  std::atomic<uint32_t> fsync_delay_ms;
-  std::atomic<uint32_t> read_delay_ms;
-  std::atomic<double> probability;
-  std::atomic<uint32_t> fail_syncs;
+  DiskDelays data_delays;
+  std::atomic<uint32_t> fail_data_syncs;
   AddressList dropped_inbound;
   AddressList dropped_outbound;
   std::atomic<uint32_t> send_delay_ms;
+  DiskDelays body_delays;
+  std::atomic<uint32_t> fail_body_syncs;
+  std::array<DiskSpeed, 2> speeds;  // By DiskDevice.
 };
 
 Result<std::unique_ptr<FaultControl>> FaultControl::open(const std::string& path) {
@@ -58,17 +70,26 @@ FaultControl::FaultControl(std::unique_ptr<MappedFile> file)
 
 FaultControl::~FaultControl() = default;
 
-void FaultControl::set_disk_faults(const DiskFaults& faults) {
-  state_->probability = 0;
-  state_->fsync_delay_ms = faults.fsync_delay_ms;
-  state_->read_delay_ms = faults.read_delay_ms;
-  state_->fail_syncs = faults.fail_syncs ? 1 : 0;
-  state_->probability = faults.probability;
+void FaultControl::set_disk_faults(const DiskFaults& faults, DiskDevice device) {
+  const bool is_data = device == DiskDevice::kData;
+  DiskDelays& delays = is_data ? state_->data_delays : state_->body_delays;
+  delays.probability = 0;
+  delays.fsync_delay_ms = faults.fsync_delay_ms;
+  delays.read_delay_ms = faults.read_delay_ms;
+  (is_data ? state_->fail_data_syncs : state_->fail_body_syncs) = faults.fail_syncs ? 1 : 0;
+  delays.probability = faults.probability;
+  DiskSpeed& speed = state_->speeds.at(to_number(device));
+  speed.seek_ms = faults.seek_ms;
+  speed.megabytes_per_s = faults.megabytes_per_s;
 }
 
-DiskFaults FaultControl::get_disk_faults() const {
-  return {state_->fsync_delay_ms, state_->read_delay_ms, state_->probability,
-          state_->fail_syncs != 0};
+DiskFaults FaultControl::get_disk_faults(DiskDevice device) const {
+  const bool is_data = device == DiskDevice::kData;
+  const DiskDelays& delays = is_data ? state_->data_delays : state_->body_delays;
+  const DiskSpeed& speed = state_->speeds.at(to_number(device));
+  return {delays.fsync_delay_ms, delays.read_delay_ms,
+          delays.probability,    (is_data ? state_->fail_data_syncs : state_->fail_body_syncs) != 0,
+          speed.seek_ms,         speed.megabytes_per_s};
 }
 
 void FaultControl::set_send_delay(std::chrono::milliseconds delay) {

@@ -23,8 +23,8 @@ class FaultControl final : public FaultSource {
   explicit FaultControl(std::unique_ptr<MappedFile> file);
   ~FaultControl() override;
 
-  void set_disk_faults(const DiskFaults& faults);
-  [[nodiscard]] DiskFaults get_disk_faults() const override;
+  void set_disk_faults(const DiskFaults& faults, DiskDevice device = DiskDevice::kData);
+  [[nodiscard]] DiskFaults get_disk_faults(DiskDevice device) const override;
 
   void set_send_delay(std::chrono::milliseconds delay);
   [[nodiscard]] Duration get_send_delay() const override;

@@ -39,6 +39,7 @@ void Host::end_process() {
     process_ = nullptr;
   }
   disk_.interrupt_operations();
+  body_disk_.interrupt_operations();
 }
 
 void Host::kill_process() {

@@ -1,4 +1,4 @@
-// A simulated host: a clock, a disk, and at most one running process.
+// A simulated host: a clock, two disks, and at most one running process.
 #pragma once
 
 #include <functional>
@@ -24,6 +24,7 @@ class Host {
   [[nodiscard]] uint32_t get_index() const { return index_; }
   [[nodiscard]] const std::string& get_address() const { return address_; }
   SimulatedDisk& get_disk() { return disk_; }
+  SimulatedDisk& get_body_disk() { return body_disk_; }
   // Null unless a process is running or paused.
   [[nodiscard]] Process* get_process() const { return process_; }
   [[nodiscard]] bool has_power() const { return has_power_; }
@@ -60,6 +61,7 @@ class Host {
   uint32_t index_;
   std::string address_;
   SimulatedDisk disk_;
+  SimulatedDisk body_disk_{*this};
   bool has_power_ = true;
   Process* process_ = nullptr;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -111,6 +111,16 @@ void SimulatedDisk::submit(DurationRange latency, std::function<void(Outcome)> f
   operations_.emplace(id, Operation{std::move(finish), event});
 }
 
+DurationRange SimulatedDisk::queue_operation(DurationRange latency, uint64_t bytes) {
+  constexpr uint64_t kBytesPerMicrosecond = 200;
+  ++operation_count_;
+  if (conditions.seek_time == Duration::zero()) return latency;
+  const Duration now = host_.get_world().get_time();
+  busy_end_time_ = std::max(busy_end_time_, now) + conditions.seek_time +
+                   std::chrono::microseconds(bytes / kBytesPerMicrosecond);
+  return {busy_end_time_ - now, busy_end_time_ - now};
+}
+
 void SimulatedDisk::complete(uint64_t operation_id) {
   if (is_hung_) {
     operations_.at(operation_id).is_overdue = true;
@@ -144,7 +154,7 @@ void SimulatedDisk::interrupt_operations() {
 }
 
 void SimulatedDisk::submit_atomic(std::function<Status()> apply, Done done) {
-  submit(conditions.write_latency,
+  submit(queue_operation(conditions.write_latency, 0),
          [this, apply = std::move(apply), done = std::move(done)](Outcome outcome) mutable {
            const Status status = apply();
            if (outcome == Outcome::kCompleted) {
@@ -156,7 +166,7 @@ void SimulatedDisk::submit_atomic(std::function<Status()> apply, Done done) {
 uint64_t SimulatedDisk::get_used_bytes() const {
   uint64_t used_bytes = 0;
   for (const auto& [name, file] : files_) {
-    used_bytes += file.size;
+    used_bytes += file.allocated_bytes.value_or(file.size);
   }
   return used_bytes;
 }
@@ -176,6 +186,39 @@ void SimulatedDisk::create_file(const std::string& name, uint64_t size, Done don
           files_[name] = {.size = size};
         }
         return status;
+      },
+      std::move(done));
+}
+
+void SimulatedDisk::create_append_file(const std::string& name, uint64_t capacity_bytes,
+                                       Done done) {
+  submit_atomic(
+      [this, name, capacity_bytes] {
+        const Status status = check_space(name, capacity_bytes);
+        if (status.ok()) files_[name] = {.allocated_bytes = capacity_bytes};
+        return status;
+      },
+      std::move(done));
+}
+
+void SimulatedDisk::erase_ranges(const std::string& name, std::vector<FileRange> ranges,
+                                 Done done) {
+  submit_atomic(
+      [this, name, ranges = std::move(ranges)] {
+        const auto entry = files_.find(name);
+        if (entry == files_.end()) return make_missing_file_error(name);
+        SimulatedFile& file = entry->second;
+        for (const auto [offset, length] : ranges) {
+          PICKET_CHECK(offset % kDiskBlockBytes == 0 && length % kDiskBlockBytes == 0 &&
+                       length != 0);
+          const uint64_t end_index = std::min(offset + length, file.size) / kDiskBlockBytes;
+          for (uint64_t index = offset / kDiskBlockBytes; index < end_index; ++index) {
+            if (index < file.blocks.size()) file.blocks[index] = {};
+            file.holes.insert(index);
+          }
+        }
+        file.allocated_bytes = file.size - (file.holes.size() * kDiskBlockBytes);
+        return Status();
       },
       std::move(done));
 }
@@ -235,10 +278,24 @@ Status SimulatedDisk::write(const std::string& name, uint64_t offset, const Buff
 
 void SimulatedDisk::write_and_sync(const std::string& name, uint64_t offset,
                                    std::vector<Buffer> parts, Done done) {
-  Buffer content = concatenate(parts);
+  submit_write(name, offset, concatenate(parts), false, std::move(done));
+}
+
+void SimulatedDisk::append_and_sync(const std::string& name, uint64_t offset,
+                                    std::vector<Buffer> parts, Done done) {
+  submit_write(name, offset, concatenate(parts), true, std::move(done));
+}
+
+void SimulatedDisk::submit_write(const std::string& name, uint64_t offset, Buffer content,
+                                 bool is_append, Done done) {
   PICKET_CHECK(offset % kDiskBlockBytes == 0 && content.size() % kDiskBlockBytes == 0);
-  submit(conditions.write_latency, [this, name, offset, content = std::move(content),
-                                    done = std::move(done)](Outcome outcome) mutable {
+  const DurationRange latency = queue_operation(conditions.write_latency, content.size());
+  submit(latency, [this, name, offset, is_append, content = std::move(content),
+                   done = std::move(done)](Outcome outcome) mutable {
+    if (const auto file = files_.find(name); is_append && file != files_.end()) {
+      PICKET_CHECK(file->second.size == offset);
+      file->second.size += content.size();
+    }
     const bool is_torn = outcome == Outcome::kInterrupted ||
                          get_random().draw_bool(conditions.write_failure_probability);
     const Status status = write(name, offset, content, is_torn);
@@ -251,7 +308,8 @@ void SimulatedDisk::write_and_sync(const std::string& name, uint64_t offset,
 void SimulatedDisk::read(const std::string& name, uint64_t offset, size_t length,
                          std::function<void(Result<Buffer>)> done) {
   if (on_read) on_read(name, offset);
-  submit(conditions.read_latency, [=, this, done = std::move(done)](Outcome outcome) mutable {
+  const DurationRange latency = queue_operation(conditions.read_latency, length);
+  submit(latency, [=, this, done = std::move(done)](Outcome outcome) mutable {
     if (outcome == Outcome::kCompleted) {
       const Result<Buffer> result =
           get_random().draw_bool(conditions.read_failure_probability)

@@ -4,6 +4,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,7 +19,9 @@ class Host;
 
 struct SimulatedFile {
   uint64_t size = 0;
-  std::vector<Buffer> blocks;  // Of kDiskBlockBytes. An empty or absent one is zeros.
+  std::vector<Buffer> blocks;               // Of kDiskBlockBytes. An empty or absent one is zeros.
+  std::optional<uint64_t> allocated_bytes;  // If that is not `size`.
+  std::set<uint64_t> holes;                 // Indexes of `blocks`.
 };
 
 // The content of a disk. Copies share their blocks.
@@ -33,6 +37,8 @@ struct DiskConditions {
   double write_failure_probability = 0;
   double read_failure_probability = 0;
   uint64_t capacity_bytes = uint64_t{64} << 30;
+  // If not 0, it serves one operation at a time, each after a seek and at 200 MB/s.
+  Duration seek_time{};
 };
 
 class SimulatedDisk final : public Disk {
@@ -47,6 +53,10 @@ class SimulatedDisk final : public Disk {
   void remove_file(const std::string& name, Done done) override;
   void write_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
                       Done done) override;
+  void create_append_file(const std::string& name, uint64_t capacity_bytes, Done done) override;
+  void append_and_sync(const std::string& name, uint64_t offset, std::vector<Buffer> parts,
+                       Done done) override;
+  void erase_ranges(const std::string& name, std::vector<FileRange> ranges, Done done) override;
   void read(const std::string& name, uint64_t offset, size_t length,
             std::function<void(Result<Buffer>)> done) override;
   void query_space(std::function<void(Result<DiskSpace>)> done) override;
@@ -66,6 +76,8 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] size_t get_pending_count() const { return operations_.size(); }
   [[nodiscard]] uint64_t get_used_bytes() const;
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
+  // Of the asynchronous operations, apart from query_space().
+  [[nodiscard]] uint64_t get_operation_count() const { return operation_count_; }
   [[nodiscard]] uint64_t get_read_bytes() const { return read_bytes_; }
 
   // None of these changes the marker.
@@ -92,6 +104,10 @@ class SimulatedDisk final : public Disk {
   };
 
   void submit(DurationRange latency, std::function<void(Outcome)> finish);
+  // Counts an operation, and adds its time at a hard disk to `latency`.
+  DurationRange queue_operation(DurationRange latency, uint64_t bytes);
+  void submit_write(const std::string& name, uint64_t offset, Buffer content, bool is_append,
+                    Done done);
   void submit_atomic(std::function<Status()> apply, Done done);
   void complete(uint64_t operation_id);
   void post(std::function<void()> callback);
@@ -106,6 +122,8 @@ class SimulatedDisk final : public Disk {
   uint64_t next_operation_id_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t read_bytes_ = 0;
+  uint64_t operation_count_ = 0;
+  Duration busy_end_time_{};
   bool is_hung_ = false;
 };
 
