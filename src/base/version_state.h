@@ -30,7 +30,8 @@ Version get_move_version(const Row& row) {
 // The bytes of the row's variable fields, without its key.
 template <class Row>
 size_t get_metadata_bytes(const Row& row) {
-  return row.attributes().size() + row.version_state().tags().size();
+  return row.attributes().size() + row.version_state().tags().size() +
+         sizeof(uint64_t) * row.coding().fragment_checksums().size();
 }
 
 }  // namespace picket

@@ -72,6 +72,12 @@ const LogSlot* GroupLog::find_newest(std::string_view key, uint64_t after_sequen
   return nullptr;
 }
 
+size_t get_variable_bytes(const proto::LogEntry& entry) {
+  return entry.object().key().size() + get_metadata_bytes(entry.object()) +
+         entry.consumed_key().size() +
+         (entry.has_coding_change() ? entry.coding_change().ByteSizeLong() : 0);
+}
+
 uint64_t GroupLog::find_base_within(uint64_t max_bytes) const {
   if (applied_sequence_ == base_.sequence()) return applied_sequence_;
   const uint64_t offset =
@@ -86,9 +92,7 @@ void GroupLog::append(LogSlot slot) {
   visit_key_hashes(slot, [this](uint64_t key_hash) { ++unapplied_key_counts_[key_hash]; });
   if (slot.body) body_bytes_ += slot.body->size();
   if (!slots_.empty()) {
-    const proto::ObjectRecord& previous = slots_.back().entry.object();
-    slot.metadata_offset =
-        slots_.back().metadata_offset + previous.key().size() + get_metadata_bytes(previous);
+    slot.metadata_offset = slots_.back().metadata_offset + get_variable_bytes(slots_.back().entry);
   }
   slots_.push_back(std::move(slot));
 }

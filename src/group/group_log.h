@@ -19,6 +19,9 @@
 
 namespace picket {
 
+// The bytes of the entry's variable fields.
+size_t get_variable_bytes(const proto::LogEntry& entry);
+
 struct LogSlot {
   proto::LogEntry entry;
   std::optional<Buffer> body;

@@ -43,6 +43,9 @@ class IndexComparison {
   // A comparison that starts now would have no result, because a member waits for a snapshot.
   [[nodiscard]] bool is_blocked_by_snapshot() const;
   [[nodiscard]] bool is_running() const { return sequence_ != 0; }
+  [[nodiscard]] bool is_awaiting_scans() const {
+    return is_running() && replica_.get_time() < next_start_time_;
+  }
   // This replica failed its check and cannot be rebuilt yet, and another member passed.
   [[nodiscard]] bool requests_handover() const { return requests_handover_; }
 

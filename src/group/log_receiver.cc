@@ -15,8 +15,27 @@ namespace {
 constexpr uint32_t kMaxPageRetryCount = 2;
 constexpr uint64_t kSequenceLimit = uint64_t{1} << 62;  // Arithmetic below it cannot overflow.
 
+bool is_valid_coding(const proto::Coding& coding) {
+  return coding.data_count() != 0 &&
+         std::cmp_equal(uint64_t{coding.data_count()} + coding.parity_count(),
+                        coding.fragment_checksums_size());
+}
+
+bool is_valid_coding_change(const proto::CodingChange& change) {
+  const auto is_valid_row = [&](const proto::CodingChange::Row& row) {
+    return is_valid_storage_key(row.key()) && !is_history_key(row.key()) &&
+           (change.old_state() != proto::CODING_REPLICATED || is_valid_coding(row.coding()));
+  };
+  return proto::CodingState_IsValid(change.old_state()) &&
+         proto::CodingState_IsValid(change.new_state()) &&
+         (change.old_state() == proto::CODING_PENDING) !=
+             (change.new_state() == proto::CODING_PENDING) &&
+         std::ranges::all_of(change.rows(), is_valid_row);
+}
+
 bool is_valid_record(const proto::ObjectRecord& record) {
   return is_valid_storage_key(record.key()) && record.size() <= kMaxBodyBytes &&
+         (!record.has_coding() || is_valid_coding(record.coding())) &&
          record.attributes().size() <= kMaxAttributeBytes &&
          record.version_state().tags().size() <= kMaxEncodedTagBytes;
 }
@@ -26,6 +45,11 @@ bool is_valid_entry(const proto::LogEntry& entry) {
   const bool has_versioning =
       object.has_version_state() || entry.replaces_null_version() || is_version_change(entry);
   if (has_versioning && !object.key().starts_with(to_number(KeySpace::kObject))) return false;
+  if (object.has_coding() ||
+      (entry.has_coding_change() &&
+       (entry.type() != proto::ENTRY_NO_OP || !is_valid_coding_change(entry.coding_change())))) {
+    return false;
+  }
   if (entry.type() == proto::ENTRY_PUT) {
     return is_valid_record(entry.object()) &&
            (entry.consumed_key().empty() || is_valid_storage_key(entry.consumed_key()));

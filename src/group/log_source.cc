@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/version_state.h"
-
 namespace picket {
 namespace {
 
@@ -61,9 +59,7 @@ proto::Append& LogSource::send_entries(NodeId receiver, uint64_t previous_sequen
   size_t body_bytes = 0;
   while (end_sequence < last_sequence && entry_bytes + body_bytes < kAppendBytes) {
     const LogSlot& slot = log.get_slot(++end_sequence);
-    const proto::ObjectRecord& object = slot.entry.object();
-    entry_bytes += kEntryOverheadBytes + object.key().size() + get_metadata_bytes(object) +
-                   slot.entry.consumed_key().size();
+    entry_bytes += kEntryOverheadBytes + get_variable_bytes(slot.entry);
     if (slot.body && !omits_bodies) {
       bodies_.push_back(*slot.body);
       body_bytes += slot.body->size();

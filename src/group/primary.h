@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "group/coding_log.h"
 #include "group/index_comparison.h"
 #include "group/peering.h"
 #include "group/read_gate.h"
@@ -34,8 +35,9 @@ class Primary {
 
   // S8: the activation entry is committed, so requests may be served.
   [[nodiscard]] bool is_active() const { return writes_ && !replica_.needs_snapshot(); }
-  // Requires is_active().
+  // These two require is_active().
   [[nodiscard]] IndexComparison& get_comparison() { return *comparison_; }
+  [[nodiscard]] CodingLog get_coding_log() { return {replica_, *replicator_, *comparison_}; }
 
   [[nodiscard]] ReadGate& get_reads() { return reads_; }
   // The replicas that are up and hold every body, or kReplicaCount while that is unknown.

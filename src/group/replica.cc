@@ -139,6 +139,7 @@ void Replica::on_digest(uint64_t sequence, const GroupDigest& digest) {
   digest_.set_hash_sum(digest.check.scanned.hash_sum);
   digest_.set_differs_from_stored(!digest.check.has_passed());
   digest_.set_has_failed_check(has_failed_check_);
+  digest_.set_retains_rows(digest.retains_rows);
 }
 
 void Replica::record_check(const IndexCheck& check) {

@@ -129,7 +129,10 @@ void ListingHandler::start_scan(const std::shared_ptr<Listing>& listing) {
   context_.store.scan(std::move(listing->scan), [this, listing](Result<RecordPage> page) {
     finish_scan(*listing, page.status(), [&](proto::ClientReply& reply) {
       reply.set_truncated(page->truncated);
-      for (proto::ObjectRecord& record : page->records) *reply.add_objects() = std::move(record);
+      for (proto::ObjectRecord& record : page->records) {
+        record.clear_coding();
+        *reply.add_objects() = std::move(record);
+      }
     });
   });
 }

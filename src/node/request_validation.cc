@@ -46,6 +46,7 @@ std::string_view find_write_error(const proto::WriteRequest& write,
   if (write.stamp_ns() == 0) {
     return "the write has no stamp: upgrade the program's library to release 0.4.0 or later";
   }
+  if (object.has_coding()) return "the write has a coding, which only nodes maintain";
   if (!proto::Condition_IsValid(write.condition())) return "the condition is unknown";
   if (const std::string_view error = find_version_error(write); !error.empty()) return error;
   if (write.is_delete() && write.has_required()) return "a delete cannot require a key";

@@ -139,6 +139,28 @@ void change_version(const proto::LogEntry& entry, RowEditor& rows) {
   rows.set_row(key, std::move(promoted));
 }
 
+void change_coding(const proto::CodingChange& change, const proto::CodingChange::Row& target,
+                   RowEditor& rows) {
+  const Version version = get_version(target);
+  const auto has_version = [&](std::string_view key) {
+    const RowEditor::Row& row = rows.get_row(key);
+    return row && (get_version(*row) == version || PICKET_WEAKENED("coding_ignores_version"));
+  };
+  const std::optional<std::string> key =
+      has_version(target.key()) ? target.key() : make_other_body_key(target.key(), version);
+  if (!key || !has_version(*key)) return;
+  ObjectRow row = rows.get_row(*key).value();
+  if (row.coding().state() != change.old_state()) return;
+  if (change.old_state() == proto::CODING_REPLICATED) *row.mutable_coding() = target.coding();
+  row.mutable_coding()->set_state(change.new_state());
+  if (change.new_state() == proto::CODING_REPLICATED) row.clear_coding();
+  if (is_coded(row)) {
+    set_location(row, {});
+    row.set_is_unreadable(false);
+  }
+  rows.set_row(*key, std::move(row));
+}
+
 bool is_derived_key(std::string_view storage_key) {
   return !storage_key.empty() && (get_key_space(storage_key) == KeySpace::kReclaim ||
                                   get_key_space(storage_key) == KeySpace::kHistory ||

@@ -32,7 +32,7 @@ struct Derivation {
   bool creates_reclaim_record = false;
   Versioning versioning = Versioning::kOff;
   Version version;  // Of the entry.
-  // Only for a delete that adds a marker, and for a change of a version.
+  // Only for a delete that adds a marker, and for a change of a version or of a coding.
   std::shared_ptr<const proto::LogEntry> entry;
 };
 
@@ -66,6 +66,10 @@ void derive_rows(const Derivation& derivation, std::string_view storage_key,
 
 // Requires is_version_change(entry). It may set the key's current row too.
 void change_version(const proto::LogEntry& entry, RowEditor& rows);
+
+// Applies `change` to `target`, which is one of its rows. A coded row gives up its body's location.
+void change_coding(const proto::CodingChange& change, const proto::CodingChange::Row& target,
+                   RowEditor& rows);
 
 // Whether the key is in a key space that derive_rows() writes. The cache must not keep its row.
 bool is_derived_key(std::string_view storage_key);

@@ -303,6 +303,7 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
   if (is_version_change(entry) && is_key_in_group(get_layout(), id, object.key())) {
     change_version(group.row.table(), entry);
   }
+  if (entry.has_coding_change()) change_codings(group, entry);
   if (entry.client_id() != 0) {
     add_request(group.new_requests, entry, get_version(object),
                 entry.type() == proto::ENTRY_CONDITION_FAILED, make_version_result(entry));
@@ -348,6 +349,26 @@ void GroupTable::change_version(TableId table, const proto::LogEntry& entry) {
     cache_.begin_change(*operation.pinned_entry);
   }
   writer_.add_operation(std::move(operation));
+}
+
+void GroupTable::change_codings(const Group& group, const proto::LogEntry& entry) {
+  const auto shared_entry = std::make_shared<const proto::LogEntry>(entry);
+  for (const proto::CodingChange::Row& row : shared_entry->coding_change().rows()) {
+    if (!is_key_in_group(get_layout(), group.id, row.key())) continue;
+    ObjectOperation operation{
+        .type = ObjectOperation::Type::kChangeCoding,
+        .row_key = make_row_key(RowKind::kObject, group.row.table(), row.key()),
+        .derivation = {.entry = shared_entry},
+        .coding_row = &row};
+    operation.pinned_entry = &cache_.pin_entry(operation.row_key);
+    cache_.begin_change(*operation.pinned_entry);
+    writer_.add_operation(std::move(operation));
+  }
+  // E8: recovery replays body records before it applies entries, and a coded row takes no body.
+  if (entry.coding_change().old_state() == proto::CODING_CODED &&
+      !PICKET_WEAKENED("convert_back_without_checkpoint")) {
+    writer_.recount_after_checkpoint(group.row.table());
+  }
 }
 
 void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> done) {
@@ -502,6 +523,12 @@ void GroupTable::age_retained_tables(uint64_t elapsed_ms, uint64_t max_age_ms) {
     ++table_change_count_;
     retained = tables.erase(retained);
   }
+}
+
+bool GroupTable::retains_rows(GroupId id) const {
+  return !list_ancestor_tables(id).empty() ||
+         std::ranges::count(checkpoint_.retained_tables(), to_number(id),
+                            &disk_format::RetainedTable::group) != 0;
 }
 
 uint64_t GroupTable::count_retained_objects() const {

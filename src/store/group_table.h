@@ -108,6 +108,7 @@ class GroupTable {
   [[nodiscard]] std::vector<GroupId> list_descendants(GroupId id) const;
   // The retained tables of the group's ancestors.
   [[nodiscard]] std::vector<TableId> list_ancestor_tables(GroupId id) const;
+  [[nodiscard]] bool retains_rows(GroupId id) const;
   // Adds `elapsed_ms` to the age of each retained table, and removes the empty and expired ones.
   void age_retained_tables(uint64_t elapsed_ms, uint64_t max_age_ms);
   [[nodiscard]] uint64_t count_retained_objects() const;
@@ -171,6 +172,7 @@ class GroupTable {
   void write_row(TableId table, const RowWrite& write, BodyLocation location, const Buffer& body);
   void add_requests(Group& group, const std::vector<proto::RequestRecord>& requests);
   void change_version(TableId table, const proto::LogEntry& entry);
+  void change_codings(const Group& group, const proto::LogEntry& entry);
   void write_requests(Group& group);
   void archive_entry(Group& group, uint64_t previous_epoch, const proto::LogEntry& entry);
   void write_archive_row(Group& group);

@@ -103,9 +103,11 @@ void SnapshotManager::compute_digest(SnapshotId id, Store::Done<GroupDigest> don
   query_snapshot<CheckedScan>(id, &digest_table,
                               [this, id, done = std::move(done)](Result<CheckedScan> result) {
                                 if (!result.ok()) return done(result.status());
-                                const GroupDigest digest{result->check};
-                                if (snapshots_.contains(id))
+                                GroupDigest digest{result->check};
+                                if (snapshots_.contains(id)) {
                                   pending_corrections_.erase(snapshots_[id]->group);
+                                  digest.retains_rows = groups_.retains_rows(snapshots_[id]->group);
+                                }
                                 finish_scan(id, *std::move(result));
                                 done(digest);
                               });

@@ -170,6 +170,7 @@ struct BucketTotals {
 
 struct GroupDigest {
   IndexCheck check;
+  bool retains_rows = false;  // S21: a retained table of the group or of an ancestor exists.
 };
 
 struct VerifyProgress {
@@ -343,7 +344,8 @@ class Store {
   // Missing bodies: records of the index whose body this node lacks.
 
   [[nodiscard]] virtual uint64_t get_missing_body_count(GroupId group) const = 0;
-  // False while an applied entry without a body is not yet counted.
+  // False while an applied entry without a body is not yet counted, and until a change from coded
+  // to pending is in a checkpoint (E8).
   [[nodiscard]] virtual bool is_missing_body_count_exact(GroupId group) const = 0;
   virtual void list_missing_bodies(GroupId group, std::string start_after, uint32_t limit,
                                    Done<RecordPage> done) = 0;

@@ -20,9 +20,17 @@ uint64_t hash_numbers(std::array<uint64_t, kCount> numbers) {
 // compute the same one. It is part of the disk and wire formats.
 template <class Row>
 uint64_t hash_row(std::string_view key, const Row& row) {
-  const uint64_t hash =
+  uint64_t hash =
       hash_numbers<7>({compute_checksum(key), row.epoch(), row.sequence(), row.size(),
                        row.checksum(), compute_checksum(row.attributes()), row.needs_reclaim()});
+  if (row.has_coding()) {
+    const auto& coding = row.coding();
+    hash = hash_numbers<4>(
+        {hash, static_cast<uint64_t>(coding.state()), coding.data_count(), coding.parity_count()});
+    for (const uint64_t checksum : coding.fragment_checksums()) {
+      hash = hash_numbers<2>({hash, checksum});
+    }
+  }
   if (!row.has_version_state()) return hash;
   const auto& state = row.version_state();
   return hash_numbers<8>({hash, state.is_versioned(), state.is_delete_marker(), state.move_epoch(),

@@ -93,6 +93,7 @@ disk_format::ObjectRow make_object_row(const proto::ObjectRecord& record, BodyLo
   if (!record.attributes().empty()) row.set_attributes(record.attributes());
   row.set_needs_reclaim(record.needs_reclaim());
   if (record.has_version_state()) *row.mutable_version_state() = record.version_state();
+  if (record.has_coding()) *row.mutable_coding() = record.coding();
   set_location(row, location);
   return row;
 }
@@ -108,6 +109,7 @@ proto::ObjectRecord make_object_record(std::string_view row_key,
   if (!row.attributes().empty()) record.set_attributes(row.attributes());
   record.set_needs_reclaim(row.needs_reclaim());
   if (row.has_version_state()) *record.mutable_version_state() = row.version_state();
+  if (row.has_coding()) *record.mutable_coding() = row.coding();
   return record;
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/coding_state.h"
 #include "base/storage_key.h"
 #include "proto/store.pb.h"
 #include "store/index/key_value_index.h"
@@ -102,7 +103,7 @@ void set_location(Row& row, BodyLocation location) {
 }
 
 inline bool is_body_missing(const disk_format::ObjectRow& row) {
-  return row.size() != 0 && (row.segment() == 0 || row.is_unreadable());
+  return row.size() != 0 && (row.segment() == 0 || row.is_unreadable()) && !is_coded(row);
 }
 
 // The same for a current row and its history row, because the segment has the key of the first.

@@ -19,7 +19,7 @@ bool update_body(ObjectOperation& operation, disk_format::ObjectRow& row) {
   using Type = ObjectOperation::Type;
   const BodyLocation location = get_location(operation.row);
   const bool is_unreadable = operation.type == Type::kMarkUnreadable;
-  if (operation.type == Type::kSetBody ||
+  if ((operation.type == Type::kSetBody && !is_coded(row)) ||
       (get_location(row) == location &&
        (operation.type == Type::kDropBody || row.is_unreadable() != is_unreadable))) {
     set_location(row, operation.type == Type::kDropBody ? BodyLocation{} : location);
@@ -130,6 +130,8 @@ Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& ch
     derive_rows(operation.derivation, key, std::move(replaced), editor);
   } else if (operation.type == Type::kChangeVersion) {
     change_version(*operation.derivation.entry, editor);
+  } else if (operation.type == Type::kChangeCoding) {
+    change_coding(operation.derivation.entry->coding_change(), *operation.coding_row, editor);
   } else if (RowChange* const match = editor.find_body(key, operation.row)) {
     match->is_changed |= update_body(operation, *match->after);
   }

@@ -28,7 +28,9 @@ struct ObjectOperation {
     kPut,
     kRemove,
     kChangeVersion,  // Of `derivation.entry`.
-    // If the key has a row for the same body as `row`, current or not, it takes that location.
+    kChangeCoding,   // Of `coding_row`.
+    // If the key has a row for the same body as `row`, current or not, it takes that location,
+    // unless it is coded.
     kSetBody,
     // The others apply only if it also has that location.
     kDropBody,        // Its body becomes missing, and loses the location.
@@ -39,6 +41,7 @@ struct ObjectOperation {
   std::string row_key;
   disk_format::ObjectRow row;
   Derivation derivation;
+  const proto::CodingChange::Row* coding_row = nullptr;  // In `derivation.entry`.
   // The row that the operation replaces, if the cache had it. That saves a lookup.
   bool is_previous_row_known = false;
   std::optional<disk_format::ObjectRow> previous_row;

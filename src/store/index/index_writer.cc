@@ -17,10 +17,15 @@ bool is_uncounted_put(const ObjectOperation& operation) {
   return operation.type == ObjectOperation::Type::kPut && is_body_missing(operation.row);
 }
 
+// Only the batch can compute the row that results.
+bool is_row_edit(const ObjectOperation& operation) {
+  return operation.type == ObjectOperation::Type::kChangeVersion ||
+         operation.type == ObjectOperation::Type::kChangeCoding;
+}
+
 bool is_body_change(const ObjectOperation& operation) {
   return operation.type != ObjectOperation::Type::kPut &&
-         operation.type != ObjectOperation::Type::kRemove &&
-         operation.type != ObjectOperation::Type::kChangeVersion;
+         operation.type != ObjectOperation::Type::kRemove && !is_row_edit(operation);
 }
 
 BodyLocation get_pinned_location(const ObjectOperation& operation) {
@@ -154,8 +159,7 @@ void IndexWriter::finish_operation(const ObjectOperation& operation,
   pool_.unpin_body(get_pinned_location(operation),
                    get_live_bytes(operation.row_key, operation.row));
   if (operation.pinned_entry != nullptr) {
-    if (operation.type == ObjectOperation::Type::kChangeVersion)
-      cache_.finish_change(*operation.pinned_entry);
+    if (is_row_edit(operation)) cache_.finish_change(*operation.pinned_entry);
     cache_.unpin_entry(*operation.pinned_entry);
   }
   if (is_body_change(operation)) {
@@ -246,6 +250,14 @@ void IndexWriter::finish_drop() {
     }
   }
   continue_drops();
+}
+
+void IndexWriter::recount_after_checkpoint(TableId table) {
+  ++uncounted_puts_[table];
+  request_checkpoint([this, table] {
+    if (--uncounted_puts_[table] == 0) uncounted_puts_.erase(table);
+    listener_.on_missing_count_change(table);
+  });
 }
 
 void IndexWriter::count_replay(uint64_t bytes, uint64_t record_count) {

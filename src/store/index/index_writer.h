@@ -55,6 +55,8 @@ class IndexWriter {
   void continue_drops();
   // `done`, which may be empty, runs when all changes made so far are durable.
   void request_checkpoint(std::function<void()> done);
+  // The table's count of missing bodies is not exact until all changes made so far are durable.
+  void recount_after_checkpoint(TableId table);
   // Counts the log that a recovery would replay, and takes a checkpoint when that is too much.
   void count_replay(uint64_t bytes, uint64_t record_count);
 

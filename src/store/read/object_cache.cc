@@ -165,6 +165,7 @@ void ObjectCache::unlist_entry(CacheEntry& entry) {
 void ObjectCache::update_charge(CacheEntry& entry) {
   uint64_t bytes = kEntryOverheadBytes + entry.row_key.size();
   if (entry.row.has_version_state()) bytes += sizeof(proto::VersionState);
+  if (entry.row.has_coding()) bytes += sizeof(proto::Coding);
   for (const size_t size : {get_metadata_bytes(entry.row), entry.body.size()}) {
     bytes += size == 0 ? 0 : size + kAllocationOverheadBytes;
   }

@@ -1,0 +1,41 @@
+// What a round of erasure coding needs from the log of an active primary: it appends scrub points
+// and state changes, and learns what the members hold at those entries.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "group/index_comparison.h"
+
+namespace picket {
+
+class CodingLog {
+ public:
+  CodingLog(Replica& replica, Replicator& replicator, const IndexComparison& comparison)
+      : replica_(replica), replicator_(replicator), comparison_(comparison) {}
+
+  // Returns the entry's sequence. Appends nothing while this node is marked down (S15 b), or while
+  // a comparison of the indexes waits for the digests that a new scrub point would replace.
+  std::optional<uint64_t> append_scrub_point();
+  // Returns false, and appends nothing, while this node is marked down.
+  bool append_change(proto::CodingChange change);
+
+  // E4: whether all three members have scanned the rows of `checksum` at the scrub point
+  // `sequence`, and retain no others. Returns nothing while a scan is still expected.
+  std::optional<bool> poll_agreement(uint64_t sequence, IndexChecksum checksum);
+  // Whether the group is not being moved, and its three members have applied the entry `sequence`
+  // and hold every body that they should (E8).
+  [[nodiscard]] bool is_clean_at(uint64_t sequence) const;
+  // The least free space of a member.
+  [[nodiscard]] uint64_t get_available_bytes() const;
+
+ private:
+  [[nodiscard]] const Replicator::Follower* find_follower(Member member) const;
+
+  Replica& replica_;
+  Environment& environment_ = replica_.get_environment();
+  Replicator& replicator_;
+  const IndexComparison& comparison_;
+};
+
+}  // namespace picket
