@@ -1,12 +1,11 @@
 // `picket access-key`: the keys with which S3 clients sign their requests.
 #include <algorithm>
-#include <iostream>
 
 #include "base/utf8.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/secret_input.h"
 #include "config/config_file.h"
-#include "config/small_file.h"
 #include "deploy/access_key.h"
 #include "gateway/auth/rights.h"
 #include "gateway/protocol/text.h"
@@ -15,8 +14,6 @@ namespace picket {
 namespace {
 
 using std::chrono::system_clock;
-
-constexpr size_t kMinSecretBytes = 8;
 
 struct AccessKeyArguments {
   std::string id;
@@ -128,34 +125,8 @@ void create_key(Session& session, const AccessKeyArguments& arguments) {
   fmt::print("AWS_ACCESS_KEY_ID={}\nAWS_SECRET_ACCESS_KEY={}\n", key.id(), key.secret());
 }
 
-bool is_printable_ascii(std::string_view text) {
-  return std::ranges::all_of(text, [](char byte) { return byte > ' ' && byte <= '~'; });
-}
-
-std::string read_secret(const std::string& path) {
-  std::string text;
-  if (path == "-") {
-    std::getline(std::cin, text);
-    if (text.ends_with('\r')) text.pop_back();
-  } else {
-    text = get_or_throw(read_secret_file(path));
-  }
-  if (text.size() < kMinSecretBytes || !is_printable_ascii(text)) {
-    throw_error(
-        StatusCode::kInvalidArgument,
-        "--secret-file {:?} must hold only the secret: at least {} ASCII characters, without "
-        "spaces or a byte order mark",
-        path, kMinSecretBytes);
-  }
-  return text;
-}
-
 void import_key(Session& session, const AccessKeyArguments& arguments) {
-  // A signature separates its fields with these characters.
-  if (!is_printable_ascii(arguments.id) || arguments.id.find_first_of("/:,") != std::string::npos) {
-    throw_error(StatusCode::kInvalidArgument,
-                "the id {:?} must be ASCII without spaces, '/', ':' and ','", arguments.id);
-  }
+  check_access_key_id(arguments.id);
   proto::AccessKey key;
   key.set_id(arguments.id);
   key.set_secret(read_secret(arguments.secret_file));

@@ -39,6 +39,7 @@ int main(int argument_count, char** arguments) {
     add_maintenance_commands(program, session);
     add_settings_commands(program, session);
     add_access_key_commands(program, session);
+    add_destination_commands(program, session);
     program.set_heading("Servers");
     add_server_commands(program, session);
     add_local_commands(program);

@@ -19,6 +19,9 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
       "The owner of every bucket and object, which x-amz-expected-bucket-owner must name.");
   add("trusted_proxies", trusted_proxies, any_text,
       "IP addresses and ranges whose X-Forwarded-For decides a policy's aws:SourceIp.");
+  add("outbound_networks", outbound_networks, any_text,
+      "IP addresses and ranges that the gateway may call for webhooks and replication. Empty: "
+      "none.");
   add("tls", tls, std::vector<std::string>{"auto", "on", "off"},
       "Whether S3 clients must use HTTPS. auto: all but those on loopback.");
   add("tls_certificate_file", tls_certificate_file, any_text,
@@ -48,6 +51,10 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
       "Time after which a copy or a completion sends status 200, and between its spaces.");
   add("shutdown_timeout_ms", shutdown_timeout, 0, kMaxTimeoutMs,
       "Time that requests in progress get after SIGTERM.");
+  add("webhook_concurrency", webhook_concurrency, 1, 4096,
+      "Requests that the gateway sends to one webhook at a time.");
+  add("webhook_timeout_ms", webhook_timeout, 100, kMaxTimeoutMs,
+      "Time limit for a webhook's response, after which the event is sent again.");
   add("lifecycle_interval_ms", lifecycle_interval, 10, kDayMs,
       "For nodes: time between two passes of the lifecycle rules, and between two updates of a "
       "group's ages.");

@@ -15,6 +15,7 @@ struct GatewaySettings {
   std::string domains = "localhost";
   std::string owner_id = "picket";
   std::string trusted_proxies;
+  std::string outbound_networks;
   std::string tls = "auto";
   std::string tls_certificate_file;
   std::string tls_key_file;
@@ -29,6 +30,8 @@ struct GatewaySettings {
   Duration transfer_timeout = std::chrono::seconds(30);
   Duration keep_alive_interval = std::chrono::seconds(2);
   Duration shutdown_timeout = std::chrono::seconds(10);
+  uint64_t webhook_concurrency = 64;
+  Duration webhook_timeout = std::chrono::seconds(30);
   Duration lifecycle_interval = std::chrono::minutes(10);
   Duration lifecycle_day = std::chrono::hours(24);
 

@@ -120,6 +120,12 @@ void Draft::put_document(const proto::BucketDocument& document) {
   edit_globals().access_key_version = to_number(next_epoch_);
 }
 
+void Draft::put_destination(const proto::Destination& destination) {
+  tables_.put_destination(destination);
+  *change_.add_destinations() = destination;
+  edit_globals().access_key_version = to_number(next_epoch_);
+}
+
 void Draft::set_document_import(proto::DocumentImport state) {
   change_.set_document_import(tables_.document_import = state);
   has_table_changes_ = true;

@@ -46,6 +46,7 @@ class Draft {
   // The same, for an edit that creates, changes or deletes bucket `id`.
   ClusterMap& edit_bucket(BucketId id);
   void put_document(const proto::BucketDocument& document);
+  void put_destination(const proto::Destination& destination);
   void create_groups(size_t group_count);
   // Creates the sets, without holders, if there are none. The caller removes the holders of
   // another code.

@@ -24,6 +24,7 @@ struct MonitorTables {
   std::vector<proto::NodeDetails> nodes;    // As long as ClusterMap::nodes.
   std::vector<NodeId> preferred_primaries;  // Indexed like ClusterMap::groups.
   std::map<std::string, proto::AccessKey> access_keys;
+  std::map<std::string, proto::Destination> destinations;
   // A deleted document stays, without text, as long as its bucket does.
   std::map<DocumentKey, proto::BucketDocument> documents;
   proto::DocumentImport document_import = proto::IMPORT_NOT_STARTED;
@@ -35,6 +36,7 @@ struct MonitorTables {
   std::deque<uint64_t> reply_order;
 
   void put_access_key(const proto::AccessKey& key);
+  void put_destination(const proto::Destination& destination);
   void put_document(const proto::BucketDocument& document);
   void add_event(const proto::Event& event);
   void add_reply(const proto::CommandReply& reply);

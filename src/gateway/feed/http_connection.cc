@@ -19,7 +19,7 @@ namespace beast = boost::beast;
 
 // It also bounds a header. Beast throws for a field of 64 KiB.
 constexpr size_t kMaxInputBytes = size_t{60} << 10;
-// After this time, the next address of a name is tried.
+// For each address of a name.
 constexpr Duration kConnectTimeout = std::chrono::seconds(5);
 
 asio::ip::tcp::endpoint make_endpoint(const SocketAddress& address) {
@@ -68,8 +68,7 @@ Task<Status> HttpConnection::connect_socket(const std::vector<SocketAddress>& ad
     const auto connect = [&](auto& /*stream*/, auto handler) {
       socket_.async_connect(make_endpoint(address), handler);
     };
-    const bool is_last = &address == &addresses.back();
-    const Duration timeout = is_last ? request_->inactivity_timeout : kConnectTimeout;
+    const Duration timeout = std::min(request_->inactivity_timeout, kConnectTimeout);
     error = co_await run_operation(connect, timeout);
     if (!error) break;
     reset_socket();

@@ -31,6 +31,10 @@ std::optional<std::string_view> find_subject(const ClusterMap& map,
       return request.put_access_key().id();
     case Command::kRevokeAccessKey:
       return request.revoke_access_key().id();
+    case Command::kPutDestination:
+      return request.put_destination().name();
+    case Command::kRemoveDestination:
+      return request.remove_destination().name();
     case Command::kRenewBucketMark:
     case Command::kChangeDocument:
     case Command::kAdvanceDocumentImport:

@@ -8,7 +8,10 @@ namespace picket {
 namespace {
 
 bool needs_administrator(const proto::AdminRequest& request) {
-  if (is_query(request)) return request.has_list_access_keys() || request.has_get_backup();
+  if (is_query(request)) {
+    return request.has_list_access_keys() || request.has_get_backup() ||
+           request.has_list_destinations();
+  }
   return !request.has_create_bucket() && !request.has_mark_bucket() &&
          !request.has_remove_bucket() && !request.has_unmark_bucket() &&
          !request.has_renew_bucket_mark() && !request.has_set_versioning();
@@ -18,8 +21,9 @@ bool needs_administrator(const proto::AdminRequest& request) {
 
 Status check_permission(const Endpoint& sender, const proto::AdminRequest& request) {
   if (!needs_administrator(request) || (sender.role == Role::kClient && sender.is_admin)) return {};
-  if (sender.is_gateway && (request.has_list_access_keys() || request.has_change_document() ||
-                            request.has_advance_document_import())) {
+  if (sender.is_gateway &&
+      (request.has_list_access_keys() || request.has_change_document() ||
+       request.has_advance_document_import() || request.has_list_destinations())) {
     return {};
   }
   return {StatusCode::kPermissionDenied, "this command needs an administrator's credential"};

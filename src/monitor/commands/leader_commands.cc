@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "monitor/commands/access_key_queries.h"
 #include "monitor/commands/command_reply.h"
+#include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
 #include "monitor/leader.h"
 #include "monitor/recovery/loss_commands.h"
@@ -131,6 +132,8 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
       return status_reporter_.check_stop(request.check_stop());
     case Command::kListAccessKeys:
       return list_access_keys(view_.get_draft(), request.list_access_keys());
+    case Command::kListDestinations:
+      return list_destinations(view_.get_draft().get_tables(), request.list_destinations());
     case Command::kListPublicKeys:
       add_public_keys(view_.get_draft().get_tables(), result);
       return result;
@@ -194,6 +197,10 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
     }
     case Command::kPutAccessKey:
       return put_access_key(view_, request.put_access_key());
+    case Command::kPutDestination:
+      return put_destination(view_, request.put_destination());
+    case Command::kRemoveDestination:
+      return remove_destination(view_, request.remove_destination().name());
     case Command::kConfirmAccessKeys:
       return confirm_access_keys(view_);
     case Command::kChangeDocument:

@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/storage_key.h"
 #include "map/losses.h"
+#include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
 #include "monitor/placement/split_policy.h"
 #include "monitor/recovery/recovered_buckets.h"
@@ -227,7 +228,8 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   const bool is_backup_current = node_map.epoch >= backup_map.epoch &&
                                  node_map.access_key_version == backup_map.access_key_version &&
                                  evidence.is_map_confirmed();
-  const std::string key_text = is_backup_current ? "" : suspend_access_keys(tables);
+  const std::string key_text =
+      is_backup_current ? "" : suspend_access_keys(tables) + suspend_destinations(tables);
   std::string document_text = is_backup_current ? "" : suspend_documents(tables, next_epoch);
   // The gateways delete the objects of release 0.2.0 after their import.
   if (!is_backup_current && !backup_map.groups.empty() &&

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/median.h"
+#include "monitor/commands/destination_commands.h"
 #include "monitor/health/failure_detector.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/zones.h"
@@ -461,6 +462,7 @@ proto::ClusterStatus StatusReporter::make_status() {
   add_loss_problems(view_, status);
   add_recovered_bucket_problem(view_.get_map(), status);
   add_suspended_key_problem(view_.get_draft().get_tables(), status);
+  add_destination_problems(view_.get_draft(), status);
   add_recovery(status);
   return status;
 }
