@@ -6,12 +6,21 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "group/quorum.h"
+#include "node/erasure/fragment_holder.h"
 
 namespace picket {
 namespace {
 
 // Only monitors that wait for a rebuild need the buckets. Others answer well within this time.
 constexpr Duration kBucketListingDelay = std::chrono::milliseconds(500);
+
+std::optional<GroupId> find_max_base_group(const FragmentStore& store) {
+  std::optional<GroupId> group;
+  for (const auto& [id, table] : store.get_tables()) {
+    if (!table.bases.empty()) group = std::max(group, std::optional(table.bases.rbegin()->first));
+  }
+  return group;
+}
 
 }  // namespace
 
@@ -60,6 +69,9 @@ void Boot::send_request() {
     position.set_group(to_number(group.group));
     set_version(position, group.log.empty() ? get_version(group.base)
                                             : get_version(group.log.back().entry.object()));
+  }
+  if (const std::optional<GroupId> group = find_max_base_group(store_.get_fragments())) {
+    request.set_max_base_group(to_number(*group));
   }
   if (runtime_.get_time() >= listing_start_time_) bucket_lister_.start();
   request.set_is_listing_buckets(!bucket_lister_.is_finished());
@@ -189,6 +201,8 @@ void Boot::mark_groups_rolled_back(bool include_recovered) {
     store_.set_rolled_back(group.group, true);
   }
   const ClusterMap& map = monitors_.get_map();
+  mark_tables_rolled_back(store_.get_fragments(), map, {boot_.node, boot_.incarnation},
+                          include_recovered);
   for (const GroupId group : map.get_group_ids()) {
     const auto is_recovered = [&](GroupId id) { return recovered_ids.contains(id); };
     if (is_recovered(group) ||

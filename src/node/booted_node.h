@@ -9,6 +9,7 @@
 #include "monitor_client/monitor_client.h"
 #include "node/body_recovery.h"
 #include "node/boot.h"
+#include "node/erasure/fragment_server.h"
 #include "node/hosted_groups.h"
 #include "node/hot_key_detector.h"
 #include "node/partition_survey.h"
@@ -31,6 +32,11 @@ class BootedNode {
   void on_replica_release(const proto::ReplicaRelease& release) {
     groups_.erase_stray_groups(release);
   }
+  void on_fragment_release(const proto::FragmentRelease& release) {
+    fragment_server_.on_release(release);
+  }
+  void on_fragment_message(const Endpoint& sender, const proto::Envelope& envelope,
+                           std::span<const Buffer> bodies);
   void on_durable() { groups_.on_durable(); }
   void on_missing_bodies_change() { recovery_.request_count(); }
   [[nodiscard]] bool is_committed(GroupId id, Version version) const;
@@ -64,6 +70,7 @@ class BootedNode {
   void on_connection_lost(NodeId node) {
     forwarder_.on_connection_lost(node);
     relay_.on_connection_lost(node);
+    fragment_client_.on_connection_lost(node);
   }
   void on_connection_refused(NodeId node) { watcher_.on_connection_refused(node); }
   BackgroundBudget& get_budget() { return budget_; }
@@ -101,6 +108,10 @@ class BootedNode {
   PeerWatcher watcher_;
   BackgroundBudget budget_;
   NodeContext context_;
+  FragmentClient fragment_client_{context_.runtime, context_.map};
+  BodyAssembler assembler_{context_.runtime, context_.map, fragment_client_};
+  FragmentServer fragment_server_{
+      {context_.runtime, context_.store, context_.map, context_.self, context_.boot_id}};
   HostedGroups groups_;
   BodyRecovery recovery_;
   Scrubber scrubber_;

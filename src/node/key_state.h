@@ -30,6 +30,7 @@ struct KeyState {
   bool is_from_index = false;
   // If not 0, the state is unknown until this entry is applied, because it depends on the index.
   uint64_t unresolved_sequence = 0;
+  const ReadResult* stored = nullptr;  // With is_from_index.
 };
 
 // Calls `done(const KeyState&)`, possibly at once. A state with `unresolved_sequence` comes at
@@ -57,7 +58,8 @@ void read_key_state(Store& store, const Replica& replica, const KeyQuery& query,
     }
     done(KeyState{.record = result->record ? &*result->record : nullptr,
                   .body = result->body ? &*result->body : nullptr,
-                  .is_from_index = true});
+                  .is_from_index = true,
+                  .stored = &*result});
   };
   if (!query.include_body) {
     return store.read(replica.get_id(), query.key, false, {}, std::move(on_read));

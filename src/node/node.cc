@@ -80,6 +80,12 @@ class NodeProcess final : public Node {
     } else if (envelope.has_peer() && sender.role == Role::kNode) {
       booted_->on_peer_message(NodeId{static_cast<uint32_t>(sender.id)}, envelope.peer(), bodies);
       note_epoch(envelope.peer().map_epoch(), sender);
+    } else if (envelope.has_fragment_request() || envelope.has_fragment_reply() ||
+               envelope.has_fragment_notice()) {
+      booted_->on_fragment_message(sender, envelope, bodies);
+      note_epoch(
+          std::max(envelope.fragment_request().map_epoch(), envelope.fragment_reply().map_epoch()),
+          sender);
     }
   }
 
@@ -149,6 +155,10 @@ class NodeProcess final : public Node {
     } else if (message.has_replica_release()) {
       if (is_serving() && sender.role == Role::kMonitor) {
         booted_->on_replica_release(message.replica_release());
+      }
+    } else if (message.has_fragment_release()) {
+      if (is_serving() && sender.role == Role::kMonitor) {
+        booted_->on_fragment_release(message.fragment_release());
       }
     } else if (message.has_map_update() && booted_ && booted_->has_stopped() &&
                !PICKET_WEAKENED("apply_map_after_stop")) {

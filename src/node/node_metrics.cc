@@ -65,6 +65,8 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
   add_counter("node_scrub_mismatches_total",
               "Damaged bodies and differing indexes found by scrubs.",
               scrubber_.get_total_mismatch_count());
+  fragment_server_.collect_metrics(sink);
+  assembler_.collect_metrics(sink);
 
   const std::vector<ReplicaStatus> statuses = get_replica_statuses();
   add_gauge("node_map_epoch", "The epoch of the node's map.", to_number(context_.map.epoch));

@@ -48,21 +48,30 @@ uint32_t get_body_weight(const ReadCall& read, Version version, uint32_t size) {
   return static_cast<uint32_t>(read.range.get_length_within(size) / kBytesPerRead);
 }
 
-bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,
-                 const Buffer* body) {
+uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& record) {
   const uint64_t length = read.range.get_length_within(record.size());
   const bool needs_body = read.include_body && get_version(record) != read.known_version &&
-                          length > 0 && length <= read.range.max_bytes;
+                          length <= read.range.max_bytes;
+  return needs_body ? length : 0;
+}
+
+void announce_body(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record) {
+  if (!read.announces_large_body || get_reply_length(read, record) < kMinBulkBodyBytes) return;
+  begin_object_reply(clients, read, proto::REPLY_OK, record).set_body_follows(true);
+  clients.send_reply(read.call);
+}
+
+bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,
+                 const Buffer* body) {
+  const uint64_t length = get_reply_length(read, record);
+  const bool needs_body = length != 0;
   if (!needs_body || body == nullptr) {
     const auto status = needs_body ? proto::REPLY_BODY_MISSING : proto::REPLY_OK;
     begin_object_reply(clients, read, status, record);
     clients.send_reply(read.call);
     return !needs_body;
   }
-  if (read.announces_large_body && length >= kMinBulkBodyBytes) {
-    begin_object_reply(clients, read, proto::REPLY_OK, record).set_body_follows(true);
-    clients.send_reply(read.call);
-  }
+  announce_body(clients, read, record);
   proto::ClientReply& reply = begin_object_reply(clients, read, proto::REPLY_OK, record);
   if (length == record.size()) {
     clients.send_reply(read.call, body);

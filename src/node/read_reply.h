@@ -29,6 +29,12 @@ proto::ClientReply& begin_answer(ClientOutbox& clients, const ReadCall& read,
 // get that body from another node.
 uint32_t get_body_weight(const ReadCall& read, Version version, uint32_t size);
 
+// Returns the number of bytes of `record` that the reply must carry.
+uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& record);
+
+// If the reader has asked for that, tells it that a large body follows.
+void announce_body(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record);
+
 // `body` is the whole body or the requested range. Returns false if the reply says that this node
 // lacks the requested body.
 bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record,

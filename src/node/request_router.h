@@ -22,13 +22,13 @@ class RequestRouter {
  public:
   RequestRouter(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
                 BodyRecovery& recovery, PeerWatcher& watcher, HotKeyDetector& detector,
-                ReadRelay& relay)
+                ReadRelay& relay, BodyAssembler& assembler)
       : context_(context),
         settings_(settings),
         groups_(groups),
         watcher_(watcher),
         relay_(relay),
-        reads_(context, groups, recovery, detector),
+        reads_(context, groups, recovery, detector, assembler),
         listings_(context, settings, groups) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,

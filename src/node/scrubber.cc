@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "store/fragment_store.h"
 
 namespace picket {
 namespace {
@@ -17,6 +18,11 @@ constexpr Duration kRepairTimeout = std::chrono::seconds(30);
 
 int64_t get_wall_time_ms(Runtime& runtime) {
   return runtime.get_wall_time().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+bool is_related(GroupLayout layout, GroupId first, GroupId second) {
+  return is_fragment_group(first) || is_fragment_group(second) ? first == second
+                                                               : layout.overlaps(first, second);
 }
 
 }  // namespace
@@ -113,6 +119,10 @@ void Scrubber::start_scrub() {
       damaged_counts_[id] = 0;
     }
   }
+  for (const auto& [table, contents] : context_.store.get_fragments().get_tables()) {
+    request.groups.push_back(get_store_group(table));
+    damaged_counts_[request.groups.back()] = 0;
+  }
   verifier_ = context_.store.create_body_verifier(std::move(request));
   phase_ = Phase::kVerifying;
   verify_index("", 0);
@@ -164,7 +174,7 @@ void Scrubber::on_bodies_verified(const Result<VerifyStep>& step) {
   if (step.ok()) {
     // It counts for the ancestor that the scrub began with.
     for (auto& [id, count] : damaged_counts_) {
-      if (step->damaged_group && context_.map.get_layout().overlaps(id, *step->damaged_group))
+      if (step->damaged_group && is_related(context_.map.get_layout(), id, *step->damaged_group))
         ++count;
     }
     budget_.refund(kVerifyBatchBytes -
@@ -273,7 +283,7 @@ void Scrubber::poll_repairs() {
   const GroupLayout layout = context_.map.get_layout();
   for (auto position = damaged_counts_.begin(); position != damaged_counts_.end();) {
     const auto [id, damaged_count] = *position;
-    uint64_t missing_count = 0;
+    uint64_t missing_count = is_fragment_group(id) ? context_.store.get_missing_body_count(id) : 0;
     for (const GroupId live_id : layout.list_live_descendants(id)) {
       if (groups_.find_group(live_id) == nullptr) continue;
       missing_count += context_.store.get_missing_body_count(live_id);

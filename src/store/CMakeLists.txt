@@ -1,2 +1,2 @@
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
-picket_add_library(store picket_base OpenSSL::Crypto PkgConfig::rocksdb)
+picket_add_library(store picket_erasure OpenSSL::Crypto PkgConfig::rocksdb)

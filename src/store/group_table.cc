@@ -376,13 +376,15 @@ void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> 
   update_body(body.group,
               has_file ? ObjectOperation::Type::kMarkUnreadable : ObjectOperation::Type::kDropBody,
               body.object, body.location,
-              [this, group = body.group, done = std::move(done)](bool has_changed_row) {
+              [this, group = body.group, key = body.object.key(),
+               done = std::move(done)](bool has_changed_row) {
                 if (has_changed_row) {
                   PICKET_COVER("store_dropped_damaged_body");
                   log(LogLevel::kWarning, "a body of group {} is damaged, and is now missing",
                       to_number(group));
                   // The log has no record of this.
                   writer_.request_checkpoint({});
+                  if (on_loss_) on_loss_(group, key);
                 }
                 done(has_changed_row);
               });

@@ -90,6 +90,13 @@ class GroupTable {
   // Records that a read of the body succeeded.
   void mark_body_readable(const BodyReference& body);
 
+  // `on_loss` learns the group and key of each body that drop_body() makes missing.
+  void set_loss_listener(std::function<void(GroupId, std::string_view)> on_loss) {
+    on_loss_ = std::move(on_loss);
+  }
+
+  // Creates the group if it is unknown. For a fragment table, which has no log.
+  TableId open_table(GroupId id) { return get_group(id).row.table(); }
   void set_failed_check(GroupId id, bool has_failed_check);
 
   TableId allocate_table();
@@ -189,6 +196,7 @@ class GroupTable {
   std::shared_ptr<const TableDirectory> directory_;  // Null if `table_groups_` has changed since.
   std::map<GroupId, uint32_t> removal_counts_;
   std::vector<GroupId> dirty_groups_;
+  std::function<void(GroupId, std::string_view)> on_loss_;
   uint64_t table_change_count_ = 0;
   uint64_t install_count_ = 0;
   uint64_t archive_stop_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "store/fragment_store.h"
 #include "store/group_table.h"
 
 namespace picket {
@@ -21,7 +22,8 @@ std::vector<GroupId> GroupTable::list_descendants(GroupId id) const {
   std::vector<GroupId> descendants;
   if (get_layout().initial_count == 0) return descendants;
   for (const auto& [other_id, group] : groups_) {
-    if (get_layout().is_ancestor(id, other_id)) descendants.push_back(other_id);
+    if (!is_fragment_group(other_id) && get_layout().is_ancestor(id, other_id))
+      descendants.push_back(other_id);
   }
   return descendants;
 }
@@ -89,7 +91,8 @@ void GroupTable::erase_overlapping_groups() {
   if (layout.initial_count == 0 || PICKET_WEAKENED("split_ignores_overlap")) return;
   std::vector<Group*> kept_groups;
   for (const auto& [table, id] : std::map(table_groups_)) {
-    if (!groups_.contains(id) || groups_.at(id).row.table() != table) continue;
+    if (is_fragment_group(id) || !groups_.contains(id) || groups_.at(id).row.table() != table)
+      continue;
     bool has_overlap = false;
     for (Group* kept : kept_groups) {
       if (layout.overlaps(kept->id, id)) kept->is_damaged = has_overlap = true;

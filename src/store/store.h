@@ -40,6 +40,8 @@
 
 namespace picket {
 
+class FragmentStore;
+
 using StorePosition = uint64_t;
 
 inline constexpr size_t kMaxStoredPeerCount = 256;
@@ -114,6 +116,9 @@ struct ReadResult {
   // until it is restored or a later read succeeds.
   std::optional<Buffer> body;
   uint64_t unreadable_segment = 0;  // The segment of such a body, if its file exists.
+  bool is_from_disk = false;        // `body` was not cached.
+  // Ranges of this coded body are read so often that it should be assembled whole, and cached.
+  bool is_worth_caching = false;
 };
 
 struct ScanRequest {
@@ -292,6 +297,8 @@ class Store {
                           Version known_version, Done<ReadResult> done) = 0;
   // Reads the record and its body, and adds the body to no cache.
   virtual void read_once(GroupId group, std::string_view key, Done<ReadResult> done) = 0;
+  // Lets the cache answer with `body`, which was assembled for the coded `record` of a read.
+  virtual void cache_body(GroupId group, const proto::ObjectRecord& record, const Buffer& body) = 0;
   // Finds the version that `history_key` names. It stops counting at `max_newer_count`.
   virtual void find_version(GroupId group, std::string history_key, uint32_t max_newer_count,
                             Done<std::optional<VersionPosition>> done) = 0;
@@ -371,6 +378,9 @@ class Store {
   virtual void set_map_epoch(Epoch epoch, bool may_have_kept_copy) = 0;
   // Calls `done` once that epoch is durable, or never if the disk has no space for it.
   virtual void sync_map_epoch(std::function<void()> done) = 0;
+
+  // The fragments of erasure-coded bodies (fragment_store.h). RecoveredState omits their tables.
+  virtual FragmentStore& get_fragments() = 0;
 
   // Space and health.
 

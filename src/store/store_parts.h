@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "store/compaction/compactor.h"
+#include "store/fragments/fragment_tables.h"
 #include "store/group_table.h"
 #include "store/log_archive.h"
 #include "store/read/cached_object_reader.h"
@@ -42,6 +43,7 @@ struct StoreParts {
   LogArchive archive{context, pool, writer, groups};
   TableScanner scanner;
   CachedObjectReader reader;
+  FragmentTables fragments{context, pool, sequencer, writer, groups, reader};
   SnapshotManager snapshots;
   SplitManager splits{context, sequencer, writer, groups, snapshots};
   CopyWriter copies;

@@ -11,9 +11,10 @@
 #include <span>
 #include <vector>
 
+#include "base/runtime.h"
 #include "erasure/fragment.h"
-#include "node/node_context.h"
-#include "proto/fragment.pb.h"
+#include "map/cluster_map.h"
+#include "proto/envelope.pb.h"
 
 namespace picket {
 
@@ -47,10 +48,10 @@ class FragmentClient {
   template <class T>
   using Done = std::function<void(Result<T>)>;
 
-  // A holder has lost a fragment of the group. It repeats that until it gets a merge or a query.
+  // A holder has lost a fragment of the group. The notice is not repeated.
   std::function<void(GroupId)> on_fragment_lost;
 
-  explicit FragmentClient(NodeContext& context) : context_(context) {}
+  FragmentClient(Runtime& runtime, const ClusterMap& map) : runtime_(runtime), map_(map) {}
 
   void store_fragment(FragmentAddress holder, const FragmentId& fragment, Buffer bytes,
                       std::function<void(Status)> done);
@@ -59,8 +60,31 @@ class FragmentClient {
   void merge_list(FragmentAddress holder, const FragmentList& list, Done<HolderAnswer> done);
   void query_state(FragmentAddress holder, GroupId group, Done<HolderAnswer> done);
 
+  void on_reply(NodeId sender, const proto::FragmentReply& reply, std::span<const Buffer> bodies);
+  void on_connection_lost(NodeId node);
+  void on_map();
+
  private:
-  NodeContext& context_;
+  using OnReply = std::function<void(const Status&, const proto::FragmentReply&, const Buffer&)>;
+
+  struct Call {
+    NodeId node{};
+    BootId boot_id{};  // With `was_up`, as the map was when the request was sent.
+    bool was_up = false;
+    TimerId timer{};
+    OnReply on_reply;
+  };
+
+  void send_request(FragmentAddress holder, proto::Envelope& envelope, const Buffer& body,
+                    Lane lane, Duration timeout, OnReply on_reply);
+  void fail_calls(const std::function<bool(const Call&)>& is_affected, std::string_view cause);
+  void fail_call(uint64_t request_id, std::string_view cause);
+
+  Runtime& runtime_;
+  const ClusterMap& map_;
+  std::map<uint64_t, Call> calls_;
+  // A reply to this node's previous process must match no call.
+  uint64_t last_request_id_ = 0;
 };
 
 }  // namespace picket

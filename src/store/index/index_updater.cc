@@ -128,6 +128,10 @@ Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& ch
                                  operation.type == Type::kPut ? Row(operation.row) : std::nullopt);
     change.is_changed = true;
     derive_rows(operation.derivation, key, std::move(replaced), editor);
+  } else if (operation.type == Type::kInsert) {
+    if (change.after && change.after->segment() != 0) return {};
+    change.after = operation.row;
+    change.is_changed = true;
   } else if (operation.type == Type::kChangeVersion) {
     change_version(*operation.derivation.entry, editor);
   } else if (operation.type == Type::kChangeCoding) {

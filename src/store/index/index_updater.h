@@ -27,6 +27,7 @@ struct ObjectOperation {
   enum class Type : uint8_t {
     kPut,
     kRemove,
+    kInsert,         // Puts `row`, unless the key has a row with a location.
     kChangeVersion,  // Of `derivation.entry`.
     kChangeCoding,   // Of `coding_row`.
     // If the key has a row for the same body as `row`, current or not, it takes that location,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coding_state.h"
 #include "base/test_hooks.h"
 #include "store/read/body_reader.h"
 
@@ -143,7 +144,7 @@ void CachedObjectReader::answer_read(CacheEntry& entry, ReadRequest request) {
     result.record = request.history_key.empty() ? make_object_record(entry.row_key, entry.row)
                                                 : make_version_record(entry.row_key, entry.row);
     if (request.include_body && get_version(entry.row) != request.known_version &&
-        may_read_body(entry.row, request) &&
+        (may_read_body(entry.row, request) || is_coded(entry.row)) &&
         request.range.get_length_within(entry.row.size()) <= request.range.max_bytes) {
       if (entry.body.size() != entry.row.size()) {
         return read_body(entry, std::move(*result.record), std::move(request));
@@ -162,23 +163,28 @@ void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record
   const uint64_t size = record.size();
   const uint64_t length = request.range.get_length_within(size);
   if (length == 0) return request.done(ReadResult{std::move(record), Buffer()});
+  // A body whose ranges are read again and again is loaded whole, and so is cached.
+  entry.range_read_bytes += length;
+  const bool is_read_often = entry.range_read_bytes > kRangeReadFactor * size;
+  if (is_coded(entry.row)) {
+    if (is_read_often) entry.range_read_bytes = 0;
+    return request.done(ReadResult{.record = std::move(record), .is_worth_caching = is_read_often});
+  }
   const auto read = std::make_shared<BodyRead>(BodyRead{
       {request.group, std::move(record), get_location(entry.row), entry.row.is_unreadable()},
       get_row_owner(entry.row_key),
       std::move(request)});
-  // A body whose ranges are read again and again is loaded whole, and so is cached.
-  entry.range_read_bytes += length;
-  if (length == size || !is_extent_segment(entry.row.segment()) ||
-      entry.range_read_bytes > kRangeReadFactor * size) {
+  if (length == size || !is_extent_segment(entry.row.segment()) || is_read_often) {
     entry.range_read_bytes = 0;
     return read_whole_body(read);
   }
-  read_extent_range(
-      context_, pool_, read->reference, read->request.range.offset, length,
-      [this, read](std::optional<Buffer> bytes) {
-        if (!bytes) return read_whole_body(read);
-        read->request.done(ReadResult{std::move(read->reference.object), std::move(bytes)});
-      });
+  read_extent_range(context_, pool_, read->reference, read->request.range.offset, length,
+                    [this, read](std::optional<Buffer> bytes) {
+                      if (!bytes) return read_whole_body(read);
+                      read->request.done(ReadResult{.record = std::move(read->reference.object),
+                                                    .body = std::move(bytes),
+                                                    .is_from_disk = true});
+                    });
 }
 
 void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) {
@@ -194,18 +200,26 @@ void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) 
       });
     }
     groups_.mark_body_readable(read->reference);
-    assign_row_key(row_key_, RowKind::kObject, read->table, object.key());
-    const CacheEntry* found = cache_.find_entry(row_key_);
-    if (read->request.caching == Caching::kOn && found != nullptr && found->row.segment() != 0 &&
-        is_same_body(found->row, object)) {
-      CacheEntry& cached = cache_.pin_entry(row_key_);
-      cache_.set_body(cached, *body);
-      cache_.unpin_entry(cached);
-    }
+    if (read->request.caching == Caching::kOn) cache_body(read->table, object, *body);
     const BodyRange range = read->request.range;
-    read->request.done(ReadResult{std::move(object), body->slice(range.offset, range.length)});
+    read->request.done(ReadResult{.record = std::move(object),
+                                  .body = body->slice(range.offset, range.length),
+                                  .is_from_disk = true});
   };
   read_stored_body(context_, pool_, read->reference, read->request.caching, std::move(on_read));
+}
+
+void CachedObjectReader::cache_body(TableId table, const proto::ObjectRecord& record,
+                                    const Buffer& body) {
+  assign_row_key(row_key_, RowKind::kObject, table, make_current_key(record.key()));
+  const CacheEntry* found = cache_.find_entry(row_key_);
+  if (found == nullptr || (found->row.segment() == 0 && !is_coded(found->row)) ||
+      !is_same_body(found->row, record)) {
+    return;
+  }
+  CacheEntry& cached = cache_.pin_entry(row_key_);
+  cache_.set_body(cached, body);
+  cache_.unpin_entry(cached);
 }
 
 }  // namespace picket

@@ -26,6 +26,8 @@ class CachedObjectReader {
         scanner_(scanner) {}
 
   void read_object(std::string_view key, ReadRequest request);
+  // Does nothing unless the cache has the row of `record`, with that body or its fragments.
+  void cache_body(TableId table, const proto::ObjectRecord& record, const Buffer& body);
   [[nodiscard]] uint64_t get_lookup_count() const { return lookup_count_; }
 
  private:

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "base/version_state.h"
 #include "store/entry_effects.h"
+#include "store/fragments/fragment_rows.h"
 
 namespace picket {
 namespace {
@@ -54,7 +55,8 @@ CacheEntry& ObjectCache::pin_entry(std::string_view row_key) {
 
 void ObjectCache::unpin_entry(CacheEntry& entry) {
   if (--entry.pin_count != 0) return;
-  if (entry.state == CacheEntry::State::kLoading || is_derived_key(get_row_suffix(entry.row_key))) {
+  const std::string_view key = get_row_suffix(entry.row_key);
+  if (entry.state == CacheEntry::State::kLoading || is_derived_key(key) || is_fragment_key(key)) {
     return erase_entry(entry);
   }
   eviction_queue_.push_back(entry);

@@ -124,6 +124,10 @@ class SegmentStore final : public Store {
     parts_->reader.read_object(key, {group, true, {}, std::move(done), Caching::kOff});
   }
 
+  void cache_body(GroupId group, const proto::ObjectRecord& record, const Buffer& body) override {
+    parts_->reader.cache_body(parts_->groups.find_table(group), record, body);
+  }
+
   void find_version(GroupId group, std::string history_key, uint32_t max_newer_count,
                     Done<std::optional<VersionPosition>> done) override {
     parts_->scanner.find_version_position(group, std::move(history_key), max_newer_count,
@@ -262,6 +266,8 @@ class SegmentStore final : public Store {
     });
   }
 
+  FragmentStore& get_fragments() override { return parts_->fragments; }
+
   [[nodiscard]] uint64_t get_available_bytes() const override {
     const uint64_t bytes = parts_->pool.get_available_bytes();
     return bytes - std::min(bytes, parts_->sequencer.get_queued_bytes());
@@ -342,7 +348,7 @@ class SegmentStore final : public Store {
   [[nodiscard]] uint64_t count_objects() const {
     uint64_t count = 0;
     for (const auto& [table, group] : parts_->groups.get_table_groups()) {
-      count += parts_->writer.get_totals(table).object_count;
+      if (!is_fragment_group(group)) count += parts_->writer.get_totals(table).object_count;
     }
     return count - parts_->groups.count_retained_objects();
   }

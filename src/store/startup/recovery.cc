@@ -281,6 +281,8 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   if (!status.ok()) return status;
   parts.pool.finish_recovery(scanned->tail.segment());
   RecoveredState recovered = describe_state(parts, image->groups, *bodies);
+  status = classify_index_error(parts.fragments.load(recovered.groups), context.settings, reader);
+  if (!status.ok()) return status;
   recovered.map_epoch = Epoch{state.map_epoch()};
   return recovered;
 }

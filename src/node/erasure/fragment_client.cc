@@ -1,0 +1,142 @@
+#include "node/erasure/fragment_client.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "base/test_hooks.h"
+#include "node/erasure/fragment_messages.h"
+
+namespace picket {
+namespace {
+
+constexpr Duration kQueryTimeout = std::chrono::seconds(5);
+constexpr Duration kTransferTimeout = std::chrono::seconds(10);
+constexpr Duration kMergeTimeout = std::chrono::seconds(20);
+
+auto make_answer_handler(FragmentClient::Done<HolderAnswer> done) {
+  return [done = std::move(done)](const Status& status, const proto::FragmentReply& reply,
+                                  const Buffer& body) {
+    if (!status.ok()) return done(status);
+    std::optional<std::vector<FragmentId>> missing = decode_fragment_list(body.view());
+    if (!missing || !reply.has_state()) {
+      return done(Status(StatusCode::kUnavailable, "the holder's reply is malformed"));
+    }
+    done(HolderAnswer{BootId{reply.boot_id()}, reply.state(), std::move(*missing)});
+  };
+}
+
+}  // namespace
+
+void FragmentClient::store_fragment(FragmentAddress holder, const FragmentId& fragment,
+                                    Buffer bytes, std::function<void(Status)> done) {
+  proto::Envelope envelope;
+  encode_fragment_id(fragment,
+                     *envelope.mutable_fragment_request()->mutable_store()->mutable_fragment());
+  send_request(holder, envelope, bytes, Lane::kBackground, kTransferTimeout,
+               [done = std::move(done)](const Status& status, const proto::FragmentReply& /*reply*/,
+                                        const Buffer& /*body*/) { done(status); });
+}
+
+void FragmentClient::read_fragment(FragmentAddress holder, const FragmentRead& read,
+                                   Done<Buffer> done) {
+  const uint32_t size = read.fragment.size;
+  const uint32_t length = std::min(read.length, size - std::min(read.offset, size));
+  proto::Envelope envelope;
+  proto::FragmentRequest::Read& request = *envelope.mutable_fragment_request()->mutable_read();
+  encode_fragment_id(read.fragment, *request.mutable_fragment());
+  request.set_offset(read.offset);
+  request.set_length(length);
+  request.set_is_background(read.is_background);
+  auto on_reply = [=, done = std::move(done)](
+                      const Status& status, const proto::FragmentReply& reply, const Buffer& body) {
+    if (!status.ok()) return done(status);
+    const uint64_t checksum = length == size ? read.fragment.checksum : reply.range_checksum();
+    if ((body.size() == length && get_checksum(body) == checksum) ||
+        PICKET_WEAKENED("trust_received_fragment")) {
+      return done(body);
+    }
+    done(Status(StatusCode::kUnavailable,
+                fmt::format("node {} has sent a damaged fragment", to_number(holder.node))));
+  };
+  send_request(holder, envelope, {}, Lane::kData, kTransferTimeout, std::move(on_reply));
+}
+
+void FragmentClient::merge_list(FragmentAddress holder, const FragmentList& list,
+                                Done<HolderAnswer> done) {
+  proto::Envelope envelope;
+  proto::FragmentRequest::Merge& request = *envelope.mutable_fragment_request()->mutable_merge();
+  request.set_group(to_number(list.group));
+  set_version(request, list.base);
+  request.set_list_checksum(get_checksum(list.bytes));
+  request.set_is_agreed(list.is_agreed);
+  send_request(holder, envelope, list.bytes, Lane::kBackground, kMergeTimeout,
+               make_answer_handler(std::move(done)));
+}
+
+void FragmentClient::query_state(FragmentAddress holder, GroupId group, Done<HolderAnswer> done) {
+  proto::Envelope envelope;
+  envelope.mutable_fragment_request()->mutable_query()->set_group(to_number(group));
+  send_request(holder, envelope, {}, Lane::kData, kQueryTimeout,
+               make_answer_handler(std::move(done)));
+}
+
+void FragmentClient::send_request(FragmentAddress holder, proto::Envelope& envelope,
+                                  const Buffer& body, Lane lane, Duration timeout,
+                                  OnReply on_reply) {
+  if (last_request_id_ == 0) last_request_id_ = runtime_.get_random() / 2;
+  const uint64_t id = ++last_request_id_;
+  proto::FragmentRequest& request = *envelope.mutable_fragment_request();
+  request.set_request_id(id);
+  request.set_map_epoch(to_number(map_.epoch));
+  set_fragment_table(*request.mutable_table(), holder.table);
+  const NodeRecord& node = map_.get_node(holder.node);
+  // A node that is marked down may still serve a read for which no other holder remains.
+  const bool is_sent = node.up || (request.has_read() && node.incarnation != 0);
+  const TimerId timer = runtime_.start_timer(is_sent ? timeout : Duration(), [this, id, is_sent] {
+    fail_call(id, is_sent ? "has not answered" : "is down");
+  });
+  calls_[id] = {holder.node, node.boot_id, node.up, timer, std::move(on_reply)};
+  if (!is_sent) return;
+  runtime_.send(make_endpoint(holder.node), lane, envelope, {&body, body.empty() ? 0U : 1U});
+}
+
+void FragmentClient::on_reply(NodeId sender, const proto::FragmentReply& reply,
+                              std::span<const Buffer> bodies) {
+  const auto found = calls_.find(reply.request_id());
+  if (found == calls_.end() || found->second.node != sender) return;
+  const Call call = std::move(calls_.extract(found).mapped());
+  runtime_.cancel_timer(call.timer);
+  call.on_reply(decode_status(reply), reply, bodies.empty() ? Buffer() : bodies.front());
+}
+
+void FragmentClient::on_connection_lost(NodeId node) {
+  fail_calls([node](const Call& call) { return call.node == node; }, "has lost its connection");
+}
+
+void FragmentClient::on_map() {
+  fail_calls(
+      [this](const Call& call) {
+        if (to_number(call.node) >= map_.nodes.size()) return true;
+        const NodeRecord& node = map_.get_node(call.node);
+        return node.boot_id != call.boot_id || (call.was_up && !node.up);
+      },
+      "is down, or has restarted");
+}
+
+void FragmentClient::fail_calls(const std::function<bool(const Call&)>& is_affected,
+                                std::string_view cause) {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, call] : calls_) {
+    if (is_affected(call)) ids.push_back(id);
+  }
+  for (const uint64_t id : ids) fail_call(id, cause);
+}
+
+void FragmentClient::fail_call(uint64_t request_id, std::string_view cause) {
+  const Call call = std::move(calls_.extract(request_id).mapped());
+  runtime_.cancel_timer(call.timer);
+  call.on_reply({StatusCode::kUnavailable, fmt::format("node {} {}", to_number(call.node), cause)},
+                {}, {});
+}
+
+}  // namespace picket
