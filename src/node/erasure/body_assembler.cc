@@ -62,12 +62,20 @@ struct BodyAssembler::Assembly {
 };
 
 struct BodyAssembler::RangeRead {
+  // The part of the range that lies in one data fragment.
+  struct Piece {
+    FragmentTableId table;
+    FragmentRead read;
+    std::vector<NodeId> sources;  // Not asked yet.
+    RequestPointer request;
+    Buffer bytes;
+  };
+
   proto::ObjectRecord record;
   uint32_t offset = 0;
   uint32_t length = 0;
   Done done;  // Empty once it has run.
-  std::vector<RequestPointer> requests;
-  std::vector<Buffer> pieces;
+  std::vector<Piece> pieces;
   TimerId timer{};
   bool holds_bytes = false;
   bool has_fallen_back = false;
@@ -235,44 +243,49 @@ void BodyAssembler::request_pieces(const std::shared_ptr<RangeRead>& read) {
   const ErasureCode code = get_erasure_code(read->record);
   const uint32_t fragment_size = get_fragment_size(code, read->record.size());
   const uint32_t end = read->offset + read->length;
-  std::vector<std::pair<FragmentAddress, FragmentRead>> pieces;
-  for (uint32_t offset = read->offset; offset < end; offset += pieces.back().second.length) {
+  for (uint32_t offset = read->offset; offset < end; offset += read->pieces.back().read.length) {
     const uint32_t index = offset / fragment_size;
-    const std::vector<NodeId> nodes = list_sources(read->record, index);
-    const auto best =
-        std::ranges::min_element(nodes, {}, [this](NodeId node) { return rank_source(node); });
-    if (best == nodes.end() || rank_source(*best) != 0) return fall_back(read);
-    pieces.emplace_back(FragmentAddress{*best, {code, index}},
-                        FragmentRead{get_fragment_id(read->record, index), offset % fragment_size,
-                                     std::min(end, (index + 1) * fragment_size) - offset});
+    std::vector<NodeId> sources = list_sources(read->record, index);
+    std::erase_if(sources, [this](NodeId node) { return rank_source(node) != 0; });
+    if (sources.empty()) return fall_back(read);
+    const FragmentRead piece{get_fragment_id(read->record, index), offset % fragment_size,
+                             std::min(end, (index + 1) * fragment_size) - offset};
+    read->pieces.push_back({{code, index}, piece, std::move(sources)});
   }
   ++read_count_;
-  read->pieces.resize(pieces.size());
-  for (const auto& [holder, piece] : pieces) {
-    read->requests.push_back(
-        send_request(holder, piece,
-                     std::bind_front(&BodyAssembler::on_piece, this, read, read->requests.size())));
-  }
+  for (size_t index = 0; index < read->pieces.size(); ++index) request_piece(read, index);
   read->timer = runtime_.start_timer(kRangeHedgeFactor * get_hedge_delay(), [this, read] {
     ++hedge_count_;
-    for (const RequestPointer& request : read->requests) mark_late(*request);
+    for (const RangeRead::Piece& piece : read->pieces) mark_late(*piece.request);
     fall_back(read);
   });
 }
 
+void BodyAssembler::request_piece(const std::shared_ptr<RangeRead>& read, size_t index) {
+  RangeRead::Piece& piece = read->pieces[index];
+  if (piece.sources.empty()) return fall_back(read);
+  piece.request = send_request({piece.sources.front(), piece.table}, piece.read,
+                               std::bind_front(&BodyAssembler::on_piece, this, read, index));
+  piece.sources.erase(piece.sources.begin());
+}
+
 void BodyAssembler::on_piece(const std::shared_ptr<RangeRead>& read, size_t index,
-                             Result<Buffer> piece) {
+                             Result<Buffer> bytes) {
   if (!read->done) return;
-  if (!piece.ok()) return fall_back(read);
-  read->pieces[index] = std::move(*piece);
-  if (std::ranges::any_of(read->pieces, &Buffer::empty)) return;
+  if (!bytes.ok()) return request_piece(read, index);
+  read->pieces[index].bytes = std::move(*bytes);
+  std::vector<Buffer> pieces;
+  for (const RangeRead::Piece& piece : read->pieces) {
+    if (piece.bytes.empty()) return;
+    pieces.push_back(piece.bytes);
+  }
   runtime_.cancel_timer(read->timer);
-  const auto finish_read = [this, read](Buffer bytes) {
+  const auto finish_read = [this, read](Buffer range) {
     if (std::exchange(read->holds_bytes, false)) release_bytes(read->length);
-    read->finish(std::move(bytes));
+    read->finish(std::move(range));
   };
-  if (read->pieces.size() == 1) return finish_read(read->pieces.front());
-  run_codec_job(runtime_, std::bind_front(join_pieces, read->pieces), finish_read);
+  if (pieces.size() == 1) return finish_read(pieces.front());
+  run_codec_job(runtime_, std::bind_front(join_pieces, std::move(pieces)), finish_read);
 }
 
 void BodyAssembler::fall_back(const std::shared_ptr<RangeRead>& read) {

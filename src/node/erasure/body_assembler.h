@@ -63,7 +63,8 @@ class BodyAssembler {
   void finish_assembly(Assembly& assembly, const Result<Buffer>& body);
 
   void request_pieces(const std::shared_ptr<RangeRead>& read);
-  void on_piece(const std::shared_ptr<RangeRead>& read, size_t index, Result<Buffer> piece);
+  void request_piece(const std::shared_ptr<RangeRead>& read, size_t index);
+  void on_piece(const std::shared_ptr<RangeRead>& read, size_t index, Result<Buffer> bytes);
   void fall_back(const std::shared_ptr<RangeRead>& read);
 
   // The holder of one index, then its former holders.

@@ -1,0 +1,1 @@
+picket_add_test(holder picket_node picket_store picket_test_support)
