@@ -12,12 +12,11 @@ std::optional<uint64_t> CodingLog::append_scrub_point() {
   return replicator_.append_entry(std::move(entry), std::nullopt);
 }
 
-bool CodingLog::append_change(proto::CodingChange change) {
-  if (!environment_.is_up(environment_.self)) return false;
+std::optional<uint64_t> CodingLog::append_change(proto::CodingChange change) {
+  if (!environment_.is_up(environment_.self)) return std::nullopt;
   proto::LogEntry entry;
   *entry.mutable_coding_change() = std::move(change);
-  replicator_.append_entry(std::move(entry), std::nullopt);
-  return true;
+  return replicator_.append_entry(std::move(entry), std::nullopt);
 }
 
 const Replicator::Follower* CodingLog::find_follower(Member member) const {

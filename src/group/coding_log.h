@@ -17,8 +17,8 @@ class CodingLog {
   // Returns the entry's sequence. Appends nothing while this node is marked down (S15 b), or while
   // a comparison of the indexes waits for the digests that a new scrub point would replace.
   std::optional<uint64_t> append_scrub_point();
-  // Returns false, and appends nothing, while this node is marked down.
-  bool append_change(proto::CodingChange change);
+  // Likewise, but only a node that is marked down appends nothing.
+  std::optional<uint64_t> append_change(proto::CodingChange change);
 
   // E4: whether all three members have scanned the rows of `checksum` at the scrub point
   // `sequence`, and retain no others. Returns nothing while a scan is still expected.

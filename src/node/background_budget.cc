@@ -78,11 +78,15 @@ size_t BackgroundBudget::get_waiter_count() const {
 }
 
 double BackgroundBudget::get_deadline_rate() const {
-  return max_repair_cost_bytes_ / Seconds(settings_.deadline).count();
+  return (max_repair_cost_bytes_ + max_fragment_cost_bytes_) / Seconds(settings_.deadline).count();
 }
 
 void BackgroundBudget::set_repair_cost(double cost_bytes) {
   max_repair_cost_bytes_ = cost_bytes == 0 ? 0 : std::max(max_repair_cost_bytes_, cost_bytes);
+}
+
+void BackgroundBudget::set_fragment_repair_cost(double cost_bytes) {
+  max_fragment_cost_bytes_ = cost_bytes == 0 ? 0 : std::max(max_fragment_cost_bytes_, cost_bytes);
 }
 
 bool BackgroundBudget::has_clients() const {

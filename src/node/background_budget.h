@@ -47,6 +47,8 @@ class BackgroundBudget {
   void record_peer_rates(uint64_t rate, uint64_t deadline_rate);
   // `cost_bytes` is what the budget will be charged until this node's repair ends.
   void set_repair_cost(double cost_bytes);
+  // The same for the fragments that this node's primaries repair.
+  void set_fragment_repair_cost(double cost_bytes);
 
   // Bytes per second.
   [[nodiscard]] double get_rate() const;
@@ -114,6 +116,7 @@ class BackgroundBudget {
   uint32_t paused_period_count_ = 0;  // Includes the current one; 0 outside a pause.
   uint64_t pause_count_ = 0;
   double max_repair_cost_bytes_ = 0;
+  double max_fragment_cost_bytes_ = 0;
   double peer_deadline_rate_ = 0;
 };
 

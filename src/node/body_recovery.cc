@@ -103,6 +103,7 @@ void BodyRecovery::check_requests() {
   const TimePoint now = context_.runtime.get_time();
   std::vector<Fetch*> abandoned;
   for (const auto& fetch : fetches_) {
+    if (fetch->is_assembling && now - fetch->progress_time >= kOverdueTime) fetch->slot = {};
     if (fetch->request_id == 0) continue;
     if (!fetch->is_urgent && now - fetch->progress_time >= kOverdueTime &&
         !PICKET_WEAKENED("slow_source_keeps_window")) {
@@ -116,7 +117,7 @@ void BodyRecovery::check_requests() {
         expired_requests_.erase(expired_requests_.begin());
       }
       abandoned.push_back(fetch.get());
-    } else if (!context_.map.get_node(fetch->source).up || !needs_bodies(fetch->group)) {
+    } else if (!context_.map.get_node(fetch->source).up || !is_needed(*fetch)) {
       abandoned.push_back(fetch.get());
     } else if (!fetch->is_urgent && now - fetch->poll_time >= kPollInterval) {
       fetch->poll_time = now;
@@ -126,7 +127,7 @@ void BodyRecovery::check_requests() {
   for (Fetch* fetch : abandoned) {
     add_request(*fetch).set_is_cancelled(true);
     fetch->request_id = 0;
-    needs_bodies(fetch->group) ? continue_fetch(*fetch) : finish_fetch(*fetch);
+    is_needed(*fetch) ? continue_fetch(*fetch) : finish_fetch(*fetch);
   }
 }
 
@@ -179,7 +180,8 @@ void BodyRecovery::start_passes() {
     const auto is_its_pass = [group_id = id](const auto& fetch) {
       return fetch->group == group_id && !fetch->is_urgent;
     };
-    if (!needs_bodies(id) || retry_times_.contains(id) || list_sources(id).empty() ||
+    if (!needs_bodies(id) || retry_times_.contains(id) ||
+        (list_sources(id).empty() && context_.map.sets.empty()) ||
         std::ranges::any_of(fetches_, is_its_pass)) {
       continue;
     }
@@ -215,13 +217,24 @@ BodyRecovery::Fetch& BodyRecovery::add_fetch(GroupId group, bool is_urgent) {
 
 void BodyRecovery::fetch_urgently(GroupId group, const proto::ObjectRecord& record) {
   const auto is_same_body = [&](const auto& fetch) {
-    return fetch->is_urgent && !fetch->records.empty() && fetch->records[0].key() == record.key();
+    return fetch->is_urgent && !fetch->on_copy && !fetch->records.empty() &&
+           fetch->records[0].key() == record.key();
   };
   if (count_fetches(true) >= kMaxUrgentFetchCount || std::ranges::any_of(fetches_, is_same_body)) {
     return;
   }
   Fetch& fetch = add_fetch(group, true);
   fetch.records.push_back(record);
+  send_request(fetch);
+}
+
+void BodyRecovery::fetch_copy(GroupId group, const proto::ObjectRecord& record,
+                              std::function<void(std::optional<Buffer>)> done) {
+  if (!context_.map.is_live(group)) return done(std::nullopt);
+  Fetch& fetch = add_fetch(group, true);
+  fetch.records.push_back(record);
+  fetch.records.back().clear_coding();
+  fetch.on_copy = std::move(done);
   send_request(fetch);
 }
 
@@ -320,9 +333,12 @@ proto::BodyRequest& BodyRecovery::add_request(const Fetch& fetch) {
 void BodyRecovery::send_request(Fetch& fetch) {
   const std::vector<NodeId> sources = list_sources(fetch.group);
   if (fetch.attempt_count >= sources.size()) {
-    PICKET_COVER("body_unavailable");
-    list_batch(fetch);
-    return;
+    // A read assembles the body by itself.
+    const auto is_skipped = [&](const proto::ObjectRecord& record) {
+      return fetch.is_urgent || !record.has_coding();
+    };
+    if (std::erase_if(fetch.records, is_skipped) != 0) PICKET_COVER("body_unavailable");
+    return assemble_next_body(fetch);
   }
   // Otherwise every slot would end up waiting for the slowest source.
   const auto get_load = [&](size_t index) {
@@ -366,7 +382,7 @@ void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
   if (!fetch.is_urgent) adjust_reply_timeout(fetch.progress_time);
   fetch.request_id = 0;
   if (fetch.is_overdue) fetch.slot = budget_.get_fetch_window().take_slot(sum_costs(fetch.records));
-  if (!needs_bodies(fetch.group)) return finish_fetch(fetch);
+  if (!is_needed(fetch)) return finish_fetch(fetch);
   for (int position = 0; position < reply.record_indexes_size(); ++position) {
     const Buffer& body = bodies[position];
     if (reply.record_indexes(position) >= fetch.records.size()) continue;
@@ -375,24 +391,47 @@ void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
         get_checksum(body) != record.checksum()) {
       continue;
     }
-    ++fetch.restore_count;
-    ++recovered_count_;
-    recovered_bytes_ += body.size();
-    fetch.has_restored = true;
-    budget_.record_repair();
-    const std::function<void()> on_restored = fetch.lifetime.guard_callback([this, &fetch] {
-      if (--fetch.restore_count == 0) continue_fetch(fetch);
-    });
-    if (fetch.released_segment == 0) {
-      context_.store.restore_body(fetch.group, record, body, on_restored);
-    } else {
-      context_.store.replace_unreadable_body(fetch.released_segment, fetch.group, record, body,
-                                             on_restored);
+    if (fetch.on_copy) {
+      context_.runtime.defer(std::bind_front(std::exchange(fetch.on_copy, {}), body));
+      return finish_fetch(fetch);
     }
+    ++fetch.restore_count;
+    restore_body(fetch, record, body, fetch.lifetime.guard_callback([this, &fetch] {
+      if (--fetch.restore_count == 0) continue_fetch(fetch);
+    }));
     record.clear_key();
   }
   std::erase_if(fetch.records, [](const auto& record) { return record.key().empty(); });
   if (fetch.restore_count == 0) continue_fetch(fetch);
+}
+
+void BodyRecovery::assemble_next_body(Fetch& fetch) {
+  fetch.is_assembling = !fetch.records.empty();
+  if (!fetch.is_assembling) return list_batch(fetch);
+  fetch.progress_time = context_.runtime.get_time();
+  const std::function<void()> on_finished = fetch.lifetime.guard_callback([this, &fetch] {
+    fetch.records.pop_back();
+    assemble_next_body(fetch);
+  });
+  const auto on_assembled = [this, &fetch, on_finished](const Result<Buffer>& body) {
+    if (!body.ok() || !needs_bodies(fetch.group)) return on_finished();
+    PICKET_COVER("missing_body_decoded");
+    restore_body(fetch, fetch.records.back(), *body, on_finished);
+  };
+  assembler_.assemble_body(fetch.records.back(), fetch.lifetime.guard_callback(on_assembled));
+}
+
+void BodyRecovery::restore_body(Fetch& fetch, const proto::ObjectRecord& record, const Buffer& body,
+                                const std::function<void()>& done) {
+  ++recovered_count_;
+  recovered_bytes_ += body.size();
+  fetch.has_restored = true;
+  budget_.record_repair();
+  if (fetch.released_segment == 0) {
+    context_.store.restore_body(fetch.group, record, body, done);
+  } else {
+    context_.store.replace_unreadable_body(fetch.released_segment, fetch.group, record, body, done);
+  }
 }
 
 void BodyRecovery::continue_fetch(Fetch& fetch) {
@@ -406,6 +445,7 @@ void BodyRecovery::continue_fetch(Fetch& fetch) {
 }
 
 void BodyRecovery::finish_fetch(Fetch& fetch) {
+  if (fetch.on_copy) context_.runtime.defer(std::bind_front(fetch.on_copy, std::nullopt));
   if (!fetch.is_urgent) {
     if (fetch.has_restored) {
       stalled_groups_.erase(fetch.group);

@@ -4,6 +4,8 @@
 // first. Both ends pay their node's background budget. A body is immutable and is checked against
 // the index's checksum, so any holder may supply it, in any interval.
 //
+// A pending body that no replica supplies is read from its fragments (E8).
+//
 // A batch holds its part of the fetch window until it is durable. A request that is overdue gives
 // that up, and other holders are then preferred, so one slow source cannot fill the window.
 //
@@ -26,6 +28,7 @@
 #include "base/lifetime.h"
 #include "node/background_budget.h"
 #include "node/body_server.h"
+#include "node/erasure/body_assembler.h"
 #include "node/hosted_groups.h"
 
 namespace picket {
@@ -33,15 +36,19 @@ namespace picket {
 class BodyRecovery {
  public:
   BodyRecovery(NodeContext& context, const RecoverySettings& settings, HostedGroups& groups,
-               BackgroundBudget& budget)
+               BackgroundBudget& budget, BodyAssembler& assembler)
       : context_(context),
         settings_(settings),
         groups_(groups),
         budget_(budget),
+        assembler_(assembler),
         server_(context, groups, budget) {}
 
   // Fetches one body that a client waits for, outside the slots and the budget.
   void fetch_urgently(GroupId group, const proto::ObjectRecord& record);
+  // Likewise, but passes the body to `done` instead of storing it, or nothing if no replica has it.
+  void fetch_copy(GroupId group, const proto::ObjectRecord& record,
+                  std::function<void(std::optional<Buffer>)> done);
   void on_request(NodeId sender, GroupId group, const proto::BodyRequest& request) {
     server_.on_request(sender, group, request);
   }
@@ -74,11 +81,16 @@ class BodyRecovery {
     bool has_restored = false;
     std::optional<TimePoint> reread_start_time;  // Of the first batch that had no space.
     uint64_t released_segment = 0;  // If not 0, `records` are unreadable bodies of this segment.
+    bool is_assembling = false;
+    std::function<void(std::optional<Buffer>)> on_copy;  // Only for fetch_copy().
     Lifetime lifetime;
   };
 
   [[nodiscard]] std::vector<NodeId> list_sources(GroupId group) const;
   [[nodiscard]] bool needs_bodies(GroupId group) const;
+  [[nodiscard]] bool is_needed(const Fetch& fetch) const {
+    return fetch.on_copy || needs_bodies(fetch.group);
+  }
   [[nodiscard]] size_t count_fetches(bool is_urgent) const;
   [[nodiscard]] size_t count_requests(NodeId source) const;
   [[nodiscard]] bool is_overdue(NodeId source) const;
@@ -95,6 +107,9 @@ class BodyRecovery {
   void reread_bodies(Fetch& fetch, std::vector<proto::ObjectRecord> records);
   void start_attempt(Fetch& fetch);
   void send_request(Fetch& fetch);
+  void assemble_next_body(Fetch& fetch);
+  void restore_body(Fetch& fetch, const proto::ObjectRecord& record, const Buffer& body,
+                    const std::function<void()>& done);
   void continue_fetch(Fetch& fetch);
   void finish_fetch(Fetch& fetch);
 
@@ -102,6 +117,7 @@ class BodyRecovery {
   const RecoverySettings& settings_;
   HostedGroups& groups_;
   BackgroundBudget& budget_;
+  BodyAssembler& assembler_;
   BodyServer server_;
   std::vector<std::unique_ptr<Fetch>> fetches_;
   Duration reply_timeout_ = kBodyRequestTimeout;

@@ -13,19 +13,6 @@ constexpr uint64_t kSliceBytes = uint64_t{32} << 10;
 constexpr size_t kMaxQueuedSliceCount = 8192;
 constexpr Duration kHungReadTime = std::chrono::seconds(2);
 
-// V5: the requester's row may be current while this node's is not. A history key finds either.
-void read_stored_body(Store& store, GroupId group, const std::string& key, Version version,
-                      const std::function<void(std::optional<Buffer>)>& done) {
-  store.read_once(group, key, [&store, group, key, version, done](Result<ReadResult> result) {
-    if (!result.ok()) return done(std::nullopt);
-    const std::optional<proto::ObjectRecord>& record = result->record;
-    if (record && get_version(*record) == version) return done(result->body);
-    if (get_key_space(key) != KeySpace::kObject || PICKET_WEAKENED("serve_body_by_key_alone"))
-      return done(std::nullopt);
-    read_stored_body(store, group, make_history_key(key, version), version, done);
-  });
-}
-
 // Reads the body of exactly `version`; empty if it is not here. May call back at once.
 void read_body(Store& store, const Replica& replica, std::string_view key, Version version,
                const std::function<void(std::optional<Buffer>)>& done) {
@@ -39,6 +26,19 @@ void read_body(Store& store, const Replica& replica, std::string_view key, Versi
 }
 
 }  // namespace
+
+// V5: the requester's row may be current while this node's is not. A history key finds either.
+void read_stored_body(Store& store, GroupId group, const std::string& key, Version version,
+                      const std::function<void(std::optional<Buffer>)>& done) {
+  store.read_once(group, key, [&store, group, key, version, done](Result<ReadResult> result) {
+    if (!result.ok()) return done(std::nullopt);
+    const std::optional<proto::ObjectRecord>& record = result->record;
+    if (record && get_version(*record) == version) return done(result->body);
+    if (get_key_space(key) != KeySpace::kObject || PICKET_WEAKENED("serve_body_by_key_alone"))
+      return done(std::nullopt);
+    read_stored_body(store, group, make_history_key(key, version), version, done);
+  });
+}
 
 // The answer to one BodyRequest. It is sent when the last read has finished.
 struct BodyServer::PendingReply {

@@ -20,6 +20,11 @@ inline constexpr Duration kBodyRequestTimeout = std::chrono::seconds(5);
 // What a body costs the background budget, its disk operation and message included.
 inline uint64_t get_body_cost(const proto::ObjectRecord& record) { return record.size() + 1024; }
 
+// Reads the body of exactly `version` from the index, whether that is current or not. `done` may
+// run at once.
+void read_stored_body(Store& store, GroupId group, const std::string& key, Version version,
+                      const std::function<void(std::optional<Buffer>)>& done);
+
 class BodyServer {
  public:
   BodyServer(NodeContext& context, HostedGroups& groups, BackgroundBudget& budget)

@@ -9,6 +9,7 @@
 #include "monitor_client/monitor_client.h"
 #include "node/body_recovery.h"
 #include "node/boot.h"
+#include "node/erasure/coding_scheduler.h"
 #include "node/erasure/fragment_server.h"
 #include "node/hosted_groups.h"
 #include "node/hot_key_detector.h"
@@ -114,6 +115,7 @@ class BootedNode {
       {context_.runtime, context_.store, context_.map, context_.self, context_.boot_id}};
   HostedGroups groups_;
   BodyRecovery recovery_;
+  CodingScheduler coding_{{context_, settings_, groups_, recovery_, fragment_client_, assembler_}};
   Scrubber scrubber_;
   PeerRouter peer_router_;
   HotKeyDetector detector_{context_, settings_, delays_, hot_keys_};

@@ -101,6 +101,7 @@ void GroupDriver::find_version(GroupId group, Ticket ticket, const std::string& 
 }
 
 void GroupDriver::compute_digest(GroupId group, uint64_t sequence) {
+  if (groups_.on_scrub_point) groups_.on_scrub_point(group, sequence);
   const SnapshotId snapshot = context_.store.open_snapshot(group);
   context_.store.compute_digest(
       snapshot, [this, group, sequence, snapshot](const Result<GroupDigest>& result) {

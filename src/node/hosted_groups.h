@@ -38,6 +38,9 @@ class HostedGroups {
   HostedGroups(NodeContext& context, HostMarker& marker, PeerWatcher& watcher,
                std::function<void()> on_group_active, std::function<void()> on_split);
 
+  // The group's index is at the scrub point now. It runs within the group's event, likewise.
+  std::function<void(GroupId, uint64_t sequence)> on_scrub_point;
+
   void load_groups(std::vector<RecoveredGroup> recovered);
   void on_map(const std::vector<GroupId>& changed_groups);
   void on_durable();

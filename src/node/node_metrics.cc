@@ -59,6 +59,15 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
               watcher_.get_probe_count());
   add_counter("node_recovered_bytes_total", "Bytes of bodies fetched from other nodes.",
               recovery_.get_recovered_bytes());
+  const CodingCounters& coding = coding_.get_counters();
+  add_counter("node_coding_rounds_total", "Rounds of erasure coding begun as a primary.",
+              coding.round_count);
+  add_counter("node_coding_encoded_bytes_total", "Bytes of bodies encoded into fragments.",
+              coding.encoded_bytes);
+  add_counter("node_coding_decoded_bytes_total", "Bytes of bodies decoded to repair fragments.",
+              coding.decoded_bytes);
+  add_counter("node_coding_repaired_bytes_total", "Bytes of fragments repaired or moved.",
+              coding.repaired_bytes);
   add_counter("node_background_pauses_total",
               "Pauses in which recovery and scrub measured their effect on latency.",
               budget_.get_pause_count());

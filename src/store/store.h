@@ -389,6 +389,8 @@ class Store {
   [[nodiscard]] virtual uint64_t get_available_bytes() const = 0;
   // Whether the file system is full, and the index needs the rest of its journal for deletes.
   [[nodiscard]] virtual bool is_index_space_short() const = 0;
+  // Within this time, the store erases the bytes of a deleted body.
+  [[nodiscard]] virtual Duration get_erase_time() const = 0;
   // Sets the rate that compaction may use while space is not short.
   virtual void set_compaction_rate(uint64_t bytes_per_s) = 0;
   // The store probes an idle disk itself.

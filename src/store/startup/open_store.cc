@@ -277,6 +277,10 @@ class SegmentStore final : public Store {
     return parts_->context.index->is_space_short();
   }
 
+  [[nodiscard]] Duration get_erase_time() const override {
+    return parts_->context.settings.erase_time;
+  }
+
   void set_compaction_rate(uint64_t bytes_per_s) override {
     parts_->compactor.set_rate(bytes_per_s);
   }

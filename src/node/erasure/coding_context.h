@@ -1,0 +1,95 @@
+// What the rounds of one node share, and what a primary knows about the coding of one group.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "node/body_recovery.h"
+#include "node/erasure/body_assembler.h"
+#include "node/erasure/fragment_client.h"
+#include "node/hosted_groups.h"
+#include "node/node_settings.h"
+
+namespace picket {
+
+struct CodingCounters {
+  uint64_t round_count = 0;
+  uint64_t encoded_bytes = 0;   // Of whole bodies.
+  uint64_t decoded_bytes = 0;   // Of the bodies that repairs have read from fragments.
+  uint64_t repaired_bytes = 0;  // Of fragments, moved ones included.
+};
+
+struct CodingContext {
+  NodeContext& node;
+  const NodeSettings& settings;
+  HostedGroups& groups;
+  BodyRecovery& recovery;
+  FragmentClient& client;
+  BodyAssembler& assembler;
+  CodingCounters counters;
+};
+
+// The holder of one fragment index.
+struct HolderState {
+  FragmentAddress address;
+  Member member;
+  uint64_t list_checksum = 0;  // Of its part of the group's last list.
+  // Its last answer. `boot_id` is 0 if there is none, or if a request has failed since.
+  BootId boot_id{};
+  bool has_list = false;  // It had merged the last list.
+  uint64_t missing_count = 0;
+  uint64_t missing_bytes = 0;
+  uint64_t available_bytes = 0;
+  bool is_full = false;
+  TimePoint poll_time;  // Of the next query.
+
+  // `base` is that of the last list.
+  void record_answer(const Result<HolderAnswer>& answer, Version base);
+  [[nodiscard]] bool has_current_answer(const ClusterMap& map) const {
+    return is_member_up(map, member) && boot_id == map.get_node(member.node).boot_id;
+  }
+  // E7: its running process has the last list, and every fragment of it.
+  [[nodiscard]] bool is_complete(const ClusterMap& map) const {
+    return has_current_answer(map) && has_list && missing_count == 0;
+  }
+  [[nodiscard]] bool needs_repair(const ClusterMap& map) const {
+    return has_current_answer(map) && !is_complete(map);
+  }
+};
+
+// It lasts for one interval.
+struct GroupCoding {
+  GroupId group{};
+  Epoch interval_epoch{};
+  Epoch set_epoch{};
+  std::vector<HolderState> holders;  // By fragment index.
+  Version base;                      // Of the last list. 0 before the first.
+  proto::CodingReport totals;        // Without the fields that describe holders.
+  bool has_report = false;           // The holders have been asked in this interval.
+
+  // The results of the last scan.
+  uint64_t row_count = 0;
+  uint64_t scanned_sequence = 0;  // The log ends here unless it has a write that the scan lacks.
+  bool has_young_bodies = false;  // Some are large enough for coding, and not yet old enough.
+  bool is_listed = false;         // The holders of the current set have been sent a list.
+  bool is_agreed = false;         // E4: the last list was, and no row has become replicated since.
+  bool converts_back = false;     // E8: some rows are to become replicated.
+
+  // A set that has not been placed has no holders.
+  [[nodiscard]] bool are_holders_complete(const ClusterMap& map) const {
+    if (holders.empty()) return totals.coded_count() + totals.pending_count() == 0;
+    return std::ranges::all_of(holders,
+                               [&](const HolderState& holder) { return holder.is_complete(map); });
+  }
+  [[nodiscard]] bool needs_repair(const ClusterMap& map) const {
+    return std::ranges::any_of(holders,
+                               [&](const HolderState& holder) { return holder.needs_repair(map); });
+  }
+  // Takes the holders of `set`, and keeps what is known about those that have stayed.
+  void update_set(const SetRecord& set, ErasureCode code);
+  [[nodiscard]] proto::CodingReport make_report(const ClusterMap& map) const;
+};
+
+}  // namespace picket

@@ -1,0 +1,99 @@
+// One round of erasure coding on a group's primary. It is destroyed if the interval or the set
+// changes, so all that it learns is about one log and one list of holders.
+//
+// 1. It logs a scrub point, scans the index there, and waits for the other members' scans (E4).
+// 2. It sends each holder its list, and learns which fragments are missing.
+// 3. It sends those, and asks again.
+// 4. It ends the pending state of the listed rows: they become coded (E2) or replicated (E8).
+// 5. If it is a converting round, it encodes bodies or converts them back. The next round lists the
+//    former, and this one waits for the members to fetch the latter.
+//
+// Only rounds change a row's state, and a group has one round at a time. So a listed row is still
+// in its listed state, or has been deleted, when this round logs a change of it.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "node/erasure/body_encoder.h"
+#include "node/erasure/change_logger.h"
+#include "node/erasure/coding_scan.h"
+#include "node/erasure/fragment_repair.h"
+
+namespace picket {
+
+class CodingRound {
+ public:
+  // `on_finished` runs once, and must not destroy the round at once.
+  CodingRound(CodingContext& context, GroupCoding& state, bool is_converting,
+              std::function<void()> on_finished);
+
+  // The index is at this entry now. Runs within the group's event, and does not call into it.
+  void on_scrub_point(uint64_t sequence);
+  void on_tick();
+
+  [[nodiscard]] bool is_converting() const { return is_converting_; }
+  // Steps 1 to 4 are over, so the round sends no more lists or queries.
+  [[nodiscard]] bool has_listed() const { return phase_ >= Phase::kEncoding; }
+  [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
+  // Whether it has repaired a fragment or changed a state.
+  [[nodiscard]] bool has_made_progress() const { return has_repaired_ || changes_.has_logged(); }
+
+ private:
+  enum class Phase : uint8_t {
+    kStarting,
+    kApplying,
+    kScanning,
+    kAgreeing,
+    kListing,
+    kEncoding,
+    kFetching,
+    kFinished,
+  };
+
+  void enter_phase(Phase phase);
+  void on_scan(Result<CodingScanResult> result);
+  void make_lists();
+  void send_lists(const std::vector<Buffer>& lists);
+  void on_merge(uint32_t index, const Result<HolderAnswer>& answer);
+  void repair_fragments();
+  void query_holders();
+  void send_former_lists();
+  void finish_listing();
+  void end_pending_states(const CodingLog& log);
+  void encode_bodies();
+  void convert_rows_back(const CodingLog& log);
+  void poll_fetches(const CodingLog& log);
+  void finish_round();
+
+  [[nodiscard]] bool has_map_code(const ListedRow& row) const {
+    return get_erasure_code(row.record) == map_.erasure_code;
+  }
+  [[nodiscard]] bool is_decodable(size_t row_index) const;
+  [[nodiscard]] bool is_separated() const;
+
+  CodingContext& context_;
+  Runtime& runtime_ = context_.node.runtime;
+  const ClusterMap& map_ = context_.node.map;
+  GroupCoding& state_;
+  const bool is_converting_;
+  std::function<void()> on_finished_;
+  const Epoch start_epoch_ = map_.epoch;
+  Phase phase_ = Phase::kStarting;
+  TimePoint phase_start_time_ = runtime_.get_time();
+  Version base_;  // Of the scrub point.
+  CodingScanResult scanned_;
+  bool is_agreed_ = false;
+  size_t pending_request_count_ = 0;
+  MissingFragments missing_;
+  bool has_repaired_ = false;
+  std::vector<size_t> fetched_rows_;  // This round has made them pending, from coded.
+  ChangeLogger changes_{context_, state_};
+  std::optional<CodingScan> scan_;
+  std::optional<FragmentRepair> repair_;
+  std::optional<BodyEncoder> encoder_;
+  Lifetime lifetime_;
+};
+
+}  // namespace picket
