@@ -26,18 +26,19 @@ constexpr int kActiveSteps = 25;
 
 }  // namespace
 
-void OverloadDetector::start_plateau(TimePoint now, size_t request_count, bool is_base) {
+void OverloadDetector::start_plateau(TimePoint now, Demand demand, bool is_base) {
   plateau_end_ = now + step_time_;
-  level_ = request_count;
+  level_ = demand.request_count;
+  rejected_count_ = demand.rejected_count;
   is_base_ = is_base;
 }
 
-bool OverloadDetector::update_level(TimePoint now, size_t request_count,
-                                    Duration min_growth_duration) {
+bool OverloadDetector::update_level(TimePoint now, Demand demand, Duration min_growth_duration) {
+  const size_t request_count = demand.request_count;
   // The queue has drained, or mostly.
   if (now > update_time_ + step_time_ || request_count < level_ / 2) {
     step_count_ = 0;
-    start_plateau(now, request_count, true);
+    start_plateau(now, demand, true);
   }
   update_time_ = now;
   if (now < plateau_end_) {
@@ -47,18 +48,21 @@ bool OverloadDetector::update_level(TimePoint now, size_t request_count,
   }
   const size_t step =
       std::max(base_level_ / kBaseLevelsPerStep, level_ / kLevelsPerStep) + kMinStep;
-  if (request_count <= level_ + step && !PICKET_WEAKENED("refuse_without_growth")) return false;
+  const bool has_grown =
+      request_count > level_ + step ||
+      (demand.rejected_count > rejected_count_ && !PICKET_WEAKENED("limit_hides_growth"));
+  if (!has_grown && !PICKET_WEAKENED("refuse_without_growth")) return false;
   const Duration max_step_gap = std::max(kShortStepGap, kStepTimesPerGap * step_time_);
   step_count_ = now > plateau_end_ + max_step_gap ? 1 : step_count_ + 1;
   if (step_count_ == 1) first_step_time_ = now;
   const bool is_lasting =
       step_count_ >= kMinStepCount && now >= first_step_time_ + min_growth_duration;
   if ((!is_lasting && !is_overloaded(now)) || PICKET_WEAKENED("never_refuse")) {
-    start_plateau(now, request_count, false);
+    start_plateau(now, demand, false);
     return false;
   }
   overload_end_ = now + max_step_gap;
-  start_plateau(now, 0, true);
+  start_plateau(now, {0, demand.rejected_count}, true);
   return true;
 }
 

@@ -4,6 +4,9 @@
 // its number of requests in progress has a plateau, whereas that of an overload keeps growing. Each
 // round of refusals needs new growth, so a caller that was misjudged while it started is refused no
 // further.
+//
+// client_max_in_flight also gives that number a plateau, and a steep surge reaches it before the
+// growth is evident. So the calls that it rejects count as growth.
 #pragma once
 
 #include <cstddef>
@@ -13,6 +16,12 @@
 
 namespace picket {
 
+// What the callers of one client ask of it.
+struct Demand {
+  size_t request_count = 0;     // In progress.
+  uint64_t rejected_count = 0;  // By client_max_in_flight, since the client's start.
+};
+
 class OverloadDetector {
  public:
   // The peak of each `step_time` is the level that the next step of growth must exceed.
@@ -20,12 +29,11 @@ class OverloadDetector {
 
   // Call several times in each `step_time` while requests wait. Returns whether to refuse the ones
   // that have waited long. An overload begins only after `min_growth_duration` of growth.
-  [[nodiscard]] bool update_level(TimePoint now, size_t request_count,
-                                  Duration min_growth_duration = {});
+  [[nodiscard]] bool update_level(TimePoint now, Demand demand, Duration min_growth_duration = {});
   [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < overload_end_; }
 
  private:
-  void start_plateau(TimePoint now, size_t request_count, bool is_base);
+  void start_plateau(TimePoint now, Demand demand, bool is_base);
 
   Duration step_time_;
   TimePoint update_time_ = TimePoint::min();
@@ -36,6 +44,7 @@ class OverloadDetector {
   size_t base_level_ = 0;  // When the queue formed, or after the last refusals.
   bool is_base_ = false;   // The current plateau sets `base_level_`.
   uint32_t step_count_ = 0;
+  uint64_t rejected_count_ = 0;  // At the start of the plateau.
 };
 
 // What one queue of waiters does about an overload. The client's queues for a node and for large

@@ -129,6 +129,29 @@ TEST_P(FlowControl, GrowingQueueIsRefusedUnlessSheddingIsOff) {
   EXPECT_EQ(run_reads(3000, 300us) == 0, GetParam());
 }
 
+// The queue reaches max_in_flight within 50 ms, and then cannot grow.
+TEST_P(FlowControl, SurgeThatReachesTheLimitAtOnceLeavesNoStandingQueue) {
+  start_cluster("limit_hides_growth", {.settings = {.max_in_flight = 1000}});
+  limit_nodes({{0, 2ms}, {1, 2ms}, {2, 2ms}});
+  const Duration start_time = cluster->world.get_time();
+  std::vector<Duration> latencies;
+  for (int index = 0; index < 40'000; ++index) {
+    cluster->client->get(FakeCluster::kBucket, std::to_string(index), {},
+                         [&, call_time = cluster->world.get_time()](const Result<Object>& object) {
+                           if (object.status().code() == StatusCode::kNotFound &&
+                               call_time > start_time + 1s) {
+                             latencies.push_back(cluster->world.get_time() - call_time);
+                           }
+                         });
+    cluster->world.run_for(50us);
+  }
+  cluster->world.run_for(ClientSettings().request_timeout);
+  ASSERT_GT(latencies.size(), 300);
+  std::ranges::sort(latencies);
+  const Duration p99 = latencies[latencies.size() * 99 / 100];
+  EXPECT_EQ(p99 > 300ms, GetParam()) << p99 / 1ms << " ms";
+}
+
 // The parameter is whether all three nodes are slow, or one. Like nodes before 0.4.0, they report
 // no reply count.
 class Slowdown : public FlowControl {
