@@ -154,7 +154,12 @@ void BodyRecovery::fill_report(proto::NodeReport& report) const {
   report.set_recovered_bytes(recovered_bytes_);
   report.set_lacks_space_for_bodies(context_.runtime.get_time() <
                                     no_space_time_ + kNoSpaceLifetime);
-  for (const auto& [id, group] : groups_.get_groups()) {
+  // An idle group has its index, and any change of its missing bodies schedules a tick.
+  const std::vector<GroupId> ids =
+      is_tick_scheduled_ ? groups_.list_held_groups() : groups_.list_awake_groups();
+  for (const GroupId id : ids) {
+    const Group* group = groups_.find_without_waking(id);
+    if (group == nullptr) continue;
     const GroupRecord& record = context_.map.get_group(id);
     const Replica& replica = group->get_replica();
     const uint64_t missing_count =

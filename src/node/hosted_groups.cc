@@ -234,6 +234,15 @@ Group* HostedGroups::find_without_waking(GroupId id) const {
   return found == groups_by_id_.end() ? nullptr : found->second.group;
 }
 
+std::vector<GroupId> HostedGroups::list_awake_groups() const {
+  std::vector<GroupId> ids;
+  for (const auto& [id, slot] : groups_by_id_) {
+    if (slot.skipped_tick_count == 0) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 Primary* HostedGroups::find_active_primary(GroupId id) const {
   const Group* group = find_group(id);
   Primary* primary = group == nullptr ? nullptr : group->get_primary();

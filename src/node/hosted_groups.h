@@ -57,6 +57,10 @@ class HostedGroups {
   // Null unless this node is the group's primary and serves it.
   [[nodiscard]] Primary* find_active_primary(GroupId id) const;
   [[nodiscard]] const Groups& get_groups() const { return groups_; }
+  // With those that the local splits will yield.
+  [[nodiscard]] std::vector<GroupId> list_held_groups() const;
+  // The groups that were not idle at their last tick, or may have changed since. Sorted.
+  [[nodiscard]] std::vector<GroupId> list_awake_groups() const;
   [[nodiscard]] const LocalSplitter& get_splitter() const { return splitter_; }
   void fill_split_report(proto::NodeReport& report) const;
   // Whether a GroupReport changed since the last call.
@@ -89,8 +93,6 @@ class HostedGroups {
   void add_children(std::vector<LocalSplitter::StoppedReplica> children);
   [[nodiscard]] std::optional<GroupId> find_group_to_split(uint32_t min_id) const;
   void prepare_split();
-  // With those that the local splits will yield.
-  [[nodiscard]] std::vector<GroupId> list_held_groups() const;
   void store_peers(const std::vector<GroupId>& held_groups);
   [[nodiscard]] bool can_erase_group(GroupId id, Epoch released_interval_epoch) const;
 

@@ -299,7 +299,7 @@ class SegmentStore final : public Store {
     report.set_capacity_bytes(parts_->files.get_capacity_bytes());
     report.set_free_bytes(get_available_bytes());
     report.set_live_bytes(parts_->pool.get_live_bytes());
-    report.set_object_count(count_objects());
+    report.set_object_count(estimate_object_count());
     report.set_index_bytes(parts_->context.index->get_disk_bytes() +
                            parts_->files.get_index_reserve());
     report.set_garbage_bytes(parts_->pool.get_garbage_bytes());
@@ -357,6 +357,31 @@ class SegmentStore final : public Store {
     return count - parts_->groups.count_retained_objects();
   }
 
+  // Is exact up to kMaxTableCount tables. With more, a count takes several calls, which return the
+  // previous one.
+  uint64_t estimate_object_count() {
+    constexpr size_t kMaxTableCount = 1024;
+    const std::map<TableId, GroupId>& tables = parts_->groups.get_table_groups();
+    if (tables.size() <= kMaxTableCount || !census_) return census_.emplace(count_objects()).result;
+    auto next = tables.lower_bound(census_->next_table);
+    for (size_t index = 0; index < kMaxTableCount && next != tables.end(); ++index, ++next) {
+      census_->partial_count += parts_->writer.get_totals(next->first).object_count;
+    }
+    if (next != tables.end()) {
+      census_->next_table = next->first;
+      return census_->result;
+    }
+    const uint64_t count = census_->partial_count;
+    return census_.emplace(count - std::min(count, parts_->groups.count_retained_objects())).result;
+  }
+
+  struct Census {
+    uint64_t result = 0;  // Of the last complete one.
+    TableId next_table = 0;
+    uint64_t partial_count = 0;
+  };
+
+  std::optional<Census> census_;
   std::unique_ptr<StoreParts> parts_;
   RecoveredState recovered_;
 };

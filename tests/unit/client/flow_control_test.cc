@@ -136,13 +136,13 @@ TEST_P(FlowControl, SurgeThatReachesTheLimitAtOnceLeavesNoStandingQueue) {
   const Duration start_time = cluster->world.get_time();
   std::vector<Duration> latencies;
   for (int index = 0; index < 40'000; ++index) {
-    cluster->client->get(FakeCluster::kBucket, std::to_string(index), {},
-                         [&, call_time = cluster->world.get_time()](const Result<Object>& object) {
-                           if (object.status().code() == StatusCode::kNotFound &&
-                               call_time > start_time + 1s) {
-                             latencies.push_back(cluster->world.get_time() - call_time);
-                           }
-                         });
+    cluster->client->get(
+        FakeCluster::kBucket, std::to_string(index), {},
+        [&, call_time = cluster->world.get_time()](const Result<Object>& object) {
+          if (object.status().code() == StatusCode::kNotFound && call_time > start_time + 1s) {
+            latencies.push_back(cluster->world.get_time() - call_time);
+          }
+        });
     cluster->world.run_for(50us);
   }
   cluster->world.run_for(ClientSettings().request_timeout);
