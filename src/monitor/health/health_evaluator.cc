@@ -193,7 +193,10 @@ void HealthEvaluator::update_stalls(Duration interval) {
   const Duration max_stall = kMaxStallFloorFactor * view_.get_settings().slow_link_floor;
   for (const NodeId id : reporting_nodes_) {
     History& history = histories_[to_number(id)];
-    const bool is_excused = history.is_busy || history.is_hot || PICKET_WEAKENED("ignore_stalls");
+    // Stalls prolong the memory of a surge, so that alone must not excuse them.
+    const bool is_saturated = history.is_busy && (!view_.get_node(id).has_room ||
+                                                  PICKET_WEAKENED("surge_excuses_stalls"));
+    const bool is_excused = is_saturated || history.is_hot || PICKET_WEAKENED("ignore_stalls");
     const Duration stall =
         is_excused ? 0s : Duration(microseconds(view_.get_node(id).load.loop_stall_us()));
     history.average_stall += std::chrono::duration_cast<Duration>(

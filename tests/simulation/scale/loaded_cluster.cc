@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace picket::sim {
 namespace {
 
 constexpr int kOperationsPerNodeAndSecond = 342;
 constexpr double kWriteProbability = 42.0 / kOperationsPerNodeAndSecond;
 constexpr double kReplaceProbability = 0.1;
-constexpr size_t kClientCount = 2;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ void LoadedCluster::start_cluster(const Shape& shape) {
   ClusterOptions options{.seed = seed == nullptr ? 1 : std::stoull(seed),
                          .monitor_count = 5,
                          .node_racks = {},
+                         .zone_count = shape.zone_count,
                          .group_count = shape.group_count,
                          .settings = shape.settings,
                          .check_node_maps = false,
@@ -27,9 +29,11 @@ void LoadedCluster::start_cluster(const Shape& shape) {
   for (uint32_t node = 0; node < shape.rack_count * shape.nodes_per_rack; ++node) {
     options.node_racks.push_back(node / shape.nodes_per_rack);
   }
+  const char* weakened_rule = std::getenv("PICKET_SIMULATION_WEAKEN");
+  test_hooks.weakened_rule = weakened_rule == nullptr ? "" : weakened_rule;
   cluster.emplace(options);
   ASSERT_TRUE(cluster->start().ok());
-  for (size_t index = 0; index < kClientCount; ++index) {
+  for (size_t index = 0; index < shape.client_count; ++index) {
     clients.push_back(&cluster->add_client({{"client_cache_bytes", "0"}}));
     uploads_.push_back(&clients.back()->put(fmt::format("first{}", index)));
   }
@@ -101,14 +105,22 @@ size_t LoadedCluster::count_primaries(uint32_t node) {
   return std::ranges::count(cluster->get_map().groups, NodeId{node}, &GroupRecord::primary);
 }
 
-Duration LoadedCluster::get_latency(Kind kind, DurationRange period, double quantile) {
-  std::vector<Duration> latencies;
+std::vector<const Call*> LoadedCluster::list_calls(Kind kind, DurationRange period) {
+  std::vector<const Call*> calls;
   for (const auto& [sample_kind, call] : samples_) {
     const bool has_kind =
         kind == Kind::kAnyWrite ? sample_kind != Kind::kRead : sample_kind == kind;
     if (has_kind && call->start_time >= period.minimum && call->start_time < period.maximum) {
-      latencies.push_back(call->end_time.value_or(get_time()) - call->start_time);
+      calls.push_back(call);
     }
+  }
+  return calls;
+}
+
+Duration LoadedCluster::get_latency(Kind kind, DurationRange period, double quantile) {
+  std::vector<Duration> latencies;
+  for (const Call* call : list_calls(kind, period)) {
+    latencies.push_back(call->end_time.value_or(get_time()) - call->start_time);
   }
   std::ranges::sort(latencies);
   return latencies.at(static_cast<size_t>(quantile * static_cast<double>(latencies.size() - 1)));

@@ -1,5 +1,5 @@
 // A cluster under Cinderlane's load per node, whose latencies a test can read for any period.
-// PICKET_SIMULATION_SEED selects another execution.
+// PICKET_SIMULATION_SEED selects another execution, and PICKET_SIMULATION_WEAKEN disables a rule.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -24,6 +24,8 @@ class LoadedCluster : public testing::Test {
     uint64_t group_count = 200;
     size_t object_size = 100;
     SettingValues settings;
+    size_t client_count = 2;
+    uint32_t zone_count = 0;
   };
 
   // Node n is in rack n / nodes_per_rack. The load runs until the test ends.
@@ -38,6 +40,9 @@ class LoadedCluster : public testing::Test {
   // The `quantile` of the latencies of the calls that started in `period`. An unfinished call
   // counts with its age.
   Duration get_latency(Kind kind, DurationRange period, double quantile = 0.999);
+
+  // The calls that started in `period`.
+  std::vector<const Call*> list_calls(Kind kind, DurationRange period);
 
   std::optional<Cluster> cluster;
   std::vector<SimulatedClient*> clients;
