@@ -1,6 +1,8 @@
 #include "node/listing_handler.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 
 #include "base/storage_key.h"
 
@@ -37,27 +39,44 @@ bool ListingHandler::refuse_if_full(const ClientCall& call, const proto::ListReq
   return is_full;
 }
 
-void ListingHandler::list_objects(const ClientCall& call, const proto::ListRequest& request,
+bool ListingHandler::can_list(const proto::ClientRequest& request, GroupId id) const {
+  const Group* group = groups_.find_without_waking(id);
+  return group != nullptr && group->can_serve(request) &&
+         Epoch{request.map_epoch()} >= context_.map.get_group(id).interval_epoch;
+}
+
+void ListingHandler::list_objects(const ClientCall& call, const proto::ClientRequest& request,
                                   std::vector<GroupId> groups, Epoch mark_epoch) {
+  const proto::ListRequest& list = request.list();
+  const size_t group_count = groups.size();
   ++pending_count_;
-  pending_group_count_ += groups.size();
-  const auto listing = std::make_shared<Listing>(
-      call, ScanRequest{std::move(groups), request.prefix(), request.start_after(), request.limit(),
-                        request.delimiter()});
-  listing->scan.includes_current = request.prefix().starts_with(to_number(KeySpace::kHistory));
-  listing->asks_usage = request.asks_usage();
-  listing->replica_tokens.reserve(listing->scan.groups.size());
-  for (const GroupId id : listing->scan.groups) {
+  pending_group_count_ += group_count;
+  const auto listing =
+      std::make_shared<Listing>(call, request, mark_epoch, group_count,
+                                ScanRequest{std::move(groups), list.prefix(), list.start_after(),
+                                            list.limit(), list.delimiter()});
+  listing->scan.includes_current = list.prefix().starts_with(to_number(KeySpace::kHistory));
+  listing->replica_tokens.reserve(group_count);
+  visit_groups(listing);
+}
+
+void ListingHandler::visit_groups(const std::shared_ptr<Listing>& listing) {
+  const auto unvisited_ids =
+      std::span(listing->scan.groups).subspan(listing->replica_tokens.size());
+  for (const GroupId id : std::views::take(unvisited_ids, kMaxVisitCount)) {
+    if (!can_list(listing->request, id) && !PICKET_WEAKENED("list_without_role"))
+      return on_group_listable(listing, false);
     Group& group = *groups_.find_without_waking(id);
     listing->replica_tokens.push_back(group.get_replica().get_lifetime().get_token());
     const size_t pending_count = listing->pending_count++;
     listing->is_unconfirmed = group.wait_for_listing(
-        call, request, mark_epoch,
+        listing->call, listing->request.list(), listing->mark_epoch,
         [this, listing](bool is_ready) { on_group_listable(listing, is_ready); });
     // A group in which the listing waits needs its ticks.
     if (listing->pending_count > pending_count) std::ignore = groups_.find_group(id);
   }
-  on_group_listable(listing, true);
+  if (unvisited_ids.size() <= kMaxVisitCount) return on_group_listable(listing, true);
+  context_.runtime.start_timer({}, [this, listing] { visit_groups(listing); });
 }
 
 void ListingHandler::on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable) {
@@ -86,7 +105,7 @@ void ListingHandler::start_scans() {
 
 void ListingHandler::release_listing(const Listing& listing) {
   --pending_count_;
-  pending_group_count_ -= listing.replica_tokens.size();
+  pending_group_count_ -= listing.group_count;
 }
 
 bool ListingHandler::refuse_if_failed(const Listing& listing, const Status& status) {
@@ -114,7 +133,7 @@ void ListingHandler::finish_scan(const Listing& listing, const Status& status,
 
 void ListingHandler::start_scan(const std::shared_ptr<Listing>& listing) {
   ++running_count_;
-  if (listing->asks_usage) {
+  if (listing->request.list().asks_usage()) {
     context_.store.read_bucket_totals(
         std::move(listing->scan.groups), get_bucket_id(listing->scan.prefix),
         [this, listing](const Result<BucketTotals>& totals) {

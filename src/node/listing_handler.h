@@ -17,30 +17,39 @@ namespace picket {
 
 class ListingHandler {
  public:
+  // A visit to a group costs about a microsecond of cache misses. A listing visits this many in one
+  // iteration of the loop.
+  static constexpr size_t kMaxVisitCount = 256;
+
   ListingHandler(NodeContext& context, const NodeSettings& settings, HostedGroups& groups)
       : context_(context), settings_(settings), groups_(groups) {}
 
   // Returns whether it has refused `request`, because the queue is full.
   bool refuse_if_full(const ClientCall& call, const proto::ListRequest& request);
-  // Each of `groups` has an active primary here, or a backup that has applied the request's
-  // min_sequences. `mark_epoch` is that of the listed bucket, or 0.
-  void list_objects(const ClientCall& call, const proto::ListRequest& request,
+  // Whether this node's role in `group` allows `request`.
+  [[nodiscard]] bool can_list(const proto::ClientRequest& request, GroupId group) const;
+  // Each of `groups` has applied the request's min_sequences. The listing is refused unless
+  // can_list() holds for each. `mark_epoch` is that of the listed bucket, or 0.
+  void list_objects(const ClientCall& call, const proto::ClientRequest& request,
                     std::vector<GroupId> groups, Epoch mark_epoch);
   void refuse_as_overloaded(const ClientCall& call);
 
  private:
   struct Listing {
     ClientCall call;
+    proto::ClientRequest request;
+    Epoch mark_epoch{};
+    size_t group_count = 0;
     ScanRequest scan;
-    // One for each group. A token expires when its replica is erased or split.
+    // One for each visited group. A token expires when its replica is erased or split.
     std::vector<std::weak_ptr<void>> replica_tokens;
     size_t pending_count = 1;
     TimePoint queue_time;
     bool failed = false;
     bool is_unconfirmed = false;
-    bool asks_usage = false;
   };
 
+  void visit_groups(const std::shared_ptr<Listing>& listing);
   void on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable);
   void start_scans();
   void start_scan(const std::shared_ptr<Listing>& listing);

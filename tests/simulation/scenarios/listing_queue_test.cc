@@ -8,7 +8,8 @@ namespace {
 class ListingQueue : public Scenario {
  protected:
   // Delivers a listing of the first `group_count` groups of node `p`.
-  void inject_listing(uint64_t tag, size_t group_count = 1, uint64_t epoch_offset = 0) {
+  void inject_listing(uint64_t tag, size_t group_count = 1, uint64_t epoch_offset = 0,
+                      std::optional<uint32_t> extra_group = {}) {
     const ClusterMap& map = cluster->get_map();
     proto::Envelope envelope;
     proto::ClientRequest& request = *envelope.mutable_client_request();
@@ -21,6 +22,7 @@ class ListingQueue : public Scenario {
     for (uint32_t group = 0; std::cmp_less(list.groups_size(), group_count); ++group) {
       if (map.get_group(GroupId{group}).primary == p->get_id()) list.add_groups(group);
     }
+    if (extra_group) list.add_groups(*extra_group);
     p->get_node().on_message(sender_, envelope, {});
   }
 
@@ -89,6 +91,21 @@ TEST_F(ListingQueue, ListingThatHasWaitedForTwoSecondsIsRefusedWithoutAScan) {
   run_for(4s);
   EXPECT_LE(answered_tags.size(), 10);
   EXPECT_EQ(answered_tags.size() + refused_tags.size(), 100);
+}
+
+TEST_F(ListingQueue, ListingOfManyGroupsTakesSeveralIterationsAndChecksEachRole) {
+  start_cluster({.group_count = 900});
+  record_replies();
+  set_scan_time(1ms);
+  inject_listing(1, 280);
+  // It overtakes the first only if that has yet to reach the scan.
+  inject_listing(2);
+  uint32_t backup_group = 899;
+  while (cluster->get_map().get_group(GroupId{backup_group}).primary == p->get_id()) --backup_group;
+  inject_listing(3, 280, 0, backup_group);
+  run_for(1s);
+  EXPECT_EQ(answered_tags, (std::vector<uint64_t>{2, 1}));
+  EXPECT_EQ(refused_tags, std::vector<uint64_t>{3});
 }
 
 TEST_F(ListingQueue, LateQueueAdmitsOnlyListingsOfFewGroups) {
