@@ -69,6 +69,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} bodies are missing, and none is being copied."
+      - alert: PicketBodiesUndecodable
+        expr: max(picket_cluster_undecodable_bodies) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} coded bodies cannot be read. Bring their holders back."
+      - alert: PicketFragmentsEndangered
+        expr: max(picket_cluster_coded_groups{state="endangered"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no fragment holder to spare. `picket status` says why."
+      - alert: PicketFragmentsMissing
+        expr: >-
+          max(picket_cluster_coded_groups{state="degraded"}) > 0
+          or max(picket_cluster_coded_groups{state="unreported"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups lack fragments, or have not checked them."
+      - alert: PicketSetsUnseparated
+        expr: max(picket_cluster_unseparated_sets) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} fragment sets have too many holders in one rack or zone."
       # After an upgrade, the first split waits for a day by design.
       - alert: PicketSplitsBlocked
         expr: max(picket_cluster_splits_blocked) > 0

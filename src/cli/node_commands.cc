@@ -19,18 +19,19 @@ struct NodeArguments {
 
 void wait_until_empty(Session& session, const proto::NodeSelector& selector, double timeout_s) {
   const auto holds_replicas = [&](const proto::NodeStatus& node) {
-    return node.replica_count() > 0 &&
+    return node.replica_count() + node.fragment_range_count() > 0 &&
            (std::ranges::count(selector.nodes(), node.id()) > 0 ||
             std::ranges::count(selector.racks(), node.rack()) > 0 ||
             (node.has_zone() && std::ranges::count(selector.zones(), node.zone()) > 0));
   };
   proto::AdminRequest query;
   query.mutable_get_status();
-  session.wait_until(query, timeout_s, "the nodes hold no replica", [&](const auto& result) {
-    // Monitors that wait for a rebuild list no node, at epoch 0.
-    return result.status().epoch() != 0 &&
-           std::ranges::none_of(result.status().nodes(), holds_replicas);
-  });
+  session.wait_until(query, timeout_s, "the nodes hold no replica or fragment",
+                     [&](const auto& result) {
+                       // Monitors that wait for a rebuild list no node, at epoch 0.
+                       return result.status().epoch() != 0 &&
+                              std::ranges::none_of(result.status().nodes(), holds_replicas);
+                     });
 }
 
 void change_nodes(Session& session, const NodeArguments& arguments, proto::NodeAction action) {

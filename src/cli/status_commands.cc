@@ -5,6 +5,7 @@
 #include "cli/arguments.h"
 #include "cli/chunk_check.h"
 #include "cli/commands.h"
+#include "cli/erasure_status.h"
 #include "cli/output.h"
 
 namespace picket {
@@ -140,22 +141,23 @@ std::string describe_splits(const proto::ClusterStatus& status) {
 void print_status(const proto::ClusterStatus& status) {
   const proto::GroupCounts& groups = status.groups();
   const auto count_nodes = [&](auto test) { return std::ranges::count_if(status.nodes(), test); };
-  print_table(
-      {{"Health:", fmt::format("{} (epoch {})", status.health(), status.epoch())},
-       {"Monitors:", describe_monitors(status)},
-       {"Nodes:", fmt::format("{} of {} up, {} in, {} slow", count_nodes(&proto::NodeStatus::up),
-                              status.nodes_size(), count_nodes(&proto::NodeStatus::in),
-                              count_nodes(&proto::NodeStatus::slow))},
-       {"Gateways:",
-        fmt::format("{} of {} up",
-                    std::ranges::count_if(status.gateways(), &proto::GatewayStatus::up),
-                    status.gateways_size())},
-       {"Groups:", fmt::format("{} of {} active, {} clean, {} degraded, {} moving{}",
-                               groups.active(), groups.total(), groups.clean(), groups.degraded(),
-                               groups.moving(), describe_splits(status))},
-       {"Data:", describe_data(status)},
-       {"Recovery:", describe_recovery(status.recovery())},
-       {"Versions:", describe_versions(status)}});
+  std::vector<TableRow> rows{
+      {"Health:", fmt::format("{} (epoch {})", status.health(), status.epoch())},
+      {"Monitors:", describe_monitors(status)},
+      {"Nodes:", fmt::format("{} of {} up, {} in, {} slow", count_nodes(&proto::NodeStatus::up),
+                             status.nodes_size(), count_nodes(&proto::NodeStatus::in),
+                             count_nodes(&proto::NodeStatus::slow))},
+      {"Gateways:", fmt::format("{} of {} up",
+                                std::ranges::count_if(status.gateways(), &proto::GatewayStatus::up),
+                                status.gateways_size())},
+      {"Groups:", fmt::format("{} of {} active, {} clean, {} degraded, {} moving{}",
+                              groups.active(), groups.total(), groups.clean(), groups.degraded(),
+                              groups.moving(), describe_splits(status))},
+      {"Data:", describe_data(status)},
+      {"Recovery:", describe_recovery(status.recovery())}};
+  add_erasure_rows(status.erasure(), rows);
+  rows.push_back({"Versions:", describe_versions(status)});
+  print_table(rows);
   if (!status.problems().empty()) fmt::print("\nProblems:\n");
   for (const std::string& problem : status.problems()) fmt::print("  {}\n", problem);
   print_slow_reasons(status);
@@ -227,6 +229,7 @@ void show_group(Session& session, const StatusArguments& arguments) {
   }
   fmt::print("\n");
   print_replicas(group);
+  print_holders(group);
 }
 
 void show_events(Session& session, const StatusArguments& arguments) {
@@ -330,7 +333,8 @@ void check_stop(Session& session, const StatusArguments& arguments) {
   }
   if (!check.ok()) {
     throw_error(StatusCode::kConditionFailed,
-                "{} groups would have fewer than two complete replicas that can commit:\n  {}",
+                "{} groups would have fewer than two complete replicas that can commit, or too few "
+                "fragments:\n  {}",
                 check.blocked_group_count(), fmt::join(check.reasons(), "\n  "));
   }
 }

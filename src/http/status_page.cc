@@ -218,6 +218,27 @@ std::string render_recovery(const proto::RecoveryStatus& recovery) {
                                                        : "unknown")}});
 }
 
+std::string render_erasure(const proto::ErasureStatus& erasure) {
+  if (erasure.set_count() == 0) return {};
+  const auto render_bytes = [](uint64_t bytes) { return format_bytes(static_cast<double>(bytes)); };
+  const bool is_idle = erasure.missing_fragment_count() + erasure.moving_fragment_count() == 0;
+  const auto render_value = [&](const std::string& value) { return is_idle ? "&ndash;" : value; };
+  const bool converts_back = erasure.mode() == proto::ERASURE_REPLICAS;
+  return fmt::format("<h2>Erasure code {}+{}{}</h2>", erasure.data_count(), erasure.parity_count(),
+                     erasure.mode() == proto::ERASURE_OFF ? ": off" : "") +
+         render_figures(
+             {{"Coded", render_bytes(erasure.coded_bytes())},
+              {"Space saved", render_bytes(erasure.saved_bytes())},
+              {converts_back ? "To convert back" : "To code",
+               render_bytes(erasure.backlog_bytes())},
+              {"Missing fragments", fmt::to_string(erasure.missing_fragment_count())},
+              {"Moving fragments", fmt::to_string(erasure.moving_fragment_count())},
+              {"Repair rate", render_value(format_bytes(erasure.repaired_bytes_per_s()) + "/s")},
+              {"Repair time left",
+               render_value(erasure.has_remaining_s() ? format_duration(erasure.remaining_s())
+                                                      : "unknown")}});
+}
+
 std::string render_zones(const proto::ClusterStatus& status) {
   std::map<uint32_t, Nodes> zones;
   for (const proto::NodeStatus& node : status.nodes()) {
@@ -344,7 +365,7 @@ std::string render_status_page(const proto::ClusterStatus& status) {
       render_summary(status),
       render_unhealthy_nodes(status),
       has_reports ? render_groups(status.groups()) + render_splits(status) : "",
-      has_reports ? render_recovery(status.recovery()) : "",
+      has_reports ? render_recovery(status.recovery()) + render_erasure(status.erasure()) : "",
       has_reports ? render_space(status.space()) : "",
       render_load_plots(status),
       render_zones(status),

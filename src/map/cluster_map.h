@@ -6,7 +6,6 @@
 #include <compare>
 #include <cstdint>
 #include <map>
-#include <numeric>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,6 +15,7 @@
 #include "base/feature_version.h"
 #include "base/group_layout.h"
 #include "base/types.h"
+#include "map/set_layout.h"
 #include "map/subscription.h"
 #include "map/thin_vector.h"
 #include "picket/result.h"
@@ -86,16 +86,6 @@ struct GroupRecord {
 
   bool operator==(const GroupRecord&) const = default;
 };
-
-// A set is the hash range of some neighboring groups, whose fragments have the same holders. Sets
-// are numbered like groups (S20a): set s has the range of the `width` groups from id s * width on,
-// and splits together with the last of them.
-enum class SetId : uint32_t {};
-
-inline uint32_t get_set_width(GroupLayout groups) { return std::gcd(groups.initial_count, 16U); }
-inline GroupLayout get_set_layout(GroupLayout groups) {
-  return {groups.initial_count / get_set_width(groups), groups.split_count / get_set_width(groups)};
-}
 
 // E6: it keeps and serves its fragments in the set's range until the monitors release them.
 struct FormerHolder {
@@ -174,18 +164,11 @@ struct ClusterMap {
   [[nodiscard]] const GroupRecord& get_group(GroupId group) const {
     return groups[get_layout().get_index(group)];
   }
-  [[nodiscard]] GroupLayout get_set_layout() const { return picket::get_set_layout(get_layout()); }
+  [[nodiscard]] SetLayout get_set_layout() const { return SetLayout(get_layout()); }
   // This and the next three require that the sets exist. See also map/fragment_sets.h.
-  [[nodiscard]] auto get_set_ids() const {
-    return get_set_layout().get_live_ids() |
-           std::views::transform([](GroupId id) { return SetId{to_number(id)}; });
-  }
-  [[nodiscard]] bool is_live(SetId set) const {
-    return get_set_layout().is_live(GroupId{to_number(set)});
-  }
-  [[nodiscard]] uint32_t get_set_index(SetId set) const {
-    return get_set_layout().get_index(GroupId{to_number(set)});
-  }
+  [[nodiscard]] auto get_set_ids() const { return get_set_layout().get_live_ids(); }
+  [[nodiscard]] bool is_live(SetId set) const { return get_set_layout().is_live(set); }
+  [[nodiscard]] uint32_t get_set_index(SetId set) const { return get_set_layout().get_index(set); }
   [[nodiscard]] const SetRecord& get_set(SetId set) const { return sets[get_set_index(set)]; }
   // Every node that a group or set names is in the table.
   [[nodiscard]] const NodeRecord& get_node(NodeId node) const { return nodes[to_number(node)]; }

@@ -5,7 +5,7 @@
 namespace picket {
 
 SetId find_set_id(const ClusterMap& map, GroupId group) {
-  return SetId{to_number(map.get_set_layout().find_group(map.get_layout().get_range(group).first))};
+  return map.get_set_layout().find_set(group);
 }
 
 const SetRecord* find_set(const ClusterMap& map, GroupId group) {
@@ -13,21 +13,11 @@ const SetRecord* find_set(const ClusterMap& map, GroupId group) {
 }
 
 std::vector<GroupId> list_set_groups(const ClusterMap& map, SetId set) {
-  const GroupLayout layout = map.get_layout();
-  const uint32_t width = get_set_width(layout);
-  std::vector<GroupId> groups;
-  for (uint32_t id = to_number(set) * width; id < (to_number(set) + 1) * width; ++id) {
-    for (const GroupId group : layout.list_live_descendants(GroupId{id})) groups.push_back(group);
-  }
-  return groups;
+  return map.get_set_layout().list_groups(set);
 }
 
 std::vector<SetId> list_live_sets(const ClusterMap& map, SetId set) {
-  std::vector<SetId> sets;
-  for (const GroupId id : map.get_set_layout().list_live_descendants(GroupId{to_number(set)})) {
-    sets.push_back(SetId{to_number(id)});
-  }
-  return sets;
+  return map.get_set_layout().list_live_descendants(set);
 }
 
 std::optional<Member> find_holder(const ClusterMap& map, const SetRecord& set,

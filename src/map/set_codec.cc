@@ -13,22 +13,6 @@ ErasureCode get_code(const proto::SetDelta& input) {
   return {input.data_count(), input.parity_count()};
 }
 
-void encode_set(SetId id, const SetRecord& record, proto::SetRecord& output) {
-  output.set_set(to_number(id));
-  output.set_epoch(to_number(record.epoch));
-  output.set_is_separated(record.is_separated);
-  for (const Member& holder : record.holders) {
-    output.add_holder_nodes(to_number(holder.node));
-    output.add_holder_incarnations(holder.incarnation);
-  }
-  for (const FormerHolder& former : record.former_holders) {
-    proto::FormerHolder& encoded = *output.add_former_holders();
-    encoded.set_node(to_number(former.member.node));
-    encoded.set_incarnation(former.member.incarnation);
-    set_fragment_table(*encoded.mutable_table(), former.table);
-  }
-}
-
 // Returns nothing if `input` breaks an invariant of SetRecord.
 std::optional<SetRecord> decode_set(const proto::SetRecord& input, const proto::MapDelta& delta) {
   const int holder_count = input.holder_nodes_size();
@@ -60,6 +44,22 @@ std::optional<SetRecord> decode_set(const proto::SetRecord& input, const proto::
 
 }  // namespace
 
+void encode_set_record(SetId id, const SetRecord& record, proto::SetRecord& output) {
+  output.set_set(to_number(id));
+  output.set_epoch(to_number(record.epoch));
+  output.set_is_separated(record.is_separated);
+  for (const Member& holder : record.holders) {
+    output.add_holder_nodes(to_number(holder.node));
+    output.add_holder_incarnations(holder.incarnation);
+  }
+  for (const FormerHolder& former : record.former_holders) {
+    proto::FormerHolder& encoded = *output.add_former_holders();
+    encoded.set_node(to_number(former.member.node));
+    encoded.set_incarnation(former.member.incarnation);
+    set_fragment_table(*encoded.mutable_table(), former.table);
+  }
+}
+
 void encode_sets(const ClusterMap& map, std::span<const SetId> sets, proto::MapDelta& delta) {
   if (map.sets.empty()) return;
   proto::SetDelta& output = *delta.mutable_sets();
@@ -67,7 +67,7 @@ void encode_sets(const ClusterMap& map, std::span<const SetId> sets, proto::MapD
   output.set_parity_count(map.erasure_code.parity_count);
   output.set_mode(static_cast<proto::ErasureMode>(map.erasure_mode));
   for (const SetId set : sets) {
-    if (map.is_live(set)) encode_set(set, map.get_set(set), *output.add_records());
+    if (map.is_live(set)) encode_set_record(set, map.get_set(set), *output.add_records());
   }
 }
 
@@ -80,20 +80,18 @@ bool has_valid_sets(const proto::MapDelta& delta, const ClusterMap& map) {
       !proto::ErasureMode_IsValid(input.mode())) {
     return false;
   }
-  const GroupLayout layout = get_set_layout({delta.group_count(), delta.split_count()});
+  const SetLayout layout({delta.group_count(), delta.split_count()});
   const bool replaces_all = is_snapshot || map.sets.empty() || get_code(input) != map.erasure_code;
-  const auto is_required = [&](GroupId id) {
-    return replaces_all || !map.is_live(SetId{to_number(id)});
-  };
+  const auto is_required = [&](SetId id) { return replaces_all || !map.is_live(id); };
   ptrdiff_t required_count = 0;
   uint32_t min_id = 0;
   for (const proto::SetRecord& record : input.records()) {
-    const GroupId id{record.set()};
+    const SetId id{record.set()};
     if (record.set() < min_id || !layout.is_live(id) || !decode_set(record, delta)) return false;
     min_id = record.set() + 1;
     required_count += is_required(id) ? 1 : 0;
   }
-  return (!replaces_all && layout == map.get_set_layout()) ||
+  return (!replaces_all && layout.count_live_sets() == map.sets.size()) ||
          required_count == std::ranges::count_if(layout.get_live_ids(), is_required);
 }
 
@@ -101,7 +99,7 @@ std::vector<SetId> apply_sets(const proto::MapDelta& delta, ClusterMap& map) {
   const proto::SetDelta& input = delta.sets();
   map.erasure_code = get_code(input);
   map.erasure_mode = static_cast<ErasureMode>(input.mode());
-  map.sets.resize(delta.has_sets() ? map.get_set_layout().count_live_groups() : 0);
+  map.sets.resize(delta.has_sets() ? map.get_set_layout().count_live_sets() : 0);
   std::vector<SetId> changed_sets;
   for (const proto::SetRecord& record : input.records()) {
     const SetId set = changed_sets.emplace_back(SetId{record.set()});

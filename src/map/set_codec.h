@@ -10,8 +10,10 @@ namespace picket {
 
 namespace proto {
 class MapDelta;
-}
+class SetRecord;
+}  // namespace proto
 
+void encode_set_record(SetId id, const SetRecord& record, proto::SetRecord& output);
 // Skips the ids of `sets`, which must be sorted, that have split.
 void encode_sets(const ClusterMap& map, std::span<const SetId> sets, proto::MapDelta& delta);
 // Requires that the header of `delta` is valid for `map`, to which it has not been applied.

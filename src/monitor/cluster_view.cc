@@ -160,6 +160,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   }
 
   accept_split_report(report);
+  fragments_.accept_node_report(get_map(), report);
   const bool has_changed = accept_peer_reports(report);
   for (const proto::GroupReport& group : report.groups()) accept_group_report(report, group);
   if (report.has_groups()) accept_idle_replicas(report);
@@ -262,6 +263,7 @@ void ClusterView::accept_group_report(const proto::NodeReport& sender,
     PICKET_COVER("monitor_refused_stale_group_report");
     return;
   }
+  fragments_.accept_group_report(get_map(), report);
   GroupObservation& group = get_group(id);
   if (report.phase() == proto::GROUP_ACTIVE &&
       (group.phase != proto::GROUP_ACTIVE || group.interval_epoch != record.interval_epoch)) {
@@ -469,6 +471,7 @@ void ClusterView::split_next_group() {
   observation.interval_start_time = time_;
   if (std::exchange(observation.is_dirty, false)) std::erase(dirty_groups_, parent);
   groups_.push_back(GroupObservation(observation));
+  fragments_.split_next_group(get_map());
   draft_.split_next_group();
   for (const GroupId child : layout.get_children(parent)) {
     add_to_indexes(child);

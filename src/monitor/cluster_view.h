@@ -17,6 +17,7 @@
 #include "map/placement.h"
 #include "map/report_divisor.h"
 #include "monitor/draft.h"
+#include "monitor/erasure/fragment_reports.h"
 #include "monitor/monitor_settings.h"
 
 namespace picket {
@@ -168,6 +169,8 @@ class ClusterView {
     return groups_[get_map().get_layout().get_index(id)];
   }
   GroupObservation& get_group(GroupId id) { return groups_[get_map().get_layout().get_index(id)]; }
+  [[nodiscard]] const FragmentReports& get_fragments() const { return fragments_; }
+  FragmentReports& get_fragments() { return fragments_; }
 
   // Returns whether the report gave the policies something to act on.
   bool accept_report(const proto::NodeReport& report);
@@ -290,6 +293,7 @@ class ClusterView {
   bool is_cold_start_ = false;
   std::vector<NodeObservation> nodes_;
   std::vector<GroupObservation> groups_;  // Indexed like ClusterMap::groups.
+  FragmentReports fragments_;
   Epoch split_target_epoch_ = get_map().epoch;
   std::vector<GroupId> dirty_groups_;
   PlacementRequest placement_request_;

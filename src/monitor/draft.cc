@@ -50,7 +50,7 @@ void Draft::create_groups(size_t group_count) {
 
 void Draft::set_erasure_code(ErasureCode code) {
   edit_globals().erasure_code = code;
-  map_.sets.resize(map_.get_set_layout().count_live_groups());
+  map_.sets.resize(map_.get_set_layout().count_live_sets());
   for (const SetId set : map_.get_set_ids()) edit_set(set).epoch = next_epoch_;
 }
 

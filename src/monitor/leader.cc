@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/erasure/former_holders.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/stray_replicas.h"
@@ -123,6 +124,7 @@ void Leader::run_step() {
     task.run();
   }
   split_policy_.split_ready_groups();
+  set_policy_.update_sets();
   for (const GroupId group : view_.take_dirty_groups()) {
     primary_policy_.update_group(group);
     membership_policy_.update_group(group);
@@ -252,14 +254,23 @@ void Leader::on_node_report(const Endpoint& sender, const proto::NodeReport& rep
     apply_reported_attributes(view_, report);
     if (view_.accept_report(report)) schedule_step(get_batch_delay());
     if (!report.has_groups() || !view_.has_node(report.node())) return;
-    proto::MonitorMessage reply;
-    *reply.mutable_replica_release() =
-        resolve_stray_replicas(view_, planner_, NodeId{report.node()});
-    if (!reply.replica_release().groups().empty()) {
-      send_monitor_message(runtime_, sender, std::move(reply));
-    }
+    release_strays(NodeId{report.node()});
   } else if (sender.id < kMaxNodeCount) {
     rebuilder_.on_node_report(report);
+  }
+}
+
+// The ranges come first: they may show that groups have coded rows (E11).
+void Leader::release_strays(NodeId node) {
+  proto::MonitorMessage reply;
+  *reply.mutable_fragment_release() = resolve_stray_ranges(view_, node);
+  if (!reply.fragment_release().ranges().empty() ||
+      !reply.fragment_release().discarded_bases().empty()) {
+    send_monitor_message(runtime_, make_endpoint(node), reply);
+  }
+  *reply.mutable_replica_release() = resolve_stray_replicas(view_, planner_, node);
+  if (!reply.replica_release().groups().empty()) {
+    send_monitor_message(runtime_, make_endpoint(node), std::move(reply));
   }
 }
 

@@ -12,6 +12,7 @@
 #include "monitor/commands/admin_commands.h"
 #include "monitor/commands/command_fence.h"
 #include "monitor/commands/withdrawals.h"
+#include "monitor/erasure/set_policy.h"
 #include "monitor/health/failure_detector.h"
 #include "monitor/health/health_evaluator.h"
 #include "monitor/health/stall_detector.h"
@@ -89,6 +90,7 @@ class Leader {
   void refuse_boot(const Endpoint& sender, const proto::BootRequest& request, const Status& reason);
   void on_stop_record(const Endpoint& sender, const proto::StopRecord& stop);
   void on_node_report(const Endpoint& sender, const proto::NodeReport& report);
+  void release_strays(NodeId node);
 
   // In leader_commands.cc.
   void on_command(const Endpoint& sender, const proto::CommandRequest& command);
@@ -113,6 +115,7 @@ class Leader {
   PrimaryPolicy primary_policy_{view_};
   MembershipPolicy membership_policy_{view_, planner_, primary_policy_};
   SplitPolicy split_policy_{view_, planner_};
+  SetPolicy set_policy_{view_};
   CommandFence command_fence_{proposer_id_};
   BucketCommands buckets_{view_};
   Withdrawals withdrawals_{view_};

@@ -50,6 +50,8 @@ struct MonitorSettings : FailoverTimings {
   uint64_t max_moves_per_node = 8;                      // 0: every move starts at once.
   Duration spread_interval = std::chrono::minutes(10);  // 0: uneven peers stay as they are.
 
+  std::string erasure_code = "off";  // Nothing reads this field: the map has the value in force.
+
   Duration store_position_interval = std::chrono::seconds(5);
   Duration bucket_mark_timeout = std::chrono::seconds(5);
 

@@ -77,9 +77,17 @@ ServerConfig::ServerConfig(std::string config_path, const SettingValues& overrid
                   address);
     }
   }
-  if (const Status status = node.timings.validate_timings(); !status.ok()) {
+  if (const Status status = validate_file_values(); !status.ok()) {
     throw_error(status.code(), "{}: {}", path, status.message());
   }
+}
+
+Status ServerConfig::validate_file_values() const {
+  if (monitor.erasure_code == "off") return node.timings.validate_timings();
+  return {StatusCode::kInvalidArgument,
+          fmt::format("erasure_code is not read from a configuration: run `picket settings set "
+                      "erasure_code={}` on the running cluster",
+                      monitor.erasure_code)};
 }
 
 void ServerConfig::require_keys(const std::vector<std::string>& keys) const {
@@ -133,7 +141,7 @@ Status ServerConfig::validate_shared_settings(const SettingValues& values) {
   }
   ServerConfig scratch;
   const Status status = apply_settings(values, scratch.registry_);
-  return status.ok() ? scratch.node.timings.validate_timings() : status;
+  return status.ok() ? scratch.validate_file_values() : status;
 }
 
 Status ServerConfig::validate_override(const std::string& name, const std::string& value) {

@@ -76,6 +76,8 @@ class ServerConfig {
   GatewaySettings gateway;
 
  private:
+  [[nodiscard]] Status validate_file_values() const;
+
   SettingRegistry registry_;
   SettingValues overrides_;
   SettingValues overridden_values_;

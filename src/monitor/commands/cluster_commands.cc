@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "monitor/commands/admin_commands.h"
+#include "monitor/erasure/erasure_setting.h"
 
 namespace picket {
 namespace {
@@ -95,12 +96,14 @@ CommandResult set_settings(ClusterView& view, const std::map<std::string, std::s
           fmt::format("a setting's name and value may have {} bytes each", kMaxSettingBytes));
     }
     Status status = validate ? validate(name, value) : validate_monitor_setting(name, value);
+    if (status.ok() && name == kErasureCodeKey) status = check_erasure_code(view, value);
     if (!status.ok()) return status;
   }
   if (Status status = view.get_settings().validate_change(values); !status.ok()) return status;
   proto::AdminResult result;
   for (const auto& [name, value] : values) {
     view.get_draft().edit_globals().settings[name] = value;
+    if (name == kErasureCodeKey) apply_erasure_code(view, value);
     result = log_and_report(view, fmt::format("set {} to {:?}", name, value));
   }
   return result;
@@ -119,6 +122,7 @@ CommandResult change_setting(ClusterView& view, const proto::SettingChange& chan
     if (!status.ok()) return status;
   }
   view.get_draft().edit_globals().settings.erase(change.name());
+  if (change.name() == kErasureCodeKey) apply_erasure_code(view, "off");
   return log_and_report(view, fmt::format("reset {}", change.name()));
 }
 

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 
 #include "monitor/commands/admin_commands.h"
+#include "monitor/erasure/former_holders.h"
+#include "monitor/erasure/fragment_domains.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/separation.h"
@@ -30,13 +32,21 @@ size_t count_held_replicas(const ClusterView& view, NodeId id) {
 }
 
 Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) {
+  const std::vector<uint32_t> range_counts = count_held_ranges(view);
   for (const NodeId id : nodes) {
     if (const size_t group_count = count_held_replicas(view, id); group_count > 0) {
       return {StatusCode::kConditionFailed,
               fmt::format("node {} still holds replicas of {} groups; drain it first",
                           to_number(id), group_count)};
     }
-    if (const size_t copy_count = count_kept_copies(view, id); copy_count > 0) {
+    if (const uint32_t range_count = range_counts[to_number(id)]; range_count > 0) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} still holds fragments of {} sets; drain it first", to_number(id),
+                          range_count)};
+    }
+    if (const size_t copy_count =
+            count_kept_copies(view, id) + count_kept_fragment_groups(view, id);
+        copy_count > 0) {
       return {StatusCode::kConditionFailed,
               fmt::format("node {} holds {} kept copies: save their writes with `picket "
                           "read-copy`, then run `picket discard-copies`",
@@ -63,6 +73,7 @@ Status validate_change(const ClusterView& view, const proto::NodeChange& change,
       return check_departure();
     case proto::NODE_DRAIN: {
       Status status = check_spare_capacity(view, nodes);
+      if (status.ok()) status = check_holder_count(view, nodes);
       if (status.ok()) status = check_departure();
       return status.ok() ? status : Status(status.code(), "cannot drain: " + status.message());
     }
@@ -93,6 +104,7 @@ void remove_node(ClusterView& view, NodeId id) {
     record.former_members.erase_if([&](Member member) { return member.node == id; });
     view.update_group(group, std::move(record));
   }
+  forget_former_holder(view, id);
   view.reset_node(id);
   Draft& draft = view.get_draft();
   proto::NodeDetails details;

@@ -123,7 +123,7 @@ void MembershipPolicy::promote_learners(GroupId group) {
 }
 
 void MembershipPolicy::clear_former_members(GroupId group) {
-  if (!has_three_complete_members(view_, group)) return;
+  if (!can_release_copies(view_, group)) return;
   GroupRecord record = view_.get_map().get_group(group);
   // A node that is about to be a learner again keeps what it has.
   record.former_members.erase_if([&](Member member) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "monitor/erasure/fragment_domains.h"
 #include "monitor/placement/zones.h"
 
 namespace picket {
@@ -96,6 +97,7 @@ Status check_separation(const ClusterView& view, std::span<const NodeId> leaving
   const auto holds_data = [&](NodeId id) {
     return view.get_map().get_node(id).in && view.get_map().get_node(id).weight > 0;
   };
+  if (Status status = check_fragment_separation(view, leaving); !status.ok()) return status;
   // Without a spare node, every copy stays where it is. A node that is out counts as a spare: its
   // copies may still have to move, and it receives others when it is marked in.
   if (std::cmp_less_equal(std::ranges::distance(view.get_node_ids()), kReplicaCount)) return {};

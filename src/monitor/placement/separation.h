@@ -28,7 +28,8 @@ class FailureDomains {
   bool has_hosts_ = false;
 };
 
-// Fails if fewer zones, racks or hosts could hold a group's copies once `leaving` hold none.
+// Fails if fewer zones, racks or hosts could hold a group's copies, or a set's fragments, once
+// `leaving` hold none.
 Status check_separation(const ClusterView& view, std::span<const NodeId> leaving);
 
 }  // namespace picket

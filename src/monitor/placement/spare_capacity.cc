@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <numeric>
 
+#include "monitor/erasure/holder_state.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/planner.h"
 
@@ -12,10 +14,38 @@ namespace {
 
 constexpr double kMaxFill = 0.85;
 
-// Returns the bytes that grow with the node's replicas.
+// Returns the bytes that grow with the node's replicas and fragments.
 double get_data_bytes(const proto::DiskReport& disk) {
   return static_cast<double>(disk.live_bytes() + disk.index_bytes());
 }
+
+double get_fragment_bytes(const ClusterView& view, NodeId id) {
+  const HolderObservation* holder = view.get_fragments().find_holder(id);
+  if (holder == nullptr) return 0;
+  return static_cast<double>(std::min(holder->fragment_bytes, view.get_node(id).disk.live_bytes()));
+}
+
+// E10: each node's fragments, and its part of those that `leaving` and the nodes that are out hold.
+struct FragmentShares {
+  FragmentShares(const ClusterView& view, std::span<const NodeId> leaving)
+      : held_bytes(estimate_holder_bytes(view)), gained_bytes(held_bytes.size()) {
+    if (view.get_map().sets.empty()) return;
+    double moving_bytes = 0;
+    double total_weight = 0;
+    for (const NodeId id : view.get_node_ids()) {
+      const NodeRecord& node = view.get_map().get_node(id);
+      if (!node.in || node.weight == 0 || std::ranges::count(leaving, id) != 0) {
+        moving_bytes += held_bytes[to_number(id)];
+      } else if (node.up) {
+        total_weight += gained_bytes[to_number(id)] = node.weight;
+      }
+    }
+    for (double& bytes : gained_bytes) bytes *= bytes == 0 ? 0 : moving_bytes / total_weight;
+  }
+
+  std::vector<double> held_bytes;
+  std::vector<double> gained_bytes;
+};
 
 uint32_t count_units(const ClusterView& view) {
   return PlacementUnits(view.get_map().get_layout()).get_count();
@@ -36,7 +66,7 @@ double estimate_replica_bytes(const ClusterView& view) {
         continue;
       }
       const Member member{id, view.get_map().get_node(id).incarnation};
-      data_bytes += get_data_bytes(node.disk);
+      data_bytes += get_data_bytes(node.disk) - get_fragment_bytes(view, id);
       for (const GroupId group : node.groups) {
         const GroupRecord& record = view.get_map().get_group(group);
         if (contains_member(record.members, member) ||
@@ -74,17 +104,19 @@ ReceiveSpace::ReceiveSpace(const ClusterView& view)
   double body_count = 0;
   for (const NodeId id : view.get_node_ids()) {
     const NodeObservation& node = view.get_node(id);
-    data_bytes += get_data_bytes(node.disk);
+    data_bytes += get_data_bytes(node.disk) - get_fragment_bytes(view, id);
     body_count += static_cast<double>(node.disk.object_count() -
                                       std::min(node.disk.object_count(), node.missing_body_count));
   }
   body_bytes_ = data_bytes / std::max(body_count, 1.0);
   const std::vector<double> user_counts = count_file_system_users(view);
+  const std::vector<double> holder_bytes = estimate_holder_bytes(view);
   for (const NodeId id : view.get_node_ids()) {
     const NodeObservation& node = view.get_node(id);
     if (node.disk.capacity_bytes() == 0) continue;
     // A node counts the missing bodies of a group once it has the index.
     double incoming_bytes = static_cast<double>(node.missing_body_count) * body_bytes_;
+    incoming_bytes += std::max(holder_bytes[to_number(id)] - get_fragment_bytes(view, id), 0.0);
     for (const uint32_t group : node.uncounted_groups) {
       incoming_bytes += estimate_lacking_bytes(GroupId{group}, id);
     }
@@ -125,7 +157,13 @@ bool has_space_for_share(const ClusterView& view, NodeId node) {
   nodes[to_number(node)].weight = view.get_map().get_node(node).weight;
   const double share = compute_replica_shares(nodes, count_units(view))[to_number(node)];
   const proto::DiskReport& disk = view.get_node(node).disk;
-  const double data_bytes = std::max(get_data_bytes(disk), share * estimate_replica_bytes(view));
+  const std::vector<double> holder_bytes = estimate_holder_bytes(view);
+  double total_weight = 0;
+  for (const PlacementNode& other : nodes) total_weight += other.weight;
+  const double fragment_bytes = std::reduce(holder_bytes.begin(), holder_bytes.end()) *
+                                nodes[to_number(node)].weight / std::max(total_weight, 1e-9);
+  const double data_bytes =
+      std::max(get_data_bytes(disk), share * estimate_replica_bytes(view) + fragment_bytes);
   return get_non_live_bytes(disk) + data_bytes <
          kMaxFill * static_cast<double>(disk.capacity_bytes());
 }
@@ -162,10 +200,12 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
   // its own when it returns.
   const double gain_factor = up_gain > 0 ? total_gain / up_gain : 1;
   const std::vector<double> user_counts = count_file_system_users(view);
+  const FragmentShares fragments(view, leaving);
   Status first_refusal;
   double spare_bytes = 0;
   for (uint32_t node = 0; node < nodes.size(); ++node) {
-    if (get_gain(node) == 0 || (!map.nodes[node].up && up_gain > 0)) continue;
+    if (get_gain(node) + fragments.gained_bytes[node] == 0 || (!map.nodes[node].up && up_gain > 0))
+      continue;
     if (!view.get_node(NodeId{node}).has_reported) {
       return {
           StatusCode::kConditionFailed,
@@ -173,10 +213,12 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
     }
     const proto::DiskReport& disk = view.get_node(NodeId{node}).disk;
     if (disk.capacity_bytes() == 0) continue;
-    const double gained_bytes = get_gain(node) * gain_factor * replica_bytes;
-    const double expected_bytes = std::max(get_data_bytes(disk), old_shares[node] * replica_bytes) +
-                                  gained_bytes +
-                                  (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
+    const double gained_bytes =
+        get_gain(node) * gain_factor * replica_bytes + fragments.gained_bytes[node];
+    const double expected_bytes =
+        std::max(get_data_bytes(disk),
+                 old_shares[node] * replica_bytes + fragments.held_bytes[node]) +
+        gained_bytes + (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
     const double usable_bytes = usage == SpaceUsage::kAllBytes
                                     ? static_cast<double>(disk.capacity_bytes())
                                     : get_usable_bytes(disk, user_counts[node]);

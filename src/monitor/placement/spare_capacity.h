@@ -24,6 +24,7 @@ class ReceiveSpace {
   bool reserve_replica(GroupId group, NodeId node);
   // Returns how many further replicas of whole units fit on `node`.
   [[nodiscard]] int64_t count_free_replicas(NodeId node) const;
+  [[nodiscard]] double get_free_bytes(NodeId node) const { return free_bytes_[to_number(node)]; }
 
  private:
   [[nodiscard]] double estimate_lacking_bytes(GroupId group, NodeId node) const;
@@ -35,7 +36,8 @@ class ReceiveSpace {
   std::vector<double> free_bytes_;  // Infinite for a node whose capacity is unknown.
 };
 
-// Fails, with the cause, if the nodes that would receive the replicas of `leaving` lack the space.
+// Fails, with the cause, if the nodes that would receive the replicas and fragments of `leaving`
+// lack the space.
 Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving,
                             SpaceUsage usage = SpaceUsage::kLiveBytes);
 // Whether `node`, which is out, has the free space for its share of the replicas.

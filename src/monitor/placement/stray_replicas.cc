@@ -1,6 +1,7 @@
 #include "monitor/placement/stray_replicas.h"
 
 #include "base/test_hooks.h"
+#include "monitor/erasure/holder_state.h"
 #include "monitor/placement/membership_change.h"
 
 namespace picket {
@@ -13,6 +14,10 @@ bool has_missing_bodies(const ClusterView& view, GroupId group) {
   });
 }
 
+bool lacks_holders(const ClusterView& view, GroupId group) {
+  return find_current_coding(view, group) != nullptr && !can_spare_full_copies(view, group);
+}
+
 // Two strays that are up must not keep replacing each other in a full list.
 bool can_add_former_member(const ClusterView& view, const GroupRecord& record) {
   return record.former_members.size() < kMaxFormerMemberCount ||
@@ -22,11 +27,12 @@ bool can_add_former_member(const ClusterView& view, const GroupRecord& record) {
 
 }  // namespace
 
-bool has_three_complete_members(const ClusterView& view, GroupId group) {
+bool can_release_copies(const ClusterView& view, GroupId group) {
   const auto& members = view.get_map().get_group(group).members;
   return members.size() == kReplicaCount && view.is_active(group) &&
          std::ranges::all_of(members,
-                             [&](Member member) { return view.is_complete(group, member); });
+                             [&](Member member) { return view.is_complete(group, member); }) &&
+         can_spare_full_copies(view, group);
 }
 
 proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,
@@ -43,14 +49,14 @@ proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& p
     const GroupRecord& record = map.get_group(group);
     if (contains_node(list_holders(record), node)) continue;
     const bool is_target = planner.is_target(group, node);
-    if ((has_three_complete_members(view, group) && !is_target && !awaits_plan) ||
+    if ((can_release_copies(view, group) && !is_target && !awaits_plan) ||
         PICKET_WEAKENED("erase_needed_stray")) {
       view.get_node(node).replacements.erase(group);
       proto::ReplicaRelease::Group& released = *release.add_groups();
       released.set_group(to_number(group));
       released.set_interval_epoch(to_number(record.interval_epoch));
     } else if (get_version(replica) != Version{} && view.is_available(member) &&
-               (is_target || has_missing_bodies(view, group)) &&
+               (is_target || has_missing_bodies(view, group) || lacks_holders(view, group)) &&
                can_add_former_member(view, record)) {
       PICKET_COVER("stray_became_former_member");
       GroupRecord next = record;

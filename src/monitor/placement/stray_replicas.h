@@ -10,12 +10,13 @@
 
 namespace picket {
 
-// Whether `group` is active, and each of three members holds every body.
-bool has_three_complete_members(const ClusterView& view, GroupId group);
+// Whether `group` is active, and each of three members holds every body. E11: of the coded bodies,
+// k + 1 holders must have their fragments.
+bool can_release_copies(const ClusterView& view, GroupId group);
 
-// Returns the strays that `node` has reported and may erase. A stray of a group whose members lack
-// bodies becomes a former member again, so that members and clients ask it for them. So does a
-// stray that the plan gives back to its node.
+// Returns the strays that `node` has reported and may erase. A stray of a group that lacks
+// bodies or holders becomes a former member again, so that members and clients ask it for them. So
+// does a stray that the plan gives back to its node.
 proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,
                                              NodeId node);
 

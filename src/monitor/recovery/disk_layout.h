@@ -15,10 +15,12 @@ inline uint32_t get_min_split_count(const ClusterMap& map, const proto::BootRequ
   uint32_t split_count = map.split_count;
   if (map.groups.empty() || request.cluster_id() != map.cluster_id) return split_count;
   const GroupLayout layout = map.get_layout();
-  for (const proto::ReplicaPosition& replica : request.replicas()) {
-    const uint32_t count = layout.get_min_split_count(GroupId{replica.group()});
+  const auto add_group = [&](uint32_t id) {
+    const uint32_t count = layout.get_min_split_count(GroupId{id});
     if (count <= kMaxGroupCount - layout.initial_count) split_count = std::max(split_count, count);
-  }
+  };
+  for (const proto::ReplicaPosition& replica : request.replicas()) add_group(replica.group());
+  if (request.has_max_base_group()) add_group(request.max_base_group());
   return split_count;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "map/losses.h"
+#include "monitor/erasure/former_holders.h"
 #include "monitor/placement/membership_change.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/spare_capacity.h"
@@ -350,9 +351,12 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
       copies.emplace_back(group, get_version(replica));
     }
   });
-  if (copies.empty()) return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
   for (const auto& [group, version] : copies) {
     if (Status status = check_local_splits(view, group); !status.ok()) return status;
+  }
+  const size_t fragment_count = discard_kept_fragments(view, selector);
+  if (copies.empty() && fragment_count == 0) {
+    return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
   }
   for (const auto& [group, version] : copies) {
     GroupRecord record = view.get_map().get_group(group);
@@ -362,7 +366,8 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
     }
     view.update_group(group, std::move(record));
   }
-  const std::string text = fmt::format("discarded {} kept copies", copies.size());
+  std::string text = fmt::format("discarded {} kept copies", copies.size());
+  if (fragment_count != 0) text += fmt::format(" and {} ranges of kept fragments", fragment_count);
   view.get_draft().add_event(text);
   return make_message_result(text);
 }

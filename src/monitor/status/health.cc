@@ -25,6 +25,34 @@ std::string_view judge_health(const proto::ClusterStatus& status) {
   return status.problems().empty() ? "ok" : "warning";
 }
 
+void collect_erasure_metrics(const proto::ErasureStatus& erasure, MetricSink& sink) {
+  const auto add_gauge = [&](const char* name, const char* help, auto value, const char* label) {
+    sink.add_gauge(name, help, static_cast<double>(value), label);
+  };
+  add_gauge("cluster_coded_bytes", "The size of the coded bodies.", erasure.coded_bytes(), "");
+  add_gauge("cluster_saved_bytes", "The space that coding saves.", erasure.saved_bytes(), "");
+  add_gauge("cluster_coding_backlog_bytes", "Bodies that are due to be coded, or converted back.",
+            erasure.backlog_bytes(), "");
+  const char* help = "Fragments that their holders lack.";
+  add_gauge("cluster_fragments", help, erasure.missing_fragment_count(), R"(state="missing")");
+  add_gauge("cluster_fragments", help, erasure.moving_fragment_count(), R"(state="moving")");
+  help = "Groups whose fragments have a problem.";
+  add_gauge("cluster_coded_groups", help, erasure.degraded_group_count(), R"(state="degraded")");
+  add_gauge("cluster_coded_groups", help, erasure.endangered_group_count(),
+            R"(state="endangered")");
+  add_gauge("cluster_coded_groups", help, erasure.unreported_group_count(),
+            R"(state="unreported")");
+  add_gauge("cluster_undecodable_bodies", "Coded bodies with too few fragments.",
+            erasure.undecodable_count(), "");
+  add_gauge("cluster_unseparated_sets", "Sets with too many holders in one rack or zone.",
+            erasure.unseparated_set_count(), "");
+  add_gauge("cluster_fragment_repair_bytes_per_second", "The rate of fragment repairs and moves.",
+            erasure.repaired_bytes_per_s(), "");
+  add_gauge("cluster_predicted_disk_reads_per_second",
+            "The disk reads that coding the eligible bodies would add.",
+            erasure.added_disk_reads_per_s(), "");
+}
+
 }  // namespace
 
 void HealthJudge::complete_status(uint32_t required_feature_version, proto::ClusterStatus& status) {
@@ -137,6 +165,7 @@ void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sin
                  static_cast<double>(status.space().capacity_bytes()), "");
   sink.add_gauge("cluster_free_bytes", "The free part of cluster_capacity_bytes.",
                  static_cast<double>(status.space().free_bytes()), "");
+  collect_erasure_metrics(status.erasure(), sink);
 }
 
 }  // namespace picket

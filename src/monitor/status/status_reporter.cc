@@ -6,6 +6,7 @@
 
 #include "base/median.h"
 #include "monitor/commands/destination_commands.h"
+#include "monitor/erasure/holder_state.h"
 #include "monitor/health/failure_detector.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/zones.h"
@@ -251,6 +252,7 @@ void StatusReporter::sample_progress() {
   };
   update_rate(bodies_per_s_, sampled_body_count_, view_.get_recovered_body_count());
   update_rate(bytes_per_s_, sampled_bytes_, view_.get_recovered_bytes());
+  erasure_reporter_.sample_progress(elapsed_s);
 
   active_times_.resize(view_.get_map().groups.size(), sample_time_);
   for (const GroupId group : view_.get_map().get_group_ids()) {
@@ -280,7 +282,8 @@ size_t StatusReporter::count_copies(GroupId group) const {
 
 bool StatusReporter::is_clean(GroupId group) const {
   return view_.is_active(group) && count_copies(group) == kReplicaCount &&
-         planner_.is_placed(group) && !is_commit_stalled(view_, group);
+         planner_.is_placed(group) && !is_commit_stalled(view_, group) &&
+         has_all_fragments(view_, group);
 }
 
 std::string StatusReporter::explain_member(GroupId group, Member member) const {
@@ -333,6 +336,9 @@ std::string StatusReporter::explain_group(GroupId group) const {
     causes.emplace_back(view_.get_map().recovery_paused ? "it must move, but recovery is paused"
                                                         : "it waits for its turn to move");
   }
+  if (view_.is_active(group) && !has_all_fragments(view_, group)) {
+    causes.push_back(explain_fragments(view_, group));
+  }
   return fmt::to_string(fmt::join(causes, "; "));
 }
 
@@ -376,7 +382,7 @@ void StatusReporter::add_groups(proto::ClusterStatus& status) const {
     if (count_copies(group) < kReplicaCount) {
       counts.set_degraded(counts.degraded() + 1);
       if (degraded_examples.size() < kMaxExampleCount) degraded_examples.push_back(group);
-    } else if (is_placed) {
+    } else if (is_placed && has_all_fragments(view_, group)) {
       counts.set_clean(counts.clean() + 1);
     }
   }
@@ -464,6 +470,7 @@ proto::ClusterStatus StatusReporter::make_status() {
   add_suspended_key_problem(view_.get_draft().get_tables(), status);
   add_destination_problems(view_.get_draft(), status);
   add_recovery(status);
+  erasure_reporter_.add_status(status);
   return status;
 }
 
@@ -477,6 +484,7 @@ CommandResult StatusReporter::describe_group(uint32_t group_number) const {
   if (view_.get_group(group).interval_epoch == record.interval_epoch) {
     encode_report(group, view_.get_group(group), *details.mutable_report());
   }
+  add_coding_details(view_, group, details);
   details.set_active(view_.is_active(group) && !is_commit_stalled(view_, group));
   details.set_clean(is_clean(group));
   details.set_explanation(explain_group(group));
@@ -539,6 +547,10 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
   const auto is_selected = [&](Member member) {
     return std::ranges::binary_search(*nodes, member.node);
   };
+  const bool is_whole_zone = selector.zones_size() == 1 && Zones(view_.get_map()).are_in_force() &&
+                             std::ranges::all_of(*nodes, [&](NodeId id) {
+                               return view_.get_map().get_node(id).zone == selector.zones(0);
+                             });
   proto::AdminResult result;
   proto::StopCheck& check = *result.mutable_stop_check();
   for (const GroupId group : view_.get_map().get_group_ids()) {
@@ -566,6 +578,7 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
     const GroupRecord& record = view_.get_map().get_group(group);
     std::string reason = explain_refusal(record.members);
     if (reason.empty()) reason = explain_refusal(record.next_members);
+    if (reason.empty()) reason = explain_holder_stop(view_, group, *nodes, is_whole_zone);
     if (reason.empty()) continue;
     check.set_blocked_group_count(check.blocked_group_count() + 1);
     if (check.blocked_group_count() > kMaxExampleCount) continue;

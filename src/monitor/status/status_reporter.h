@@ -5,6 +5,7 @@
 #include <string>
 
 #include "monitor/commands/admin_commands.h"
+#include "monitor/erasure/erasure_reporter.h"
 #include "monitor/placement/planner.h"
 #include "monitor/status/recovery_estimator.h"
 
@@ -49,6 +50,7 @@ class StatusReporter {
   double bodies_per_s_ = 0;
   double bytes_per_s_ = 0;
   RecoveryEstimator recovery_estimator_;
+  ErasureReporter erasure_reporter_{view_};
 };
 
 }  // namespace picket

@@ -44,6 +44,8 @@ void ClientProcess::on_message(const Endpoint& sender, const proto::Envelope& en
                                std::span<const Buffer> bodies) {
   if (envelope.monitor().has_boot_reply()) {
     boot_replies.push_back(envelope.monitor().boot_reply());
+  } else if (envelope.monitor().has_fragment_release()) {
+    fragment_releases.push_back(envelope.monitor().fragment_release());
   } else {
     monitors->on_message(sender, envelope.monitor(), bodies);
   }

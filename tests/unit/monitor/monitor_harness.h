@@ -31,6 +31,7 @@ class ClientProcess : public MessageHandler {
 
   std::unique_ptr<MonitorClient> monitors;
   std::vector<proto::BootReply> boot_replies;
+  std::vector<proto::FragmentRelease> fragment_releases;
 };
 
 class ScriptedNode {

@@ -1,0 +1,48 @@
+// What the leader knows about the fragments of a group or set. It is conservative: a holder counts
+// only on a report that names the current interval, set and boot.
+#pragma once
+
+#include <bitset>
+
+#include "map/fragment_sets.h"
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+using IndexSet = std::bitset<kMaxDataFragmentCount + kMaxParityFragmentCount>;
+
+// The report of the current primary of an active group, or null.
+const proto::CodingReport* find_current_coding(const ClusterView& view, GroupId group);
+// The newest report of any primary, or an empty one. It is good for estimates only.
+const proto::CodingReport& get_last_coding(const ClusterView& view, GroupId group);
+
+inline uint64_t count_rows(const proto::CodingReport& report) {
+  return report.coded_count() + report.pending_count();
+}
+// False only if the map has no sets, or a current report shows neither pending nor coded rows.
+bool may_have_fragments(const ClusterView& view, GroupId group);
+
+// E7: the indexes whose holders are up and have every fragment of `group`.
+IndexSet get_complete_indexes(const ClusterView& view, GroupId group);
+// Whether `group` needs no fragment that is missing or unconfirmed.
+bool has_all_fragments(const ClusterView& view, GroupId group);
+// E6: whether each group of `set` has completed a round in its current interval and set, and still
+// has all of its fragments.
+bool has_completed_rounds(const ClusterView& view, SetId set);
+// E11: whether the members of `group`, or k + 1 holders, have all of its bodies.
+bool can_spare_full_copies(const ClusterView& view, GroupId group);
+
+// Whether the current process of `node` has listed its ranges to this leader.
+bool has_listed_ranges(const ClusterView& view, NodeId node);
+// Whether that holds for every node that is up, apart from those that have long been silent.
+bool have_all_listed_ranges(const ClusterView& view);
+// Whether `former` can supply fragments, and has not been released.
+bool is_source(const ClusterView& view, SetId set, const FormerHolder& former);
+
+// The bytes of the fragments of one index of `set`.
+double estimate_range_bytes(const ClusterView& view, SetId set);
+// For each node, the bytes of the fragments that it holds once it is complete. Without former
+// holders' fragments.
+std::vector<double> estimate_holder_bytes(const ClusterView& view);
+
+}  // namespace picket

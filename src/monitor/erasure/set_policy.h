@@ -1,0 +1,45 @@
+// Gives the sets their holders, and replaces and moves those. Placement runs on a background thread
+// from the sets as they are, so a new leader needs no stored plan.
+#pragma once
+
+#include <memory>
+
+#include "map/fragment_placement.h"
+#include "monitor/cluster_view.h"
+
+namespace picket {
+
+class SetPolicy {
+ public:
+  explicit SetPolicy(ClusterView& view) : view_(view) {}
+
+  // Call in each step. It does nothing while the map has no sets.
+  void update_sets();
+  // The monitors have been rebuilt, so the map's code may not be the one on the disks.
+  void note_rebuild() { doubts_code_ = true; }
+
+ private:
+  struct Job {
+    ErasureCode code;
+    std::vector<FragmentNode> nodes;
+    std::vector<SetId> ids;
+    std::vector<Epoch> epochs;  // Of the sets.
+    std::vector<SetPlacement> sets;
+    bool is_done = false;
+  };
+
+  void adopt_reported_code();
+  void update_set(SetId set, const std::vector<FragmentNode>& nodes);
+  [[nodiscard]] SetPlacement describe_set(SetId set, std::vector<FragmentNode>& nodes) const;
+  void start_job();
+  void adopt_job(const Job& job);
+
+  ClusterView& view_;
+  std::shared_ptr<Job> job_;
+  TimePoint next_time_;
+  bool doubts_code_ = false;
+  // Set if the last job began at this epoch, and only a change of the map can give it work.
+  std::optional<Epoch> settled_epoch_;
+};
+
+}  // namespace picket
