@@ -38,12 +38,14 @@ Cluster::Cluster(const ClusterOptions& options)
     }
   };
   context_.on_index_write = [this](std::span<const IndexChange> changes) {
+    if (!get_map().sets.empty()) fragment_checker_.on_index_write(changes);
     version_model_.on_index_write(changes, get_map().get_layout(), world_->get_time());
   };
   get_network().set_observer(
       [this, check_writes = options.check_writes](const MessageView& message) {
         transcript_.print_message(message);
         version_model_.on_message(message, world_->get_time());
+        fragment_checker_.on_message(message);
         if (check_writes) {
           invariants_.on_message(message);
         }
@@ -88,6 +90,7 @@ NodeServer& Cluster::add_node(uint32_t rack) {
   Host& host = world_->add_host(fmt::format("node{}:1", to_number(id)));
   host.get_disk().on_written = [this, id](std::string_view bytes) {
     invariants_.on_disk_written(id, bytes);
+    fragment_checker_.on_disk_written(id, bytes);
   };
   return nodes_.emplace_back(context_, host, id, rack);
 }
@@ -204,6 +207,7 @@ std::optional<Duration> Cluster::find_loss_time(GroupId group) const {
 
 std::vector<std::string> Cluster::find_violations() const {
   std::vector<std::string> violations = invariants_.get_violations();
+  std::ranges::copy(fragment_checker_.get_violations(), std::back_inserter(violations));
   std::ranges::move(history_.find_violations(), std::back_inserter(violations));
   return violations;
 }

@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/cluster/fragment_checker.h"
 #include "simulation/cluster/history.h"
 #include "simulation/cluster/invariant_checker.h"
 #include "simulation/cluster/server.h"
@@ -106,6 +107,7 @@ class Cluster {
   ServerContext context_;
   History history_;
   InvariantChecker invariants_;
+  FragmentChecker fragment_checker_;
   VersionModel version_model_;
   std::map<GroupId, Duration> loss_times_;
   uint32_t partition_depth_;

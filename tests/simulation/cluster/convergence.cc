@@ -5,8 +5,11 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/coding_state.h"
 #include "base/log.h"
 #include "base/storage_key.h"
+#include "simulation/cluster/erasure.h"
+#include "simulation/cluster/store_calls.h"
 
 namespace picket::sim {
 namespace {
@@ -55,44 +58,33 @@ std::string describe_state(Cluster& cluster) {
   return text;
 }
 
-template <class T>
-Result<T> call_store(Cluster& cluster, const std::function<void(Store::Done<T>)>& start_call) {
-  auto outcome = std::make_shared<std::optional<Result<T>>>();
-  start_call([outcome](Result<T> result) { *outcome = std::move(result); });
-  if (!cluster.get_world().run_until([&] { return outcome->has_value(); }, 10s)) {
-    return make_violation("a store does not answer");
-  }
-  return **outcome;
-}
-
 // Returns the replica's serialized records, after verifying their bodies.
 Result<std::vector<std::string>> read_replica(Cluster& cluster, NodeServer& node, GroupId group) {
+  const Result<std::vector<proto::ObjectRecord>> rows = read_rows(cluster, node, group);
+  if (!rows.ok()) {
+    return rows.status();
+  }
   std::vector<std::string> records;
-  ScanRequest request{.groups = {group}, .limit = kMaxListLimit};
-  for (bool has_more = true; has_more;) {
-    const Result<RecordPage> page =
-        call_store<RecordPage>(cluster, [&](auto done) { node.get_store().scan(request, done); });
-    if (!page.ok()) {
-      return page.status();
+  for (const proto::ObjectRecord& record : *rows) {
+    const HashRange range = cluster.get_map().get_layout().get_range(group);
+    if (!range.contains(get_placement_hash(record.key()))) {
+      return make_violation(fmt::format("{} has {:?} outside the range of group {}",
+                                        node.get_name(), record.key(), to_number(group)));
     }
-    for (const proto::ObjectRecord& record : page->records) {
-      const HashRange range = cluster.get_map().get_layout().get_range(group);
-      if (!range.contains(get_placement_hash(record.key()))) {
-        return make_violation(fmt::format("{} has {:?} outside the range of group {}",
-                                          node.get_name(), record.key(), to_number(group)));
-      }
-      const Result<ReadResult> read = call_store<ReadResult>(cluster, [&](auto done) {
-        node.get_store().read(group, record.key(), /*include_body=*/true, {}, done);
-      });
-      if (record.size() > 0 &&
-          !(read.ok() && read->body && compute_checksum(read->body->view()) == record.checksum())) {
-        return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}",
-                                          node.get_name(), record.key(), to_number(group)));
-      }
-      records.push_back(record.SerializeAsString());
-      request.start_after = record.key();
+    const Result<ReadResult> read =
+        call_store<ReadResult>(cluster, node, [&](Store& store, auto done) {
+          store.read(group, record.key(), /*include_body=*/true, {}, done);
+        });
+    if (is_coded(record) && read.ok() && read->body) {
+      return make_violation(
+          fmt::format("{} keeps the body of the coded {:?}", node.get_name(), record.key()));
     }
-    has_more = page->truncated;
+    if (record.size() > 0 && !is_coded(record) &&
+        !(read.ok() && read->body && compute_checksum(read->body->view()) == record.checksum())) {
+      return make_violation(fmt::format("{} lacks the body of {:?} in clean group {}",
+                                        node.get_name(), record.key(), to_number(group)));
+    }
+    records.push_back(record.SerializeAsString());
   }
   return records;
 }
@@ -190,12 +182,27 @@ Status run_scrub(Cluster& cluster, const ConvergenceOptions& options) {
   return make_violation("no scrub covered every node " + describe_state(cluster));
 }
 
+// Rounds continue after the cluster is clean, until they have coded or converted every row.
+Status wait_for_coding(Cluster& cluster, const ConvergenceOptions& options) {
+  Status status;
+  const auto is_finished = [&] {
+    start_servers(cluster, options);
+    status = check_coding(cluster);
+    return status.ok();
+  };
+  if (!cluster.wait_until(is_finished, options.timeout, 500ms)) {
+    return {status.code(), status.message() + describe_state(cluster)};
+  }
+  return wait_for_repair(cluster, options);
+}
+
 Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
   end_faults(cluster, options);
   Status status = wait_for_repair(cluster, options);
   if (status.ok() && options.scrub) {
     status = run_scrub(cluster, options);
   }
+  if (status.ok() && !cluster.get_map().sets.empty()) status = wait_for_coding(cluster, options);
   for (const GroupId group : cluster.get_map().get_group_ids()) {
     if (status.ok()) status = compare_quiescent_replicas(cluster, group);
   }
@@ -214,7 +221,8 @@ bool is_repaired(Cluster& cluster, const ConvergenceOptions& options) {
            node.get_metric("node_unsplit_replicas") != 0;
   };
   start_servers(cluster, options);
-  return cluster.is_clean() && cluster.get_map().split_count >= cluster.get_map().split_target &&
+  return cluster.is_clean() && are_fragments_complete(cluster) &&
+         cluster.get_map().split_count >= cluster.get_map().split_target &&
          std::ranges::none_of(cluster.get_nodes(), is_splitting) &&
          std::ranges::all_of(cluster.get_servers(), is_as_expected) &&
          std::ranges::none_of(cluster.get_clients(), &SimulatedClient::get_pending_count);

@@ -26,8 +26,9 @@ void end_faults(Cluster& cluster, const ConvergenceOptions& options = {});
 bool is_repaired(Cluster& cluster, const ConvergenceOptions& options);
 
 // Ends the faults, then requires that every
-// group becomes clean, that its members hold the same records and intact bodies, and that every key
-// can be read and listed. Returns the violations of P1 to P5, earlier ones included.
+// group becomes clean, that its members hold the same records and intact bodies, that the holders
+// have exactly their fragments, and that every key can be read and listed. Returns the violations
+// of P1 to P5, earlier ones included.
 std::vector<std::string> check_convergence(Cluster& cluster,
                                            const ConvergenceOptions& options = {});
 

@@ -34,6 +34,11 @@ uint64_t compute_map_hash(const ClusterMap& map) {
     add_members(group.learners);
     add_members(group.former_members);
   }
+  for (const SetRecord& set : map.sets) {
+    add_number(to_number(set.epoch));
+    add_members(set.holders);
+    add_number(set.former_holders.size());
+  }
   add_number(map.split_count);
   add_number(map.buckets.size());
   return hash;

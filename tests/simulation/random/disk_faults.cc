@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "simulation/cluster/erasure.h"
 #include "simulation/random/fault_injector.h"
 #include "store/index/index_rows.h"
 
@@ -95,7 +96,7 @@ bool FaultInjector::claim_disk_damage(Server& server) {
 
 void FaultInjector::release_repaired_disk() {
   if (damaged_node_ && !has_latent_damage_ && pending_declaration_count_ == 0 &&
-      cluster_.is_clean()) {
+      cluster_.is_clean() && are_fragments_complete(cluster_)) {
     damaged_node_.reset();
   }
 }

@@ -37,6 +37,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const SeedPlan& plan)
   cluster.on_message = [this](const MessageView& message) { on_message(message); };
   cluster.get_network().set_filter(
       [this](const MessageView& message) { return filter_message(message); });
+  start_coding();
   schedule_next_fault();
   supervise_servers();
 }
@@ -108,6 +109,14 @@ void FaultInjector::draw_fault_kinds() {
   if (plan_.splits_groups) {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,
                         {"group split", &Self::split_groups});
+  }
+  if (!plan_.erasure_codes.empty()) {
+    fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 8,
+                        {"holder fault", &Self::inject_holder_fault});
+    if (random_.draw_bool(0.5)) {
+      fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 8 + 1,
+                          {"change of erasure_code", &Self::change_erasure_code});
+    }
   }
 }
 
@@ -183,6 +192,7 @@ void FaultInjector::on_new_epoch(const ClusterMap& map) {
 
 void FaultInjector::on_message(const MessageView& message) {
   duplicate_write(message);
+  aim_at_round(message);
   for (const GroupMessage& group_message : message.envelope.peer().messages()) {
     if (group_message.kind_case() == awaited_message_kind_) {
       awaited_message_kind_.reset();

@@ -27,6 +27,8 @@ inline constexpr int kNodeReportKind = -2;
 inline constexpr int kBootRequestKind = -3;
 inline constexpr int kClientRequestKind = -4;
 inline constexpr int kClientReplyKind = -5;
+inline constexpr int kFragmentRequestKind = -70;
+inline constexpr int kFragmentReplyKind = -71;
 
 inline NodeId get_node_id(const Server& server) {
   return NodeId{static_cast<uint32_t>(server.get_endpoint().id)};
@@ -157,6 +159,12 @@ class FaultInjector {
   bool change_weight(const Target& target);
   bool move_primaries(const Target& target);
   bool start_scrub(const Target& target);
+
+  // erasure_faults.cc
+  void start_coding();
+  bool change_erasure_code(const Target& target);
+  bool inject_holder_fault(const Target& target);
+  void aim_at_round(const MessageView& message);
 
   // split_faults.cc
   bool split_groups(const Target& target);

@@ -21,6 +21,15 @@ bool is_named_by_any_group(const ClusterMap& map, NodeId node) {
   });
 }
 
+bool is_named_by_any_set(const ClusterMap& map, NodeId node) {
+  return std::ranges::any_of(map.sets, [node](const SetRecord& set) {
+    return std::ranges::count(set.holders, node, &Member::node) > 0 ||
+           std::ranges::any_of(set.former_holders, [node](const FormerHolder& former) {
+             return former.member.node == node;
+           });
+  });
+}
+
 }  // namespace
 
 void FaultInjector::send_command(const proto::AdminRequest& request,
@@ -35,12 +44,16 @@ void FaultInjector::send_command(const proto::AdminRequest& request,
       });
 }
 
-// Returns the target if it is a node without which three others remain in the cluster.
+// Returns the target if it is a node without which enough others remain for a group and for a set.
 NodeServer* FaultInjector::find_spare_node(const Target& target) {
+  size_t needed_count = kReplicaCount;
+  for (const ErasureCode code : plan_.erasure_codes) {
+    needed_count = std::max<size_t>(needed_count, code.count_fragments());
+  }
   const NodeId node = get_node_id(target.server);
   const bool is_spare = target.server.get_endpoint().role == Role::kNode &&
                         !out_nodes_.contains(node) &&
-                        cluster_.get_nodes().size() - out_nodes_.size() > kReplicaCount;
+                        cluster_.get_nodes().size() - out_nodes_.size() > needed_count;
   return is_spare ? &cluster_.get_node(node) : nullptr;
 }
 
@@ -84,7 +97,8 @@ bool FaultInjector::remove_node(const Target& target) {
 }
 
 void FaultInjector::retire_drained_node(NodeId node) {
-  if (is_named_by_any_group(cluster_.get_map(), node)) {
+  if (is_named_by_any_group(cluster_.get_map(), node) ||
+      is_named_by_any_set(cluster_.get_map(), node)) {
     schedule(100ms, [this, node] { retire_drained_node(node); });
     return;
   }

@@ -35,6 +35,10 @@ bool has_message_kind(const proto::Envelope& envelope, int kind) {
       return envelope.has_client_request() || envelope.has_forward_request();
     case kClientReplyKind:
       return envelope.has_client_reply() || envelope.has_forward_reply();
+    case kFragmentRequestKind:
+      return envelope.has_fragment_request();
+    case kFragmentReplyKind:
+      return envelope.has_fragment_reply();
     default:
       return std::ranges::count(envelope.peer().messages(), kind, &proto::GroupMessage::kind_case) >
              0;
@@ -192,7 +196,7 @@ bool FaultInjector::lose_client_replies(const Target& target) {
 bool FaultInjector::intercept_messages(const Target& target) {
   using proto::GroupMessage;
   const Duration duration = draw_fault_duration();
-  const Interception interception{
+  Interception interception{
       target.server.get_endpoint(),
       random_.draw_choice<int>(
           {kMapUpdateKind, kNodeReportKind, kBootRequestKind, kClientRequestKind, kClientReplyKind,
@@ -202,6 +206,9 @@ bool FaultInjector::intercept_messages(const Target& target) {
            GroupMessage::kDurableReply}),
       random_.draw_choice({Verdict::kDrop, Verdict::kHold}),
       cluster_.get_world().get_time() + duration};
+  if (!plan_.erasure_codes.empty() && random_.draw_bool(0.4)) {
+    interception.message_kind = random_.draw_choice({kFragmentRequestKind, kFragmentReplyKind});
+  }
   log(LogLevel::kInfo, "*** {} messages of kind {} for {} ms",
       interception.verdict == Verdict::kDrop ? "drop" : "hold", interception.message_kind,
       duration / 1ms);

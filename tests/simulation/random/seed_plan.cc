@@ -96,6 +96,40 @@ DamageModel draw_damage_model(Random& random) {
   return random.draw_bool(0.2) ? DamageModel::kEvidentDamage : DamageModel::kOneDisk;
 }
 
+// Adds nodes, so that holders and members differ, and draws codes that the racks can hold (E10).
+void draw_coding(Random& random, SeedPlan& plan) {
+  std::vector<uint32_t>& racks = plan.cluster.node_racks;
+  const uint32_t old_rack_count = std::ranges::max(racks) + 1;
+  const bool has_own_racks = old_rack_count == racks.size() && random.draw_bool(0.7);
+  for (auto count = random.draw_choice({0, 1, 2, 2, 3}); count > 0 && racks.size() < 8; --count) {
+    racks.push_back(has_own_racks ? racks.size() : racks.size() % old_rack_count);
+  }
+  std::map<uint32_t, uint32_t> rack_sizes;
+  for (uint32_t node = 0; node < racks.size(); ++node) {
+    ++rack_sizes[old_rack_count == 1 ? node : racks[node]];
+  }
+  std::vector<ErasureCode> codes;
+  for (const ErasureCode code :
+       {ErasureCode{1, 2}, {1, 3}, {2, 2}, {2, 3}, {3, 2}, {3, 3}, {4, 2}}) {
+    uint32_t holder_count = 0;
+    for (const auto& [rack, size] : rack_sizes)
+      holder_count += std::min(size, code.parity_count - 1);
+    // Wider codes are the more likely.
+    if (holder_count >= code.count_fragments()) codes.insert(codes.end(), code.data_count, code);
+  }
+  plan.erasure_codes = {random.draw_element(codes)};
+  if (random.draw_bool(0.3)) plan.erasure_codes.push_back(random.draw_element(codes));
+  SettingValues& settings = plan.cluster.settings;
+  settings["erasure_min_age_ms"] = random.draw_choice({"0", "0", "0", "500"});
+  settings["erasure_min_body_bytes"] = random.draw_choice({"1", "1", "40"});
+  // Only a round erases a fragment that a deposed primary has sent.
+  settings["store_erase_time_ms"] = random.draw_choice({"10000", "10000", "300000"});
+  if (random.draw_bool(0.75)) {
+    settings.erase("max_feature_version");
+    plan.upgrade_delay.reset();
+  }
+}
+
 }  // namespace
 
 SeedPlan draw_seed_plan(uint64_t seed) {
@@ -157,6 +191,7 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
   plan.cluster.settings["hot_object_reads_per_s"] = random.draw_choice({"1", "1", "600"});
   plan.cluster.settings["hot_object_min_clients"] = "1";
+  if (seed % 5 < 2) draw_coding(random, plan);
   return plan;
 }
 

@@ -39,6 +39,8 @@ struct SeedPlan {
   bool is_long = false;
   bool has_small_disks = false;  // They fill up during the run.
   bool has_versions = false;     // A VersionWorkload runs too.
+  // The codes that erasure_code takes in turn with its other values. Empty: coding stays off.
+  std::vector<ErasureCode> erasure_codes = {};
   uint32_t hot_key_count = 0;
   uint32_t cold_key_count = 0;
   double write_probability = 0;

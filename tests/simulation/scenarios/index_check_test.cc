@@ -54,18 +54,6 @@ class CheckedIndex : public Scenario {
     wait_until([&] { return &get_primary() == p && cluster->is_clean(); }, 5min);
   }
 
-  // The index still passes its check.
-  void remove_row_and_its_hash(NodeServer& node) {
-    edit_index(node, [&](disk_format::TableRow& totals) {
-      const auto found = find_row(node, RowKind::kObject, "key5");
-      disk_format::ObjectRow row;
-      ASSERT_TRUE(row.ParseFromString(found->second));
-      totals.set_object_count(totals.object_count() - 1);
-      totals.set_hash_sum(totals.hash_sum() - hash_row(get_row_suffix(found->first), row));
-      node.get_index().entries.erase(found);
-    });
-  }
-
   void start_scrub() {
     proto::AdminRequest request;
     request.mutable_start_scrub();
@@ -102,7 +90,7 @@ class CheckedIndex : public Scenario {
 
   void repair_index_and_drop_reply() {
     start_with_objects();
-    remove_row_and_its_hash(*p);
+    remove_row_and_its_hash(*p, "key5");
     move_primary_to(*p);
     start_scrub_and_fail_over();
     move_primary_to(get_primary());
@@ -178,7 +166,7 @@ TEST_P(CheckedIndexAtVersion, ShortScanOfThePrimaryInAScrubIsRepaired) {
 
 TEST_P(CheckedIndexAtVersion, LoserOfAVoteIsRepaired) {
   start_with_objects(options_);
-  remove_row_and_its_hash(*b);
+  remove_row_and_its_hash(*b, "key5");
   EXPECT_EQ(count_scrub_mismatches(), 1);
   wait_until([&] { return count_installs(*b) == 1; });
   EXPECT_EQ(count_alerts(*b), 0);
@@ -554,7 +542,7 @@ class WrongIndexScenario : public CheckedIndex {
  protected:
   void SetUp() override {
     start_with_objects();
-    remove_row_and_its_hash(*b);
+    remove_row_and_its_hash(*b, "key5");
   }
 
   void expect_rebuild() {

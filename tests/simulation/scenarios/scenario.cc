@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "base/test_hooks.h"
+#include "store/index/index_rows.h"
 
 namespace picket::sim {
 namespace {
@@ -151,6 +152,29 @@ void Scenario::restart_with_lost_index(NodeServer& node) {
 void Scenario::write_checkpoint(NodeServer& node) {
   node.get_host().get_process()->defer([&] { node.get_store().write_checkpoint([] {}); });
   run_for(2s);
+}
+
+void Scenario::remove_row_and_its_hash(NodeServer& node, const std::string& key) {
+  node.shut_down();
+  wait_until([&] { return !node.is_running(); });
+  MemoryIndexState::Entries& entries = node.get_index().entries;
+  const auto found = std::ranges::find_if(entries, [&](const auto& entry) {
+    return entry.first.starts_with(to_number(RowKind::kObject)) && entry.first.ends_with(key);
+  });
+  if (found == entries.end()) throw std::runtime_error("the index has no row of " + key);
+  std::string& totals_value =
+      entries.at(make_row_key(RowKind::kTable, get_row_owner(found->first)));
+  disk_format::ObjectRow row;
+  disk_format::TableRow totals;
+  require_success(parse_row(found->second, row));
+  require_success(parse_row(totals_value, totals));
+  totals.set_object_count(totals.object_count() - 1);
+  totals.set_hash_sum(totals.hash_sum() - hash_row(get_row_suffix(found->first), row));
+  totals_value = totals.SerializeAsString();
+  entries.erase(found);
+  node.start();
+  wait_until_booted(node);
+  wait_until_clean();
 }
 
 std::string Scenario::get_problems() {

@@ -91,6 +91,8 @@ class Scenario : public testing::Test {
   static void restart_with_lost_index(NodeServer& node);
   // Makes the index necessary: the log before a checkpoint is not replayed.
   void write_checkpoint(NodeServer& node);
+  // Restarts `node` with an index that lacks the row of `key`, and still passes its check.
+  void remove_row_and_its_hash(NodeServer& node, const std::string& key);
   // The problems of `picket status`, one on each line.
   std::string get_problems();
 

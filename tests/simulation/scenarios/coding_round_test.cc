@@ -1,0 +1,296 @@
+// Rounds of erasure coding: encoding, repair, moves and erasure (E1, E2, E4, E7, E9, E11).
+#include "base/coding_state.h"
+#include "map/members.h"
+#include "simulation/cluster/payload.h"
+#include "simulation/scenarios/erasure_scenario.h"
+#include "unit/client/version_calls.h"
+
+namespace picket::sim {
+namespace {
+
+using proto::CODING_CODED;
+using proto::CODING_PENDING;
+using proto::CODING_REPLICATED;
+using testing::HasSubstr;
+
+class CodingRounds : public ErasureScenario {
+ protected:
+  size_t count_fragments(NodeServer& node) { return read_fragments(*cluster, node)->size(); }
+
+  size_t count_all_fragments() {
+    size_t count = 0;
+    for (NodeServer& node : cluster->get_nodes())
+      count += node.is_running() ? count_fragments(node) : 0;
+    return count;
+  }
+
+  // Any write causes another round.
+  void run_round() {
+    const double round_count = sum_metric("node_coding_rounds_total");
+    put_object("small");
+    wait_until([&] { return sum_metric("node_coding_rounds_total") > round_count; });
+    run_for(3s);
+  }
+
+  proto::ErasureStatus get_status() {
+    return cluster->find_leader()->get_monitor().get_status().erasure();
+  }
+};
+
+TEST_F(CodingRounds, MembersFreeTheirCopies) {
+  start_with_coded_objects("4+2");
+  run_for(5s);
+  // Each of the six fragments has about 100 bytes of its own in a segment.
+  EXPECT_LT(sum_metric("store_live_bytes"), kObjectCount * (kBodyBytes * 3 / 2 + 1000));
+  EXPECT_EQ(sum_metric("node_coding_encoded_bytes_total"), kObjectCount * kBodyBytes);
+  EXPECT_EQ(sum_metric("node_coding_repaired_bytes_total"), 0);
+  EXPECT_EQ(get_status().coded_bytes(), kObjectCount * kBodyBytes);
+  EXPECT_FALSE(get_row("first").has_coding());
+  expect_values(values);
+}
+
+TEST_F(CodingRounds, IdleGroupRunsNoRound) {
+  start_with_coded_objects();
+  run_for(10s);
+  const double round_count = sum_metric("node_coding_rounds_total");
+  run_for(5min);
+  EXPECT_EQ(sum_metric("node_coding_rounds_total"), round_count);
+}
+
+TEST_F(CodingRounds, BodiesAndChunksAreCodedOnceTheyAreOld) {
+  options.settings["erasure_min_age_ms"] = "60000";
+  start_with_objects();
+  SimulatedClient& chunking_client = add_client({{"client_chunk_bytes", "1024"}});
+  values["chunked"] = chunking_client.put("chunked", {.size = 4096}).value;
+  set_erasure_code("2+2");
+  run_for(50s);
+  EXPECT_EQ(count_rows(CODING_REPLICATED), kObjectCount + 4);
+  run_for(25s);
+  EXPECT_EQ(count_rows(CODING_CODED), kObjectCount + 4);
+  expect_values(values);
+}
+
+TEST_F(CodingRounds, NoncurrentVersionIsCodedAndPromoted) {
+  start_with_coded_objects();
+  proto::AdminRequest request;
+  request.mutable_create_bucket()->set_name("versions");
+  ASSERT_TRUE(client->run_command(request).ok());
+  VersionCalls calls{{cluster->get_world(), client->get_core(), "versions"}};
+  ASSERT_TRUE(calls.set_versioning(Versioning::kEnabled).ok());
+  const std::string old_body(2000, 'o');
+  const std::string old_id = calls.put_version("photo", old_body);
+  const std::string new_id = calls.put_version("photo", std::string(2000, 'n'));
+  wait_until([&] { return count_rows(CODING_CODED) == kObjectCount + 2; });
+  EXPECT_EQ(calls.get_version_body("photo", old_id), old_body);
+  ASSERT_TRUE(calls.remove_version("photo", new_id).ok());
+  wait_until_settled();
+  EXPECT_TRUE(is_coded(get_row("photo")));
+  EXPECT_EQ(calls.get_version_body("photo", old_id), old_body);
+}
+
+TEST_F(CodingRounds, RowStaysPendingUntilEveryHolderHasAnswered) {
+  start_with_coded_objects();
+  NodeServer& holder = get_outside_holder();
+  // Its next list is the first that has the new row.
+  bool has_stored = false;
+  drop_messages({.to = &holder, .condition = [&](const MessageView& message) {
+                   has_stored |= is_fragment_store(message);
+                   return has_stored && is_list_merge(message);
+                 }});
+  values["new"] = put_object("new", kBodyBytes);
+  wait_until([&] { return count_rows(CODING_PENDING) == 1; });
+  run_for(1min);
+  EXPECT_EQ(count_rows(CODING_PENDING), 1);
+  clear_message_rules();
+}
+
+TEST_F(CodingRounds, SetThatSharesARackCodesNothing) {
+  options.node_racks = {0, 1, 2, 3};
+  start_with_coded_objects();
+  cluster->add_node(0).start();
+  NodeServer& drained = cluster->get_node(NodeId{3});
+  wait_until_clean();
+  drained.kill();
+  wait_until([&] { return !is_up(drained); });
+  change_node(drained, proto::NODE_DECLARE_LOST);
+  convergence.absent_servers.insert(drained.get_endpoint());
+  wait_until_settled();
+  ASSERT_FALSE(get_set().is_separated);
+  values["new"] = put_object("new", kBodyBytes);
+  run_for(20s);
+  EXPECT_FALSE(get_row("new").has_coding());
+}
+
+TEST_F(CodingRounds, RepairDecodesEachBodyOnce) {
+  start_with_coded_objects();
+  NodeServer& holder = get_outside_holder();
+  holder.wipe_disk();
+  holder.start();
+  wait_until_settled();
+  EXPECT_EQ(sum_metric("node_coding_decoded_bytes_total"), kObjectCount * kBodyBytes);
+  EXPECT_EQ(sum_metric("node_coding_repaired_bytes_total"), kObjectCount * kBodyBytes / 2);
+}
+
+TEST_F(CodingRounds, DrainDecodesNothing) {
+  start_with_coded_objects();
+  NodeServer& holder = get_outside_holder();
+  change_node(holder, proto::NODE_DRAIN);
+  wait_until([&] { return count_fragments(holder) == 0; }, 2min);
+  wait_until_settled();
+  EXPECT_EQ(sum_metric("node_coding_decoded_bytes_total"), 0);
+  expect_values(values);
+}
+
+TEST_F(CodingRounds, RestartOfAHolderCausesNoRound) {
+  start_with_coded_objects();
+  run_for(10s);
+  const double round_count = p->get_metric("node_coding_rounds_total");
+  NodeServer& holder = get_outside_holder();
+  holder.kill();
+  wait_until([&] { return !are_fragments_complete(*cluster); });
+  holder.start();
+  wait_until_settled(10s);
+  EXPECT_EQ(p->get_metric("node_coding_rounds_total"), round_count);
+}
+
+TEST_F(CodingRounds, HolderWithAnOldDiskIsRepaired) {
+  options.settings["store_position_interval_ms"] = "600000";
+  start_with_coded_objects();
+  NodeServer& holder = get_outside_holder();
+  write_checkpoint(holder);
+  ServerImage image = holder.save_image();
+  values["new"] = put_object("new", kBodyBytes);
+  wait_until([&] { return count_rows(CODING_CODED) == kObjectCount + 1; });
+  run_for(10s);
+  holder.cut_power();
+  holder.restore_image(std::move(image));
+  holder.start();
+  wait_until_settled();
+}
+
+TEST_F(CodingRounds, ScrubRepairsADamagedFragment) {
+  start_with_coded_objects();
+  corrupt_fragment("key3", 3);
+  scrub_cluster();
+  wait_until([&] { return sum_metric("node_coding_repaired_bytes_total") == kBodyBytes / 2; }, 5s);
+}
+
+TEST_F(CodingRounds, WrongIndexOfThePrimaryErasesNoFragment) {
+  start_with_coded_objects();
+  NodeServer& wrong = *b;
+  remove_row_and_its_hash(wrong, "key5");
+  move_primary_to(wrong);
+  wait_until_active();
+  run_round();
+  EXPECT_EQ(count_all_fragments(), 4 * kObjectCount);
+  scrub_cluster();
+  wait_until([&] { return wrong.get_metric("node_snapshots_installed_total") == 1; }, 1min);
+  wait_until_clean();
+  expect_values(values);
+}
+
+TEST_F(CodingRounds, FragmentsOfARetainedRowStayAsLongAsItDoes) {
+  options.settings["store_erase_time_ms"] = "400000";
+  start_with_coded_objects();
+  const std::string key = get_row("key5").key();
+  for (NodeServer* node : {b, c}) remove_row_and_its_hash(*node, "key5");
+  scrub_cluster();
+  wait_until([&] { return p->get_metric("store_retained_objects") == 1; }, 1min);
+  wait_until_clean();
+  run_round();
+  EXPECT_EQ(count_all_fragments(), 4 * kObjectCount);
+  wait_until([&] { return count_all_fragments() == 4 * (kObjectCount - 1); }, 3min);
+  // Two wrong indexes have outvoted the right one, so the history must forget the object.
+  put_object("key5");
+}
+
+TEST_F(CodingRounds, UndecodableBodyIsReportedAndStopsCodingUntilItIsDeleted) {
+  start_with_coded_objects();
+  for (const uint32_t index : {0, 1, 3}) corrupt_fragment("key3", index);
+  scrub_cluster();
+  wait_until([&] { return get_status().undecodable_count() == 1; });
+  EXPECT_EQ(client->get("key3").code, StatusCode::kUnavailable);
+  put_object("new", kBodyBytes);
+  run_for(1min);
+  EXPECT_FALSE(get_row("new").has_coding());
+  const proto::ObjectRecord row = get_row("key3");
+  EXPECT_TRUE(is_coded(row));
+  EXPECT_TRUE(
+      read_fragments(*cluster, get_holder(2))->contains({{{2, 2}, 2}, get_fragment_id(row, 2)}));
+  remove_object("key3");
+  wait_until_settled();
+  EXPECT_TRUE(is_coded(get_row("new")));
+}
+
+TEST_F(CodingRounds, StrayWithTheLastFullCopyRestoresTheFragments) {
+  options.node_racks = {0, 1, 2, 3, 4, 5, 6};
+  start_with_objects();
+  run_for(1s);
+  NodeServer& stray = *c;
+  stray.kill();
+  wait_until([&] { return !is_up(stray); });
+  change_node(stray, proto::NODE_MARK_OUT);
+  wait_until([&] { return !contains_node(list_holders(get_record()), stray.get_id()); }, 2min);
+  set_erasure_code("2+2");
+  wait_until([&] { return count_rows(CODING_CODED) == kObjectCount; });
+  for (const uint32_t index : {0, 1, 3}) corrupt_fragment("key3", index);
+  scrub_cluster();
+  wait_until([&] { return get_status().undecodable_count() == 1; });
+  stray.start();
+  wait_until_settled();
+  expect_values(values);
+}
+
+TEST_F(CodingRounds, DeletedBodyLeavesEveryDiskAlthoughAHolderWasDown) {
+  options.settings["store_erase_time_ms"] = "80000";
+  start_with_coded_objects();
+  const std::vector<Buffer> fragments = make_fragments("key3");
+  const auto count_occurrences = [&](NodeServer& node) {
+    size_t count = 0;
+    for (const Buffer& fragment : fragments) {
+      count += node.get_disk().corrupt_occurrences(fragment.view().substr(0, 100));
+    }
+    return count;
+  };
+  NodeServer& holder = get_outside_holder();
+  holder.kill();
+  remove_object("key3");
+  run_for(80s);
+  for (NodeServer& node : cluster->get_nodes()) {
+    if (&node != &holder) {
+      EXPECT_EQ(count_occurrences(node), 0) << node.get_name();
+    }
+  }
+  holder.start();
+  run_for(80s);
+  EXPECT_EQ(count_occurrences(holder), 0);
+}
+
+TEST_F(CodingRounds, DeletesFreeAFullHolderBeforeTheNextRegularRound) {
+  start_with_coded_objects();
+  cluster->get_settings().node.erasure_min_age = 24h;
+  NodeServer& holder = get_outside_holder();
+  holder.get_disk().conditions.capacity_bytes = holder.get_disk().get_used_bytes();
+  run_for(1min);
+  remove_object("key3");
+  wait_until([&] { return count_fragments(holder) == kObjectCount - 1; }, 10s);
+}
+
+TEST_F(CodingRounds, ChildrenRepairAndEraseTheirOwnRanges) {
+  start_with_coded_objects();
+  ASSERT_TRUE(client->run_command(make_split_command(4, false)).ok());
+  wait_until([&] { return cluster->get_map().groups.size() == 4; }, 2min);
+  wait_until_settled();
+  remove_object("key3");
+  values.erase("key3");
+  for (NodeServer& node : cluster->get_nodes()) {
+    node.wipe_disk();
+    node.start();
+    wait_until_booted(node);
+    wait_until_settled(5min);
+  }
+  expect_values(values);
+}
+
+}  // namespace
+}  // namespace picket::sim
