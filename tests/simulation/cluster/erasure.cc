@@ -114,6 +114,7 @@ Result<Fragments> read_fragments(Cluster& cluster, NodeServer& node) {
       if (!is_fragment_key(row.key())) continue;
       const Result<ReadResult> read = call_store<ReadResult>(
           cluster, node, [&](Store& store, auto done) { store.read_once(group, row.key(), done); });
+      if (read.ok() && !read->record) continue;  // It has just been erased.
       if (!read.ok() || !read->body || compute_checksum(read->body->view()) != row.checksum()) {
         return make_mismatch(fmt::format("{} cannot read fragment {} of version {}.{}",
                                          node.get_name(), table.index, row.epoch(),

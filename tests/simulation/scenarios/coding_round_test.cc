@@ -15,7 +15,11 @@ using testing::HasSubstr;
 
 class CodingRounds : public ErasureScenario {
  protected:
-  size_t count_fragments(NodeServer& node) { return read_fragments(*cluster, node)->size(); }
+  size_t count_fragments(NodeServer& node) {
+    const auto fragments = read_fragments(*cluster, node);
+    if (!fragments.ok()) throw std::runtime_error(fragments.status().message());
+    return fragments->size();
+  }
 
   size_t count_all_fragments() {
     size_t count = 0;
@@ -267,6 +271,7 @@ TEST_F(CodingRounds, DeletedBodyLeavesEveryDiskAlthoughAHolderWasDown) {
 }
 
 TEST_F(CodingRounds, DeletesFreeAFullHolderBeforeTheNextRegularRound) {
+  options.node_racks = {0, 1, 2, 3};
   start_with_coded_objects();
   cluster->get_settings().node.erasure_min_age = 24h;
   NodeServer& holder = get_outside_holder();

@@ -56,12 +56,14 @@ TEST_F(Conversion, PendingRowWithoutAnyCopyIsReadFromItsFragments) {
 }
 
 TEST_F(Conversion, WaitsForSpace) {
-  start_with_coded_objects();
-  c->get_disk().conditions.capacity_bytes = c->get_disk().get_used_bytes();
+  options.node_racks = {0, 1, 2};
+  start_with_coded_objects("1+2");
+  c->get_disk().conditions.capacity_bytes = c->get_disk().get_used_bytes() / 2;
   wait_until([&] { return c->get_store().get_available_bytes() == 0; });
   run_for(1s);
   set_erasure_code("replicas");
   run_for(1min);
+  ASSERT_EQ(c->get_store().get_available_bytes(), 0);
   EXPECT_EQ(count_rows(CODING_CODED), kObjectCount);
 }
 
