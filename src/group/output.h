@@ -54,6 +54,7 @@ class Output {
   virtual void send_result(const ClientCall& call, Epoch interval_epoch,
                            const WriteResult& result) = 0;
   virtual void send_status(const ClientCall& call, proto::ReplyStatus status) = 0;
+  virtual void send_feed_full(const ClientCall& call) = 0;
   virtual void send_stale_epoch(const ClientCall& call, GroupId group) = 0;
 
   // The log and the index, as in Store. Group::on_durable() covers every lower ticket too.

@@ -23,7 +23,7 @@ WriteResult make_write_result(const proto::LogEntry& entry) {
 }
 
 void RequestTable::add_entry(const proto::LogEntry& entry, TimePoint now) {
-  if (entry.type() == proto::ENTRY_NO_OP) return;
+  if (entry.type() == proto::ENTRY_NO_OP && entry.client_id() == 0) return;
   add_record({{entry.client_id(), entry.request_sequence()},
               make_write_result(entry),
               entry.origin_bound_ns(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/storage_key.h"
+#include "group/feed_writer.h"
 
 namespace picket {
 namespace {
@@ -82,6 +83,10 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
   if ((is_history_key(key) || request.object().has_version_state()) &&
       environment.map.feature_version < kVersioningFeatureVersion) {
     return proto::REPLY_UNAVAILABLE;
+  }
+  if (is_outbox_key(key)) {
+    return has_space(replica, 0) ? check_enqueued_key(environment.map, request.object())
+                                 : proto::REPLY_NO_SPACE;
   }
   const bool is_object = get_key_space(key) == KeySpace::kObject;
   // Chunks and reclaim records may outlive their bucket.

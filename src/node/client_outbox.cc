@@ -38,6 +38,11 @@ void ClientOutbox::send_status(const ClientCall& call, proto::ReplyStatus status
   send_reply(call);
 }
 
+void ClientOutbox::send_feed_full(const ClientCall& call) {
+  begin_reply(proto::REPLY_NO_SPACE).set_is_feed_full(true);
+  send_reply(call);
+}
+
 void ClientOutbox::send_stale_epoch(const ClientCall& call, GroupId group) {
   const GroupRecord& record = map_.get_group(group);
   proto::ClientReply& reply = begin_reply(proto::REPLY_STALE_EPOCH, record.interval_epoch);

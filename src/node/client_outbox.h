@@ -26,6 +26,7 @@ class ClientOutbox {
 
   void send_status(const ClientCall& call, proto::ReplyStatus status, std::string_view error = {});
   // S2: rejects a request and tells the client the group's current record.
+  void send_feed_full(const ClientCall& call);
   void send_stale_epoch(const ClientCall& call, GroupId group);
 
   [[nodiscard]] uint64_t get_reply_count(proto::ReplyStatus status) const {

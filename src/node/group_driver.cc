@@ -183,6 +183,12 @@ uint64_t GroupDriver::get_available_bytes(NodeId node) const {
                                     : watcher_.get_available_bytes(node);
 }
 
+uint64_t GroupDriver::get_outbox_bytes(SubscriptionId subscription) const {
+  const std::map<SubscriptionId, uint64_t>& bytes = context_.store.get_outbox_bytes();
+  const auto found = bytes.find(subscription);
+  return found == bytes.end() ? 0 : found->second;
+}
+
 bool GroupDriver::is_suspect(NodeId node) const { return watcher_.is_suspect(node); }
 
 uint64_t GroupDriver::get_missing_body_count(GroupId group) const {

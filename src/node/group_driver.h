@@ -28,6 +28,7 @@ class GroupDriver final : public Output, public Gauges {
   void send_result(const ClientCall& call, Epoch interval_epoch,
                    const WriteResult& result) override;
   void send_status(const ClientCall& call, proto::ReplyStatus status) override;
+  void send_feed_full(const ClientCall& call) override { context_.clients.send_feed_full(call); }
   void send_stale_epoch(const ClientCall& call, GroupId group) override;
   void persist_entry(GroupId group, Ticket ticket, const proto::LogEntry& entry,
                      const std::optional<Buffer>& body, uint64_t commit_sequence) override;
@@ -67,6 +68,7 @@ class GroupDriver final : public Output, public Gauges {
   [[nodiscard]] bool is_index_space_short() const override {
     return context_.store.is_index_space_short();
   }
+  [[nodiscard]] uint64_t get_outbox_bytes(SubscriptionId subscription) const override;
   [[nodiscard]] bool is_suspect(NodeId node) const override;
   [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override;
   [[nodiscard]] bool has_every_body(GroupId group) const override;

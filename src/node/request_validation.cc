@@ -1,6 +1,7 @@
 #include "node/request_validation.h"
 
 #include "base/checksum.h"
+#include "base/outbox_key.h"
 #include "base/storage_key.h"
 #include "base/version_state.h"
 
@@ -9,16 +10,16 @@ namespace {
 
 constexpr std::string_view kInvalidKey = "the storage key is malformed or too long";
 
-bool is_version_row_key(std::string_view key) {
-  return key.starts_with(to_number(KeySpace::kHistory)) ||
+bool is_derived_row_key(std::string_view key) {
+  return key.starts_with(to_number(KeySpace::kHistory)) || is_outbox_prefix(key) ||
          key.starts_with(to_number(KeySpace::kNullPointer));
 }
 
 std::string_view find_version_error(const proto::WriteRequest& write) {
   const proto::ObjectRecord& object = write.object();
   const KeySpace space = get_key_space(object.key());
-  if (space == KeySpace::kNullPointer || is_version_row_key(write.consumed_key()) ||
-      is_version_row_key(write.required().key())) {
+  if (space == KeySpace::kNullPointer || is_derived_row_key(write.consumed_key()) ||
+      is_derived_row_key(write.required().key())) {
     return "the write names a row that only nodes maintain";
   }
   if (object.version_state().tags().size() > kMaxEncodedTagBytes) return "the tags exceed 16 KiB";
@@ -39,6 +40,16 @@ std::string_view find_version_error(const proto::WriteRequest& write) {
              : "";
 }
 
+bool is_valid_enqueue(const proto::WriteRequest& write) {
+  const std::string& object_key = write.object().attributes();
+  return !write.is_delete() && write.object().size() == 0 && write.consumed_key().empty() &&
+         !write.has_required() && write.condition() == proto::CONDITION_NONE &&
+         (write.event_type() == proto::FEED_COPY_KEY ||
+          write.event_type() == proto::FEED_COMPARE_KEY) &&
+         is_valid_storage_key(object_key) && get_key_space(object_key) == KeySpace::kObject &&
+         get_placement_hash(object_key) == get_placement_hash(write.object().key());
+}
+
 std::string_view find_write_error(const proto::WriteRequest& write,
                                   std::span<const Buffer> bodies) {
   const proto::ObjectRecord& object = write.object();
@@ -49,6 +60,9 @@ std::string_view find_write_error(const proto::WriteRequest& write,
   if (object.has_coding()) return "the write has a coding, which only nodes maintain";
   if (!proto::Condition_IsValid(write.condition())) return "the condition is unknown";
   if (const std::string_view error = find_version_error(write); !error.empty()) return error;
+  if (is_outbox_key(object.key()) && !is_valid_enqueue(write)) {
+    return "a write to the outbox can only enqueue the key of an object";
+  }
   if (write.is_delete() && write.has_required()) return "a delete cannot require a key";
   if (write.is_delete()) return write.consumed_key().empty() ? "" : "a delete cannot consume a key";
   if (get_key_space(object.key()) == KeySpace::kReclaim) return "a reclaim record cannot be put";
@@ -76,9 +90,10 @@ std::string_view find_list_error(const proto::ListRequest& list) {
       list.start_after().size() > kMaxStorageKeyBytes || list.delimiter().size() > kMaxKeyBytes) {
     return kInvalidKey;
   }
-  if (list.asks_usage() && (list.prefix().size() != kStorageKeyPrefixBytes ||
-                            get_key_space(list.prefix()) != KeySpace::kObject)) {
-    return "asks_usage needs the prefix of all objects of one bucket";
+  if (list.asks_usage() &&
+      (list.prefix().size() != kStorageKeyPrefixBytes ||
+       (get_key_space(list.prefix()) != KeySpace::kObject && !is_outbox_prefix(list.prefix())))) {
+    return "asks_usage needs the prefix of all objects of one bucket, or of one outbox";
   }
   return {};
 }

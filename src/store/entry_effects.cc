@@ -163,6 +163,7 @@ void change_coding(const proto::CodingChange& change, const proto::CodingChange:
 
 bool is_derived_key(std::string_view storage_key) {
   return !storage_key.empty() && (get_key_space(storage_key) == KeySpace::kReclaim ||
+                                  get_key_space(storage_key) == KeySpace::kOutbox ||
                                   get_key_space(storage_key) == KeySpace::kHistory ||
                                   get_key_space(storage_key) == KeySpace::kNullPointer);
 }

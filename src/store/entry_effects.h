@@ -10,6 +10,8 @@
 // A key's versions are its current row, if it has one, and its older history rows. The newest
 // version is current unless it is a delete marker. A row that moves keeps its body's location.
 //
+// outbox_rows.h defines the entry's outbox rows, which are in the same batch.
+//
 // Every replica must get the same rows, so these functions depend on their arguments alone.
 #pragma once
 
@@ -71,7 +73,7 @@ void change_version(const proto::LogEntry& entry, RowEditor& rows);
 void change_coding(const proto::CodingChange& change, const proto::CodingChange::Row& target,
                    RowEditor& rows);
 
-// Whether the key is in a key space that derive_rows() writes. The cache must not keep its row.
+// Whether the key is in a key space that is written without the cache, which must not keep its row.
 bool is_derived_key(std::string_view storage_key);
 
 }  // namespace picket

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "store/key_groups.h"
+#include "store/outbox_rows.h"
 #include "store/version_entries.h"
 
 namespace picket {
@@ -304,6 +305,7 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
     change_version(group.row.table(), entry);
   }
   if (entry.has_coding_change()) change_codings(group, entry);
+  if (entry.has_feed()) write_outbox_rows(group, entry);
   if (entry.client_id() != 0) {
     add_request(group.new_requests, entry, get_version(object),
                 entry.type() == proto::ENTRY_CONDITION_FAILED, make_version_result(entry));
@@ -368,6 +370,24 @@ void GroupTable::change_codings(const Group& group, const proto::LogEntry& entry
   if (entry.coding_change().old_state() == proto::CODING_CODED &&
       !PICKET_WEAKENED("convert_back_without_checkpoint")) {
     writer_.recount_after_checkpoint(group.row.table());
+  }
+}
+
+void GroupTable::write_outbox_rows(const Group& group, const proto::LogEntry& entry) {
+  for (OutboxWrite& write : list_outbox_writes(entry)) {
+    const std::string key = make_outbox_key(write.key);
+    if (!is_key_in_group(get_layout(), group.id, key)) continue;
+    ObjectOperation operation{.row_key = make_row_key(RowKind::kObject, group.row.table(), key)};
+    if (write.event) {
+      set_version(operation.row, write.version);
+      operation.row.set_checksum(compute_checksum({}));
+      operation.row.set_attributes(*std::move(write.event));
+      operation.is_previous_row_known = !write.key.is_gap();
+    } else {
+      operation.type = ObjectOperation::Type::kRemove;
+      if (!PICKET_WEAKENED("feed_trims_newer_gap")) operation.removed_version = write.version;
+    }
+    writer_.add_operation(std::move(operation));
   }
 }
 

@@ -180,6 +180,7 @@ class GroupTable {
   void add_requests(Group& group, const std::vector<proto::RequestRecord>& requests);
   void change_version(TableId table, const proto::LogEntry& entry);
   void change_codings(const Group& group, const proto::LogEntry& entry);
+  void write_outbox_rows(const Group& group, const proto::LogEntry& entry);
   void write_requests(Group& group);
   void archive_entry(Group& group, uint64_t previous_epoch, const proto::LogEntry& entry);
   void write_archive_row(Group& group);

@@ -22,6 +22,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -173,6 +174,13 @@ struct BucketTotals {
   }
 };
 
+struct OutboxTotals {
+  uint64_t row_count = 0;
+  uint64_t size_bytes = 0;
+
+  bool operator==(const OutboxTotals&) const = default;
+};
+
 struct GroupDigest {
   IndexCheck check;
   bool retains_rows = false;  // S21: a retained table of the group or of an ancestor exists.
@@ -307,6 +315,14 @@ class Store {
   // Sums over `groups`, which are distinct, with one lookup for each.
   virtual void read_bucket_totals(std::vector<GroupId> groups, BucketId bucket,
                                   Done<BucketTotals> done) = 0;
+
+  // The outbox (F1). These two lag behind apply() by one index batch.
+
+  // Omits the subscriptions without rows.
+  [[nodiscard]] virtual std::map<SubscriptionId, OutboxTotals> get_outbox_totals(
+      GroupId group) const = 0;
+  // Likewise, summed over every table of the disk.
+  [[nodiscard]] virtual const std::map<SubscriptionId, uint64_t>& get_outbox_bytes() const = 0;
 
   // Snapshots (S12).
 

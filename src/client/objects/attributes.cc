@@ -6,6 +6,7 @@
 
 #include "base/storage_key.h"
 #include "base/version_state.h"
+#include "client/objects/gateway_metadata.h"
 #include "client/records/version_id.h"
 
 namespace picket {
@@ -20,8 +21,10 @@ bool is_valid_extent(const proto::Extent& extent) {
 
 using Entries = google::protobuf::RepeatedPtrField<proto::MetadataEntry>;
 
-void encode_entries(const Metadata& values, Entries& entries) {
+void encode_entries(const Metadata& values, Entries& entries,
+                    std::optional<std::string_view> omitted_name = {}) {
   for (const auto& [name, value] : values) {
+    if (name == omitted_name) continue;
     proto::MetadataEntry& entry = *entries.Add();
     entry.set_name(name);
     entry.set_value(value);
@@ -44,8 +47,14 @@ proto::Attributes make_attributes(WallTime time, const std::string& etag,
   attributes.set_modified_time_us(
       std::chrono::duration_cast<microseconds>(time.time_since_epoch()).count());
   if (!etag.empty()) attributes.set_etag(etag);
-  encode_entries(metadata, *attributes.mutable_metadata());
+  encode_entries(metadata, *attributes.mutable_metadata(), kCallName);
   return attributes;
+}
+
+proto::FeedEventType get_event_type(const Metadata& metadata) {
+  const auto call = metadata.find(kCallName);
+  if (call == metadata.end()) return proto::FEED_PUT;
+  return call->second == kCopyCall ? proto::FEED_COPY : proto::FEED_POST;
 }
 
 Status decode_attributes(std::string_view bytes, proto::Attributes& attributes) {

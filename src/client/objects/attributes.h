@@ -10,6 +10,7 @@
 
 #include "client/records/record.h"
 #include "proto/attributes.pb.h"
+#include "proto/feed.pb.h"
 
 namespace picket {
 
@@ -17,6 +18,8 @@ using Metadata = std::map<std::string, std::string>;
 using WallTime = std::chrono::system_clock::time_point;
 
 proto::Attributes make_attributes(WallTime time, const std::string& etag, const Metadata& metadata);
+// The type of a put's event, from kCallName.
+proto::FeedEventType get_event_type(const Metadata& metadata);
 // Fails with kCorruption.
 Result<proto::Attributes> decode_attributes(std::string_view bytes);
 // The same, reusing the allocations of `attributes`.

@@ -153,10 +153,10 @@ void BucketDirectory::check_zero_usage(const std::string& name, BucketId id, Sta
       {.prefix = make_storage_key(KeySpace::kObject, id, {}),
        .expected_count = 1,
        .visit_usage =
-           [object_count](const BucketUsage& usage) {
-             *object_count += usage.object_count;
+           [object_count](const proto::BucketUsage& usage) {
+             *object_count += usage.object_count();
              if (!PICKET_WEAKENED("delete_bucket_with_history"))
-               *object_count += usage.history_count;
+               *object_count += usage.history_count();
            }},
       dispatcher_.make_deadline(),
       [name, object_count, done = std::move(done)](const Result<ScanEnd>& end) {

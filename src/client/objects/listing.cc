@@ -247,10 +247,10 @@ void sum_bucket_usage(ClientContext& context, std::string bucket, Callback<Bucke
     ScanSpec spec{.prefix = make_storage_key(KeySpace::kObject, id, {}),
                   .expected_count = 1,
                   .visit_usage =
-                      [total](const BucketUsage& usage) {
-                        total->object_count += usage.object_count;
-                        total->body_bytes += usage.body_bytes;
-                        total->history_count += usage.history_count;
+                      [total](const proto::BucketUsage& usage) {
+                        total->object_count += usage.object_count();
+                        total->body_bytes += usage.body_bytes();
+                        total->history_count += usage.history_count();
                       },
                   .requires_bucket = true};
     scan_records(context.dispatcher, std::move(spec), deadline,

@@ -35,7 +35,8 @@ void put_small_object(ClientContext& context, std::string bucket, std::string ke
          .if_version = options.if_version,
          .is_cancelled = options.is_cancelled,
          .tags = encode_tags(options.tags),
-         .version_condition = {options.if_change_version}},
+         .version_condition = {options.if_change_version},
+         .event_type = get_event_type(options.metadata)},
         deadline, std::move(callback));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),

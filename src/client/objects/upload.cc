@@ -206,7 +206,8 @@ void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                  .consumed_key = upload.make_record_key(),
                  .is_cancelled = options.is_cancelled,
                  .tags = encode_tags(options.tags),
-                 .version_condition = {options.if_change_version}};
+                 .version_condition = {options.if_change_version},
+                 .event_type = get_event_type(options.metadata)};
   if (sweep_version) {
     spec.required_key = upload.make_completion_sweep().make_record_key();
     spec.required_version = *sweep_version;

@@ -11,6 +11,7 @@
 
 #include "base/types.h"
 #include "picket/client.h"
+#include "proto/client.pb.h"
 #include "proto/object.pb.h"
 
 namespace picket {
@@ -85,6 +86,7 @@ struct WriteSpec {
   std::optional<WriteLease> lease;
   std::string tags;  // As in VersionState.
   VersionCondition version_condition;
+  proto::FeedEventType event_type = proto::FEED_PUT;  // As in WriteRequest.
 };
 
 // No attempt is assigned a version after `deadline`, which is at most kMaxRequestTimeout away.
@@ -111,7 +113,7 @@ struct ScanSpec {
   std::function<ScanStep(const proto::ObjectRecord&)> visit;
   // If set, no record is visited. It receives the usage of the bucket of `prefix` in sets of groups
   // that contain each group exactly once.
-  std::function<void(const BucketUsage&)> visit_usage;
+  std::function<void(const proto::BucketUsage&)> visit_usage;
   // If set, a scan that finds no record succeeds only if the bucket of `prefix` still existed.
   bool requires_bucket = false;
   // If set, receives the total size of the buffered and retained records after each page and each

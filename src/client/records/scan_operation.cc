@@ -61,7 +61,7 @@ class ScanOperation final : public Operation {
     std::string cursor;  // Every key up to this one has been received or skipped.
     uint32_t limit = 0;
     std::vector<proto::ObjectRecord> records;  // In descending order.
-    BucketUsage usage;
+    proto::BucketUsage usage;
     bool is_exhausted = false;
     bool is_fetching = false;
     Epoch stamp{};
@@ -296,8 +296,7 @@ class ScanOperation final : public Operation {
                                   "the listings in progress exceed their memory budget"));
     }
     highest_page_epoch_ = std::max(highest_page_epoch_, Epoch{reply.map_epoch()});
-    source.usage = {reply.usage().object_count(), reply.usage().body_bytes(),
-                    reply.usage().history_count()};
+    source.usage = reply.usage();
     if (source.retry_count > 1 || source.is_primary_late) forget_attempts(attempt.context);
     if (reply.is_unconfirmed() && !PICKET_WEAKENED("accept_unconfirmed_page")) {
       source.unconfirmed_page = {source.cursor, reply.objects_size(),
@@ -371,7 +370,7 @@ class ScanOperation final : public Operation {
     for (Source& source : sources_) {
       if (spec_.visit_usage) spec_.visit_usage(source.usage);
       if (!source.records.empty()) heap.push_back(&source);
-      has_records_ |= !source.records.empty() || source.usage.object_count > 0;
+      has_records_ |= !source.records.empty() || source.usage.object_count() > 0;
     }
     std::ranges::make_heap(heap, is_later);
     bool is_blocked = false;

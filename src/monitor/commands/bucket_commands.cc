@@ -110,6 +110,12 @@ CommandResult BucketCommands::remove_bucket(const proto::BucketMark& mark) {
     return Status(StatusCode::kNotEmpty,
                   "the bucket may hold versions, which this client cannot see: upgrade the client");
   }
+  if (!view_.get_map().buckets.at(id).subscriptions.empty() && !mark.has_checked_history()) {
+    clear_mark(id);
+    return Status(
+        StatusCode::kNotEmpty,
+        "the bucket may have pending events, which this client cannot see: upgrade the client");
+  }
   ClusterMap& map = view_.get_draft().edit_bucket(id);
   const std::string name = map.buckets.at(id).name;
   map.buckets.erase(id);

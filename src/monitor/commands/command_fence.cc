@@ -21,6 +21,8 @@ std::optional<std::string_view> find_subject(const ClusterMap& map,
       return request.mark_bucket().name();
     case Command::kSetVersioning:
       return request.set_versioning().name();
+    case Command::kChangeSubscriptions:
+      return request.change_subscriptions().bucket();
     case Command::kRestoreBucketName:
       return request.restore_bucket_name().name();
     case Command::kRemoveBucket:

@@ -26,6 +26,10 @@ Status check_permission(const Endpoint& sender, const proto::AdminRequest& reque
        request.has_advance_document_import() || request.has_list_destinations())) {
     return {};
   }
+  if (sender.is_gateway && request.has_change_subscriptions() &&
+      request.change_subscriptions().kind() == proto::SUBSCRIPTION_WEBHOOK) {
+    return {};
+  }
   return {StatusCode::kPermissionDenied, "this command needs an administrator's credential"};
 }
 

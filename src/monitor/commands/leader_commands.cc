@@ -8,6 +8,7 @@
 #include "monitor/commands/command_reply.h"
 #include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/commands/subscription_commands.h"
 #include "monitor/leader.h"
 #include "monitor/recovery/loss_commands.h"
 #include "monitor/recovery/recovered_buckets.h"
@@ -175,6 +176,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return buckets_.renew_mark(request.renew_bucket_mark());
     case Command::kSetVersioning:
       return buckets_.set_versioning(request.set_versioning());
+    case Command::kChangeSubscriptions:
+      return change_subscriptions(view_, request.change_subscriptions());
     case Command::kRestoreBucketName:
       return restore_bucket_name(view_, request.restore_bucket_name().name());
     case Command::kChangeNodes:

@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "map/losses.h"
+#include "monitor/commands/subscription_commands.h"
 #include "monitor/erasure/former_holders.h"
 #include "monitor/placement/membership_change.h"
 #include "monitor/placement/node_lifecycle.h"
@@ -316,6 +317,7 @@ CommandResult declare_nodes_lost(ClusterView& view, std::span<const NodeId> node
         has_unreported_voter || 2 * reported_count <= kReplicaCount;
     view.update_group(group, std::move(record), /*restarts_interval=*/true);
   }
+  if (!waiting_groups.empty()) record_feed_gaps(view);
   return make_message_result(fmt::format("declared {} nodes lost; {} groups were waiting for them",
                                          nodes.size(), waiting_groups.size()));
 }
@@ -331,6 +333,7 @@ CommandResult accept_loss(ClusterView& view, const proto::GroupSelector& selecto
   if (!choices.ok()) return choices.status();
   const std::string text = describe_choices(view, *choices);
   for (const Choice& choice : *choices) continue_from_copy(view, choice);
+  if (!choices->empty()) record_feed_gaps(view);
   view.request_placement(true);
   return make_message_result(text);
 }

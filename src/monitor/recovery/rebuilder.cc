@@ -7,6 +7,7 @@
 #include "map/losses.h"
 #include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/commands/subscription_commands.h"
 #include "monitor/placement/split_policy.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
@@ -213,6 +214,12 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
                                                   view_.get_runtime().get_wall_time(), map);
   if (!evidence.is_map_confirmed()) {
     bucket_text += restore_versioning(evidence.list_stored_buckets(/*needs_versions=*/true), map);
+  }
+  const auto has_new_loss = [&](const GroupRecord& group) {
+    return !group.losses.empty() && group.losses.back().epoch == next_epoch;
+  };
+  if (!evidence.is_map_confirmed() || std::ranges::any_of(map.groups, has_new_loss)) {
+    bucket_text += record_feed_gaps(next_epoch, map);
   }
   skip_bucket_ids(map);
   for (auto& [id, bucket] : map.buckets) {

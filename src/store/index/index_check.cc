@@ -41,12 +41,14 @@ Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
   IndexChecksum scanned;
   uint64_t missing_count = 0;
   BucketCounter buckets(reader);
+  OutboxTotalsMap outboxes;
   Status status = scan_rows<disk_format::ObjectRow>(
       reader, make_row_range(RowKind::kObject, table),
       [&](std::string_view row_key, const disk_format::ObjectRow& row) {
         scanned.add_row(get_row_suffix(row_key), row);
         missing_count += is_body_missing(row) ? 1 : 0;
         buckets.count_change(row_key, nullptr, &row);
+        count_outbox_row(row_key, row, true, outboxes);
         return true;
       });
   if (!status.ok()) return status;
@@ -55,10 +57,15 @@ Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
   CheckedScan result = compare_totals(table, *stored, scanned);
   if (result.check.has_passed()) return result;
   status = buckets.subtract_stored_totals(table);
+  if (status.ok()) status = subtract_outbox_totals(reader, table, outboxes);
   if (!status.ok()) return status;
-  result.correction = {table, scanned.row_count - stored->object_count,
-                       missing_count - stored->missing_count, scanned.hash_sum - stored->hash_sum,
-                       buckets.take_deltas()};
+  result.correction = {table,
+                       scanned.row_count - stored->object_count,
+                       missing_count - stored->missing_count,
+                       scanned.hash_sum - stored->hash_sum,
+                       buckets.take_deltas(),
+                       /*is_first_sum=*/false,
+                       std::move(outboxes)};
   return result;
 }
 

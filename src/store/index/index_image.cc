@@ -83,6 +83,13 @@ Status load_totals(IndexReader& index, IndexTotals& totals) {
         return true;
       });
   if (!status.ok()) return status;
+  status = load_rows<disk_format::OutboxRow>(
+      index, RowKind::kOutbox, [&](std::string_view row_key, const disk_format::OutboxRow& row) {
+        totals.outboxes[{get_row_owner(row_key), SubscriptionId{get_row_number(row_key)}}] = {
+            row.row_count(), row.size_bytes()};
+        return true;
+      });
+  if (!status.ok()) return status;
   return load_rows<disk_format::SegmentRow>(
       index, RowKind::kSegment, [&](std::string_view row_key, const disk_format::SegmentRow& row) {
         totals.segment_bytes[get_row_owner(row_key)] = row.live_bytes();

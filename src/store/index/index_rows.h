@@ -34,6 +34,7 @@ enum class RowKind : char {
   kRequests = 'q',       // group, row number: RequestRow
   kSegment = 's',        // segment: SegmentRow
   kTable = 't',          // table: TableRow
+  kOutbox = 'u',         // table, subscription id: OutboxRow
 };
 
 inline constexpr size_t kRowPrefixBytes = 9;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/outbox_key.h"
+
 namespace picket {
 namespace {
 
@@ -121,6 +123,10 @@ class IndexUpdater::Editor final : public RowEditor {
 Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& change,
                                        RowChanges& rows) {
   using Type = ObjectOperation::Type;
+  if (operation.removed_version && change.after &&
+      get_version(*change.after) != *operation.removed_version) {
+    return {};
+  }
   Editor editor(*this, get_row_owner(operation.row_key), rows);
   const std::string_view key = get_row_suffix(operation.row_key);
   if (operation.type == Type::kPut || operation.type == Type::kRemove) {
@@ -185,7 +191,7 @@ Result<IndexUpdate> IndexUpdater::link_bodies(const TableStep& source, TableId t
     if (!editor.get_row(key) && copies_absent_rows) {
       editor.set_row(key, held);
     } else if (match == nullptr) {
-      if (retained == 0) continue;
+      if (retained == 0 || is_outbox_key(key)) continue;
       retained_rows[make_row_key(RowKind::kObject, retained, key)] = {.after = held,
                                                                       .is_changed = true};
     } else if (is_body_missing(*match->after) && held.segment() != 0) {
@@ -224,7 +230,9 @@ Result<IndexUpdate> IndexUpdater::correct_totals(const TotalsCorrection& correct
             totals.missing_count + correction.missing_count_delta,
             totals.hash_sum + correction.hash_sum_delta};
   buckets_.add_deltas(correction.bucket_deltas);
-  return write_rows({}, {}, {.changed_totals = {.tables = {{correction.table, totals}}}});
+  return write_rows({}, {},
+                    {.changed_totals = {.tables = {{correction.table, totals}},
+                                        .outboxes = correction.outbox_deltas}});
 }
 
 void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_added,
@@ -237,6 +245,7 @@ void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_a
   const uint64_t hash = hash_row(get_row_suffix(row_key), *row);
   totals.hash_sum += is_added ? hash : 0 - hash;
   changed.tables[table] = totals;
+  count_outbox_row(row_key, *row, is_added, changed.outboxes);
   if (row->segment() == 0) return;
   uint64_t& bytes = totals_.segment_bytes[row->segment()];
   adjust_total(bytes, get_live_bytes(row_key, *row), is_added);
@@ -267,8 +276,11 @@ Result<IndexUpdate> IndexUpdater::write_rows(const RowChanges& rows,
     row.set_has_hash_sum(totals.has_hash_sum);
     const std::string row_key = make_row_key(RowKind::kTable, table);
     changes.push_back(totals.object_count == 0 ? make_removal(row_key) : make_put(row_key, row));
-    if (totals.object_count == 0) totals_.tables.erase(table);
+    if (totals.object_count != 0) continue;
+    totals_.tables.erase(table);
+    cancel_outbox_totals(table, totals_.outboxes, update.changed_totals.outboxes);
   }
+  write_outbox_totals(update.changed_totals.outboxes, totals_.outboxes, changes);
   for (const auto& [segment, bytes] : update.changed_totals.segment_bytes) {
     disk_format::SegmentRow row;
     row.set_live_bytes(bytes);

@@ -18,6 +18,7 @@
 #include "store/index/bucket_counter.h"
 #include "store/index/image_checksum.h"
 #include "store/index/index_rows.h"
+#include "store/index/outbox_counter.h"
 
 namespace picket {
 
@@ -46,6 +47,7 @@ struct ObjectOperation {
   // The row that the operation replaces, if the cache had it. That saves a lookup.
   bool is_previous_row_known = false;
   std::optional<disk_format::ObjectRow> previous_row;
+  std::optional<Version> removed_version;  // If set, kRemove keeps a row with any other version.
 
   // Results of the operations on a body.
   std::optional<BodyLocation> final_location;  // Empty if the row is for another body.
@@ -77,11 +79,13 @@ struct TotalsCorrection {
   uint64_t hash_sum_delta = 0;
   BucketCounter::Deltas bucket_deltas;
   bool is_first_sum = false;  // It then applies only to a table that has no hash sum.
+  OutboxTotalsMap outbox_deltas;
 };
 
 struct IndexTotals {
   std::map<TableId, TableTotals> tables;
   std::map<uint64_t, uint64_t> segment_bytes;
+  OutboxTotalsMap outboxes;
 };
 
 // One step through the rows of `table`.

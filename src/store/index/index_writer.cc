@@ -188,6 +188,12 @@ void IndexWriter::apply_totals(const IndexTotals& totals, std::vector<TableId>& 
     table_totals_.erase(table);
     unscannable_tables_.erase(table);
   }
+  for (const auto& [key, outbox] : totals.outboxes) {
+    uint64_t& bytes = outbox_bytes_[key.second];
+    bytes += outbox.size_bytes - std::exchange(outbox_totals_[key], outbox).size_bytes;
+    if (bytes == 0) outbox_bytes_.erase(key.second);
+    if (outbox.row_count == 0) outbox_totals_.erase(key);
+  }
 }
 
 void IndexWriter::wait_until_written(std::function<void()> done) {
@@ -325,6 +331,14 @@ void IndexWriter::flush_index(std::vector<Segment> dead_files,
 TableTotals IndexWriter::get_totals(TableId table) const {
   const auto found = table_totals_.find(table);
   return found == table_totals_.end() ? TableTotals{} : found->second;
+}
+
+std::map<SubscriptionId, OutboxTotals> IndexWriter::get_outbox_totals(TableId table) const {
+  std::map<SubscriptionId, OutboxTotals> result;
+  for (const auto& [key, totals] : get_table_outboxes(outbox_totals_, table)) {
+    result.emplace_hint(result.end(), key.second, totals);
+  }
+  return result;
 }
 
 bool IndexWriter::is_body_changing(std::string_view row_key) const {

@@ -61,6 +61,11 @@ class IndexWriter {
   void count_replay(uint64_t bytes, uint64_t record_count);
 
   [[nodiscard]] TableTotals get_totals(TableId table) const;
+  // These two are as in Store.
+  [[nodiscard]] std::map<SubscriptionId, OutboxTotals> get_outbox_totals(TableId table) const;
+  [[nodiscard]] const std::map<SubscriptionId, uint64_t>& get_outbox_bytes() const {
+    return outbox_bytes_;
+  }
   [[nodiscard]] bool is_missing_count_exact(TableId table) const {
     return !uncounted_puts_.contains(table);
   }
@@ -110,6 +115,8 @@ class IndexWriter {
   Status task_status_;  // Used only on kIndexWriteQueue.
   Batch open_batch_;
   boost::unordered_flat_map<TableId, TableTotals> table_totals_;
+  OutboxTotalsMap outbox_totals_;
+  std::map<SubscriptionId, uint64_t> outbox_bytes_;
   // Unwritten operations on a body, by the hash of their key.
   boost::unordered_flat_map<uint64_t, uint32_t> body_change_counts_;
   std::map<TableId, uint64_t> uncounted_puts_;  // Puts without a body that are not yet written.

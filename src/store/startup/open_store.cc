@@ -143,6 +143,15 @@ class SegmentStore final : public Store {
     parts_->scanner.sum_bucket_totals(std::move(groups), bucket, std::move(done));
   }
 
+  [[nodiscard]] std::map<SubscriptionId, OutboxTotals> get_outbox_totals(
+      GroupId group) const override {
+    return parts_->writer.get_outbox_totals(parts_->groups.find_table(group));
+  }
+
+  [[nodiscard]] const std::map<SubscriptionId, uint64_t>& get_outbox_bytes() const override {
+    return parts_->writer.get_outbox_bytes();
+  }
+
   SnapshotId open_snapshot(GroupId group) override {
     return parts_->snapshots.open_snapshot(group);
   }

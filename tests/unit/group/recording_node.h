@@ -50,6 +50,7 @@ class RecordingNode final : public Output, public Gauges {
   void send_result(const ClientCall& call, Epoch interval_epoch,
                    const WriteResult& result) override;
   void send_status(const ClientCall& call, proto::ReplyStatus status) override;
+  void send_feed_full(const ClientCall& call) override { send_status(call, proto::REPLY_NO_SPACE); }
   void send_stale_epoch(const ClientCall& call, GroupId /*id*/) override {
     send_status(call, proto::REPLY_STALE_EPOCH);
   }
@@ -92,6 +93,7 @@ class RecordingNode final : public Output, public Gauges {
   [[nodiscard]] uint64_t get_queued_bytes() const override { return 0; }
   [[nodiscard]] uint64_t get_available_bytes(NodeId /*node*/) const override { return UINT64_MAX; }
   [[nodiscard]] bool is_index_space_short() const override { return false; }
+  [[nodiscard]] uint64_t get_outbox_bytes(SubscriptionId /*id*/) const override { return 0; }
   [[nodiscard]] bool is_suspect(NodeId /*node*/) const override { return false; }
   [[nodiscard]] uint64_t get_missing_body_count(GroupId /*id*/) const override { return 0; }
   [[nodiscard]] bool has_every_body(GroupId /*id*/) const override { return true; }

@@ -1,0 +1,179 @@
+#include "monitor/commands/subscription_commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/test_hooks.h"
+#include "map/recovered_names.h"
+
+namespace picket {
+namespace {
+
+// An id is at least its epoch times this, so monitors that are rebuilt from an outdated map use no
+// id again.
+constexpr uint64_t kIdsPerEpoch = 256;
+
+Status make_invalid_error(std::string message) {
+  return {StatusCode::kInvalidArgument, std::move(message)};
+}
+
+Status validate_puts(const proto::SubscriptionChange& change) {
+  if (!proto::SubscriptionKind_IsValid(change.kind())) {
+    return make_invalid_error("the kind of the subscriptions is unknown");
+  }
+  std::set<std::string_view> names;
+  for (const proto::Subscription& put : change.puts()) {
+    if (put.name().empty() || put.destination().empty() ||
+        std::max({put.name().size(), put.destination().size(), put.remote_bucket().size()}) >
+            kMaxSubscriptionNameBytes) {
+      return make_invalid_error(
+          fmt::format("the name and the destination of a subscription must have 1 to {} bytes",
+                      kMaxSubscriptionNameBytes));
+    }
+    if (put.prefix().size() + put.suffix().size() > kMaxKeyBytes) {
+      return make_invalid_error(fmt::format(
+          "the prefix and suffix of subscription {:?} exceed {} bytes", put.name(), kMaxKeyBytes));
+    }
+    if (!names.insert(put.name()).second) {
+      return make_invalid_error(fmt::format("two subscriptions have the name {:?}", put.name()));
+    }
+  }
+  return {};
+}
+
+// A replication's copy is complete only for the keys and the bucket that it was made for.
+bool keeps_backlog(const Subscription& old, const Subscription& put) {
+  return old.destination == put.destination &&
+         (!put.is_replication() || (old.remote_bucket == put.remote_bucket &&
+                                    old.prefix == put.prefix && old.suffix == put.suffix));
+}
+
+// The new subscriptions of the result have no id.
+std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
+                                       std::vector<Subscription> subscriptions) {
+  const auto kind = static_cast<SubscriptionKind>(change.kind());
+  std::erase_if(subscriptions, [&](const Subscription& old) {
+    return old.kind == kind &&
+           (std::ranges::count(change.removed_names(), old.name) != 0 ||
+            (change.removes_others() &&
+             std::ranges::count(change.puts(), old.name, &proto::Subscription::name) == 0));
+  });
+  for (const proto::Subscription& encoded : change.puts()) {
+    Subscription put = decode_subscription(encoded);
+    put.kind = kind;
+    auto old = std::ranges::find_if(subscriptions, [&](const Subscription& other) {
+      return other.kind == kind && other.name == put.name;
+    });
+    if (old == subscriptions.end()) old = subscriptions.emplace(old);
+    if (!keeps_backlog(*old, put)) *old = {};
+    put.id = old->id;
+    put.creation_epoch = old->creation_epoch;
+    put.gap_epoch = old->gap_epoch;
+    *old = std::move(put);
+  }
+  for (Subscription& subscription : subscriptions) {
+    if (change.clears_gaps() && subscription.kind == kind) subscription.gap_epoch = {};
+  }
+  return subscriptions;
+}
+
+Status check_limits(const ClusterMap& map, const BucketRecord& bucket, size_t new_count) {
+  if (new_count > kMaxBucketSubscriptionCount) {
+    return make_invalid_error(fmt::format(
+        "bucket {:?} would have {} subscriptions; the limit for webhooks and replications "
+        "together is {}",
+        bucket.name, new_count, kMaxBucketSubscriptionCount));
+  }
+  size_t total_count = new_count - bucket.subscriptions.size();
+  for (const auto& [id, other] : map.buckets) total_count += other.subscriptions.size();
+  if (total_count <= kMaxSubscriptionCount) return {};
+  return {StatusCode::kNoSpace,
+          fmt::format("the cluster would have {} subscriptions; the limit is {}", total_count,
+                      kMaxSubscriptionCount)};
+}
+
+void add_events(Draft& draft, const proto::SubscriptionChange& change,
+                const std::vector<Subscription>& before, const std::vector<Subscription>& after) {
+  const auto add_event = [&](std::string_view verb, const Subscription& subscription) {
+    draft.add_event(fmt::format(
+        "{} {} {:?} of bucket {:?} to destination {:?}{}", verb,
+        subscription.is_replication() ? "replication" : "webhook", subscription.name,
+        change.bucket(), subscription.destination,
+        change.access_key_id().empty()
+            ? ""
+            : fmt::format(", with access key {:?}",
+                          change.access_key_id().substr(0, kMaxSubscriptionNameBytes))));
+  };
+  for (const Subscription& old : before) {
+    if (std::ranges::count(after, old.id, &Subscription::id) == 0) add_event("removed", old);
+  }
+  for (const Subscription& subscription : after) {
+    const auto old = std::ranges::find(before, subscription.id, &Subscription::id);
+    if (old == before.end() || *old != subscription) {
+      add_event(old == before.end() ? "added" : "changed", subscription);
+    }
+  }
+}
+
+}  // namespace
+
+CommandResult change_subscriptions(ClusterView& view, const proto::SubscriptionChange& change) {
+  if (Status status = check_bucket_name(change.bucket()); !status.ok()) return status;
+  if (Status status = validate_puts(change); !status.ok()) return status;
+  const auto found = view.get_map().bucket_ids.find(change.bucket());
+  if (found == view.get_map().bucket_ids.end()) {
+    return make_missing_bucket_error(view.get_map(), change.bucket());
+  }
+  const BucketId bucket_id = found->second;
+  const BucketRecord& bucket = view.get_map().buckets.at(bucket_id);
+  std::vector<Subscription> subscriptions = apply_change(change, bucket.subscriptions);
+  if (subscriptions == bucket.subscriptions) return proto::AdminResult();
+  if (view.get_map().feature_version < kFeedFeatureVersion) {
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("subscriptions need feature version {}, and the cluster has {}: "
+                              "finish its upgrade",
+                              kFeedFeatureVersion, view.get_map().feature_version));
+  }
+  if (Status status = check_limits(view.get_map(), bucket, subscriptions.size()); !status.ok()) {
+    return status;
+  }
+  Draft& draft = view.get_draft();
+  ClusterMap& map = draft.edit_bucket(bucket_id);
+  for (Subscription& subscription : subscriptions) {
+    if (subscription.id != SubscriptionId{}) continue;
+    subscription.creation_epoch = draft.get_next_epoch();
+    subscription.id = map.last_subscription_id = SubscriptionId{std::max(
+        to_number(map.last_subscription_id) + 1, to_number(draft.get_next_epoch()) * kIdsPerEpoch)};
+  }
+  add_events(draft, change, bucket.subscriptions, subscriptions);
+  map.buckets.at(bucket_id).subscriptions = std::move(subscriptions);
+  return proto::AdminResult();
+}
+
+void record_feed_gaps(ClusterView& view) {
+  if (PICKET_WEAKENED("loss_without_feed_gap")) return;
+  Draft& draft = view.get_draft();
+  for (const auto& [id, listed] : list_subscriptions(view.get_map())) {
+    BucketRecord& bucket = draft.edit_bucket(listed.bucket_id).buckets.at(listed.bucket_id);
+    std::ranges::find(bucket.subscriptions, id, &Subscription::id)->gap_epoch =
+        draft.get_next_epoch();
+  }
+}
+
+std::string record_feed_gaps(Epoch epoch, ClusterMap& map) {
+  size_t subscription_count = 0;
+  for (auto& [id, bucket] : map.buckets) {
+    for (Subscription& subscription : bucket.subscriptions) subscription.gap_epoch = epoch;
+    subscription_count += bucket.subscriptions.size();
+  }
+  if (map.feature_version < kFeedFeatureVersion) return {};
+  return fmt::format(
+      "{}; create again any webhook or replication that is newer than that map",
+      subscription_count == 0
+          ? ""
+          : fmt::format("; {} subscriptions may have missed events", subscription_count));
+}
+
+}  // namespace picket
