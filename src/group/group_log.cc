@@ -74,7 +74,7 @@ const LogSlot* GroupLog::find_newest(std::string_view key, uint64_t after_sequen
 
 size_t get_variable_bytes(const proto::LogEntry& entry) {
   return entry.object().key().size() + get_metadata_bytes(entry.object()) +
-         entry.consumed_key().size() +
+         entry.consumed_key().size() + (entry.has_feed() ? entry.feed().ByteSizeLong() : 0) +
          (entry.has_coding_change() ? entry.coding_change().ByteSizeLong() : 0);
 }
 

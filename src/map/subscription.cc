@@ -37,6 +37,7 @@ void encode_subscription(const Subscription& subscription, proto::Subscription& 
   output.set_event_mask(subscription.event_mask);
   output.set_creation_epoch(to_number(subscription.creation_epoch));
   output.set_gap_epoch(to_number(subscription.gap_epoch));
+  output.set_s3_names(subscription.s3_names);
 }
 
 Subscription decode_subscription(const proto::Subscription& input) {
@@ -50,7 +51,8 @@ Subscription decode_subscription(const proto::Subscription& input) {
           .suffix = input.suffix(),
           .event_mask = input.event_mask(),
           .creation_epoch = Epoch{input.creation_epoch()},
-          .gap_epoch = Epoch{input.gap_epoch()}};
+          .gap_epoch = Epoch{input.gap_epoch()},
+          .s3_names = input.s3_names()};
 }
 
 }  // namespace picket

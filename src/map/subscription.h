@@ -18,6 +18,8 @@ struct ClusterMap;
 inline constexpr size_t kMaxBucketSubscriptionCount = 4;
 inline constexpr size_t kMaxSubscriptionCount = 1000;  // In the cluster.
 inline constexpr size_t kMaxSubscriptionNameBytes = 255;
+inline constexpr size_t kMaxS3NamesBytes = 1024;
+inline constexpr size_t kMaxDeliveryErrorBytes = 300;
 
 enum class SubscriptionKind : uint8_t { kWebhook, kReplication };
 
@@ -32,6 +34,7 @@ struct Subscription {
   uint32_t event_mask = 0;
   Epoch creation_epoch{};
   Epoch gap_epoch{};
+  std::string s3_names;
 
   bool operator==(const Subscription&) const = default;
   [[nodiscard]] bool is_replication() const { return kind == SubscriptionKind::kReplication; }

@@ -155,6 +155,7 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
   node.load = report.load();
   node.scrub = report.scrub();
   if (report.has_groups()) node.largest_partition = report.largest_partition();
+  if (report.has_groups()) node.feeds.assign(report.feeds().begin(), report.feeds().end());
   if (std::exchange(node.is_stopping, report.stopping()) != report.stopping() || !was_heard) {
     mark_groups_dirty(id);
   }

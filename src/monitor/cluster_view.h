@@ -43,6 +43,7 @@ struct NodeObservation {
   proto::LoadReport load;
   proto::ScrubReport scrub;
   proto::PartitionSize largest_partition;
+  std::vector<proto::FeedBacklog> feeds;
   std::vector<NodeId> suspects;           // Sorted.
   std::vector<NodeId> accusers;           // The nodes that list this one among their suspects.
   std::vector<NodeId> heard_suspects;     // Sorted. The suspects that it had heard from before.

@@ -54,6 +54,7 @@ struct MonitorSettings : FailoverTimings {
 
   Duration store_position_interval = std::chrono::seconds(5);
   Duration bucket_mark_timeout = std::chrono::seconds(5);
+  Duration feed_lag_warning = std::chrono::minutes(10);
 
   [[nodiscard]] Duration get_zone_mark_out_delay() const {
     return std::max(zone_mark_out_delay, mark_out_delay);

@@ -30,7 +30,8 @@ uint64_t estimate_state_bytes(const Draft& draft) {
 Status check_state_growth(const Draft& draft, const ReplicatedLog& log,
                           const proto::AdminRequest& request) {
   if (!request.has_create_bucket() && !request.has_put_access_key() &&
-      !request.has_put_destination() && request.change_subscriptions().puts().empty() && request.change_document().document().text().empty()) {
+      !request.has_put_destination() && request.change_subscriptions().puts().empty() &&
+      request.change_document().document().text().empty()) {
     return {};
   }
   for (const MonitorAddress& monitor : log.get_monitors()) {

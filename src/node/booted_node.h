@@ -11,6 +11,7 @@
 #include "node/boot.h"
 #include "node/erasure/coding_scheduler.h"
 #include "node/erasure/fragment_server.h"
+#include "node/feed/feed_server.h"
 #include "node/hosted_groups.h"
 #include "node/hot_key_detector.h"
 #include "node/partition_survey.h"
@@ -74,6 +75,7 @@ class BootedNode {
     fragment_client_.on_connection_lost(node);
   }
   void on_connection_refused(NodeId node) { watcher_.on_connection_refused(node); }
+  FeedServer& get_feed() { return feed_; }
   BackgroundBudget& get_budget() { return budget_; }
   void shut_down();
   // The node only waits for the monitors to store its StopRecord. It must get no more events.
@@ -114,6 +116,7 @@ class BootedNode {
   FragmentServer fragment_server_{
       {context_.runtime, context_.store, context_.map, context_.self, context_.boot_id}};
   HostedGroups groups_;
+  FeedServer feed_{context_, groups_};
   BodyRecovery recovery_;
   CodingScheduler coding_{{context_, settings_, groups_, recovery_, fragment_client_, assembler_}};
   Scrubber scrubber_;

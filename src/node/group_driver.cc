@@ -70,6 +70,7 @@ void GroupDriver::persist_needs_snapshot(GroupId group) {
 
 void GroupDriver::apply_entry(GroupId group, const proto::LogEntry& entry, const Buffer& body) {
   context_.store.apply(group, entry, body);
+  if (entry.has_feed()) groups_.on_feed_entry(group, entry);
 }
 
 void GroupDriver::trim_requests(GroupId group, uint64_t sequence) {

@@ -41,6 +41,10 @@ class HostedGroups {
   // The group's index is at the scrub point now. It runs within the group's event, likewise.
   std::function<void(GroupId, uint64_t sequence)> on_scrub_point;
 
+  // It runs within a group's event, for each applied entry that changes the outbox.
+  using FeedListener = std::function<void(GroupId, const proto::LogEntry&)>;
+  void set_feed_listener(FeedListener listener) { feed_listener_ = std::move(listener); }
+
   void load_groups(std::vector<RecoveredGroup> recovered);
   void on_map(const std::vector<GroupId>& changed_groups);
   void on_durable();
@@ -78,6 +82,7 @@ class HostedGroups {
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
   void update_marker(GroupId id);
   void on_group_active();
+  void on_feed_entry(GroupId id, const proto::LogEntry& entry) { feed_listener_(id, entry); }
   void on_report_change() { has_report_change_ = true; }
 
  private:
@@ -101,6 +106,7 @@ class HostedGroups {
   PeerWatcher& watcher_;
   std::function<void()> on_group_active_;
   std::function<void()> on_split_;
+  FeedListener feed_listener_;
   GroupDriver driver_;
   LocalSplitter splitter_;
   Environment environment_;

@@ -135,9 +135,14 @@ void ListingHandler::start_scan(const std::shared_ptr<Listing>& listing) {
   ++running_count_;
   if (listing->request.list().asks_usage()) {
     context_.store.read_bucket_totals(
-        std::move(listing->scan.groups), get_bucket_id(listing->scan.prefix),
+        listing->scan.groups, get_bucket_id(listing->scan.prefix),
         [this, listing](const Result<BucketTotals>& totals) {
           finish_scan(*listing, totals.status(), [&](proto::ClientReply& reply) {
+            const ScanRequest& scan = listing->scan;
+            if (is_outbox_prefix(scan.prefix)) {
+              return streams_.fill_backlog(get_subscription_id(scan.prefix), scan.groups,
+                                           *reply.mutable_usage()->mutable_backlog());
+            }
             reply.mutable_usage()->set_object_count(totals->object_count);
             reply.mutable_usage()->set_body_bytes(totals->body_bytes);
             reply.mutable_usage()->set_history_count(totals->history_count);
@@ -145,8 +150,10 @@ void ListingHandler::start_scan(const std::shared_ptr<Listing>& listing) {
         });
     return;
   }
-  context_.store.scan(std::move(listing->scan), [this, listing](Result<RecordPage> page) {
+  const bool lists_events = is_outbox_prefix(listing->scan.prefix);
+  context_.store.scan(std::move(listing->scan), [=, this](Result<RecordPage> page) {
     finish_scan(*listing, page.status(), [&](proto::ClientReply& reply) {
+      if (lists_events) streams_.mark_delivered_events(page->records);
       reply.set_truncated(page->truncated);
       for (proto::ObjectRecord& record : page->records) {
         record.clear_coding();

@@ -10,6 +10,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/feed/stream_table.h"
 #include "node/hosted_groups.h"
 #include "node/node_settings.h"
 
@@ -21,8 +22,9 @@ class ListingHandler {
   // iteration of the loop.
   static constexpr size_t kMaxVisitCount = 256;
 
-  ListingHandler(NodeContext& context, const NodeSettings& settings, HostedGroups& groups)
-      : context_(context), settings_(settings), groups_(groups) {}
+  ListingHandler(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
+                 const StreamTable& streams)
+      : context_(context), settings_(settings), groups_(groups), streams_(streams) {}
 
   // Returns whether it has refused `request`, because the queue is full.
   bool refuse_if_full(const ClientCall& call, const proto::ListRequest& request);
@@ -63,6 +65,7 @@ class ListingHandler {
   NodeContext& context_;
   const NodeSettings& settings_;
   HostedGroups& groups_;
+  const StreamTable& streams_;
   std::multimap<TimePoint, std::shared_ptr<Listing>> queue_;  // By the time at which each is due.
   size_t running_count_ = 0;
   // Of the listings that wait for their groups, are queued, or run.

@@ -72,6 +72,9 @@ class NodeProcess final : public Node {
       booted_->on_comparison(NodeId{static_cast<uint32_t>(sender.id)}, envelope.comparison());
     } else if (envelope.has_integrity_query() && sender.role == Role::kNode) {
       send_integrity_reply(sender, envelope.integrity_query().nonce());
+    } else if (envelope.has_feed_request()) {
+      booted_->get_feed().on_request(sender, envelope.feed_request());
+      note_epoch(envelope.feed_request().map_epoch(), sender);
     } else if (envelope.has_forward_request()) {
       booted_->on_forward_request(sender, envelope.forward_request(), bodies);
     } else if ((envelope.has_client_reply() || envelope.has_forward_reply()) &&
@@ -91,6 +94,7 @@ class NodeProcess final : public Node {
 
   void on_connection_lost(const Endpoint& peer, bool refused) override {
     monitors_->on_connection_lost(peer, refused);
+    if (is_serving() && peer.role == Role::kClient) booted_->get_feed().on_connection_lost(peer);
     if (!is_serving() || peer.role != Role::kNode) return;
     const NodeId node{static_cast<uint32_t>(peer.id)};
     booted_->on_connection_lost(node);

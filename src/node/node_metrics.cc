@@ -77,6 +77,8 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
   fragment_server_.collect_metrics(sink);
   assembler_.collect_metrics(sink);
 
+  feed_.collect_metrics(sink);
+
   const std::vector<ReplicaStatus> statuses = get_replica_statuses();
   add_gauge("node_map_epoch", "The epoch of the node's map.", to_number(context_.map.epoch));
   add_gauge("node_replicas", "Group replicas held.", statuses.size());

@@ -22,14 +22,15 @@ class RequestRouter {
  public:
   RequestRouter(NodeContext& context, const NodeSettings& settings, HostedGroups& groups,
                 BodyRecovery& recovery, PeerWatcher& watcher, HotKeyDetector& detector,
-                ReadRelay& relay, BodyAssembler& assembler)
+                ReadRelay& relay, BodyAssembler& assembler, const StreamTable& streams)
       : context_(context),
         settings_(settings),
         groups_(groups),
         watcher_(watcher),
         relay_(relay),
+        streams_(streams),
         reads_(context, groups, recovery, detector, assembler),
-        listings_(context, settings, groups) {}
+        listings_(context, settings, groups, streams) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
                   std::span<const Buffer> bodies);
@@ -81,6 +82,7 @@ class RequestRouter {
   HostedGroups& groups_;
   PeerWatcher& watcher_;
   ReadRelay& relay_;
+  const StreamTable& streams_;
   ReadHandler reads_;
   ListingHandler listings_;
   std::deque<HeldRequest> held_;

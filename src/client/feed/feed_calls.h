@@ -25,6 +25,8 @@ void enqueue_key(ClientCore& client, BucketId bucket, SubscriptionId subscriptio
 // Asks every group. The result covers each write that was acknowledged before the call.
 void read_backlog(ClientCore& client, SubscriptionId subscription,
                   Callback<proto::FeedBacklog> done);
+void read_backlog(Dispatcher& dispatcher, SubscriptionId subscription,
+                  Callback<proto::FeedBacklog> done);
 
 struct PendingEvent {
   Version version;

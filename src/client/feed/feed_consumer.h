@@ -31,9 +31,10 @@ class FeedConsumer {
  public:
   struct Options {
     // How many deliveries of the subscription may run at once. With 0, none of its events is
-    // leased. It is called after each finished delivery, and several times a second.
+    // leased. It is called before each delivery, and several times a second.
     std::function<size_t(const BucketSubscription&)> get_concurrency;
-    // Must lead to one call of finish_delivery(), which may be made at once.
+    // The client's map is then as new as that of the node. Must lead to one call of
+    // finish_delivery(), which may be made at once.
     std::function<void(FeedDelivery)> start_delivery;
   };
 
@@ -42,8 +43,9 @@ class FeedConsumer {
 
   // After a failure, the event is offered again once `retry_delay` has passed. For replication,
   // FEED_OUTCOME_UNKNOWN also blocks the key until the lease's end, and holds the row (F8).
-  virtual void finish_delivery(DeliveryId id, proto::FeedOutcome outcome,
-                               Duration retry_delay = {}) = 0;
+  // The cluster's status shows `error` while the event is pending.
+  virtual void finish_delivery(DeliveryId id, proto::FeedOutcome outcome, Duration retry_delay = {},
+                               std::string_view error = {}) = 0;
   // Before this time of the runtime, no other delivery of a replicated key starts. It advances with
   // each renewal, which is due after a third of the lease. Empty once the lease is lost or over.
   [[nodiscard]] virtual std::optional<TimePoint> find_lease_end(DeliveryId id) const = 0;

@@ -7,11 +7,16 @@
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "base/versioning_record.h"
+#include "client/feed/feed_calls.h"
 #include "client/records/record.h"
 #include "map/recovered_names.h"
 
 namespace picket {
 namespace {
+
+// A deletion usually follows that of the last object, whose event is still on its way.
+constexpr Duration kMaxEventWait = std::chrono::seconds(3);
+constexpr Duration kEventPollInterval = std::chrono::milliseconds(200);
 
 bool has_versioning(const ClusterMap& map, BucketId id) {
   const auto bucket = map.buckets.find(id);
@@ -129,6 +134,14 @@ void BucketDirectory::stat_bucket(const std::string& name, Callback<BucketInfo> 
 void BucketDirectory::check_empty(const std::string& name, BucketId id, StatusCallback done) {
   const bool has_history =
       has_versioning(dispatcher_.get_map(), id) && !PICKET_WEAKENED("delete_bucket_with_history");
+  const auto bucket = dispatcher_.get_map().buckets.find(id);
+  if (bucket != dispatcher_.get_map().buckets.end() &&
+      !PICKET_WEAKENED("delete_bucket_with_events")) {
+    done = [this, name, subscriptions = bucket->second.subscriptions, done](const Status& status) {
+      if (!status.ok()) return done(status);
+      wait_for_events(name, subscriptions, dispatcher_.get_time() + kMaxEventWait, done);
+    };
+  }
   scan_records(
       dispatcher_,
       {.prefix = make_storage_key(has_history ? KeySpace::kHistory : KeySpace::kObject, id, {}),
@@ -167,6 +180,31 @@ void BucketDirectory::check_zero_usage(const std::string& name, BucketId id, Sta
                           "listing shows none, run `picket scrub --wait`",
                           name, *object_count)});
       });
+}
+
+void BucketDirectory::wait_for_events(const std::string& name,
+                                      const std::vector<Subscription>& subscriptions,
+                                      TimePoint deadline, const StatusCallback& done) {
+  if (subscriptions.empty()) return done({});
+  const SubscriptionId id = subscriptions.back().id;
+  read_backlog(dispatcher_, id, [=, this](const Result<proto::FeedBacklog>& backlog) {
+    if (!backlog.ok()) return done(backlog.status());
+    if (backlog->pending_count() == 0 && !backlog->has_gap()) {
+      return wait_for_events(name, {subscriptions.begin(), subscriptions.end() - 1}, deadline,
+                             done);
+    }
+    if (dispatcher_.get_time() >= deadline) {
+      return done({StatusCode::kNotEmpty,
+                   fmt::format("bucket {:?} has undelivered events for its subscription {:?}: wait "
+                               "for them, or remove the subscription",
+                               name, subscriptions.back().name)});
+    }
+    dispatcher_.get_runtime().start_timer(kEventPollInterval,
+                                          [=, this, client = dispatcher_.get_lifetime()] {
+                                            if (!client.expired())
+                                              wait_for_events(name, subscriptions, deadline, done);
+                                          });
+  });
 }
 
 // The first listing keeps a mistaken delete of a bucket in use from interrupting its puts.

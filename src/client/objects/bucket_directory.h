@@ -86,9 +86,12 @@ class BucketDirectory {
   void resolve_bucket(const std::string& name, TimePoint deadline, Callback<BucketId> done);
   void sync_map(TimePoint deadline, StatusCallback done);
   void send_sync();
-  // Fails with kNotEmpty if the bucket has an object, or any version.
+  // Fails with kNotEmpty if the bucket has an object, any version, or a pending event.
   void check_empty(const std::string& name, BucketId id, StatusCallback done);
   void check_zero_usage(const std::string& name, BucketId id, StatusCallback done);
+  // V8: fails with kNotEmpty if one of `subscriptions` still has pending events at `deadline`.
+  void wait_for_events(const std::string& name, const std::vector<Subscription>& subscriptions,
+                       TimePoint deadline, const StatusCallback& done);
   void mark_and_remove(const std::string& name, StatusCallback done);
   void remove_marked(const std::string& name, const proto::BucketMark& mark, StatusCallback done);
   // Renews `mark` periodically while `*is_checking`.

@@ -80,7 +80,7 @@ Task<> FeedDispatcher::run_delivery(RunningDelivery& running) {
   }
   services_.loop.defer([this, id = delivery.id] { deliveries_.erase(id); });
   if (std::exchange(running.is_reported, true)) co_return;
-  consumer_->finish_delivery(delivery.id, result.outcome, retry_delay);
+  consumer_->finish_delivery(delivery.id, result.outcome, retry_delay, result.error);
 }
 
 void FeedDispatcher::record_failure(DestinationState& state, const BucketSubscription& subscription,

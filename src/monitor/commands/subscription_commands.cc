@@ -7,6 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "map/recovered_names.h"
+#include "monitor/commands/destination_commands.h"
 
 namespace picket {
 namespace {
@@ -35,6 +36,11 @@ Status validate_puts(const proto::SubscriptionChange& change) {
     if (put.prefix().size() + put.suffix().size() > kMaxKeyBytes) {
       return make_invalid_error(fmt::format(
           "the prefix and suffix of subscription {:?} exceed {} bytes", put.name(), kMaxKeyBytes));
+    }
+    if (put.s3_names().size() > kMaxS3NamesBytes) {
+      return make_invalid_error(
+          fmt::format("the ARN and event names of subscription {:?} exceed {} bytes", put.name(),
+                      kMaxS3NamesBytes));
     }
     if (!names.insert(put.name()).second) {
       return make_invalid_error(fmt::format("two subscriptions have the name {:?}", put.name()));
@@ -125,6 +131,11 @@ CommandResult change_subscriptions(ClusterView& view, const proto::SubscriptionC
   const auto found = view.get_map().bucket_ids.find(change.bucket());
   if (found == view.get_map().bucket_ids.end()) {
     return make_missing_bucket_error(view.get_map(), change.bucket());
+  }
+  for (const proto::Subscription& put : change.puts()) {
+    Status status =
+        check_destination(view.get_draft().get_tables(), put.destination(), change.bucket());
+    if (!status.ok()) return status;
   }
   const BucketId bucket_id = found->second;
   const BucketRecord& bucket = view.get_map().buckets.at(bucket_id);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "monitor/status/feed_status.h"
+
 namespace picket {
 namespace {
 
@@ -166,6 +168,7 @@ void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sin
   sink.add_gauge("cluster_free_bytes", "The free part of cluster_capacity_bytes.",
                  static_cast<double>(status.space().free_bytes()), "");
   collect_erasure_metrics(status.erasure(), sink);
+  collect_feed_metrics(status, sink);
 }
 
 }  // namespace picket

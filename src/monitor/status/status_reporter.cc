@@ -13,6 +13,7 @@
 #include "monitor/recovery/loss_commands.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
+#include "monitor/status/feed_status.h"
 #include "monitor/status/large_partitions.h"
 
 namespace picket {
@@ -468,6 +469,7 @@ proto::ClusterStatus StatusReporter::make_status() {
   add_loss_problems(view_, status);
   add_recovered_bucket_problem(view_.get_map(), status);
   add_suspended_key_problem(view_.get_draft().get_tables(), status);
+  add_feeds(view_, status);
   add_destination_problems(view_.get_draft(), status);
   add_recovery(status);
   erasure_reporter_.add_status(status);
