@@ -24,6 +24,7 @@ namespace {
 
 struct CopyArguments {
   std::string data_directory;
+  std::string body_directory;
   uint32_t group = 0;
   uint32_t retained_number = 0;
   std::string output_directory;
@@ -90,7 +91,8 @@ class CopyReader {
       : arguments_(arguments),
         client_(session.get_threaded_client()),
         map_(fetch_map(session)),
-        copy_(arguments.data_directory, map_.get_layout(), group_, arguments.retained_number),
+        copy_(arguments.data_directory, arguments.body_directory, map_.get_layout(), group_,
+              arguments.retained_number),
         assembler_(copy_, client_, map_, arguments.output_directory + "/chunks") {
     if (copy_.get_cluster_id() != map_.cluster_id ||
         arguments.group >= map_.get_layout().get_end_id()) {
@@ -346,6 +348,7 @@ void add_copy_command(Command& program, Session& session) {
   session.add_command(program, "read-copy", "List or save the objects of a kept copy")
       .add("DATA_DIR", arguments->data_directory, "The data directory of a stopped node")
       .add("GROUP", arguments->group, "The group's id")
+      .add("--body-dir", arguments->body_directory, "The node's body_dir, if it has one")
       .add("--retained", arguments->retained_number,
            "Read the objects that a rebuild removed from the replica: 1 for the newest rebuild")
       .add("--output", arguments->output_directory,

@@ -73,6 +73,7 @@ void add_local_commands(Command& program) {
       .add("--monitors", shape.monitor_count, "The number of monitors (default: 3)")
       .add("--gateways", shape.gateway_count, "The number of S3 gateways (default: 1)")
       .add("--groups", shape.group_count, "A fixed number of groups (default: follows the nodes)")
+      .add("--body-dirs", shape.has_body_dirs, "Give each node a body_dir, as for a hard disk")
       .add("--base-port", shape.base_port, "The first port (default: the first free from 9000)")
       .add("--set", arguments->assignments, "KEY=VALUE: a setting of every server and client")
       .add("--timeout", arguments->timeout_s, "Seconds to wait for the groups");

@@ -10,6 +10,7 @@
 #include "store/index/rocksdb_index.h"
 #include "store/key_groups.h"
 #include "store/startup/open_store.h"
+#include "store/startup/state_file.h"
 #include "store/version_entries.h"
 
 namespace picket {
@@ -31,14 +32,23 @@ void check_data_directory(const std::string& path) {
 
 }  // namespace
 
-StoredCopy::StoredCopy(const std::string& data_directory, GroupLayout layout, GroupId group,
-                       uint32_t retained_number)
+StoredCopy::StoredCopy(const std::string& data_directory, const std::string& body_directory,
+                       GroupLayout layout, GroupId group, uint32_t retained_number)
     : layout_(layout), group_(group), loop_(get_or_throw(EventLoop::create({}))) {
   check_data_directory(data_directory);
   store_settings_.runs_maintenance = false;
   disk_ = get_or_throw(FileDisk::open(*loop_, data_directory, disk_settings_));
-  store_ = get_or_throw(open_store(
-      *loop_, *disk_, create_rocksdb_index(data_directory, store_settings_), store_settings_));
+  if (!body_directory.empty()) {
+    if (access((body_directory + "/" + kBodyStateFileName).c_str(), F_OK) != 0) {
+      throw_error(StatusCode::kNotFound, "{} is not a node's body_dir: cannot access {} in it",
+                  body_directory, kBodyStateFileName);
+    }
+    store_settings_.waits_for_lost_bodies = true;
+    body_disk_ = get_or_throw(FileDisk::open(*loop_, body_directory, disk_settings_));
+  }
+  store_ =
+      get_or_throw(open_store(*loop_, *disk_, create_rocksdb_index(data_directory, store_settings_),
+                              store_settings_, {body_disk_.get()}));
   state_ = store_->start({.on_durable = [] {}, .on_missing_bodies_change = [](GroupId) {}});
   const std::vector<GroupId> aliases = list_aliases(group);
   const bool has_copy = retained_number != 0

@@ -22,8 +22,8 @@ class StoredCopy {
  public:
   // Recovers the store as a starting node does. A `retained_number` above 0 selects what that
   // rebuild of the replica removed (S21) instead, counted from the newest.
-  StoredCopy(const std::string& data_directory, GroupLayout layout, GroupId group,
-             uint32_t retained_number);
+  StoredCopy(const std::string& data_directory, const std::string& body_directory,
+             GroupLayout layout, GroupId group, uint32_t retained_number);
 
   [[nodiscard]] uint64_t get_cluster_id() const { return state_.boot.cluster_id; }
   // The version of the log's last entry. Empty for a retained copy, which has no log.
@@ -59,6 +59,7 @@ class StoredCopy {
   StoreSettings store_settings_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<FileDisk> disk_;
+  std::unique_ptr<FileDisk> body_disk_;  // Null if `body_directory` is empty.
   std::unique_ptr<Store> store_;
   RecoveredState state_;
   std::map<GroupId, Changes> uncommitted_changes_;

@@ -103,10 +103,18 @@ void check_host_spellings(const DeploymentState& state, const Inventory& invento
 }
 
 // `known_dirs` may have two spellings of `data_dir` from release 0.3.0, so the exact one is first.
-size_t assign_data_dir_index(std::vector<std::string>& known_dirs, const std::string& data_dir) {
-  const auto equivalent = std::ranges::find_if(known_dirs, [&](const fs::path& known_dir) {
-    return (known_dir / "").lexically_normal() == (fs::path(data_dir) / "").lexically_normal();
-  });
+// A node keeps its index when its data directory becomes its `body_dir`.
+size_t assign_data_dir_index(std::vector<std::string>& known_dirs, const std::string& data_dir,
+                             const std::string& body_dir) {
+  const auto find_directory = [&](const fs::path& directory) {
+    return std::ranges::find_if(known_dirs, [&](const fs::path& known_dir) {
+      return (known_dir / "").lexically_normal() == (directory / "").lexically_normal();
+    });
+  };
+  if (!body_dir.empty() && find_directory(data_dir) == known_dirs.end()) {
+    if (const auto moved = find_directory(body_dir); moved != known_dirs.end()) *moved = data_dir;
+  }
+  const auto equivalent = find_directory(data_dir);
   if (equivalent == known_dirs.end() || std::ranges::count(known_dirs, data_dir) > 0) {
     return find_or_append(known_dirs, data_dir);
   }
@@ -150,7 +158,8 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
     const std::string& data_dir = host.node_data_dirs[disk];
     const std::optional<uint64_t> rack = find_domain_number(state.rack_numbers, host.rack);
     PICKET_CHECK(rack.has_value());
-    const size_t index = assign_data_dir_index(state.data_dirs[host.name], data_dir);
+    const std::string body_dir = host.node_body_dirs.empty() ? "" : host.node_body_dirs[disk];
+    const size_t index = assign_data_dir_index(state.data_dirs[host.name], data_dir, body_dir);
     if (index >= kMaxDataDirCount) {
       throw_error(StatusCode::kInvalidArgument, "host {} has had more than {} data directories",
                   host.name, kMaxDataDirCount);
@@ -161,6 +170,7 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
                         {"data_dir", data_dir},
                         {"host", host.name},
                         {"rack", fmt::to_string(*rack)}});
+    if (!body_dir.empty()) node.values["body_dir"] = body_dir;
     if (!host.node_weights.empty()) node.values["weight"] = fmt::to_string(host.node_weights[disk]);
     node.server.rack = rack;
     if (const auto zone = find_domain_number(state.zone_numbers, host.zone)) {

@@ -25,6 +25,7 @@ struct HostKeys {
   std::string weight;
   std::string roles = "node";
   std::string data_dirs = "/var/lib/picket/node-0";
+  std::string body_dirs;
   std::string monitor_data_dir = "/var/lib/picket/monitor";
   uint64_t base_port = 7400;
   uint64_t gateway_port = 9000;
@@ -41,6 +42,7 @@ void read_host_keys(const toml::table& table, const std::string& path, HostKeys&
   registry.add("weight", keys.weight, {}, "");
   registry.add("roles", keys.roles, {}, "");
   registry.add("data_dirs", keys.data_dirs, {}, "");
+  registry.add("body_dirs", keys.body_dirs, {}, "");
   registry.add("monitor_data_dir", keys.monitor_data_dir, {}, "");
   registry.add("base_port", keys.base_port, 1, 65000, "");
   registry.add("gateway_port", keys.gateway_port, 1, 65535, "");
@@ -109,6 +111,17 @@ void check_bind_host(std::string_view key, const std::string& host) {
               "{} must be a host without a port, and with IPv6 in brackets, not {:?}", key, host);
 }
 
+std::vector<std::string> parse_body_dirs(const std::string& text, size_t count) {
+  if (text.empty()) return {};
+  std::vector<std::string> directories = split_list(text);
+  if (directories.size() != count || std::ranges::count(directories, "") != 0) {
+    throw_error(StatusCode::kInvalidArgument,
+                "body_dirs must list one directory for each of data_dirs ({}), not {:?}", count,
+                text);
+  }
+  return directories;
+}
+
 // Returns a host that has everything but its name and address.
 InventoryHost make_host(const HostKeys& keys) {
   check_bind_host("status_host", keys.status_host);
@@ -135,6 +148,7 @@ InventoryHost make_host(const HostKeys& keys) {
                     "data_dirs must list 1 to {} different directories, not {:?}", kMaxDataDirCount,
                     keys.data_dirs);
       }
+      host.node_body_dirs = parse_body_dirs(keys.body_dirs, host.node_data_dirs.size());
       host.node_weights = parse_weights(keys.weight, host.node_data_dirs.size());
       if (keys.rack.empty()) {
         throw_error(StatusCode::kInvalidArgument, "a host with the role node needs the key rack");

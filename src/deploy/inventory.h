@@ -20,6 +20,7 @@ struct InventoryHost {
   bool is_monitor = false;
   bool is_gateway = false;
   std::vector<std::string> node_data_dirs;  // One node for each.
+  std::vector<std::string> node_body_dirs;  // As long as `node_data_dirs`, or empty.
   std::vector<double> node_weights;         // As long as `node_data_dirs`, or empty.
   std::string monitor_data_dir;
   uint64_t base_port = 0;

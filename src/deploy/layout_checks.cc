@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 std::vector<std::string> list_data_dirs(const InventoryHost& host) {
   std::vector<std::string> directories = host.node_data_dirs;
+  directories.insert(directories.end(), host.node_body_dirs.begin(), host.node_body_dirs.end());
   if (host.is_monitor) directories.push_back(host.monitor_data_dir);
   return directories;
 }

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr uint64_t kMaxDelayMs = 3'600'000;
+constexpr uint64_t kMaxMegabytesPerS = 100'000;
 constexpr double kMaxBandwidthMbit = 100'000;
 
 struct Fault {
@@ -30,6 +31,9 @@ struct Fault {
   uint64_t fsync_delay_ms = 0;
   uint64_t read_delay_ms = 0;
   double probability = 1;
+  std::string device;  // Empty: the action's default.
+  uint64_t seek_ms = 0;
+  uint64_t megabytes_per_s = 0;
   uint64_t delay_ms = 0;
   double loss_percent = 0;
   double bandwidth_mbit = 0;
@@ -58,6 +62,9 @@ void set_parameters(Fault& fault, const Action& action, const SettingValues& par
   registry.add("fsync_delay_ms", fault.fsync_delay_ms, 0, kMaxDelayMs, "");
   registry.add("read_delay_ms", fault.read_delay_ms, 0, kMaxDelayMs, "");
   registry.add("probability", fault.probability, 0.0, 1.0, "");
+  registry.add("device", fault.device, {"data", "body"}, "");
+  registry.add("seek_ms", fault.seek_ms, 0, kMaxDelayMs, "");
+  registry.add("megabytes_per_s", fault.megabytes_per_s, 0, kMaxMegabytesPerS, "");
   registry.add("delay_ms", fault.delay_ms, 0, kMaxDelayMs, "");
   registry.add("loss_percent", fault.loss_percent, 0.0, 100.0, "");
   registry.add("bandwidth_mbit", fault.bandwidth_mbit, 0.0, kMaxBandwidthMbit, "");
@@ -200,34 +207,50 @@ void slow_links(Fault& fault) {
 }
 
 void set_disk_faults(Fault& fault, const DiskFaults& disk_faults) {
+  const DiskDevice device = fault.device == "body" ? DiskDevice::kBody : DiskDevice::kData;
   for (const LocalServer* server : fault.targets) {
-    open_fault_control(fault.cluster, *server)->set_disk_faults(disk_faults);
+    open_fault_control(fault.cluster, *server)->set_disk_faults(disk_faults, device);
   }
 }
 
 void slow_disks(Fault& fault) {
-  if (fault.fsync_delay_ms == 0 && fault.read_delay_ms == 0) {
+  if (fault.fsync_delay_ms == 0 && fault.read_delay_ms == 0 && fault.seek_ms == 0 &&
+      fault.megabytes_per_s == 0) {
     throw_error(StatusCode::kInvalidArgument,
-                "slow_disk needs --param fsync_delay_ms=N or --param read_delay_ms=N");
+                "slow_disk needs --param fsync_delay_ms=N or --param read_delay_ms=N, or for a "
+                "hard disk seek_ms=N or megabytes_per_s=N");
   }
   set_disk_faults(fault, {.fsync_delay_ms = static_cast<uint32_t>(fault.fsync_delay_ms),
                           .read_delay_ms = static_cast<uint32_t>(fault.read_delay_ms),
-                          .probability = fault.probability});
+                          .probability = fault.probability,
+                          .seek_ms = static_cast<uint32_t>(fault.seek_ms),
+                          .megabytes_per_s = static_cast<uint32_t>(fault.megabytes_per_s)});
 }
 
 void fail_disks(Fault& fault) {
   set_disk_faults(fault, {.probability = fault.probability, .fail_syncs = true});
 }
 
-void restore_disks(Fault& fault) { set_disk_faults(fault, {}); }
+void restore_disks(Fault& fault) {
+  for (const LocalServer* server : fault.targets) {
+    const auto control = open_fault_control(fault.cluster, *server);
+    if (fault.device != "body") control->set_disk_faults({}, DiskDevice::kData);
+    if (fault.device != "data") control->set_disk_faults({}, DiskDevice::kBody);
+  }
+}
+
+// The directory itself may be a mount point or a symbolic link.
+void empty_directory(const fs::path& directory) {
+  if (directory.empty()) return;
+  fs::create_directories(directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) fs::remove_all(entry);
+}
 
 void wipe_disks(Fault& fault) {
   kill_targets(fault);
   for (const LocalServer* server : fault.targets) {
-    // The directory itself may be a mount point or a symbolic link.
-    const fs::path data_dir = fault.cluster.get_data_dir(*server);
-    fs::create_directories(data_dir);
-    for (const fs::directory_entry& entry : fs::directory_iterator(data_dir)) fs::remove_all(entry);
+    empty_directory(fault.device == "body" ? fault.cluster.get_body_dir(*server)
+                                           : fault.cluster.get_data_dir(*server));
   }
 }
 
@@ -237,6 +260,9 @@ void remove_targets(Fault& fault) {
   }
   fault.power_loss = true;
   wipe_disks(fault);
+  for (const LocalServer* server : fault.targets) {
+    empty_directory(fault.cluster.get_body_dir(*server));
+  }
   heal_targets(fault);
   set_link_faults(fault);
   restore_disks(fault);
@@ -258,10 +284,13 @@ const std::vector<Action>& get_actions() {
       {"heal", {}, "end the partitions", heal_targets, true},
       {"slow_link", {"delay_ms", "loss_percent", "bandwidth_mbit"}, "degrade the link", slow_links},
       {"restore_link", {}, "end slow_link", set_link_faults, true},
-      {"slow_disk", {"fsync_delay_ms", "read_delay_ms", "probability"}, "delay I/O", slow_disks},
-      {"fail_disk", {"probability"}, "fail syncs with EIO", fail_disks},
-      {"restore_disk", {}, "end slow_disk and fail_disk", restore_disks, true},
-      {"wipe_disk", {"power_loss"}, "kill, and empty the data directory", wipe_disks},
+      {"slow_disk",
+       {"fsync_delay_ms", "read_delay_ms", "probability", "device", "seek_ms", "megabytes_per_s"},
+       "delay I/O",
+       slow_disks},
+      {"fail_disk", {"probability", "device"}, "fail syncs with EIO", fail_disks},
+      {"restore_disk", {"device"}, "end slow_disk and fail_disk", restore_disks, true},
+      {"wipe_disk", {"power_loss", "device"}, "kill, and empty data_dir or body_dir", wipe_disks},
       {"remove", {}, "wipe_disk, and drop the server from cluster.json", remove_targets}};
   return actions;
 }
@@ -338,6 +367,15 @@ std::vector<std::string> inject_fault(LocalCluster& cluster, const std::string& 
   Fault fault{.cluster = cluster, .is_whole_cluster = target == "all"};
   set_parameters(fault, action, parameters);
   fault.targets = select_targets(cluster, action, target);
+  if (fault.device == "body") {
+    std::erase_if(fault.targets,
+                  [&](auto* server) { return cluster.get_body_dir(*server).empty(); });
+    if (fault.targets.empty()) {
+      throw_error(StatusCode::kInvalidArgument,
+                  "device=body needs a node of a cluster with --body-dirs, and {} has none",
+                  target);
+    }
+  }
   std::vector<std::string> names;
   names.reserve(fault.targets.size());
   for (const LocalServer* server : fault.targets) names.push_back(server->get_name());

@@ -109,6 +109,7 @@ void create_cluster(LocalCluster& cluster, const ClusterShape& shape) {
       shape.rack_count.value_or(std::max(kDefaultRackCount, shape.zone_count.value_or(0)));
   check_zone_count(shape, cluster.rack_count);
   cluster.zone_count = shape.zone_count.value_or(0);
+  cluster.has_body_dirs = shape.has_body_dirs;
   cluster.settings = {{"initial_node_count", fmt::to_string(node_count)}};
   if (shape.group_count) cluster.settings["group_count"] = fmt::to_string(*shape.group_count);
   for (const auto& [key, value] : shape.settings) cluster.settings[key] = value;
@@ -120,6 +121,19 @@ void create_cluster(LocalCluster& cluster, const ClusterShape& shape) {
   add_servers(cluster, kGatewayRole, gateway_count);
   for (const LocalServer* monitor : cluster.select_servers(kMonitorRole)) {
     permit_bootstrap(cluster.get_data_dir(*monitor));
+  }
+}
+
+// The procedure of docs/hardware.md. It may be repeated.
+void move_extents_to_body_dirs(LocalCluster& cluster) {
+  for (const LocalServer* node : cluster.select_servers(kNodeRole)) {
+    const fs::path body_dir = cluster.get_body_dir(*node);
+    fs::create_directories(body_dir);
+    fs::create_directories(cluster.get_data_dir(*node));
+    for (const fs::path& path : fs::directory_iterator(cluster.get_data_dir(*node))) {
+      const std::string name = path.filename();
+      if (name.starts_with("extents-")) fs::rename(path, body_dir / name);
+    }
   }
 }
 
@@ -141,8 +155,13 @@ void update_cluster(LocalCluster& cluster, const ClusterShape& shape) {
   }
   check_zone_count(shape, shape.rack_count.value_or(cluster.rack_count));
   const uint32_t zone_count = shape.zone_count.value_or(cluster.zone_count);
-  if (settings != cluster.settings || zone_count != cluster.zone_count) {
+  const bool adds_body_dirs = shape.has_body_dirs && !cluster.has_body_dirs;
+  if (settings != cluster.settings || zone_count != cluster.zone_count || adds_body_dirs) {
     cluster.stop_servers(cluster.select_servers(), StopMode::kImmediate);
+  }
+  if (adds_body_dirs) {
+    cluster.has_body_dirs = true;
+    move_extents_to_body_dirs(cluster);
   }
   cluster.settings = settings;
   cluster.zone_count = zone_count;
@@ -172,6 +191,7 @@ SettingValues make_server_settings(const LocalCluster& cluster, const LocalServe
     values["rack"] = fmt::to_string(server.rack);
     if (const auto zone = cluster.get_zone(server)) values["zone"] = fmt::to_string(*zone);
     values["host"] = server.get_name();
+    if (cluster.has_body_dirs) values["body_dir"] = cluster.get_body_dir(server);
   }
   return values;
 }

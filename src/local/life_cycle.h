@@ -18,6 +18,7 @@ struct ClusterShape {
   std::optional<uint32_t> gateway_count;
   std::optional<uint32_t> group_count;
   std::optional<uint32_t> base_port;
+  bool has_body_dirs = false;  // A cluster that has them keeps them.
   SettingValues settings;
 };
 

@@ -71,6 +71,7 @@ void LocalCluster::load() {
   record.at("base_port").get_to(base_port);
   record.at("rack_count").get_to(rack_count);
   zone_count = record.value("zone_count", 0U);
+  has_body_dirs = record.value("has_body_dirs", false);
   record.at("settings").get_to(settings);
   record.at("s3").at("access_key").get_to(access_key);
   record.at("s3").at("secret_key").get_to(secret_key);
@@ -115,6 +116,7 @@ void LocalCluster::save() const {
                          {"address", get_listen_address(server)},
                          {"status_address", get_status_address(server)},
                          {"start_id", server.process.start_id}});
+    if (!get_body_dir(server).empty()) processes.back()["body_dir"] = get_body_dir(server);
     if (server.role == kGatewayRole) endpoints.push_back(get_s3_endpoint(server));
   }
   Json record{{"format_version", kFormatVersion},
@@ -130,6 +132,7 @@ void LocalCluster::save() const {
               {"base_port", base_port},
               {"rack_count", rack_count},
               {"zone_count", zone_count},
+              {"has_body_dirs", has_body_dirs},
               {"settings", settings},
               {"partitions", Json::array()}};
   for (const Partition& partition : partitions) {
@@ -160,6 +163,11 @@ fs::path LocalCluster::get_log_path(const LocalServer& server) const {
 
 fs::path LocalCluster::get_data_dir(const LocalServer& server) const {
   return directory_ / "data" / server.get_name();
+}
+
+fs::path LocalCluster::get_body_dir(const LocalServer& server) const {
+  if (!has_body_dirs || server.role != kNodeRole) return {};
+  return directory_ / "bodies" / server.get_name();
 }
 
 fs::path LocalCluster::get_fault_path(const LocalServer& server) const {

@@ -1,6 +1,7 @@
 // A cluster on this machine: its directory, its record in cluster.json, and its processes.
 //
 //   DIR/cluster.json   DIR/client.toml   DIR/secrets/   DIR/config/   DIR/logs/   DIR/data/
+//   DIR/bodies/, with --body-dirs
 //
 // Each server has an address of its own in 127.0.0.0/8, so that packet filters can tell the servers
 // apart, all of them can use the same ports, and clusters can run side by side.
@@ -65,6 +66,8 @@ class LocalCluster {
   [[nodiscard]] std::filesystem::path get_log_path(const LocalServer& server) const;
   [[nodiscard]] std::optional<uint32_t> get_zone(const LocalServer& server) const;
   [[nodiscard]] std::filesystem::path get_data_dir(const LocalServer& server) const;
+  // Empty unless `server` is a node with a body directory.
+  [[nodiscard]] std::filesystem::path get_body_dir(const LocalServer& server) const;
   [[nodiscard]] std::filesystem::path get_fault_path(const LocalServer& server) const;
   [[nodiscard]] std::string get_ip_address(const LocalServer& server) const;
   [[nodiscard]] std::string get_listen_address(const LocalServer& server) const;
@@ -88,6 +91,7 @@ class LocalCluster {
   uint32_t base_port = 0;
   uint32_t rack_count = 0;
   uint32_t zone_count = 0;  // 0: the nodes have no zone.
+  bool has_body_dirs = false;
   SettingValues settings;
   std::string access_key;
   std::string secret_key;

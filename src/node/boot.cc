@@ -90,6 +90,11 @@ void Boot::on_reply(const Endpoint& sender, const proto::BootReply& reply) {
     runtime_.stop(reply.error());
     return;
   }
+  if (recovered_.body_cluster_id != 0 && recovered_.body_cluster_id != reply.cluster_id()) {
+    runtime_.stop(fmt::format("body_dir belongs to cluster {:x}, and the monitors to cluster {:x}",
+                              recovered_.body_cluster_id, reply.cluster_id()));
+    return;
+  }
   reply_ = reply;
   monitors_.note_epoch(Epoch{reply.boot_id()}, sender);
 }

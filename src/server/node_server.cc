@@ -55,6 +55,31 @@ NodeIdentity make_identity(const ServerConfig& config, const ServerProcess& proc
           .monitor_addresses = process.get_monitor_addresses()};
 }
 
+// Returns null without a body_dir.
+std::unique_ptr<FileDisk> open_body_disk(IoLoop& loop, const ServerConfig& config,
+                                         const DiskSettings& data_settings) {
+  if (config.body_dir.empty()) return nullptr;
+  const DiskSettings settings{.use_io_uring = data_settings.use_io_uring,
+                              .max_open_files = data_settings.max_open_files,
+                              .device = DiskDevice::kBody};
+  if (std::error_code error; std::filesystem::equivalent(config.body_dir, config.data_dir, error)) {
+    throw_error(StatusCode::kInvalidArgument, "{}: body_dir and data_dir are both {}", config.path,
+                config.data_dir);
+  }
+  return get_or_throw(FileDisk::open(loop, config.body_dir, settings));
+}
+
+// The store learns its capacity only after it has opened, which may be after the boot request.
+void set_capacity(const ServerConfig& config, NodeIdentity& identity) {
+  const std::string& directory = config.body_dir.empty() ? config.data_dir : config.body_dir;
+  identity.capacity_bytes = std::filesystem::space(directory).capacity;
+  if (config.store.capacity_bytes == 0) {
+    identity.file_system_id = get_file_system_id(directory);
+  } else {
+    identity.capacity_bytes = std::min(identity.capacity_bytes, config.store.capacity_bytes);
+  }
+}
+
 }  // namespace
 
 void run_node(ServerConfig& config) {
@@ -64,26 +89,23 @@ void run_node(ServerConfig& config) {
   const auto loop = process.create_loop(config.listen_address);
   DiskSettings disk_settings = config.disk;
   disk_settings.marker_owner = fmt::format("node-{}", config.id);
+  if (!config.body_dir.empty()) disk_settings.max_open_files = (config.disk.max_open_files + 1) / 2;
   const auto disk = get_or_throw(FileDisk::open(*loop, config.data_dir, disk_settings));
-  // The store learns its capacity only after it has opened, which may be after the boot request.
-  identity.capacity_bytes = std::filesystem::space(config.data_dir).capacity;
-  if (config.store.capacity_bytes == 0) {
-    identity.file_system_id = get_file_system_id(config.data_dir);
-  } else {
-    identity.capacity_bytes = std::min(identity.capacity_bytes, config.store.capacity_bytes);
-  }
+  const auto body_disk = open_body_disk(*loop, config, disk_settings);
+  set_capacity(config, identity);
   std::unique_ptr<Store> store;
   std::unique_ptr<Node> node;
   std::optional<ReclaimerSupervisor> reclaimer;
   const TimePoint deadline = loop->get_time() + config.store.read_error_timeout;
   const auto start_node = [&](bool may_skip_data, bool expects_other_copies) -> Status {
     config.store.skips_unreadable_blocks = may_skip_data;
+    config.store.waits_for_lost_bodies = !may_skip_data;
     config.store.replaces_unreadable_index =
         may_skip_data && expects_other_copies && loop->get_time() >= deadline;
     // Without intact peers, an index that is mostly readable is better than none.
     config.store.verifies_index_after_error = expects_other_copies;
-    auto opened =
-        open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store), config.store);
+    auto opened = open_store(*loop, *disk, create_rocksdb_index(config.data_dir, config.store),
+                             config.store, {body_disk.get(), identity.id});
     if (!opened.ok()) return opened.status();
     store = std::move(*opened);
     if (Status status = disk->watch_file(kIndexLockFileName); !status.ok()) return status;
@@ -102,6 +124,7 @@ void run_node(ServerConfig& config) {
     if (node) node->collect_metrics(sink);
     if (reclaimer) reclaimer->collect_metrics(sink);
     disk->collect_metrics(sink);
+    if (body_disk) body_disk->collect_metrics(sink);
   };
   const auto get_unready_reason = [&]() -> std::string {
     if (!node) return start.get_wait_reason();

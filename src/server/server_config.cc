@@ -16,7 +16,7 @@ constexpr std::array kIdentityKeys{
     "id",       "listen_address",  "advertise_address", "data_dir",
     "host",     "source_address",  "disk_marker_file",  "rack",
     "monitors", "credential_file", "status_address",    "fault_injection_file",
-    "zone"};
+    "zone",     "body_dir"};
 
 }  // namespace
 
@@ -34,6 +34,9 @@ ServerConfig::ServerConfig() {
   add_text("status_address", status_address,
            "The \"host:port\" for metrics, health checks and the status page. Empty: off.");
   add_text("data_dir", data_dir, "The directory of the node's or monitor's data.");
+  add_text("body_dir", body_dir,
+           "A second directory, on a hard disk, for the node's large bodies. Empty: data_dir holds "
+           "them.");
   add_text("fault_injection_file", fault_injection_file,
            "For tests: the file through which faults are injected. Empty disables them.");
   registry_

@@ -56,6 +56,7 @@ class ServerConfig {
   std::string advertise_address;
   std::string status_address;
   std::string data_dir;
+  std::string body_dir;
   std::string host;
   uint64_t rack = 0;
   uint64_t zone = kUnsetId;

@@ -192,6 +192,9 @@ bool GroupTable::replay_record(disk_format::Record& record, BodyLocation locatio
       // Only a replay into a new index finds that the snapshot is not there.
       return get_group(id).entries.empty() &&
              get_version(get_group(id).row.base()) == get_version(record.entry().object());
+    case disk_format::RECORD_COMMIT:
+      replay_commit(id, get_version(record.entry().object()));
+      return true;
     case disk_format::RECORD_STOP_GROUP:
       return true;
     default:
@@ -298,7 +301,7 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
   for (const RowWrite& write : list_row_writes(entry)) {
     if (is_key_in_group(get_layout(), id, write.storage_key) ||
         PICKET_WEAKENED("split_applies_sibling_keys")) {
-      write_row(group.row.table(), write, get_location(stored.row), body);
+      write_row(group.row.table(), write, stored.row, body);
     }
   }
   if (is_version_change(entry) && is_key_in_group(get_layout(), id, object.key())) {
@@ -321,14 +324,16 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
   return true;
 }
 
-void GroupTable::write_row(TableId table, const RowWrite& write, BodyLocation location,
-                           const Buffer& body) {
+void GroupTable::write_row(TableId table, const RowWrite& write,
+                           const disk_format::EntryRow& stored, const Buffer& body) {
   const bool is_put = write.record != nullptr;
   ObjectOperation operation{
       .type = is_put ? ObjectOperation::Type::kPut : ObjectOperation::Type::kRemove,
       .row_key = make_row_key(RowKind::kObject, table, write.storage_key),
-      .row = is_put ? make_object_row(*write.record, location) : disk_format::ObjectRow(),
+      .row =
+          is_put ? make_object_row(*write.record, get_location(stored)) : disk_format::ObjectRow(),
       .derivation = write.derivation};
+  operation.row.set_is_unreadable(stored.is_unreadable() && operation.row.segment() != 0);
   CacheEntry& cached = cache_.pin_entry(operation.row_key);
   operation.pinned_entry = &cached;
   operation.is_previous_row_known = cached.state != CacheEntry::State::kLoading &&
@@ -392,7 +397,8 @@ void GroupTable::write_outbox_rows(const Group& group, const proto::LogEntry& en
 }
 
 void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> done) {
-  const bool has_file = pool_.find_readable(body.location, body.object.size()) != nullptr;
+  const bool has_file = pool_.find_readable(body.location, body.object.size()) != nullptr ||
+                        pool_.is_in_body_directory(body.location.segment);
   update_body(body.group,
               has_file ? ObjectOperation::Type::kMarkUnreadable : ObjectOperation::Type::kDropBody,
               body.object, body.location,
@@ -463,6 +469,7 @@ void GroupTable::update_entry_body(Group& group, ObjectOperation::Type type,
        (type == ObjectOperation::Type::kDropBody && old_location == location))) {
     PICKET_COVER("store_moved_unapplied_body");
     set_location(entry.row, type == ObjectOperation::Type::kSetBody ? location : BodyLocation{});
+    entry.row.clear_is_unreadable();
     pool_.pin_body(get_location(entry.row), get_live_bytes(entry.row));
     pool_.unpin_body(old_location, get_live_bytes(entry.row));
     entry.is_row_current = false;

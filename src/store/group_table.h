@@ -85,7 +85,7 @@ class GroupTable {
   // The group reads as empty from now until its removal is durable.
   void hide_group(GroupId id) { ++removal_counts_[id]; }
   // Records that a read of the body failed, so that it counts as missing. It keeps its location,
-  // unless no file covers that. `done` learns whether an object row changed.
+  // unless no file of the data directory covers that. `done` learns whether an object row changed.
   void drop_body(const BodyReference& body, std::function<void(bool)> done);
   // Records that a read of the body succeeded.
   void mark_body_readable(const BodyReference& body);
@@ -97,6 +97,11 @@ class GroupTable {
 
   // Creates the group if it is unknown. For a fragment table, which has no log.
   TableId open_table(GroupId id) { return get_group(id).row.table(); }
+  // As drop_body(), for the body of an unapplied entry and no row.
+  void mark_entry_unreadable(const BodyReference& body);
+  // As in Checkpoint.
+  void set_body_tokens(uint64_t token, std::optional<uint64_t> previous_token);
+
   void set_failed_check(GroupId id, bool has_failed_check);
 
   TableId allocate_table();
@@ -165,6 +170,7 @@ class GroupTable {
   bool replay_record(disk_format::Record& record, BodyLocation location);
   bool replay_entry(Group& group, disk_format::Record& record, BodyLocation location);
   void replay_flag(Group& group, disk_format::RecordType type);
+  void replay_commit(GroupId id, Version version);
   void replay_removal(GroupId id);
   void erase_group(GroupId id);
   void erase_overlapping_groups();
@@ -176,7 +182,8 @@ class GroupTable {
                    BodyLocation location, std::function<void(bool)> done);
   void update_entry_body(Group& group, ObjectOperation::Type type,
                          const proto::ObjectRecord& object, BodyLocation location);
-  void write_row(TableId table, const RowWrite& write, BodyLocation location, const Buffer& body);
+  void write_row(TableId table, const RowWrite& write, const disk_format::EntryRow& stored,
+                 const Buffer& body);
   void add_requests(Group& group, const std::vector<proto::RequestRecord>& requests);
   void change_version(TableId table, const proto::LogEntry& entry);
   void change_codings(const Group& group, const proto::LogEntry& entry);

@@ -25,7 +25,7 @@ LatencyWindow::Operation LatencyWindow::begin_operation(TimePoint now) {
   return unfinished_.insert(unfinished_.end(), subtract_stalls(now));
 }
 
-void LatencyWindow::end_operation(Operation operation, TimePoint now) {
+Duration LatencyWindow::end_operation(Operation operation, TimePoint now) {
   const Duration latency = subtract_stalls(now) - *operation;
   unfinished_.erase(operation);
   if (unfinished_.empty()) runtime_.cancel_timer(stall_timer_);
@@ -38,6 +38,7 @@ void LatencyWindow::end_operation(Operation operation, TimePoint now) {
   ++interval.count;
   interval.maximum = std::max(interval.maximum, latency);
   if (interval.samples.size() < kSamplesPerInterval) interval.samples.push_back(latency);
+  return latency;
 }
 
 LatencyWindow::Summary LatencyWindow::summarize(TimePoint now) {

@@ -28,7 +28,8 @@ class LatencyWindow {
   LatencyWindow& operator=(const LatencyWindow&) = delete;
 
   Operation begin_operation(TimePoint now);
-  void end_operation(Operation operation, TimePoint now);
+  // Returns the operation's latency.
+  Duration end_operation(Operation operation, TimePoint now);
   Summary summarize(TimePoint now);
   [[nodiscard]] uint64_t get_total_count() const { return total_count_; }
 

@@ -96,6 +96,7 @@ struct RecoveredState {
   std::vector<RetainedCopy> retained_copies;  // Oldest first.
   Epoch map_epoch{};                          // Of the last durable set_map_epoch().
   uint32_t initial_group_count = 0;           // As stored with `boot`.
+  uint64_t body_cluster_id = 0;  // Of the body directory, which may have outlived `boot`.
 };
 
 enum class Caching : uint8_t { kOn, kOff };
@@ -265,6 +266,10 @@ class Store {
   // without `body` is committed, and its body is missing once it is applied.
   virtual StorePosition append(GroupId group, const proto::LogEntry& entry,
                                std::optional<Buffer> body, uint64_t commit_sequence) = 0;
+  // Writes a large body to the body directory ahead of its entry, so that an append() of the same
+  // Buffer in the next few seconds waits for no hard disk. `done` runs when that is as good as
+  // done. Returns false, without `done`, if the body would not go to a body directory.
+  virtual bool write_body_ahead(const Buffer& body, std::function<void()> done) = 0;
   // Applies the group's next entry, which is committed and durable, to the index, and adds its
   // request id to the persistent table. Every later read, scan and snapshot reflects it, but its
   // derived rows (entry_effects.h) may appear later in reads and scans. `body` is the appended

@@ -9,8 +9,10 @@
 
 #include "base/disk.h"
 #include "base/runtime.h"
+#include "store/body_device/body_queue.h"
 #include "store/index/key_value_index.h"
 #include "store/latency_window.h"
+#include "store/segments/segment_format.h"
 #include "store/store_settings.h"
 
 namespace picket {
@@ -33,10 +35,20 @@ struct StoreContext {
   std::function<void(const Status&)> on_index_io_error;
   // As stop_on_failure(), after the state file has recorded any I/O error of the index.
   std::function<void(const std::string& operation, const Status&)> stop_on_index_failure;
+  std::unique_ptr<BodyQueue> body_queue;  // Null without a body directory.
   LatencyWindow sync_latency{runtime};
   LatencyWindow read_latency{runtime};
   bool is_started = false;  // Until then, nothing asynchronous begins.
   bool has_failed = false;  // From then on, nothing is confirmed.
+
+  // Whether a body of this size gets an extent.
+  [[nodiscard]] bool is_large_body(uint64_t size) const {
+    return body_queue ? size >= settings.body_dir_min_bytes : settings.is_large_body(size);
+  }
+
+  [[nodiscard]] bool is_in_body_directory(uint64_t segment) const {
+    return body_queue && is_extent_segment(segment);
+  }
 
   void stop_on_failure(const std::string& operation, const Status& status) {
     if (!std::exchange(has_failed, true)) stop_runtime(operation, status);

@@ -21,17 +21,21 @@ uint64_t count_milliseconds(Duration duration) { return duration / std::chrono::
 
 }  // namespace
 
-StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueIndex> index,
-                       const StoreSettings& settings)
+StoreParts::StoreParts(Runtime& runtime, Disk& disk, Disk* body_disk,
+                       std::shared_ptr<KeyValueIndex> index, const StoreSettings& settings)
     : context{runtime,
               disk,
               std::move(index),
               settings,
               [this](const Status& status) { on_index_corruption(status); },
               [this](const Status& status) { on_index_io_error(status); },
-              std::bind_front(&StoreParts::stop_on_index_failure, this)},
-      state_file(context),
-      files(context),
+              std::bind_front(&StoreParts::stop_on_index_failure, this),
+              body_disk == nullptr ? nullptr : std::make_unique<BodyQueue>(runtime, *body_disk)},
+      state_file(context, disk, kStateFileName),
+      files(context, nullptr),
+      body_directory(body_disk == nullptr
+                         ? nullptr
+                         : std::make_unique<BodyDirectory>(context, pool, writer, groups)),
       pool(context, files,
            {.on_space_change = [this] { resume_writes(); },
             .on_extent_segment_released =
@@ -46,8 +50,9 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
                },
            .is_paused = [this] { return writer.is_overloaded(); },
            .on_no_space = [this](uint32_t group) { return sequencer.stall_group(group); }}),
-      allocator(context, files, pool, [this] { resume_writes(); }),
-      extents(context, allocator),
+      allocator(context, body_directory ? body_directory->get_files() : files, pool,
+                [this] { resume_writes(); }),
+      extents(context, pool, allocator),
       sequencer(context, log, allocator, extents),
       writer(context, pool, cache,
              {.collect_changes =
@@ -76,7 +81,10 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueInd
                 [this](GroupId group) { report_missing_bodies(group); }),
       copies(context, pool, sequencer, writer,
              [this](LocatedFrame& located) { on_frame_durable(located); }),
-      compactor(context, files, pool, log, sequencer, copies, writer, groups, cache) {}
+      compactor(context, files, pool, log, sequencer, copies, writer, groups, cache),
+      body_eraser(body_directory ? std::make_unique<BodyEraser>(context, *body_directory, pool,
+                                                                allocator, copies, writer, groups)
+                                 : nullptr) {}
 
 void StoreParts::start(Store::Listener store_listener) {
   listener = std::move(store_listener);
@@ -107,6 +115,7 @@ void StoreParts::on_tick() {
   erase_orphans(elapsed_ms);
   update_state_file().probe_disk();
   pool.on_tick();
+  if (body_directory) maintain_body_directory();
   allocator.on_tick();
   groups.age_retained_tables(elapsed_ms,
                              count_milliseconds(context.settings.erase_time) / kRetentionDivisor);
@@ -114,6 +123,26 @@ void StoreParts::on_tick() {
   copies.on_tick();
   compactor.on_tick();
   context.runtime.start_timer(context.settings.probe_interval, [this] { on_tick(); });
+}
+
+void StoreParts::note_commit(GroupId group, const proto::ObjectRecord& object) {
+  if (context.is_large_body(object.size())) unrecorded_commits_[group] = get_version(object);
+}
+
+void StoreParts::maintain_body_directory() {
+  body_directory->on_tick();
+  body_directory->get_files().query_space([this] { resume_writes(); });
+  extents.on_tick();
+  body_eraser->on_tick();
+  // Otherwise the loss of the directory would roll back each group whose last entry is a photo.
+  if (pool.get_available_bytes() == 0 || PICKET_WEAKENED("store_no_commit_record")) return;
+  for (const auto& [group, version] : std::exchange(unrecorded_commits_, {})) {
+    disk_format::Record record;
+    record.set_type(disk_format::RECORD_COMMIT);
+    record.set_group(to_number(group));
+    set_version(*record.mutable_entry()->mutable_object(), version);
+    log.append_record(SegmentLog::kRestore, std::move(record), {}, {});
+  }
 }
 
 bool StoreParts::has_rolled_back_group() const {
@@ -132,16 +161,20 @@ bool StoreParts::has_every_body() const {
 // space serves the refill only once every group has caught up with its peers.
 void StoreParts::erase_orphans(uint64_t elapsed_ms) {
   disk_format::State& state = state_file.get_state();
-  if (!files.has_orphans()) return state.clear_repaired_age_ms();
+  SegmentFiles& body_files = body_directory ? body_directory->get_files() : files;
+  if (!files.has_orphans() && !body_files.has_orphans()) return state.clear_repaired_age_ms();
   const bool is_rolled_back = has_rolled_back_group();
   files.set_orphan_protection(is_rolled_back);
+  body_files.set_orphan_protection(is_rolled_back);
+  // An empty data directory may be a mount point without its disk, on every host of a group.
+  if (body_directory && groups.get_table_groups().empty()) return;
   if (is_erasing_orphan_ || context.has_failed || is_rolled_back || !has_every_body()) return;
   state.set_repaired_age_ms(state.repaired_age_ms() + elapsed_ms);
   if (state.repaired_age_ms() < count_milliseconds(context.settings.erase_time) / kOrphanDivisor) {
     return;
   }
   PICKET_COVER("store_erased_orphan");
-  is_erasing_orphan_ = files.remove_orphan([this] {
+  is_erasing_orphan_ = (files.has_orphans() ? files : body_files).remove_orphan([this] {
     is_erasing_orphan_ = false;
     erase_orphans(0);
   });
@@ -152,7 +185,8 @@ bool StoreParts::replay_frame(LocatedFrame& located) {
   auto location = located.locations.begin();
   for (const disk_format::Record& record : located.frame.records()) {
     const proto::ObjectRecord& object = record.entry().object();
-    pool.count_written_body(*location++, get_live_bytes(object.key().size(), object.size()));
+    pool.count_written_body(*location++, object.size(),
+                            get_live_bytes(object.key().size(), object.size()));
     body_bytes += record.body_bytes();
   }
   const bool is_valid = groups.replay_frame(located);

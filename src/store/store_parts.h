@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "store/body_device/body_eraser.h"
 #include "store/compaction/compactor.h"
 #include "store/fragments/fragment_tables.h"
 #include "store/group_table.h"
@@ -18,7 +19,7 @@
 namespace picket {
 
 struct StoreParts {
-  StoreParts(Runtime& runtime, Disk& disk, std::shared_ptr<KeyValueIndex> index,
+  StoreParts(Runtime& runtime, Disk& disk, Disk* body_disk, std::shared_ptr<KeyValueIndex> index,
              const StoreSettings& settings);
 
   // Begins the background work, after recovery.
@@ -27,11 +28,14 @@ struct StoreParts {
   bool replay_frame(LocatedFrame& located);
   // Updates the state file's content, and returns the file.
   StateFile& update_state_file();
+  // The log soon records that `object` is committed, if its body is in the body directory.
+  void note_commit(GroupId group, const proto::ObjectRecord& object);
 
   Store::Listener listener;
   StoreContext context;
   StateFile state_file;
   SegmentFiles files;
+  std::unique_ptr<BodyDirectory> body_directory;  // Null without one, as is `body_eraser`.
   SegmentPool pool;
   ObjectCache cache;
   SegmentLog log;
@@ -48,9 +52,11 @@ struct StoreParts {
   SplitManager splits{context, sequencer, writer, groups, snapshots};
   CopyWriter copies;
   Compactor compactor;
+  std::unique_ptr<BodyEraser> body_eraser;
 
  private:
   void on_tick();
+  void maintain_body_directory();
   void resume_writes();
   [[nodiscard]] bool has_rolled_back_group() const;
   [[nodiscard]] bool has_every_body() const;
@@ -62,6 +68,7 @@ struct StoreParts {
   void stop_on_index_failure(const std::string& operation, const Status& status);
   void report_missing_bodies(GroupId group) const;
 
+  std::map<GroupId, Version> unrecorded_commits_;
   bool had_lost_segments_ = false;
   std::optional<TimePoint> first_index_error_time_;
   TimePoint last_index_error_time_;

@@ -21,6 +21,9 @@ void StoreSettings::register_settings(SettingRegistry& registry) {
   registry.add(
       "store_large_body_bytes", large_body_bytes, 1, kGibibyte,
       "Size from which a body is stored apart from the log, and read without the page cache");
+  registry.add("store_body_dir_min_bytes", body_dir_min_bytes, 1, kGibibyte,
+               "Replaces store_large_body_bytes on a node with a body_dir: the size from which a "
+               "body is stored there");
   registry.add("store_max_write_bytes", max_write_bytes, 1, kGibibyte / 16,
                "Size at which a batch of log records is closed");
   registry.add("store_max_concurrent_writes", max_concurrent_writes, 1, 16,

@@ -18,6 +18,7 @@ struct StoreSettings {
   uint64_t min_segment_bytes = uint64_t{8256} << 10;
   uint64_t max_segment_bytes = uint64_t{66048} << 10;
   uint64_t large_body_bytes = uint64_t{256} << 10;
+  uint64_t body_dir_min_bytes = uint64_t{64} << 10;
   uint64_t max_write_bytes = uint64_t{1} << 20;
   uint64_t max_concurrent_writes = 4;
   uint64_t checkpoint_bytes = uint64_t{256} << 20;
@@ -41,6 +42,9 @@ struct StoreSettings {
   bool replaces_unreadable_index = false;
   // Not registered. Reads every file of an index that has had an I/O error.
   bool verifies_index_after_error = false;
+  // Not registered. If true, open_store() fails with kUnavailable while the body directory lacks
+  // the file of an entry that is not known to be committed. Otherwise its group is rolled back.
+  bool waits_for_lost_bodies = false;
 
   void register_settings(SettingRegistry& registry);
   [[nodiscard]] bool is_large_body(uint64_t size) const { return size >= large_body_bytes; }

@@ -380,4 +380,14 @@ void SimulatedDisk::truncate_file(const std::string& name, uint64_t size) {
   write_blocks(file = {.size = size}, 0, content);
 }
 
+void move_extent_files(SimulatedDisk& data_disk, SimulatedDisk& body_disk) {
+  DiskImage data_files;
+  DiskImage body_files = body_disk.get_image();
+  for (const auto& [name, file] : data_disk.get_image()) {
+    (name.starts_with("extents-") ? body_files : data_files)[name] = file;
+  }
+  data_disk.restore_image(std::move(data_files));
+  body_disk.restore_image(std::move(body_files));
+}
+
 }  // namespace picket::sim

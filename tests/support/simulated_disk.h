@@ -127,4 +127,7 @@ class SimulatedDisk final : public Disk {
   bool is_hung_ = false;
 };
 
+// As `mv DATA_DIR/extents-* BODY_DIR` does.
+void move_extent_files(SimulatedDisk& data_disk, SimulatedDisk& body_disk);
+
 }  // namespace picket::sim

@@ -16,7 +16,8 @@ uint64_t get_move_bytes(const Segment& segment) {
 }
 
 bool SegmentSelector::is_candidate(const Segment& segment, const Limits& limits) const {
-  return segment.get_live_bytes() != 0 && segment.compaction_count < kMaxCompactionAttempts &&
+  return !pool_.is_in_body_directory(segment.name.id) && segment.get_live_bytes() != 0 &&
+         segment.compaction_count < kMaxCompactionAttempts &&
          (pool_.is_closed(segment.name.id) || segment.file_name.empty()) &&
          get_move_bytes(segment) + pool_.get_delete_reserve(segment.name.id) <=
              limits.max_move_bytes &&

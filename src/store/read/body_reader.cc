@@ -7,10 +7,12 @@ namespace picket {
 namespace {
 
 struct BodyRead {
+  uint64_t segment = 0;
   std::string file_name;
   uint64_t offset = 0;
   uint32_t size = 0;
   uint64_t checksum = 0;
+  Caching caching = Caching::kOn;
   std::function<void(Result<Buffer>)> done;
 
   [[nodiscard]] bool has_succeeded(const Result<Buffer>& bytes) const {
@@ -38,15 +40,39 @@ struct RangeRead {
 
 Status make_damage_status() { return {StatusCode::kCorruption, "the body is damaged or gone"}; }
 
-void repeat_read(Disk& disk, const BodyRead& read) {
+// The latency of a body directory is measured by its queue.
+std::function<void()> begin_measurement(StoreContext& context, uint64_t segment) {
+  if (context.is_in_body_directory(segment)) return [] {};
+  const auto operation = context.read_latency.begin_operation(context.runtime.get_time());
+  return [&context, operation] {
+    context.read_latency.end_operation(operation, context.runtime.get_time());
+  };
+}
+
+void read_file(StoreContext& context, uint64_t segment, const std::string& name, uint64_t offset,
+               uint64_t length, Caching caching, std::function<void(Result<Buffer>)> done) {
+  if (!context.is_in_body_directory(segment)) {
+    return context.disk.read_once(name, offset, length, std::move(done));
+  }
+  const auto priority = caching == Caching::kOn ? DiskPriority::kClient : DiskPriority::kBackground;
+  context.body_queue->read(priority, name, offset, length, std::move(done));
+}
+
+void repeat_read(StoreContext& context, const BodyRead& read) {
   PICKET_COVER("store_repeated_body_read");
-  disk.read_once(read.file_name, read.offset, read.size, [read](Result<Buffer> bytes) {
-    if (!bytes.ok() || read.has_succeeded(bytes)) return read.done(std::move(bytes));
-    read.done(make_damage_status());
-  });
+  read_file(context, read.segment, read.file_name, read.offset, read.size, read.caching,
+            [read](Result<Buffer> bytes) {
+              if (!bytes.ok() || read.has_succeeded(bytes)) return read.done(std::move(bytes));
+              read.done(make_damage_status());
+            });
 }
 
 }  // namespace
+
+void read_segment(StoreContext& context, const Segment& segment, uint64_t offset, uint64_t length,
+                  Caching caching, std::function<void(Result<Buffer>)> done) {
+  read_file(context, segment.name.id, segment.file_name, offset, length, caching, std::move(done));
+}
 
 void read_stored_body(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
                       Caching caching, std::function<void(Result<Buffer>)> done) {
@@ -54,21 +80,22 @@ void read_stored_body(StoreContext& context, const SegmentPool& pool, const Body
   const uint32_t size = body.object.size();
   const Segment* segment = pool.find_readable(body.location, size);
   if (segment == nullptr || segment->file_name.empty()) return done(make_damage_status());
-  const auto operation = context.read_latency.begin_operation(context.runtime.get_time());
-  const bool is_cached =
-      caching == Caching::kOn && !body.is_unreadable && !context.settings.is_large_body(size);
-  const auto read = std::make_shared<BodyRead>(
-      BodyRead{segment->file_name, offset, size, body.object.checksum(), std::move(done)});
-  auto on_read = [&context, operation, read](const Result<Buffer>& bytes) {
-    context.read_latency.end_operation(operation, context.runtime.get_time());
+  const uint64_t id = segment->name.id;
+  const bool is_cached = caching == Caching::kOn && !body.is_unreadable &&
+                         !context.settings.is_large_body(size) && !context.is_in_body_directory(id);
+  const auto read = std::make_shared<BodyRead>(BodyRead{
+      id, segment->file_name, offset, size, body.object.checksum(), caching, std::move(done)});
+  auto on_read = [&context, end_measurement = begin_measurement(context, id),
+                  read](const Result<Buffer>& bytes) {
+    end_measurement();
     context.process_body(
         read->size, [read, bytes] { return read->has_succeeded(bytes); },
         [&context, read, bytes](bool is_intact) {
-          is_intact ? read->done(bytes) : repeat_read(context.disk, *read);
+          is_intact ? read->done(bytes) : repeat_read(context, *read);
         });
   };
-  (context.disk.*(is_cached ? &Disk::read : &Disk::read_once))(segment->file_name, offset, size,
-                                                               std::move(on_read));
+  if (is_cached) return context.disk.read(segment->file_name, offset, size, std::move(on_read));
+  read_segment(context, *segment, offset, size, caching, std::move(on_read));
 }
 
 void read_extent_range(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
@@ -83,11 +110,11 @@ void read_extent_range(StoreContext& context, const SegmentPool& pool, const Bod
   const auto read = std::make_shared<RangeRead>(
       RangeRead{segment->name, body.location.offset - kExtentHeaderBytes, body.object.checksum(),
                 first_block, end_offset - start_offset});
-  const auto operation = context.read_latency.begin_operation(context.runtime.get_time());
+  const auto end_measurement = begin_measurement(context, segment->name.id);
   const auto on_read = [=, &context](Buffer RangeRead::* part, const Result<Buffer>& bytes) {
     if (bytes.ok()) (*read).*part = *bytes;
     if (--read->running_count != 0) return;
-    context.read_latency.end_operation(operation, context.runtime.get_time());
+    end_measurement();
     context.process_body(
         read->block_bytes, [read] { return read->has_succeeded(); },
         [=](bool is_intact) {
@@ -95,6 +122,15 @@ void read_extent_range(StoreContext& context, const SegmentPool& pool, const Bod
           done(read->blocks.slice(offset - start_offset, length));
         });
   };
+  if (context.is_in_body_directory(segment->name.id)) {
+    return read_segment(context, *segment, read->header_offset, kExtentHeaderBytes + end_offset,
+                        Caching::kOn, [on_read, start_offset](const Result<Buffer>& result) {
+                          const Buffer bytes = result.ok() ? *result : Buffer();
+                          on_read(&RangeRead::header, bytes.slice(0, kExtentHeaderBytes));
+                          on_read(&RangeRead::blocks,
+                                  bytes.slice(kExtentHeaderBytes + start_offset));
+                        });
+  }
   // A viewer reads one range after the other, so the header is worth caching.
   context.disk.read(segment->file_name, read->header_offset, kExtentHeaderBytes,
                     std::bind_front(on_read, &RangeRead::header));

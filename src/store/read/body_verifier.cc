@@ -256,7 +256,7 @@ void SortingVerifier::read_range(uint64_t byte_limit, const Done& done) {
     };
     context_.process_body(length, check_bodies, done);
   };
-  context_.disk.read_once(segment->file_name, offset, length, on_read);
+  read_segment(context_, *segment, offset, length, Caching::kOff, on_read);
 }
 
 // `bytes` were read at `offset`. An intact body is a suspect too if its row has to learn that.

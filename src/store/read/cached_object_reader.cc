@@ -191,7 +191,7 @@ void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) 
   auto on_read = [this, read](Result<Buffer> body) {
     proto::ObjectRecord& object = read->reference.object;
     if (!body.ok()) {
-      // The body is unreadable, or has moved and its segment was recycled. The index knows which.
+      // The body is unreadable, or has moved and its old copy was erased. The index knows which.
       read->request.failed_location = read->reference.location;
       return groups_.drop_body(read->reference, [this, read](bool) {
         const std::string key = read->request.history_key.empty() ? read->reference.object.key()

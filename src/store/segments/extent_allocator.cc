@@ -2,9 +2,19 @@
 
 #include <algorithm>
 
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 
 namespace picket {
+namespace {
+
+// Each file costs a hard disk one operation, so those of a body directory grow early.
+constexpr uint64_t kMinBodySegmentCount = 4;
+constexpr uint64_t kMaxBodySizeFactor = 16;
+// The share of the unallocated space that one of them may take.
+constexpr uint64_t kUnallocatedSpaceDivisor = 8;
+
+}  // namespace
 
 Result<Extent> ExtentAllocator::allocate_extent(ExtentStream stream, uint64_t length) {
   uint64_t& head_id = head_ids_.at(to_number(stream));
@@ -16,12 +26,13 @@ Result<Extent> ExtentAllocator::allocate_extent(ExtentStream stream, uint64_t le
     const auto spare = std::ranges::find_if(
         spares_, [length](const Segment& segment) { return segment.size >= length; });
     if (spare == spares_.end()) {
-      if (length > pool_.get_extent_segment_size() ||
-          (files_.has_queried_space() && !has_space())) {
+      if ((length > get_segment_size() && !context_.body_queue) ||
+          (files_.has_queried_space() && !has_space(length))) {
+        if (context_.body_queue) awaited_bytes_ = 0;
         return Status(StatusCode::kNoSpace, "no extent segment can be created");
       }
       PICKET_COVER("store_waited_for_extent_segment");
-      is_spare_awaited_ = true;
+      awaited_bytes_ = std::max(awaited_bytes_, length);
       maintain_files();
       return Status(StatusCode::kUnavailable, "an extent segment is being created");
     }
@@ -80,11 +91,7 @@ void ExtentAllocator::continue_removals() {
 void ExtentAllocator::on_tick() {
   recent_bytes_ = recent_bytes_ * 19 / 20;
   for (uint64_t& id : head_ids_) {
-    // Compaction can regain the unwritten part only once the segment is closed.
-    if (id != 0 && (pool_.get_available_bytes() < pool_.get_extent_segment_size() ||
-                    files_.needs_erasure(*pool_.find_segment(id)))) {
-      retire_head(id, false);
-    }
+    if (id != 0 && should_retire_head(*pool_.find_segment(id))) retire_head(id, false);
   }
   const auto is_surplus = [this](const Segment& spare) {
     return get_spare_bytes() - spare.size >= get_spare_limit() || files_.needs_erasure(spare);
@@ -96,7 +103,35 @@ void ExtentAllocator::on_tick() {
   maintain_files();
 }
 
-bool ExtentAllocator::has_space() const {
+// The unwritten part and the dead bodies can be regained only once the segment is closed.
+bool ExtentAllocator::should_retire_head(const Segment& head) const {
+  return files_.needs_erasure(head) || (get_available_bytes() < get_segment_size() &&
+                                        (!context_.body_queue || head.may_hold_dead_bodies() ||
+                                         get_available_bytes() < kMaxBodyBytes));
+}
+
+uint64_t ExtentAllocator::get_available_bytes() const {
+  if (!context_.body_queue) return pool_.get_available_bytes();
+  return subtract_saturating(
+      files_.get_unallocated_bytes(files_.get_reclaimable_bytes()),
+      std::min(context_.settings.reserve_bytes, files_.get_capacity_bytes() / 8));
+}
+
+uint64_t ExtentAllocator::get_segment_size() const {
+  if (!context_.body_queue) return pool_.get_extent_segment_size();
+  const uint64_t size = context_.settings.max_segment_bytes;
+  const uint64_t factor = std::clamp<uint64_t>(
+      std::bit_floor(pool_.get_body_directory_live_bytes() / kMinBodySegmentCount / size), 1,
+      kMaxBodySizeFactor);
+  return std::max(round_down_to_block(std::min(
+                      {size * factor, kLargestSegmentBytes, files_.get_capacity_bytes() / 32})),
+                  kSmallestSegmentBytes);
+}
+
+bool ExtentAllocator::has_space(uint64_t length) const {
+  if (context_.body_queue) {
+    return files_.get_unallocated_bytes(files_.get_reclaimable_bytes()) >= length;
+  }
   const uint64_t size = pool_.get_extent_segment_size();
   return pool_.get_available_bytes() >= 3 * size &&
          files_.get_unallocated_bytes(files_.get_reclaimable_bytes()) >= 2 * size;
@@ -115,7 +150,8 @@ uint64_t ExtentAllocator::get_spare_target() const {
 
 // A checkpoint releases many files at once, and overwriting is faster than a first write.
 uint64_t ExtentAllocator::get_spare_limit() const {
-  if (pool_.get_available_bytes() < pool_.get_extent_segment_size()) return 0;
+  if (context_.body_queue || pool_.get_available_bytes() < pool_.get_extent_segment_size())
+    return 0;
   const uint64_t max_bytes =
       std::min(3 * context_.settings.checkpoint_bytes, pool_.get_available_bytes() / 8);
   return std::max(get_spare_target(), std::min(recent_bytes_ / 2, max_bytes));
@@ -133,7 +169,8 @@ void ExtentAllocator::maintain_files() {
     if (is_busy_) return files_.recycle_file(file, pool_.allocate_extent_segment_id(), on_spare);
     remove_file(std::move(file));
   }
-  is_busy_ = (is_spare_awaited_ || get_spare_bytes() < get_spare_target()) && has_space();
+  if (context_.body_queue) return create_body_segment();
+  is_busy_ = (awaited_bytes_ != 0 || get_spare_bytes() < get_spare_target()) && has_space(size);
   if (!is_busy_) return;
   if (files_.get_unallocated_bytes(0) >= 2 * size ||
       !files_.remove_orphan([this] { finish_operation({}); })) {
@@ -142,11 +179,25 @@ void ExtentAllocator::maintain_files() {
   }
 }
 
+void ExtentAllocator::create_body_segment() {
+  is_busy_ = awaited_bytes_ != 0 && has_space(awaited_bytes_);
+  if (!is_busy_) return;
+  const uint64_t free_bytes = files_.get_unallocated_bytes(files_.get_reclaimable_bytes());
+  const uint64_t size = std::max(
+      std::min(get_segment_size(), round_down_to_block(free_bytes / kUnallocatedSpaceDivisor)),
+      awaited_bytes_);
+  if (files_.get_unallocated_bytes(0) >= size ||
+      !files_.remove_orphan([this] { finish_operation({}); })) {
+    files_.create_file(&Disk::create_append_file, pool_.allocate_extent_segment_id(), size,
+                       std::bind_front(&ExtentAllocator::finish_operation, this));
+  }
+}
+
 void ExtentAllocator::finish_operation(std::optional<Segment> spare) {
   is_busy_ = false;
   if (spare) {
     spares_.push_back(*std::move(spare));
-    is_spare_awaited_ = false;
+    awaited_bytes_ = 0;
   }
   on_change_();
   maintain_files();

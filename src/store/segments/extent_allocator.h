@@ -2,6 +2,7 @@
 //
 // No extent segment is written again after a restart, so recovery needs to know nothing about them.
 // They are created only while space is plentiful; the log can take any body, and owns the reserves.
+// In a body directory they instead become smaller as space runs out, and none is made in advance.
 #pragma once
 
 #include <array>
@@ -26,6 +27,7 @@ struct Extent {
 
 class ExtentAllocator {
  public:
+  // `files` are those of the body directory, if there is one.
   // `on_change` runs when allocate_extent() may have another result, or space was freed.
   ExtentAllocator(StoreContext& context, SegmentFiles& files, SegmentPool& pool,
                   std::function<void()> on_change)
@@ -37,6 +39,9 @@ class ExtentAllocator {
   void finish_extent(const Extent& extent);
   void release_file(Segment dead);
   void on_tick();
+  // The bytes that new bodies may take in the directory of the extents.
+  [[nodiscard]] uint64_t get_available_bytes() const;
+  [[nodiscard]] uint64_t get_segment_size() const;
 
  private:
   struct OpenSegment {
@@ -47,7 +52,9 @@ class ExtentAllocator {
     bool is_full = false;
   };
 
-  [[nodiscard]] bool has_space() const;
+  [[nodiscard]] bool has_space(uint64_t length) const;
+  [[nodiscard]] bool should_retire_head(const Segment& head) const;
+  void create_body_segment();
   [[nodiscard]] uint64_t get_spare_bytes() const;
   [[nodiscard]] uint64_t get_spare_target() const;
   [[nodiscard]] uint64_t get_spare_limit() const;
@@ -68,7 +75,7 @@ class ExtentAllocator {
   std::deque<Segment> released_files_;
   std::deque<Segment> removed_files_;  // The first is being removed.
   uint64_t recent_bytes_ = 0;          // Allocated in about the last 10 s.
-  bool is_spare_awaited_ = false;
+  uint64_t awaited_bytes_ = 0;         // An extent of this length waits for a spare.
   bool is_busy_ = false;
 };
 

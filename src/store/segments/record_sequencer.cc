@@ -28,7 +28,7 @@ void RecordSequencer::start(const Store::Listener& listener) {
 
 uint64_t RecordSequencer::append_record(disk_format::Record record, Buffer body) {
   const uint32_t group = record.group();
-  const bool is_large = context_.settings.is_large_body(body.size());
+  const bool is_large = context_.is_large_body(body.size());
   WaitingRecord item{++last_position_, std::move(record), std::move(body)};
   if (!is_large && ordered_records_.empty() && waiting_record_count_ == 0 &&
       stalled_groups_.empty()) {
@@ -51,7 +51,7 @@ uint64_t RecordSequencer::append_record(disk_format::Record record, Buffer body)
 void RecordSequencer::append_body(SegmentLog::Queue queue, uint32_t group,
                                   const proto::ObjectRecord& object, Buffer body,
                                   std::function<void()> done) {
-  if (!context_.settings.is_large_body(body.size())) {
+  if (!context_.is_large_body(body.size())) {
     return log_.append_record(queue, make_body_record(group, object), std::move(body),
                               std::move(done));
   }
@@ -83,6 +83,7 @@ void RecordSequencer::write_extent(ExtentStream stream, const RecordPointer& wai
         if (!extent) return on_ready();
         waiting->body = {};
         waiting->record.set_extent_segment(extent->segment.id);
+        if (context_.body_queue) waiting->record.set_extent_salt(extent->segment.salt);
         waiting->record.set_extent_offset(extent->offset + kExtentHeaderBytes);
         waiting->done = [this, extent = *extent, done = std::move(waiting->done)] {
           allocator_.finish_extent(extent);

@@ -13,7 +13,7 @@ namespace picket {
 struct Segment {
   SegmentName name;
   std::string file_name;  // Empty if the file is lost.
-  uint64_t size = 0;
+  uint64_t size = 0;  // In a body directory, that of a file from before this start is its length.
   uint64_t indexed_bytes = 0;  // Bodies of object rows.
   uint64_t pinned_bytes = 0;   // Bodies of unapplied entries and of unwritten index operations.
   uint64_t unused_bytes = 0;   // The remainder that the next frame did not fit into.
@@ -22,7 +22,11 @@ struct Segment {
   // Of all bodies that the file has ever held. Empty if that is unknown.
   std::optional<uint64_t> written_bytes;
   uint32_t compaction_count = 0;
+  // These two are for a body directory, as in FileRow.
+  uint64_t end_offset = 0;
+  std::optional<uint64_t> allocated_bytes;
 
+  [[nodiscard]] uint64_t get_allocated_bytes() const { return allocated_bytes.value_or(size); }
   [[nodiscard]] uint64_t get_live_bytes() const { return indexed_bytes + pinned_bytes; }
   [[nodiscard]] bool may_hold_dead_bodies() const { return written_bytes != get_live_bytes(); }
 };

@@ -36,10 +36,15 @@ Result<FoundSegments> find_segments(const std::vector<FileInfo>& files) {
 }
 
 void SegmentFiles::load(FoundSegments& segments, const disk_format::Checkpoint& checkpoint) {
+  if (body_queue_ != nullptr) {
+    orphans_.assign(segments.body_orphans.begin(), segments.body_orphans.end());
+    for (const FileInfo& orphan : orphans_) orphaned_bytes_ += orphan.size;
+    return load_segments(segments.extents, 0);
+  }
   load_segments(segments.log, checkpoint.first_segment());
   // A full disk must give up one orphan for the new log. The newest is usually an empty spare.
   if (!orphans_.empty()) std::ranges::rotate(orphans_, std::prev(orphans_.end()));
-  load_segments(segments.extents, checkpoint.first_extent_segment());
+  if (!context_.body_queue) load_segments(segments.extents, checkpoint.first_extent_segment());
   reserve_file_bytes_ = segments.reserve_file_bytes;
 }
 
@@ -53,14 +58,26 @@ void SegmentFiles::load_segments(SegmentMap& segments, uint64_t first_id) {
   // This stands for a file that the index has no time for: it may just have been recycled.
   const int64_t creation_time_ms = get_wall_time_ms() - (get_erase_time_ms() / kRecycleDivisor);
   for (auto& [id, segment] : segments) {
-    file_bytes_ += segment.size;
+    file_bytes_ += segment.get_allocated_bytes();
     segment.creation_time_ms = creation_time_ms;
   }
 }
 
+void SegmentFiles::count_erasure(const Segment& segment, uint64_t allocated_bytes) {
+  file_bytes_ += allocated_bytes - segment.get_allocated_bytes();
+  disk_space_.free_bytes += subtract_saturating(segment.get_allocated_bytes(), allocated_bytes);
+}
+
+void SegmentFiles::change_file(DiskPriority priority, const BodyQueue::Change& change,
+                               Disk::Done done) {
+  if (body_queue_ == nullptr) return change(context_.disk, std::move(done));
+  body_queue_->change_file(priority, change, std::move(done));
+}
+
 void SegmentFiles::query_space(std::function<void()> done) {
   if (std::exchange(is_querying_, true)) return;
-  context_.disk.query_space([this, done = std::move(done)](const Result<DiskSpace>& space) {
+  Disk& disk = body_queue_ == nullptr ? context_.disk : body_queue_->get_disk();
+  disk.query_space([this, done = std::move(done)](const Result<DiskSpace>& space) {
     is_querying_ = false;
     has_queried_space_ = true;
     if (space.ok()) disk_space_ = *space;
@@ -88,7 +105,10 @@ void SegmentFiles::create_file(CreateMethod method, uint64_t id, uint64_t size, 
     disk_space_.free_bytes = subtract_saturating(disk_space_.free_bytes, segment.size);
     done(segment);
   };
-  (context_.disk.*method)(segment.file_name, size, std::move(on_created));
+  const auto create = [method, name = segment.file_name, size](Disk& disk, Disk::Done on_done) {
+    (disk.*method)(name, size, std::move(on_done));
+  };
+  change_file(DiskPriority::kClient, create, std::move(on_created));
 }
 
 void SegmentFiles::recycle_file(const Segment& dead, uint64_t id, Done done) {
@@ -114,8 +134,8 @@ void SegmentFiles::recycle_file(const Segment& dead, uint64_t id, Done done) {
 }
 
 void SegmentFiles::remove_file(const Segment& segment, std::function<void()> done) {
-  file_bytes_ -= segment.size;
-  unlink_file(segment.file_name, segment.size, std::move(done));
+  file_bytes_ -= segment.get_allocated_bytes();
+  unlink_file(segment.file_name, segment.get_allocated_bytes(), std::move(done));
 }
 
 bool SegmentFiles::remove_orphan(std::function<void()> done) {
@@ -172,35 +192,47 @@ void SegmentFiles::convert_reserve_file(uint64_t id, Done done) {
 
 // A file that could not be removed is dead or a spare at the next start.
 void SegmentFiles::unlink_file(const std::string& name, uint64_t size, std::function<void()> done) {
-  context_.disk.remove_file(name, [this, size, done = std::move(done)](const Status& status) {
-    if (status.ok()) disk_space_.free_bytes += size;
-    done();
-  });
+  const auto remove = [name](Disk& disk, Disk::Done on_done) {
+    disk.remove_file(name, std::move(on_done));
+  };
+  change_file(DiskPriority::kBackground, remove,
+              [this, size, done = std::move(done)](const Status& status) {
+                if (status.ok()) disk_space_.free_bytes += size;
+                done();
+              });
+}
+
+uint64_t SegmentFiles::get_capacity_limit() const {
+  return body_queue_ == context_.body_queue.get() ? context_.settings.capacity_bytes : 0;
+}
+
+uint64_t SegmentFiles::get_index_bytes() const {
+  return body_queue_ == nullptr ? context_.index->get_disk_bytes() : 0;
 }
 
 uint64_t SegmentFiles::get_capacity_bytes() const {
-  const uint64_t limit = context_.settings.capacity_bytes;
+  const uint64_t limit = get_capacity_limit();
   return limit == 0 ? disk_space_.capacity_bytes : std::min(limit, disk_space_.capacity_bytes);
 }
 
 uint64_t SegmentFiles::get_index_reserve() const {
-  const uint64_t index_bytes = context_.index->get_disk_bytes();
+  const uint64_t index_bytes = get_index_bytes();
   return std::min(3 * index_bytes, (uint64_t{256} << 20) + (index_bytes / 4));
 }
 
 uint64_t SegmentFiles::get_used_bytes() const {
-  return file_bytes_ + orphaned_bytes_ + reserve_file_bytes_ + context_.index->get_disk_bytes();
+  return file_bytes_ + orphaned_bytes_ + reserve_file_bytes_ + get_index_bytes();
 }
 
 bool SegmentFiles::exceeds_limits() const {
-  const uint64_t limit = context_.settings.capacity_bytes;
+  const uint64_t limit = get_capacity_limit();
   return disk_space_.free_bytes < get_index_reserve() || (limit != 0 && get_used_bytes() > limit);
 }
 
 uint64_t SegmentFiles::get_unallocated_bytes(uint64_t reclaimed_bytes) const {
   uint64_t bytes =
       subtract_saturating(disk_space_.free_bytes + reclaimed_bytes, get_index_reserve());
-  if (const uint64_t limit = context_.settings.capacity_bytes; limit != 0) {
+  if (const uint64_t limit = get_capacity_limit(); limit != 0) {
     bytes = std::min(bytes, subtract_saturating(limit + reclaimed_bytes, get_used_bytes()));
   }
   return bytes < kSmallestSegmentBytes ? 0 : round_down_to_block(bytes);
@@ -215,7 +247,9 @@ int64_t SegmentFiles::get_erase_time_ms() const {
 }
 
 bool SegmentFiles::is_recyclable(const Segment& segment) const {
-  return segment.creation_time_ms > get_wall_time_ms() - (get_erase_time_ms() / kRecycleDivisor);
+  // The size of a file in a body directory shows what it holds, so each is written only once.
+  return body_queue_ == nullptr &&
+         segment.creation_time_ms > get_wall_time_ms() - (get_erase_time_ms() / kRecycleDivisor);
 }
 
 // A time far in the future came from a wrong clock, and must not postpone the erasure.

@@ -21,6 +21,7 @@ struct FoundSegments {
   SegmentMap log;
   SegmentMap extents;
   uint64_t reserve_file_bytes = 0;
+  std::vector<FileInfo> body_orphans;  // Files of the body directory that no record names.
 };
 
 // Fails if two files have the same id.
@@ -32,11 +33,15 @@ class SegmentFiles {
   // Receives the new segment, or nothing if the disk had no space.
   using Done = std::function<void(std::optional<Segment>)>;
 
-  explicit SegmentFiles(StoreContext& context) : context_(context) {}
+  // `body_queue` selects the body directory, and null the data directory.
+  SegmentFiles(StoreContext& context, BodyQueue* body_queue)
+      : context_(context), body_queue_(body_queue) {}
 
   // Counts `segments`, and takes out those before the checkpoint's first ones. These orphans belong
   // to a lost index, and stay on the disk until remove_orphan().
   void load(FoundSegments& segments, const disk_format::Checkpoint& checkpoint);
+  // Counts the file of a body directory's `segment` as it is after an erasure in place.
+  void count_erasure(const Segment& segment, uint64_t allocated_bytes);
   void query_space(std::function<void()> done);
 
   void create_file(CreateMethod method, uint64_t id, uint64_t size, Done done);
@@ -89,10 +94,15 @@ class SegmentFiles {
   void load_segments(SegmentMap& segments, uint64_t first_id);
   Segment take_reserve_file();
   [[nodiscard]] uint64_t get_used_bytes() const;
+  [[nodiscard]] uint64_t get_index_bytes() const;
+  // settings.capacity_bytes limits the directory that holds the large bodies. 0: no limit.
+  [[nodiscard]] uint64_t get_capacity_limit() const;
+  void change_file(DiskPriority priority, const BodyQueue::Change& change, Disk::Done done);
   [[nodiscard]] int64_t get_erase_time_ms() const;
   void unlink_file(const std::string& name, uint64_t size, std::function<void()> done);
 
   StoreContext& context_;
+  BodyQueue* body_queue_;
   std::deque<FileInfo> orphans_;
   uint64_t file_bytes_ = 0;
   uint64_t orphaned_bytes_ = 0;

@@ -171,7 +171,8 @@ std::optional<disk_format::FrameSummary> summarize_frame(const disk_format::Fram
   for (const disk_format::Record& record : frame.records()) {
     if (record.type() == disk_format::RECORD_BOOT) return std::nullopt;
     // The index refers to another copy of the body, or counts it as missing.
-    if (record.type() != disk_format::RECORD_BODY) groups.Add(record.group());
+    if (record.type() == disk_format::RECORD_BODY) continue;
+    if (record.type() != disk_format::RECORD_COMMIT) groups.Add(record.group());
   }
   std::sort(groups.begin(), groups.end());
   groups.erase(std::unique(groups.begin(), groups.end()), groups.end());

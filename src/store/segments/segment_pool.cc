@@ -21,7 +21,6 @@ constexpr uint64_t kReserveFileFactor = 4;
 void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
                        const disk_format::Checkpoint& checkpoint,
                        const std::map<uint64_t, disk_format::FileRow>& file_rows) {
-  files_.load(segments, checkpoint);
   segments_ = std::move(segments.log);
   extents_ = std::move(segments.extents);
   head_id_ = tail.segment();
@@ -29,6 +28,10 @@ void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
   next_id_ = std::max(head_id_, segments_.empty() ? 1 : segments_.rbegin()->first + 1);
   next_extent_id_ = std::max({next_extent_id_, checkpoint.first_extent_segment(),
                               extents_.empty() ? 0 : extents_.rbegin()->first + 1});
+  for (const FileInfo& orphan : segments.body_orphans) {
+    const uint64_t id = parse_segment_name(orphan.name).value_or(SegmentName()).id;
+    next_extent_id_ = std::max(next_extent_id_, id + 1);
+  }
   segment_bytes_ = files_.get_file_bytes();
   for (SegmentMap* map : {&segments_, &extents_}) {
     for (auto& [id, segment] : *map) {
@@ -51,7 +54,7 @@ void SegmentPool::finish_recovery(uint64_t head_id) {
   first_open_id_ = head_id;
   for (const SegmentMap* map : {&segments_, &extents_}) {
     for (const auto& [id, segment] : *map) {
-      if (segment.size < segment.name.size) lost_ids_.insert(id);
+      if (segment.size < segment.name.size && !is_in_body_directory(id)) lost_ids_.insert(id);
       update_liveness(segment);
     }
   }
@@ -79,6 +82,10 @@ void SegmentPool::collect_changes(std::vector<IndexChange>& changes) {
     row.set_salt(segment->name.salt);
     row.set_creation_time_ms(segment->creation_time_ms);
     if (is_closed(id)) row.set_written_bytes(segment->written_bytes.value_or(0));
+    if (is_in_body_directory(id)) {
+      row.set_end_offset(segment->end_offset);
+      if (segment->allocated_bytes) row.set_allocated_bytes(*segment->allocated_bytes);
+    }
     changes.push_back(make_put(make_row_key(RowKind::kFile, id), row));
   }
 }
@@ -242,13 +249,16 @@ void SegmentPool::open_extent_segment(Segment segment) {
 
 void SegmentPool::count_extent(uint64_t id, uint64_t bytes) {
   open_extent_space_.at(id) -= bytes;
-  recent_write_bytes_ += bytes;
+  if (!is_in_body_directory(id)) recent_write_bytes_ += bytes;
 }
 
 void SegmentPool::close_extent_segment(uint64_t id, bool is_full) {
   Segment& segment = extents_.at(id);
   if (is_full) segment.unused_bytes = open_extent_space_.at(id);
   open_extent_space_.erase(id);
+  if (is_in_body_directory(id)) {
+    segment.allocated_bytes = std::exchange(segment.size, segment.end_offset);
+  }
   on_closed(segment);
 }
 
@@ -259,7 +269,7 @@ void SegmentPool::on_closed(const Segment& segment) {
 
 void SegmentPool::add_segment(Segment segment) {
   const uint64_t id = segment.name.id;
-  segment_bytes_ += segment.size;
+  segment_bytes_ += get_counted_bytes(segment);
   changed_ids_.insert(id);
   segments_by_id_[id] = &(get_map(id)[id] = std::move(segment));
 }
@@ -267,7 +277,7 @@ void SegmentPool::add_segment(Segment segment) {
 Segment SegmentPool::take_segment(uint64_t id) {
   Segment segment = std::move(get_map(id).extract(id).mapped());
   segments_by_id_.erase(id);
-  segment_bytes_ -= segment.size;
+  segment_bytes_ -= get_counted_bytes(segment);
   changed_ids_.insert(id);
   return segment;
 }
@@ -279,7 +289,7 @@ Segment& SegmentPool::get_segment(uint64_t id) {
     log(LogLevel::kError, "segment {} holds live bodies, but its file is gone", id);
     segment = &get_map(id)[id];
     segment->name.id = id;
-    lost_ids_.insert(id);
+    if (!is_in_body_directory(id)) lost_ids_.insert(id);
     uint64_t& next_id = is_extent_segment(id) ? next_extent_id_ : next_id_;
     next_id = std::max(next_id, id + 1);
   }
@@ -290,32 +300,61 @@ void SegmentPool::update_liveness(const Segment& segment) {
   const uint64_t id = segment.name.id;
   if (segment.get_live_bytes() != 0) return;
   lost_ids_.erase(id);
-  if (is_closed(id) && dead_ids_.insert(id).second) dead_bytes_ += segment.size;
+  if (is_closed(id) && dead_ids_.insert(id).second) dead_bytes_ += get_counted_bytes(segment);
 }
 
-void SegmentPool::count_written_body(BodyLocation location, uint64_t live_bytes) {
+uint64_t SegmentPool::get_counted_bytes(const Segment& segment) const {
+  return is_in_body_directory(segment.name.id) ? 0 : segment.size;
+}
+
+void SegmentPool::add_live_bytes(const Segment& segment, uint64_t delta) {
+  if (!is_in_body_directory(segment.name.id)) {
+    live_bytes_ += delta;
+  } else if (!segment.file_name.empty()) {
+    body_live_bytes_ += delta;
+  }
+}
+
+void SegmentPool::rewrite_extent_rows() {
+  for (const auto& [id, segment] : extents_) changed_ids_.insert(id);
+}
+
+void SegmentPool::record_erasure(uint64_t id, int64_t time_ms, uint64_t live_bytes,
+                                 uint64_t allocated_bytes) {
+  Segment& segment = get_segment(id);
+  segment.creation_time_ms = time_ms;
+  segment.written_bytes = live_bytes;
+  segment.allocated_bytes = allocated_bytes;
+  changed_ids_.insert(id);
+}
+
+void SegmentPool::count_written_body(BodyLocation location, uint64_t size, uint64_t live_bytes) {
   if (location.segment == 0) return;
-  std::optional<uint64_t>& written_bytes = get_segment(location.segment).written_bytes;
-  if (written_bytes) *written_bytes += live_bytes;
+  Segment& segment = get_segment(location.segment);
+  if (segment.written_bytes) *segment.written_bytes += live_bytes;
+  if (!is_in_body_directory(location.segment)) return;
+  segment.end_offset = std::max(segment.end_offset, round_up_to_block(location.offset + size));
+  changed_ids_.insert(location.segment);
 }
 
 void SegmentPool::pin_body(BodyLocation location, uint64_t live_bytes) {
   if (location.segment == 0) return;
-  get_segment(location.segment).pinned_bytes += live_bytes;
-  live_bytes_ += live_bytes;
+  Segment& segment = get_segment(location.segment);
+  segment.pinned_bytes += live_bytes;
+  add_live_bytes(segment, live_bytes);
 }
 
 void SegmentPool::unpin_body(BodyLocation location, uint64_t live_bytes) {
   if (location.segment == 0) return;
   Segment& segment = get_segment(location.segment);
   segment.pinned_bytes -= live_bytes;
-  live_bytes_ -= live_bytes;
+  add_live_bytes(segment, 0 - live_bytes);
   update_liveness(segment);
 }
 
 void SegmentPool::set_indexed_bytes(uint64_t id, uint64_t bytes) {
   Segment& segment = get_segment(id);
-  live_bytes_ += bytes - std::exchange(segment.indexed_bytes, bytes);
+  add_live_bytes(segment, bytes - std::exchange(segment.indexed_bytes, bytes));
   update_liveness(segment);
 }
 
@@ -429,7 +468,9 @@ bool SegmentPool::is_space_short() const {
 
 uint64_t SegmentPool::get_garbage_bytes() const {
   uint64_t unwritten_bytes = get_spare_bytes() + get_head_space() + get_copy_space();
-  for (const auto& [id, bytes] : open_extent_space_) unwritten_bytes += bytes;
+  for (const auto& [id, bytes] : open_extent_space_) {
+    if (!is_in_body_directory(id)) unwritten_bytes += bytes;
+  }
   return subtract_saturating(segment_bytes_, unwritten_bytes + dead_bytes_ + live_bytes_);
 }
 

@@ -9,7 +9,8 @@
 // The head may skip one spare, which then takes compaction's copies. It is written only once the
 // durable log has passed it, so no index that refers to it can recover with it as a spare.
 //
-// Extent segments are outside that order. ExtentAllocator opens and closes them.
+// Extent segments are outside that order. ExtentAllocator opens and closes them. Those in a body
+// directory are tracked here too, but count in none of the figures of space.
 #pragma once
 
 #include <cstdint>
@@ -34,6 +35,7 @@ class SegmentPool {
   SegmentPool(StoreContext& context, SegmentFiles& files, Listener listener)
       : context_(context), files_(files), listener_(std::move(listener)) {}
 
+  // The SegmentFiles have loaded `segments`.
   void load(FoundSegments segments, const disk_format::LogTail& tail,
             const disk_format::Checkpoint& checkpoint,
             const std::map<uint64_t, disk_format::FileRow>& file_rows);
@@ -90,7 +92,16 @@ class SegmentPool {
   void close_extent_segment(uint64_t id, bool is_full);
 
   // Call once for each body that becomes durable.
-  void count_written_body(BodyLocation location, uint64_t live_bytes);
+  void count_written_body(BodyLocation location, uint64_t size, uint64_t live_bytes);
+  // Since `time_ms`, the segment has held only bodies of `live_bytes`, in `allocated_bytes`.
+  void record_erasure(uint64_t id, int64_t time_ms, uint64_t live_bytes, uint64_t allocated_bytes);
+  void rewrite_extent_rows();
+  [[nodiscard]] bool is_in_body_directory(uint64_t id) const {
+    return context_.is_in_body_directory(id);
+  }
+  [[nodiscard]] const SegmentMap& get_extent_segments() const { return extents_; }
+  // Of the files that the body directory has.
+  [[nodiscard]] uint64_t get_body_directory_live_bytes() const { return body_live_bytes_; }
   void pin_body(BodyLocation location, uint64_t live_bytes);
   void unpin_body(BodyLocation location, uint64_t live_bytes);
   void set_indexed_bytes(uint64_t id, uint64_t bytes);
@@ -134,6 +145,9 @@ class SegmentPool {
   void on_closed(const Segment& segment);
   [[nodiscard]] SegmentMap::const_iterator find_spare(uint64_t previous_id, uint64_t bytes) const;
   void count_write(uint64_t bytes);
+  void add_live_bytes(const Segment& segment, uint64_t delta);
+  // What the segment takes of the data directory.
+  [[nodiscard]] uint64_t get_counted_bytes(const Segment& segment) const;
   void update_liveness(const Segment& segment);
   [[nodiscard]] uint64_t get_spare_bytes() const;
   [[nodiscard]] uint64_t get_spare_target() const;
@@ -170,6 +184,7 @@ class SegmentPool {
 
   uint64_t segment_bytes_ = 0;  // The files in segments_ and extents_.
   uint64_t live_bytes_ = 0;
+  uint64_t body_live_bytes_ = 0;
   uint64_t dead_bytes_ = 0;
   uint64_t tick_write_bytes_ = 0;
   uint64_t previous_tick_write_bytes_ = 0;

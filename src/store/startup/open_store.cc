@@ -3,7 +3,9 @@
 
 #include <algorithm>
 
+#include "base/failover_timings.h"
 #include "base/log.h"
+#include "base/numbers.h"
 #include "store/read/body_verifier.h"
 #include "store/startup/recovery.h"
 #include "store/store_parts.h"
@@ -64,7 +66,12 @@ class SegmentStore final : public Store {
     return position;
   }
 
+  bool write_body_ahead(const Buffer& body, std::function<void()> done) override {
+    return parts_->extents.write_ahead(body, std::move(done));
+  }
+
   void apply(GroupId group, const proto::LogEntry& entry, const Buffer& body) override {
+    if (parts_->body_directory) parts_->note_commit(group, entry.object());
     if (parts_->groups.apply_entry(group, entry, body)) return;
     parts_->context.stop_on_failure(
         fmt::format("apply entry {} of group {}", entry.object().sequence(), to_number(group)),
@@ -278,8 +285,12 @@ class SegmentStore final : public Store {
   FragmentStore& get_fragments() override { return parts_->fragments; }
 
   [[nodiscard]] uint64_t get_available_bytes() const override {
-    const uint64_t bytes = parts_->pool.get_available_bytes();
-    return bytes - std::min(bytes, parts_->sequencer.get_queued_bytes());
+    const uint64_t bytes = subtract_saturating(parts_->pool.get_available_bytes(),
+                                               parts_->sequencer.get_queued_bytes());
+    if (!parts_->body_directory) return bytes;
+    // The data directory is far smaller, so it counts only once it is full.
+    const uint64_t body_bytes = parts_->allocator.get_available_bytes();
+    return bytes > kMaxBodyBytes ? body_bytes : std::min(bytes, body_bytes);
   }
 
   [[nodiscard]] bool is_index_space_short() const override {
@@ -307,11 +318,13 @@ class SegmentStore final : public Store {
     report.set_read_max_us(reads.max_us);
     report.set_capacity_bytes(parts_->files.get_capacity_bytes());
     report.set_free_bytes(get_available_bytes());
-    report.set_live_bytes(parts_->pool.get_live_bytes());
+    report.set_live_bytes(count_live_bytes());
     report.set_object_count(estimate_object_count());
     report.set_index_bytes(parts_->context.index->get_disk_bytes() +
                            parts_->files.get_index_reserve());
     report.set_garbage_bytes(parts_->pool.get_garbage_bytes());
+    report.set_is_hard_disk(parts_->context.disk.is_hard_disk());
+    if (parts_->body_eraser) add_body_report(report);
     return report;
   }
 
@@ -326,8 +339,10 @@ class SegmentStore final : public Store {
     add_gauge("store_objects", "Object replicas in the index", count_objects());
     add_gauge("store_retained_objects", "Objects of wrong indexes that their rebuilds removed",
               parts.groups.count_retained_objects());
-    add_gauge("store_live_bytes", "Bytes of live bodies", parts.pool.get_live_bytes());
-    add_gauge("store_segment_bytes", "Bytes of segment files", parts.files.get_file_bytes());
+    add_gauge("store_live_bytes", "Bytes of live bodies", count_live_bytes());
+    add_gauge("store_segment_bytes", "Bytes of segment files",
+              parts.files.get_file_bytes() +
+                  (parts.body_directory ? parts.body_directory->get_files().get_file_bytes() : 0));
     add_gauge("store_index_bytes", "Bytes of index files", parts.context.index->get_disk_bytes());
     add_gauge("store_available_bytes", "Bytes that new bodies may take", get_available_bytes());
     add_gauge("store_cache_bytes", "Memory of the object cache", parts.cache.get_bytes());
@@ -358,6 +373,24 @@ class SegmentStore final : public Store {
   }
 
  private:
+  void add_body_report(proto::DiskReport& report) {
+    proto::BodyDiskReport& body = *report.mutable_body();
+    parts_->context.body_queue->fill_report(body);
+    body.set_data_capacity_bytes(report.capacity_bytes());
+    body.set_data_free_bytes(parts_->pool.get_available_bytes());
+    report.set_capacity_bytes(parts_->body_directory->get_files().get_capacity_bytes());
+    report.set_index_bytes(0);
+    report.set_garbage_bytes(parts_->body_eraser->get_garbage_bytes());
+    // The groups' entries hang with either device.
+    if (std::chrono::microseconds(body.max_us()) >= kHungSyncThreshold) {
+      report.set_sync_max_us(std::max(report.sync_max_us(), body.max_us()));
+    }
+  }
+
+  [[nodiscard]] uint64_t count_live_bytes() const {
+    return parts_->pool.get_live_bytes() + parts_->pool.get_body_directory_live_bytes();
+  }
+
   [[nodiscard]] uint64_t count_objects() const {
     uint64_t count = 0;
     for (const auto& [table, group] : parts_->groups.get_table_groups()) {
@@ -399,14 +432,14 @@ class SegmentStore final : public Store {
 
 Result<std::unique_ptr<Store>> open_store(Runtime& runtime, Disk& disk,
                                           std::unique_ptr<KeyValueIndex> index,
-                                          const StoreSettings& settings) {
+                                          const StoreSettings& settings, BodyDisk body_disk) {
   const std::shared_ptr<KeyValueIndex> shared_index = std::move(index);
-  auto parts = std::make_unique<StoreParts>(runtime, disk, shared_index, settings);
-  Result<RecoveredState> recovered = recover_store(*parts, false);
+  auto parts = std::make_unique<StoreParts>(runtime, disk, body_disk.disk, shared_index, settings);
+  Result<RecoveredState> recovered = recover_store(*parts, false, body_disk.node);
   if (recovered.status().code() == StatusCode::kCorruption) {
     log(LogLevel::kError, "the index cannot be used: {}", recovered.status().message());
-    parts = std::make_unique<StoreParts>(runtime, disk, shared_index, settings);
-    recovered = recover_store(*parts, true);
+    parts = std::make_unique<StoreParts>(runtime, disk, body_disk.disk, shared_index, settings);
+    recovered = recover_store(*parts, true, body_disk.node);
   }
   if (!recovered.ok()) {
     return Status(recovered.status().code(),

@@ -152,6 +152,9 @@ bool replay_log(StoreParts& parts, std::vector<ScannedItem> items,
 
 // Loads the bodies above each group's commit position, and ends its log before a damaged one.
 Result<Bodies> load_uncommitted_bodies(StoreParts& parts, RecoveryReader& reader) {
+  const StoreContext& context = parts.context;
+  RecoveryReader body_reader(context.body_queue ? context.body_queue->get_disk() : context.disk,
+                             context.settings.skips_unreadable_blocks);
   std::vector<BodyReference> references;
   parts.groups.visit_unapplied_puts(
       [&](GroupId group, const proto::ObjectRecord& object, BodyLocation location) {
@@ -162,12 +165,21 @@ Result<Bodies> load_uncommitted_bodies(StoreParts& parts, RecoveryReader& reader
   Bodies bodies;
   for (const auto& [group, object, location, is_unreadable] : references) {
     const Segment* segment = parts.pool.find_readable(location, object.size());
-    Result<Buffer> body =
-        segment == nullptr ? Buffer()
-                           : reader.read_range(segment->file_name, location.offset, object.size());
+    const bool is_in_body_directory = context.is_in_body_directory(location.segment);
+    Result<Buffer> body = segment == nullptr
+                              ? Buffer()
+                              : (is_in_body_directory ? body_reader : reader)
+                                    .read_range(segment->file_name, location.offset, object.size());
     if (!body.ok()) return body.status();
     if (is_body_intact(body->view(), object.size(), object.checksum())) {
       bodies[{group, object.sequence()}] = std::move(*body);
+    } else if (is_in_body_directory && segment == nullptr &&
+               context.settings.waits_for_lost_bodies) {
+      // If every member has started without its disk, the write would be lost with its entry.
+      return Status(
+          StatusCode::kUnavailable,
+          fmt::format("body_dir lacks the body of a recent write to group {}: is its disk mounted?",
+                      to_number(group)));
     } else {
       PICKET_COVER("store_damaged_uncommitted_body");
       parts.groups.truncate_damaged_log(group, object.sequence());
@@ -186,6 +198,7 @@ RecoveredState describe_state(const StoreParts& parts, std::map<GroupId, GroupIm
       checkpoint.damaged(),
       parts.groups.describe_groups()};
   state.initial_group_count = boot.initial_group_count();
+  if (parts.body_directory) state.body_cluster_id = parts.body_directory->get_cluster_id();
   for (const uint32_t peer : boot.peers()) state.peers.push_back(NodeId{peer});
   for (const disk_format::RetainedTable& retained : checkpoint.retained_tables()) {
     state.retained_copies.push_back({GroupId{retained.group()}, get_alias(retained)});
@@ -200,8 +213,13 @@ RecoveredState describe_state(const StoreParts& parts, std::map<GroupId, GroupIm
   return state;
 }
 
-void load_parts(StoreParts& parts, FoundSegments segments, const disk_format::LogTail& tail,
+void load_parts(StoreParts& parts, FoundSegments segments, const ScannedLog& scanned,
                 const disk_format::Checkpoint& checkpoint, IndexImage& image) {
+  const disk_format::LogTail& tail = scanned.tail;
+  if (parts.body_directory) {
+    parts.body_directory->match_files(checkpoint, image.file_rows, scanned.items, segments);
+  }
+  parts.files.load(segments, checkpoint);
   parts.pool.load(std::move(segments), tail, checkpoint, image.file_rows);
   parts.log.load(tail);
   parts.groups.load(checkpoint, image.groups);
@@ -212,9 +230,38 @@ void load_parts(StoreParts& parts, FoundSegments segments, const disk_format::Lo
   parts.writer.load(std::move(image.totals), std::move(image.checksum));
 }
 
+// Lists the segments of both directories, unless those do not belong together.
+Result<FoundSegments> list_segments(StoreParts& parts, const std::vector<FileInfo>& files,
+                                    std::optional<NodeId> node) {
+  Result<FoundSegments> found = find_segments(files);
+  if (!found.ok() || !parts.body_directory) return found;
+  const disk_format::Boot& boot = parts.state_file.get_state().boot();
+  const Status status = parts.body_directory->load(node, boot, *found);
+  if (!status.ok()) return status;
+  return found;
+}
+
+// Makes the index writable, and stores what the start has found.
+Status write_index(StoreParts& parts, bool is_open, bool has_damage,
+                   const std::optional<IndexTotals>& totals_without_bucket_rows,
+                   const RecoveryReader& reader) {
+  const StoreContext& context = parts.context;
+  Status status = is_open ? Status() : context.index->open();
+  if (status.ok() && totals_without_bucket_rows) {
+    status = add_bucket_rows(*context.index, *totals_without_bucket_rows);
+  }
+  if (!status.ok()) return status;
+  status = classify_index_error(parts.writer.write_batch_blocking(), context.settings, reader);
+  // New frames may overwrite the evidence of damage, so the index must record it first.
+  if (status.ok() && has_damage) status = context.index->flush();
+  if (!status.ok() || !parts.body_directory || !context.settings.runs_maintenance) return status;
+  return classify_index_error(parts.body_directory->mark_lost_bodies(), context.settings, reader);
+}
+
 }  // namespace
 
-Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
+Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index,
+                                     std::optional<NodeId> node) {
   const StoreContext& context = parts.context;
   const Result<std::vector<FileInfo>> files = context.disk.list_files();
   if (!files.ok()) return files.status();
@@ -222,7 +269,7 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   Status status = parts.state_file.load(reader, *files);
   if (!status.ok()) return status;
   const disk_format::State& state = parts.state_file.get_state();
-  Result<FoundSegments> found = find_segments(*files);
+  Result<FoundSegments> found = list_segments(parts, *files, node);
   if (!found.ok()) return found.status();
   FoundSegments segments = std::move(*found);
   const bool needs_checkpoint = !is_log_complete(segments.log, state, context.settings);
@@ -241,6 +288,11 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
   const disk_format::Checkpoint checkpoint =
       image->checkpoint ? *image->checkpoint
                         : make_first_checkpoint(segments, state, is_index_lost);
+  if (checkpoint.body_token() != 0 && !parts.body_directory) {
+    return Status(
+        StatusCode::kInvalidArgument,
+        "the data directory keeps its large bodies in a body directory, and body_dir is not set");
+  }
   Result<ScannedLog> scanned = scan_log(reader, segments.log, checkpoint.tail(), state);
   if (!scanned.ok()) return scanned.status();
   if (is_index_lost) scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
@@ -258,7 +310,7 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
     scanned->tail.set_generation(scanned->tail.generation() + reader.get_skipped_count());
   }
 
-  load_parts(parts, std::move(segments), scanned->tail, checkpoint, *image);
+  load_parts(parts, std::move(segments), *scanned, checkpoint, *image);
   parts.groups.set_initial_group_count(state.boot().initial_group_count());
   const bool has_lost_frames = replay_log(parts, std::move(scanned->items), image->groups);
   if (has_lost_frames && state.boot().boot_id() > parts.groups.get_checkpoint().boot().boot_id()) {
@@ -270,14 +322,8 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index) {
 
   // Opening for writing deletes the tables that a damaged MANIFEST does not list, and adds a file.
   // So it follows the checks of the index, and the reads after which a start may be repeated.
-  if (!resets_index) status = context.index->open();
-  if (status.ok() && totals_without_bucket_rows) {
-    status = add_bucket_rows(*context.index, *totals_without_bucket_rows);
-  }
-  if (!status.ok()) return status;
-  status = classify_index_error(parts.writer.write_batch_blocking(), context.settings, reader);
-  // New frames may overwrite the evidence of damage, so the index must record it first.
-  if (status.ok() && (has_lost_frames || has_damaged_groups)) status = context.index->flush();
+  status = write_index(parts, resets_index, has_lost_frames || has_damaged_groups,
+                       totals_without_bucket_rows, reader);
   if (!status.ok()) return status;
   parts.pool.finish_recovery(scanned->tail.segment());
   RecoveredState recovered = describe_state(parts, image->groups, *bodies);

@@ -7,22 +7,21 @@
 namespace picket {
 namespace {
 
-constexpr const char* kFileName = "store-state";
 constexpr uint64_t kSlotCount = 2;
 constexpr uint64_t kFileBytes = kSlotCount * kDiskBlockBytes;
 
 }  // namespace
 
-Result<disk_format::State> read_state_file(RecoveryReader& reader) {
+Result<disk_format::State> read_state_file(RecoveryReader& reader, const std::string& name) {
   disk_format::State newest;
   std::vector<UnreadableBlock> blocks;
-  const Result<Buffer> content = reader.read_with_zero_fill(kFileName, 0, kFileBytes, blocks);
+  const Result<Buffer> content = reader.read_with_zero_fill(name, 0, kFileBytes, blocks);
   if (!content.ok()) return content.status();
   for (uint64_t slot = 0; slot < kSlotCount; ++slot) {
     disk_format::State state;
     const Status status = unseal_message(content->slice(slot * kDiskBlockBytes).view(), 0, state);
     if (status.code() == StatusCode::kInvalidArgument) {
-      return Status(status.code(), std::string(kFileName) + " " + status.message());
+      return Status(status.code(), name + " " + status.message());
     }
     if (status.ok() && state.sequence() > newest.sequence()) newest = std::move(state);
   }
@@ -35,10 +34,10 @@ Result<disk_format::State> read_state_file(RecoveryReader& reader) {
 }
 
 Status StateFile::load(RecoveryReader& reader, const std::vector<FileInfo>& files) {
-  const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
+  const auto file = std::ranges::find(files, name_, &FileInfo::name);
   if (file == files.end()) return {};
   has_file_ = file->size >= kFileBytes;
-  Result<disk_format::State> state = read_state_file(reader);
+  Result<disk_format::State> state = read_state_file(reader, name_);
   if (!state.ok()) return state.status();
   state_ = std::move(*state);
   return {};
@@ -58,7 +57,7 @@ void StateFile::probe_disk() {
   }
   is_reading_ = true;
   const auto operation = context_.read_latency.begin_operation(context_.runtime.get_time());
-  context_.disk.read(kFileName, 0, kDiskBlockBytes, [this, operation](const Result<Buffer>&) {
+  disk_.read(name_, 0, kDiskBlockBytes, [this, operation](const Result<Buffer>&) {
     context_.read_latency.end_operation(operation, context_.runtime.get_time());
     ++probed_read_count_;
     is_reading_ = false;
@@ -75,11 +74,14 @@ void StateFile::start_write() {
   state_.set_sequence(state_.sequence() + 1);
   std::string slot = seal_message(state_, 0);
   slot.resize(kDiskBlockBytes);
-  const auto operation = context_.sync_latency.begin_operation(context_.runtime.get_time());
-  context_.disk.write_and_sync(
-      kFileName, state_.sequence() % kSlotCount * kDiskBlockBytes,
+  std::optional<LatencyWindow::Operation> operation;
+  if (&disk_ == &context_.disk) {
+    operation = context_.sync_latency.begin_operation(context_.runtime.get_time());
+  }
+  disk_.write_and_sync(
+      name_, state_.sequence() % kSlotCount * kDiskBlockBytes,
       {Buffer::from_string(std::move(slot))}, [this, operation](const Status& status) {
-        context_.sync_latency.end_operation(operation, context_.runtime.get_time());
+        if (operation) context_.sync_latency.end_operation(*operation, context_.runtime.get_time());
         if (!status.ok()) context_.stop_on_failure("write its state file", status);
         finish_write();
       });
@@ -87,8 +89,8 @@ void StateFile::start_write() {
 
 void StateFile::create_file() {
   // A crash during an earlier creation may have left a short file.
-  context_.disk.remove_file(kFileName, [this](const Status&) {
-    context_.disk.create_file(kFileName, kFileBytes, [this](const Status& status) {
+  disk_.remove_file(name_, [this](const Status&) {
+    disk_.create_file(name_, kFileBytes, [this](const Status& status) {
       has_file_ = status.ok();
       if (has_file_) return start_write();
       if (status.code() != StatusCode::kNoSpace) {

@@ -4,6 +4,8 @@
 // vouches for on an idle node, so that damage to it is not taken for a torn write. It also shows
 // that an index was lost, and keeps the node's identity if that happens. Writes alternate between
 // two slots, so a torn one loses nothing.
+//
+// A body directory has such a file too, `body-state`, with its owner and its token (S30).
 #pragma once
 
 #include <functional>
@@ -15,12 +17,17 @@
 
 namespace picket {
 
+inline constexpr const char* kStateFileName = "store-state";
+inline constexpr const char* kBodyStateFileName = "body-state";
+
 // Blocks. The state is empty if no slot is intact.
-Result<disk_format::State> read_state_file(RecoveryReader& reader);
+Result<disk_format::State> read_state_file(RecoveryReader& reader,
+                                           const std::string& name = kStateFileName);
 
 class StateFile {
  public:
-  explicit StateFile(StoreContext& context) : context_(context) {}
+  StateFile(StoreContext& context, Disk& disk, std::string name)
+      : context_(context), disk_(disk), name_(std::move(name)) {}
 
   // Blocks.
   Status load(RecoveryReader& reader, const std::vector<FileInfo>& files);
@@ -37,6 +44,8 @@ class StateFile {
   void finish_write();
 
   StoreContext& context_;
+  Disk& disk_;
+  std::string name_;
   disk_format::State state_;
   bool has_file_ = false;
   bool is_writing_ = false;

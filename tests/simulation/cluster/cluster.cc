@@ -15,6 +15,7 @@ Cluster::Cluster(const ClusterOptions& options)
       transcript_(*world_, options.transcript_level),
       partition_depth_(options.partition_depth) {
   context_.zone_count = options.zone_count;
+  body_directory_mask_ = options.body_directory_mask;
   Settings& settings = context_.settings;
   settings.monitor.group_count = options.group_count;
   settings.monitor.initial_node_count = options.node_racks.size();
@@ -92,7 +93,10 @@ NodeServer& Cluster::add_node(uint32_t rack) {
     invariants_.on_disk_written(id, bytes);
     fragment_checker_.on_disk_written(id, bytes);
   };
-  return nodes_.emplace_back(context_, host, id, rack);
+  host.get_body_disk().on_written = host.get_disk().on_written;
+  NodeServer& node = nodes_.emplace_back(context_, host, id, rack);
+  if ((body_directory_mask_ >> (to_number(id) % 64) & 1) != 0) node.add_body_directory();
+  return node;
 }
 
 SimulatedClient& Cluster::add_client(const SettingValues& settings) {

@@ -36,7 +36,8 @@ struct ClusterOptions {
   uint32_t zone_count = 0;  // Rack n is in zone n % zone_count. 0: no node has a zone.
   uint64_t group_count = 1;
   SettingValues settings;
-  uint32_t partition_depth = 0;  // Of kBucket.
+  uint32_t partition_depth = 0;      // Of kBucket.
+  uint64_t body_directory_mask = 0;  // Bit (id % 64) gives a node a body directory.
   TranscriptLevel transcript_level = get_default_transcript_level();
   bool check_node_maps = true;  // Costs O(groups) for each map of each node.
   bool check_writes = true;     // Costs memory for each acknowledged write.
@@ -106,6 +107,7 @@ class Cluster {
   Transcript transcript_;
   ServerContext context_;
   History history_;
+  uint64_t body_directory_mask_ = 0;
   InvariantChecker invariants_;
   FragmentChecker fragment_checker_;
   VersionModel version_model_;

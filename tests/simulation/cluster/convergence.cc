@@ -244,8 +244,10 @@ void end_faults(Cluster& cluster, const ConvergenceOptions& options) {
   network.set_filter({});
   network.release_held_messages();
   for (Server* server : cluster.get_servers()) {
-    server->get_disk().conditions = {};
-    server->get_disk().set_hung(false);
+    for (SimulatedDisk* disk : {&server->get_disk(), &server->get_body_disk()}) {
+      disk->conditions = {};
+      disk->set_hung(false);
+    }
     server->resume();
     if (server->is_running()) {
       server->get_host().get_process()->background_latency = kDefaultBackgroundLatency;

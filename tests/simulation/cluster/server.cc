@@ -155,6 +155,7 @@ void Server::restore_image(ServerImage image) {
   log_action(image.files.empty() ? "wipe disk" : "restore disk image");
   host_.get_disk().restore_image(std::move(image.files));
   index_ = std::move(image.index);
+  get_body_disk().restore_image(std::move(image.body_files));
 }
 
 Monitor& MonitorServer::get_monitor() const {
@@ -208,11 +209,12 @@ double NodeServer::get_metric(std::string_view name) const {
 
 Status NodeServer::start_program(Process& process) {
   const ServerContext& context = get_context();
+  if (has_body_directory_) move_extent_files(get_disk(), get_body_disk());
   Result<std::unique_ptr<Store>> store =
       open_store(process, get_disk(),
                  std::make_unique<SelfFlushingIndex>(get_index(), process.get_random(),
                                                      get_disk().on_written, context),
-                 context.settings.store);
+                 context.settings.store, {has_body_directory_ ? &get_body_disk() : nullptr, id_});
   if (!store.ok()) {
     return store.status();
   }
@@ -224,7 +226,8 @@ Status NodeServer::start_program(Process& process) {
        .host = get_name(),
        .rack = rack_,
        .zone = context.zone_count == 0 ? std::nullopt : std::optional(rack_ % context.zone_count),
-       .capacity_bytes = get_disk().conditions.capacity_bytes,
+       .capacity_bytes =
+           (has_body_directory_ ? get_body_disk() : get_disk()).conditions.capacity_bytes,
        .monitor_addresses = context.monitor_addresses},
       [&context](const ClusterMap& map) { context.on_map(Role::kNode, map); }));
   return {};

@@ -27,6 +27,7 @@ struct ServerContext {
 struct ServerImage {
   DiskImage files;
   MemoryIndexState index;
+  DiskImage body_files;
 };
 
 // Each action does nothing if the server is not in a state to take it.
@@ -47,7 +48,9 @@ class Server {
   // SIGTERM.
   void shut_down();
 
-  [[nodiscard]] ServerImage save_image() const { return {host_.get_disk().get_image(), index_}; }
+  [[nodiscard]] ServerImage save_image() const {
+    return {host_.get_disk().get_image(), index_, get_body_disk().get_image()};
+  }
   // These kill the server first. The marker stays, unless the power was cut.
   void restore_image(ServerImage image);
   void wipe_disk() { restore_image({}); }
@@ -63,6 +66,7 @@ class Server {
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] Host& get_host() const { return host_; }
   [[nodiscard]] SimulatedDisk& get_disk() const { return host_.get_disk(); }
+  [[nodiscard]] SimulatedDisk& get_body_disk() const { return host_.get_body_disk(); }
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
   [[nodiscard]] const std::string& get_name() const { return host_.get_address(); }
 
@@ -106,6 +110,9 @@ class NodeServer final : public Server {
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] uint32_t get_rack() const { return rack_; }
+  [[nodiscard]] bool has_body_directory() const { return has_body_directory_; }
+  // From its next start on, which first moves its extent segments to the body disk.
+  void add_body_directory() { has_body_directory_ = true; }
   // These two require is_running().
   [[nodiscard]] Node& get_node() const;
   [[nodiscard]] Store& get_store() const;
@@ -120,6 +127,7 @@ class NodeServer final : public Server {
 
   NodeId id_;
   uint32_t rack_;
+  bool has_body_directory_ = false;
   Node* node_ = nullptr;
   Store* store_ = nullptr;
 };

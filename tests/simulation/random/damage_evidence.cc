@@ -11,13 +11,20 @@ namespace picket::sim {
 namespace {
 
 // Opens a copy of `image` in a world of its own.
-RecoveredState recover_image(ServerImage image, const StoreSettings& settings) {
+RecoveredState recover_image(ServerImage image, const StoreSettings& settings,
+                             const NodeServer& node) {
   World world(1);
   Host& host = world.add_host("image");
   host.get_disk().restore_image(std::move(image.files));
+  BodyDisk body_disk;
+  if (node.has_body_directory()) {
+    host.get_body_disk().restore_image(std::move(image.body_files));
+    move_extent_files(host.get_disk(), host.get_body_disk());
+    body_disk = {&host.get_body_disk(), node.get_id()};
+  }
   Process& process = host.start_process({Role::kNode});
   Result<std::unique_ptr<Store>> store =
-      open_store(process, host.get_disk(), create_memory_index(image.index), settings);
+      open_store(process, host.get_disk(), create_memory_index(image.index), settings, body_disk);
   PICKET_CHECK(store.ok());
   return process.adopt(std::move(*store)).start({});
 }
@@ -54,7 +61,8 @@ void DamageEvidence::record_backup(const std::string& backup) {
 }
 
 bool DamageEvidence::is_evidently_old(NodeId node, const ServerImage& image) const {
-  const RecoveredState disk = recover_image(image, cluster_.get_settings().store);
+  const RecoveredState disk =
+      recover_image(image, cluster_.get_settings().store, cluster_.get_node(node));
   const auto known = known_positions_.find({node, disk.boot.incarnation});
   return disk.boot.incarnation == 0 ||
          (known != known_positions_.end() &&

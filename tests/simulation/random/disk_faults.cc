@@ -26,14 +26,20 @@ void shorten_scans(MemoryIndexState& index, Random& random) {
 
 }  // namespace
 
-void FaultInjector::change_disk(Server& server,
+SimulatedDisk& FaultInjector::draw_disk(Server& server) {
+  const bool has_two_disks = server.get_endpoint().role == Role::kNode &&
+                             cluster_.get_node(get_node_id(server)).has_body_directory();
+  return has_two_disks && random_.draw_bool(0.5) ? server.get_body_disk() : server.get_disk();
+}
+
+void FaultInjector::change_disk(SimulatedDisk& disk,
                                 const std::function<void(DiskConditions&)>& change) {
-  change(server.get_disk().conditions);
-  schedule(draw_fault_duration(), [&server] { server.get_disk().conditions = {}; });
+  change(disk.conditions);
+  schedule(draw_fault_duration(), [&disk] { disk.conditions = {}; });
 }
 
 bool FaultInjector::slow_disk(const Target& target) {
-  change_disk(target.server, [this](DiskConditions& conditions) {
+  change_disk(draw_disk(target.server), [this](DiskConditions& conditions) {
     conditions.slow_probability = random_.draw_choice({0.1, 1.0});
     conditions.slow_latency = {2ms, random_.draw_choice<Duration>({20ms, 400ms})};
   });
@@ -53,7 +59,7 @@ bool FaultInjector::slow_index(const Target& target) {
 }
 
 bool FaultInjector::hang_disk(const Target& target) {
-  SimulatedDisk& disk = target.server.get_disk();
+  SimulatedDisk& disk = draw_disk(target.server);
   disk.set_hung(true);
   schedule(draw_fault_duration(), [&disk] { disk.set_hung(false); });
   return true;
@@ -62,16 +68,17 @@ bool FaultInjector::hang_disk(const Target& target) {
 bool FaultInjector::fill_disk(const Target& target) {
   server_states_[target.server.get_endpoint()].has_disk_fault |=
       target.server.get_endpoint().role == Role::kMonitor;
-  change_disk(target.server, [&](DiskConditions& conditions) {
+  SimulatedDisk& disk = draw_disk(target.server);
+  change_disk(disk, [&](DiskConditions& conditions) {
     conditions.capacity_bytes =
-        target.server.get_disk().get_used_bytes() + random_.draw_choice({0, 100'000, 1'000'000});
+        disk.get_used_bytes() + random_.draw_choice({0, 100'000, 1'000'000});
   });
   return true;
 }
 
 bool FaultInjector::fail_disk_operations(const Target& target) {
   server_states_[target.server.get_endpoint()].has_disk_fault = true;
-  change_disk(target.server, [this](DiskConditions& conditions) {
+  change_disk(draw_disk(target.server), [this](DiskConditions& conditions) {
     conditions.write_failure_probability = random_.draw_choice({0.05, 1.0});
   });
   return true;
@@ -146,6 +153,33 @@ bool FaultInjector::roll_back_disk(const Target& target) {
   return true;
 }
 
+// One directory of a node becomes empty or old by itself. A node with only one gets its second.
+bool FaultInjector::damage_one_device(const Target& target) {
+  Server& server = target.server;
+  if (server.get_endpoint().role != Role::kNode) return false;
+  NodeServer& node = cluster_.get_node(get_node_id(server));
+  if (!node.has_body_directory()) {
+    stop_server(server, random_.draw_bool(0.5), draw_fault_duration() / 4);
+    node.add_body_directory();
+    return true;
+  }
+  if (plan_.damage_model != DamageModel::kOneDisk || !claim_disk_damage(server)) return false;
+  stop_server(server, random_.draw_bool(0.5), draw_fault_duration() / 4);
+  std::vector<ServerImage>& images = server_states_[server.get_endpoint()].images;
+  ServerImage image =
+      images.empty() || random_.draw_bool(0.25) ? ServerImage() : random_.draw_element(images);
+  ServerImage present = server.save_image();
+  save_image(server);
+  if (random_.draw_bool(0.5)) {
+    image.body_files = std::move(present.body_files);
+  } else {
+    present.body_files = std::move(image.body_files);
+    image = std::move(present);
+  }
+  server.restore_image(std::move(image));
+  return true;
+}
+
 bool FaultInjector::claim_corruption(Server& server) {
   const bool is_node = server.get_endpoint().role == Role::kNode;
   if ((is_node && plan_.damage_model != DamageModel::kOneDisk) || !claim_disk_damage(server)) {
@@ -187,7 +221,7 @@ bool FaultInjector::corrupt_disk(const Target& target) {
 }
 
 void FaultInjector::corrupt_files(Server& server) {
-  SimulatedDisk& disk = server.get_disk();
+  SimulatedDisk& disk = draw_disk(server);
   const bool is_node = server.get_endpoint().role == Role::kNode;
   const uint64_t kind = random_.draw_index(14);
   log(LogLevel::kInfo, "*** {}: corruption of kind {}", server.get_name(), kind);
@@ -201,7 +235,7 @@ void FaultInjector::corrupt_files(Server& server) {
     image.erase(random_.draw_element(image).first);
     disk.restore_image(std::move(image));
   } else if (kind == 3 && is_node) {
-    change_disk(server,
+    change_disk(disk,
                 [](DiskConditions& conditions) { conditions.read_failure_probability = 0.5; });
   } else if (kind >= 10 && is_node) {
     shorten_scans(server.get_index(), random_);

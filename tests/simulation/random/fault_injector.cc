@@ -31,6 +31,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const SeedPlan& plan)
   for (NodeServer& node : cluster.get_nodes()) {
     if (plan.has_small_disks) {
       node.get_disk().conditions.capacity_bytes = random_.draw_integer(256 << 10, 1 << 20);
+      node.get_body_disk().conditions.capacity_bytes = node.get_disk().conditions.capacity_bytes;
     }
   }
   cluster.on_new_epoch = [this](const ClusterMap& map) { on_new_epoch(map); };
@@ -105,6 +106,10 @@ void FaultInjector::draw_fault_kinds() {
   if (plan_.damage_model == DamageModel::kEvidentDamage) {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,
                         {"several damaged disks", &Self::damage_several_disks});
+  }
+  if (plan_.cluster.body_directory_mask != 0) {
+    fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,
+                        {"one device of two", &Self::damage_one_device});
   }
   if (plan_.splits_groups) {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,

@@ -120,7 +120,7 @@ class FaultInjector {
   Verdict filter_message(const MessageView& message);
 
   // disk_faults.cc
-  void change_disk(Server& server, const std::function<void(DiskConditions&)>& change);
+  void change_disk(SimulatedDisk& disk, const std::function<void(DiskConditions&)>& change);
   bool slow_disk(const Target& target);
   bool slow_index(const Target& target);
   bool hang_disk(const Target& target);
@@ -128,8 +128,11 @@ class FaultInjector {
   bool fail_disk_operations(const Target& target);
   bool claim_disk_damage(Server& server);
   void release_repaired_disk();
+  // Its only disk, or either of its two.
+  SimulatedDisk& draw_disk(Server& server);
   void save_image(Server& server);
   bool wipe_disk(const Target& target);
+  bool damage_one_device(const Target& target);
   bool roll_back_disk(const Target& target);
   bool claim_corruption(Server& server);
   bool corrupt_recent_entry(const Target& target);

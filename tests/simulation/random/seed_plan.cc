@@ -192,6 +192,10 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   plan.cluster.settings["hot_object_reads_per_s"] = random.draw_choice({"1", "1", "600"});
   plan.cluster.settings["hot_object_min_clients"] = "1";
   if (seed % 5 < 2) draw_coding(random, plan);
+  if (seed % 5 == 2 || seed % 10 == 1) {
+    plan.cluster.body_directory_mask = random.draw_bool(0.6) ? UINT64_MAX : random.draw_bits() | 1;
+    plan.cluster.settings["store_body_dir_min_bytes"] = random.draw_choice({"1", "100", "200"});
+  }
   return plan;
 }
 

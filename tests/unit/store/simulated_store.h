@@ -69,7 +69,8 @@ class SimulatedStore : public MetricSink {
     exit_error.clear();
     sim::Process& process = host.start_process({Role::kNode, 0});
     process.background_latency = background_latency;
-    auto opened = open_store(process, disk, create_index(), settings);
+    auto opened = open_store(process, disk, create_index(), settings,
+                             {has_body_directory ? &body_disk : nullptr, node});
     if (!opened.ok()) return opened.status();
     store = &process.adopt(std::move(*opened));
     recovered = store->start(listener);
@@ -169,6 +170,9 @@ class SimulatedStore : public MetricSink {
   sim::World world;
   sim::Host& host;
   sim::SimulatedDisk& disk = host.get_disk();
+  sim::SimulatedDisk& body_disk = host.get_body_disk();
+  bool has_body_directory = false;
+  std::optional<NodeId> node;
   StoreSettings settings;
   sim::DurationRange background_latency{10us, 300us};
   MemoryIndexState index_state;

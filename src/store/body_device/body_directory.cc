@@ -1,0 +1,230 @@
+#include "store/body_device/body_directory.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxMarksPerBatch = 16384;
+
+// What the data directory knows about one file. A salt of 0 matches any.
+struct KnownFile {
+  uint64_t salt = 0;
+  bool is_ambiguous = false;  // Two files have had its id.
+  // Empty for a file from a data directory, which had its full size from the start.
+  std::optional<uint64_t> end_offset;
+};
+
+std::map<uint64_t, KnownFile> list_known_files(const BodyDirectory::FileRows& rows,
+                                               const std::vector<ScannedItem>& log) {
+  std::map<uint64_t, KnownFile> known;
+  for (auto row = rows.lower_bound(kFirstExtentSegmentId); row != rows.end(); ++row) {
+    known[row->first].salt = row->second.salt();
+    if (row->second.has_end_offset()) known[row->first].end_offset = row->second.end_offset();
+  }
+  for (const ScannedItem& item : log) {
+    for (const disk_format::Record& record : item.located.frame.records()) {
+      if (!is_extent_segment(record.extent_segment())) continue;
+      KnownFile& file = known[record.extent_segment()];
+      if (record.extent_salt() == 0) continue;
+      file.is_ambiguous |= file.salt != 0 && file.salt != record.extent_salt();
+      if (file.salt == 0) file.end_offset = 0;  // The replay raises it.
+      file.salt = record.extent_salt();
+    }
+  }
+  return known;
+}
+
+}  // namespace
+
+Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& boot,
+                           FoundSegments& segments) {
+  if (!segments.extents.empty()) {
+    return {StatusCode::kInvalidArgument,
+            fmt::format("body_dir is set, but data_dir still holds {}: move every extents-* file "
+                        "to body_dir",
+                        segments.extents.begin()->second.file_name)};
+  }
+  node_ = node.value_or(NodeId{boot.node()});
+  if (boot.incarnation() != 0 && NodeId{boot.node()} != node_) {
+    return {StatusCode::kInvalidArgument,
+            fmt::format("the data directory belongs to node {}, and this is node {}", boot.node(),
+                        to_number(node_))};
+  }
+  const uint64_t cluster_id = boot.cluster_id();
+  Disk& disk = context_.body_queue->get_disk();
+  const Result<std::vector<FileInfo>> files = disk.list_files();
+  if (!files.ok()) return files.status();
+  RecoveryReader reader(disk, context_.settings.skips_unreadable_blocks);
+  if (Status status = state_file_.load(reader, *files); !status.ok()) return status;
+  const disk_format::State& state = state_file_.get_state();
+  const bool is_other_cluster =
+      cluster_id != 0 && get_cluster_id() != 0 && cluster_id != get_cluster_id();
+  if (state.sequence() != 0 && (NodeId{state.boot().node()} != node_ || is_other_cluster) &&
+      !PICKET_WEAKENED("store_accept_foreign_bodies")) {
+    return {StatusCode::kInvalidArgument,
+            fmt::format("body_dir belongs to node {}{}, and this is node {}: mount the right disk "
+                        "there, or an empty one",
+                        state.boot().node(), is_other_cluster ? " of another cluster" : "",
+                        to_number(node_))};
+  }
+  Result<FoundSegments> found = find_segments(*files);
+  if (!found.ok()) return found.status();
+  if (std::ranges::count(*files, kStateFileName, &FileInfo::name) != 0) {
+    return {StatusCode::kInvalidArgument,
+            fmt::format("body_dir holds {}, so it is a data directory: move everything but the "
+                        "extents-* files to data_dir",
+                        kStateFileName)};
+  }
+  segments.extents = std::move(found->extents);
+  return {};
+}
+
+void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileRows& rows,
+                                const std::vector<ScannedItem>& log, FoundSegments& segments) {
+  const uint64_t token = state_file_.get_state().body_token();
+  has_other_token_ =
+      token != checkpoint.body_token() &&
+      (!checkpoint.has_previous_body_token() || token != checkpoint.previous_body_token()) &&
+      !PICKET_WEAKENED("store_ignore_body_token");
+  SegmentMap found = std::exchange(segments.extents, {});
+  for (const auto& [id, known] : list_known_files(rows, log)) {
+    Segment& segment = segments.extents[id];
+    const auto file = found.find(id);
+    if (file == found.end() || known.is_ambiguous ||
+        (known.salt != 0 && known.salt != file->second.name.salt)) {
+      segment = {.name = {id, known.salt}, .end_offset = known.end_offset.value_or(1)};
+      continue;
+    }
+    segment = std::move(found.extract(file).mapped());
+    segment.end_offset = known.end_offset.value_or(segment.name.size);
+    segment.allocated_bytes = segment.name.size;
+    const auto row = rows.find(id);
+    if (row == rows.end()) continue;
+    // Its erased bodies may be back.
+    if (has_other_token_ || !row->second.has_allocated_bytes()) continue;
+    segment.allocated_bytes = row->second.allocated_bytes();
+  }
+  for (auto& [id, segment] : found) {
+    if (segment.size == 0 && !segments.extents.contains(id)) {
+      segment.allocated_bytes = segment.name.size;
+      segments.extents[id] = std::move(segment);  // It is dead.
+    } else {
+      PICKET_COVER("store_found_body_orphan");
+      segments.body_orphans.push_back({segment.file_name, segment.size});
+    }
+  }
+  if (has_other_token_) {
+    for (auto row = rows.lower_bound(kFirstExtentSegmentId); row != rows.end(); ++row) {
+      row->second.clear_written_bytes();
+    }
+  }
+  files_.load(segments, checkpoint);
+}
+
+bool BodyDirectory::may_lack_body(BodyLocation location, uint64_t size) const {
+  return is_extent_segment(location.segment) &&
+         (has_other_token_ || pool_.find_readable(location, size) == nullptr);
+}
+
+Status BodyDirectory::mark_lost_bodies() {
+  const uint64_t token = state_file_.get_state().body_token();
+  const auto may_have_lost_body = [this](const auto& item) {
+    const Segment& segment = item.second;
+    const bool is_short =
+        segment.size < segment.end_offset && !PICKET_WEAKENED("store_ignore_short_body_file");
+    return segment.get_live_bytes() != 0 &&
+           (has_other_token_ || is_short || segment.file_name.empty());
+  };
+  const bool has_loss = std::ranges::any_of(pool_.get_extent_segments(), may_have_lost_body);
+  if (!has_loss && !has_other_token_ && groups_.get_checkpoint().body_token() != 0) return {};
+  if (has_loss) {
+    PICKET_COVER("store_lost_body_directory");
+    uint64_t marked_count = 0;
+    if (Status status = mark_rows(marked_count); !status.ok()) return status;
+    log(LogLevel::kError,
+        "body_dir is empty, incomplete, or older or newer than data_dir: {} more bodies are "
+        "missing",
+        marked_count);
+  }
+  if (has_other_token_ || groups_.get_checkpoint().body_token() == 0) {
+    groups_.set_body_tokens(context_.runtime.get_random() | 1, token);
+    pool_.rewrite_extent_rows();
+  }
+  const Status status = writer_.write_batch_blocking();
+  return status.ok() ? context_.index->flush() : status;
+}
+
+Status BodyDirectory::mark_rows(uint64_t& marked_count) {
+  std::vector<BodyReference> entry_bodies;
+  groups_.visit_unapplied_puts([&](GroupId group, const proto::ObjectRecord& object,
+                                   BodyLocation location) {
+    // The start has read the bodies of the others.
+    if (object.sequence() <= groups_.get_commit_sequence(group) &&
+        may_lack_body(location, object.size()) && !PICKET_WEAKENED("store_trust_unapplied_body")) {
+      entry_bodies.push_back({group, object, location});
+    }
+  });
+  for (const BodyReference& body : entry_bodies) groups_.mark_entry_unreadable(body);
+  marked_count = entry_bodies.size();
+  RowRange range = make_row_range(RowKind::kObject);
+  for (size_t batch_count = kMaxMarksPerBatch; batch_count == kMaxMarksPerBatch;) {
+    batch_count = 0;
+    std::string last_key;
+    Status status = scan_rows<disk_format::ObjectRow>(
+        *context_.index, range, [&](std::string_view row_key, const disk_format::ObjectRow& row) {
+          if (row.is_unreadable() || !may_lack_body(get_location(row), row.size())) return true;
+          last_key = row_key;
+          writer_.add_operation(
+              {.type = ObjectOperation::Type::kMarkUnreadable, .row_key = last_key, .row = row});
+          return ++batch_count < kMaxMarksPerBatch;
+        });
+    if (status.ok()) status = writer_.write_batch_blocking();
+    if (!status.ok()) return status;
+    range.begin = std::move(last_key);
+    marked_count += batch_count;
+  }
+  return {};
+}
+
+void BodyDirectory::on_tick() {
+  const disk_format::Checkpoint& checkpoint = groups_.get_checkpoint();
+  const uint64_t cluster_id = checkpoint.boot().cluster_id();
+  if (!is_writing_state_ && (checkpoint.has_previous_body_token() ||
+                             (cluster_id != 0 && cluster_id != get_cluster_id()))) {
+    write_state([](bool) {});
+  }
+  if (state_file_.has_file()) context_.body_queue->probe_if_idle(kBodyStateFileName);
+}
+
+void BodyDirectory::replace_token(std::function<void(bool)> done) {
+  const disk_format::Checkpoint& checkpoint = groups_.get_checkpoint();
+  if (is_writing_state_ || !state_file_.has_file() || checkpoint.has_previous_body_token()) {
+    return done(false);
+  }
+  is_writing_state_ = true;
+  groups_.set_body_tokens(context_.runtime.get_random() | 1, checkpoint.body_token());
+  writer_.request_checkpoint([this, done = std::move(done)] { write_state(done); });
+}
+
+void BodyDirectory::write_state(std::function<void(bool)> done) {
+  is_writing_state_ = true;
+  const disk_format::Checkpoint& checkpoint = groups_.get_checkpoint();
+  disk_format::State& state = state_file_.get_state();
+  state.set_body_token(checkpoint.body_token());
+  state.mutable_boot()->set_node(to_number(node_));
+  if (const uint64_t id = checkpoint.boot().cluster_id()) state.mutable_boot()->set_cluster_id(id);
+  state_file_.write_state([this, done = std::move(done)] {
+    if (context_.has_failed) return;
+    is_writing_state_ = false;
+    if (state_file_.has_file()) {
+      groups_.set_body_tokens(groups_.get_checkpoint().body_token(), std::nullopt);
+    }
+    done(state_file_.has_file());
+  });
+}
+
+}  // namespace picket

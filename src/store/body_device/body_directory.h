@@ -1,0 +1,63 @@
+// Ties a body directory to the index, so that a start knows which bodies it really holds (S30).
+//
+// Its files only grow by appends, and the index has the salt and the end of each. A file that is
+// absent, shorter or another one has therefore lost known bodies. Only an erasure in place changes
+// a file without that evidence. So it first replaces a random *token*, which both directories hold.
+// If their tokens differ, no body counts until it has been read again.
+//
+// Such bodies are missing but keep their locations, because the right directory may return.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "store/group_table.h"
+#include "store/startup/state_file.h"
+
+namespace picket {
+
+class BodyDirectory {
+ public:
+  using FileRows = std::map<uint64_t, disk_format::FileRow>;
+
+  BodyDirectory(StoreContext& context, SegmentPool& pool, IndexWriter& writer, GroupTable& groups)
+      : context_(context), pool_(pool), writer_(writer), groups_(groups) {}
+
+  // These three block, and are called in this order.
+
+  // Adds its files to `segments`, which are those of the data directory with `boot`. Fails if it
+  // belongs to another cluster, or to another than `node`, which defaults to that of `boot`.
+  Status load(std::optional<NodeId> node, const disk_format::Boot& boot, FoundSegments& segments);
+  // Keeps the extent segments that `rows` or `log` name, and adds those that are absent.
+  void match_files(const disk_format::Checkpoint& checkpoint, FileRows& rows,
+                   const std::vector<ScannedItem>& log, FoundSegments& segments);
+  // After the replay: marks the bodies that the directory may lack as missing, durably.
+  Status mark_lost_bodies();
+
+  // Whether the directory may lack the body, by its files and its token at the start.
+  [[nodiscard]] bool may_lack_body(BodyLocation location, uint64_t size) const;
+  [[nodiscard]] uint64_t get_cluster_id() { return state_file_.get_state().boot().cluster_id(); }
+  // Writes the directory's token and owner, if they have changed.
+  void on_tick();
+  // Takes a checkpoint under a new token, and stores that token. `done` learns whether it has.
+  void replace_token(std::function<void(bool)> done);
+
+  SegmentFiles& get_files() { return files_; }
+
+ private:
+  Status mark_rows(uint64_t& marked_count);
+  void write_state(std::function<void(bool)> done);
+
+  StoreContext& context_;
+  SegmentPool& pool_;
+  IndexWriter& writer_;
+  GroupTable& groups_;
+  StateFile state_file_{context_, context_.body_queue->get_disk(), kBodyStateFileName};
+  SegmentFiles files_{context_, context_.body_queue.get()};
+  NodeId node_{};
+  bool has_other_token_ = false;
+  bool is_writing_state_ = false;
+};
+
+}  // namespace picket
