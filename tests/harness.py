@@ -77,9 +77,9 @@ def find_free_ports(count):
 
 
 def format_options(options):
-    """Converts read_fraction=0.5 to --read-fraction 0.5."""
+    """Converts read_fraction=0.5 to --read-fraction 0.5, and body_dirs=True to --body-dirs."""
     return [text for name, value in options.items()
-            for text in ("--" + name.replace("_", "-"), str(value))]
+            for text in ("--" + name.replace("_", "-"), str(value))[:1 if value is True else 2]]
 
 
 def format_assignments(option, values):

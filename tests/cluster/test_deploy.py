@@ -39,6 +39,26 @@ def get_node_ids(result):
             if server["role"] == "node"}
 
 
+def test_nodes_keep_their_ids_when_their_directories_become_body_dirs(tmp_path):
+    def deploy_nodes(directories, **options):
+        return deploy(tmp_path, CLUSTER + directories, **options)
+
+    def list_nodes(result):
+        return [(server["id"], server["address"])
+                for server in json.loads(result.stdout)["servers"]]
+
+    nodes = list_nodes(deploy_nodes('data_dirs = ["/hdd0", "/hdd1"]'))
+    moved = 'data_dirs = ["/ssd/0", "/ssd/1"]\nbody_dirs = '
+    for _ in range(2):
+        assert list_nodes(deploy_nodes(moved + '["/hdd0", "/hdd1"]')) == nodes
+    config = read_config(tmp_path, "rack0-01.example/node-1.toml")
+    assert (config["data_dir"], config["body_dir"]) == ("/ssd/1", "/hdd1")
+    for body_dirs, error in (('["/hdd0"]', "one directory for each of data_dirs"),
+                             ('["/hdd0", "/hdd0"]', "its own directory"),
+                             ('["/hdd0", "/ssd"]', "its own directory")):
+        assert error in deploy_nodes(moved + body_dirs, expected_code=EXIT_USAGE).stderr
+
+
 def test_later_runs_keep_ids_and_secrets(tmp_path):
     racks = [format_rack(rack) for rack in range(15)]
     first_ids = get_node_ids(deploy(tmp_path, MONITORS + "".join(racks)))

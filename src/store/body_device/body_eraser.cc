@@ -237,6 +237,7 @@ void BodyEraser::erase_next(const SweepPointer& sweep) {
         }
         if (segment == nullptr || !target.holes.empty()) return erase_next(sweep);
         PICKET_COVER("store_erased_in_place");
+        freed_bytes_ += subtract_saturating(segment->get_allocated_bytes(), target.allocated_bytes);
         directory_.get_files().count_erasure(*segment, target.allocated_bytes);
         pool_.record_erasure(id, sweep->start_time_ms, target.live_bytes, target.allocated_bytes);
         writer_.schedule_batch();

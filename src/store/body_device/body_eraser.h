@@ -36,6 +36,7 @@ class BodyEraser {
   void on_tick();
   // What sweeps could free, as of a few seconds ago.
   [[nodiscard]] uint64_t get_garbage_bytes() const { return garbage_bytes_; }
+  [[nodiscard]] uint64_t get_freed_bytes() const { return freed_bytes_; }
 
  private:
   struct LiveExtent {
@@ -88,6 +89,7 @@ class BodyEraser {
   std::set<uint64_t> postponed_ids_;
   std::set<uint64_t> unerasable_ids_;  // Their file system has refused a hole.
   uint64_t garbage_bytes_ = 0;
+  uint64_t freed_bytes_ = 0;
   TimePoint start_time_;  // Of the last selection.
   Duration scan_time_{};  // Of the last sweep.
   bool is_sweeping_ = false;

@@ -351,6 +351,10 @@ class SegmentStore final : public Store {
                     parts.copies.get_written_bytes());
     add_counter("store_compacted_bytes_total", "Bytes of bodies that compaction moved",
                 parts.copies.get_moved_bytes());
+    if (parts.body_eraser) {
+      add_counter("store_erased_in_place_bytes_total", "Bytes that holes have freed in body_dir",
+                  parts.body_eraser->get_freed_bytes());
+    }
     add_counter("store_syncs_total", "Synced writes, probes included",
                 parts.context.sync_latency.get_total_count());
     add_counter("store_disk_reads_total", "Reads of bodies from the disk, probes included",

@@ -32,6 +32,7 @@ class RealStore {
     if (store) run_loop([](const auto& done) { done(); });
     store.reset();
     disk_.reset();
+    body_disk_.reset();
     loop_.reset();
   }
 
@@ -39,7 +40,11 @@ class RealStore {
     close();
     loop_ = *EventLoop::create({});
     disk_ = *FileDisk::open(*loop_, directory, disk_settings);
-    auto opened = open_store(*loop_, *disk_, create_rocksdb_index(directory, settings), settings);
+    if (has_body_directory)
+      body_disk_ = *FileDisk::open(*loop_, directory / "bodies",
+                                   {.use_io_uring = disk_settings.use_io_uring});
+    auto opened = open_store(*loop_, *disk_, create_rocksdb_index(directory, settings), settings,
+                             {body_disk_.get(), NodeId{2}});
     if (!opened.ok()) throw std::runtime_error(opened.status().message());
     store = std::move(*opened);
     return store->start({[this] {
@@ -56,6 +61,10 @@ class RealStore {
     loop_->defer([&] { start([this] { loop_->stop(""); }); });
     const Status status = loop_->run();
     if (!status.ok()) throw std::runtime_error(status.message());
+  }
+
+  void run_for(Duration duration) {
+    run_loop([&](auto done) { loop_->start_timer(duration, done); });
   }
 
   void wait_for_position(StorePosition position) {
@@ -81,6 +90,7 @@ class RealStore {
   }
 
   std::filesystem::path directory;
+  bool has_body_directory = false;  // Of node 2, in `directory`.
   DiskSettings disk_settings;
   StoreSettings settings;
   std::unique_ptr<Store> store;
@@ -89,6 +99,7 @@ class RealStore {
   std::filesystem::path root_;
   std::unique_ptr<EventLoop> loop_;
   std::unique_ptr<FileDisk> disk_;
+  std::unique_ptr<FileDisk> body_disk_;
   StorePosition awaited_position_ = UINT64_MAX;
 };
 

@@ -36,6 +36,7 @@ struct Group {
   std::optional<GroupModel> installing;
   ObjectMap objects;  // Of the applied entries.
   uint64_t applied_sequence = 0;
+  uint64_t highest_applied_sequence = 0;  // By any process.
   uint64_t trimmed_sequence = 0;
   std::map<uint64_t, StorePosition> positions;  // By sequence.
   std::set<Version> missing_versions;           // Their bodies must be missing.
@@ -45,7 +46,7 @@ struct Group {
 
 class PropertyRun {
  public:
-  PropertyRun(uint64_t seed, bool injects_damage)
+  PropertyRun(uint64_t seed, bool injects_damage, bool has_body_directory)
       : node_(seed), random_(seed ^ 0x5eed), injects_damage_(injects_damage) {
     StoreSettings& settings = node_.settings;
     settings.min_segment_bytes = random_.draw_choice({16, 32, 128}) << 10;
@@ -67,6 +68,11 @@ class PropertyRun {
     settings.large_body_bytes = random_.draw_choice({2000, 6000, 1 << 20});
     settings.erase_time = random_.draw_choice<Duration>({200ms, 1000h, 1000h});
     node_.listener.allows_reordering = random_.draw_bool(0.7);
+    if (has_body_directory) {
+      node_.has_body_directory = true;
+      settings.body_dir_min_bytes = random_.draw_choice({1, 2000});
+      node_.body_disk.conditions = node_.disk.conditions;
+    }
     node_.listener.on_durable = [this] {
       durable_position_ = node_.store->get_durable_position();
       retire_calls([this](const Call& call) {
@@ -209,6 +215,9 @@ class PropertyRun {
       commit = sequence;
       group.missing_versions.insert(get_version(entry.object()));
     }
+    if (node_.has_body_directory && body && random_.draw_bool(0.3)) {
+      node_.store->write_body_ahead(*body, [] {});
+    }
     const StorePosition position = node_.store->append(group.id, entry, body, commit);
     group.positions[sequence] = position;
     record_call(group, position, [=](GroupModel& model) { model.append_entry(entry, commit); });
@@ -219,6 +228,8 @@ class PropertyRun {
            group.positions[group.applied_sequence + 1] <=
                node_.store->get_durable_position(group.id)) {
       const proto::LogEntry entry = group.current.get_entry(++group.applied_sequence);
+      group.highest_applied_sequence =
+          std::max(group.highest_applied_sequence, group.applied_sequence);
       const bool has_body = !group.missing_versions.contains(get_version(entry.object()));
       node_.store->apply(group.id, entry,
                          has_body && random_.draw_bool(0.5) ? make_body(entry.object()) : Buffer());
@@ -252,7 +263,7 @@ class PropertyRun {
     const Version version = get_version(*result.record);
     if (!read.allowed_versions.contains(version)) return false;
     if (result.body) return result.body->view() == make_body(*result.record).view();
-    return has_damage_ || may_be_missing_.contains(version) ||
+    return has_damage_ || has_lost_bodies_ || may_be_missing_.contains(version) ||
            group.missing_versions.contains(version);
   }
 
@@ -332,6 +343,13 @@ class PropertyRun {
     wait_for_calls();
     node_.world.run_for(700ms);
     node_.stop_process();
+    if (node_.has_body_directory && random_.draw_bool(0.6)) {
+      // The body directory is replaced by an earlier one, which is empty at first.
+      sim::DiskImage present = node_.body_disk.get_image();
+      node_.body_disk.restore_image(std::exchange(other_body_files_, std::move(present)));
+      has_lost_bodies_ = true;
+      return true;
+    }
     const auto [name, file] = random_.draw_element(node_.disk.get_image());
     const uint64_t choice = random_.draw_index(10);
     if (choice == 0) node_.index_state = {};
@@ -385,6 +403,11 @@ class PropertyRun {
     REQUIRE(recovered.rolled_back == model.rolled_back);
     REQUIRE(sequence >= model.base.sequence);
     REQUIRE(sequence + recovered.log.size() == model.get_last_sequence());
+    // With a body directory, the log also records which entries were applied.
+    if (node_.has_body_directory && recovered.commit_sequence <= group.highest_applied_sequence) {
+      model.commit_sequence = group.durable.commit_sequence =
+          std::max(model.commit_sequence, recovered.commit_sequence);
+    }
     REQUIRE(recovered.commit_sequence == std::max(sequence, model.commit_sequence));
     group.applied_sequence = sequence;
     group.objects = model.compute_objects(sequence);
@@ -435,9 +458,11 @@ class PropertyRun {
       if (!result.body) missing[key] = object;
       const Version version = get_version(object);
       const bool is_missing = object.size() != 0 && group.missing_versions.contains(version);
-      REQUIRE(result.body.has_value() != is_missing || has_damage_ ||
+      REQUIRE(result.body.has_value() != is_missing || has_damage_ || has_lost_bodies_ ||
               group.uncertain_versions.contains(version));
     }
+    // A body that a read has found again is no longer missing once the index has that.
+    if (has_lost_bodies_) node_.write_checkpoint();
     node_.wait_until([&] { return store.is_missing_body_count_exact(group.id); });
     REQUIRE(store.get_missing_body_count(group.id) == missing.size());
     check_records(missing, node_.read_pages([&](const std::string& start_after, auto done) {
@@ -456,6 +481,8 @@ class PropertyRun {
   sim::Random random_;
   bool injects_damage_;
   bool has_damage_ = false;
+  bool has_lost_bodies_ = false;  // The start has found them, so no scrub may.
+  sim::DiskImage other_body_files_;
   bool has_wrong_read_ = false;
   std::deque<Group> groups_;
   std::list<Call> calls_;
@@ -471,13 +498,13 @@ uint64_t read_variable(const char* name, uint64_t default_value) {
 }
 
 // Returns the first failure, or an empty string.
-std::string run_seeds(bool injects_damage) {
+std::string run_seeds(bool injects_damage, bool has_body_directory = false) {
   spdlog::set_level(spdlog::level::off);
   const uint64_t first_seed = read_variable("PICKET_STORE_FIRST_SEED", 1);
   const uint64_t end_seed = first_seed + read_variable("PICKET_STORE_SEEDS", 150);
   for (uint64_t seed = first_seed; seed < end_seed; ++seed) {
     try {
-      PropertyRun(seed, injects_damage).run_steps(1500);
+      PropertyRun(seed, injects_damage, has_body_directory).run_steps(1500);
     } catch (const std::runtime_error& error) {
       return fmt::format("seed {}: {}", seed, error.what());
     }
@@ -488,6 +515,12 @@ std::string run_seeds(bool injects_damage) {
 TEST(StorePropertyTest, MatchesModelThroughPowerLosses) { EXPECT_EQ(run_seeds(false), ""); }
 
 TEST(StorePropertyTest, NeverHidesDamage) { EXPECT_EQ(run_seeds(true), ""); }
+
+TEST(StorePropertyTest, MatchesModelWithABodyDirectory) { EXPECT_EQ(run_seeds(false, true), ""); }
+
+TEST(StorePropertyTest, NeverHidesTheDamageOfABodyDirectory) {
+  EXPECT_EQ(run_seeds(true, true), "");
+}
 
 class WeakenedStoreTest : public testing::TestWithParam<const char*> {};
 

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "base/test_hooks.h"
 #include "crash/crash_recorder.h"
 #include "unit/store/group_model.h"
@@ -33,6 +35,37 @@ class StoreCrashTest : public testing::Test {
     std::filesystem::create_directory(source_.directory);
   }
   ~StoreCrashTest() override { test_hooks.weakened_rule.clear(); }
+
+  void add_body_directory() {
+    source_.has_body_directory = image_.has_body_directory = true;
+    source_.settings.body_dir_min_bytes = image_.settings.body_dir_min_bytes = 2000;
+  }
+
+  // Few ticks pass, because each adds crash points. One of them finds bodies due for erasure.
+  void run_erasure_workload() {
+    add_body_directory();
+    source_.settings.probe_interval = 1h;
+    start_recording();
+    append_entries(14);
+    source_.settings.erase_time = 1ms;
+    source_.settings.probe_interval = 50ms;
+    const uint64_t nonzero_bytes = count_nonzero_body_bytes();
+    apply_recovered_entries(source_, source_.restart());
+    while (count_nonzero_body_bytes() > nonzero_bytes - 9000) source_.run_for(5ms);
+    source_.settings.probe_interval = 1h;
+    append_entries(2);
+  }
+
+  [[nodiscard]] uint64_t count_nonzero_body_bytes() const {
+    uint64_t bytes = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(source_.directory / "bodies")) {
+      if (!entry.path().filename().string().starts_with("extents-")) continue;
+      std::ifstream file(entry.path());
+      bytes += std::count_if(std::istreambuf_iterator<char>(file), {},
+                             [](char byte) { return byte != 0; });
+    }
+    return bytes;
+  }
 
   void start_recording() {
     recorder_.emplace(source_.directory);
@@ -104,6 +137,7 @@ class StoreCrashTest : public testing::Test {
     const auto page = image_.wait_for_result<RecordPage>(
         [&](auto done) { image_.store->scan({{kGroup}, "", "", 100}, done); });
     require(page.records.size() == expected.size(), "the object count differs");
+    require(image_.store->get_missing_body_count(kGroup) == 0, "a body is missing");
     for (const auto& [key, object] : expected) {
       const ReadResult result = image_.read_object(kGroup, key);
       require(result.body && result.body->view() == make_body(object).view(), "a body differs");
@@ -173,6 +207,17 @@ TEST_F(StoreCrashTest, ReplacementOfADamagedIndexLosesNothingNew) {
   std::filesystem::remove(source_.directory / "index" / "CURRENT");
   starts_damaged_ = true;
   run_short_workload();
+  EXPECT_EQ(check_all_points(1), "");
+}
+
+TEST_F(StoreCrashTest, ABodyDirectoryLosesNothing) {
+  add_body_directory();
+  run_short_workload();
+  EXPECT_EQ(check_all_points(1), "");
+}
+
+TEST_F(StoreCrashTest, ErasureInPlaceLosesNothing) {
+  run_erasure_workload();
   EXPECT_EQ(check_all_points(1), "");
 }
 
