@@ -34,12 +34,9 @@ class SpaceQuota {
 
 }  // namespace
 
-CodingRound::CodingRound(CodingContext& context, GroupCoding& state, bool is_converting,
+CodingRound::CodingRound(CodingContext& context, GroupCoding& state, RoundKind kind,
                          std::function<void()> on_finished)
-    : context_(context),
-      state_(state),
-      is_converting_(is_converting),
-      on_finished_(std::move(on_finished)) {
+    : context_(context), state_(state), kind_(kind), on_finished_(std::move(on_finished)) {
   ++context_.counters.round_count;
 }
 
@@ -131,15 +128,17 @@ void CodingRound::on_merge(uint32_t index, const Result<HolderAnswer>& answer) {
 
 void CodingRound::repair_fragments() {
   state_.is_listed = state_.has_report = true;
-  if (missing_.empty()) return finish_listing();
+  if (missing_.empty() || kind_ == RoundKind::kListing) return finish_listing();
+  enter_phase(Phase::kRepairing);
   context_.groups.on_report_change();
   repair_.emplace(context_, state_, scanned_.rows, missing_, [this] { query_holders(); });
 }
 
-// E2: a stored fragment counts only once an answer of its holder includes it.
+// E2: a stored fragment counts only once an answer of its holder includes it. The other holders
+// are asked too, because a repair may take long.
 void CodingRound::query_holders() {
   for (uint32_t index = 0; index < state_.holders.size(); ++index) {
-    if (!state_.holders[index].needs_repair(map_)) continue;
+    if (!state_.holders[index].has_current_answer(map_)) continue;
     ++pending_request_count_;
     context_.client.query_state(
         state_.holders[index].address, state_.group,
@@ -176,7 +175,7 @@ void CodingRound::finish_listing() {
   enter_phase(Phase::kEncoding);
   const size_t unavailable_count = repair_ ? repair_->get_unavailable_rows().size() : 0;
   has_repaired_ = repair_ && repair_->get_stored_count() != 0;
-  state_.totals.set_unavailable_count(unavailable_count);
+  if (repair_ || missing_.empty()) state_.totals.set_unavailable_count(unavailable_count);
   if (unavailable_count != 0 && PICKET_WEAKENED("ignore_undecodable_body")) {
     for (HolderState& holder : state_.holders) holder.missing_count = 0;
     state_.totals.clear_unavailable_count();
@@ -198,7 +197,7 @@ void CodingRound::finish_listing() {
   const std::optional<CodingLog> log = find_coding_log(context_, state_);
   if (!log || !is_agreed_ || !log->is_clean_at(0)) return finish_round();
   end_pending_states(*log);
-  if (!is_converting_) return finish_round();
+  if (kind_ != RoundKind::kConverting) return finish_round();
   converts_back ? convert_rows_back(*log) : encode_bodies();
 }
 
@@ -290,6 +289,13 @@ void CodingRound::poll_fetches(const CodingLog& log) {
       !std::ranges::all_of(map_.get_group(state_.group).members, is_up)) {
     finish_round();
   }
+}
+
+void CodingRound::release_rows() {
+  repair_.reset();
+  runtime_.run_in_background(
+      Runtime::kUnorderedQueue, [rows = std::move(scanned_.rows)]() mutable { rows.reset(); },
+      [] {});
 }
 
 void CodingRound::finish_round() {

@@ -3,7 +3,7 @@
 //
 // 1. It logs a scrub point, scans the index there, and waits for the other members' scans (E4).
 // 2. It sends each holder its list, and learns which fragments are missing.
-// 3. It sends those, and asks again.
+// 3. Unless it is only a listing round, it sends those, and asks again.
 // 4. It ends the pending state of the listed rows: they become coded (E2) or replicated (E8).
 // 5. If it is a converting round, it encodes bodies or converts them back. The next round lists the
 //    former, and this one waits for the members to fetch the latter.
@@ -23,19 +23,25 @@
 
 namespace picket {
 
+// The steps that a round may take. Each kind includes the earlier ones.
+enum class RoundKind : uint8_t { kListing, kRepairing, kConverting };
+
 class CodingRound {
  public:
   // `on_finished` runs once, and must not destroy the round at once.
-  CodingRound(CodingContext& context, GroupCoding& state, bool is_converting,
+  CodingRound(CodingContext& context, GroupCoding& state, RoundKind kind,
               std::function<void()> on_finished);
 
   // The index is at this entry now. Runs within the group's event, and does not call into it.
   void on_scrub_point(uint64_t sequence);
   void on_tick();
 
-  [[nodiscard]] bool is_converting() const { return is_converting_; }
-  // Steps 1 to 4 are over, so the round sends no more lists or queries.
-  [[nodiscard]] bool has_listed() const { return phase_ >= Phase::kEncoding; }
+  // Frees the rows on another thread, because a large group has many.
+  void release_rows();
+
+  [[nodiscard]] RoundKind get_kind() const { return kind_; }
+  // The holders have answered its lists, so a poll may ask them about those.
+  [[nodiscard]] bool has_listed() const { return phase_ > Phase::kListing; }
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
   // Whether it has repaired a fragment or changed a state.
   [[nodiscard]] bool has_made_progress() const { return has_repaired_ || changes_.has_logged(); }
@@ -47,6 +53,7 @@ class CodingRound {
     kScanning,
     kAgreeing,
     kListing,
+    kRepairing,
     kEncoding,
     kFetching,
     kFinished,
@@ -77,7 +84,7 @@ class CodingRound {
   Runtime& runtime_ = context_.node.runtime;
   const ClusterMap& map_ = context_.node.map;
   GroupCoding& state_;
-  const bool is_converting_;
+  const RoundKind kind_;
   std::function<void()> on_finished_;
   const Epoch start_epoch_ = map_.epoch;
   Phase phase_ = Phase::kStarting;

@@ -12,7 +12,7 @@
 
 namespace picket {
 
-// The bodies that one round may encode or convert back.
+// The bodies that one round may encode or convert back, and the fragments that it may repair.
 inline constexpr size_t kMaxRoundBodyCount = 4096;
 
 // A pending or coded row. Its record has the key of a current object, and no metadata.

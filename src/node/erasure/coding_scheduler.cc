@@ -1,5 +1,7 @@
 #include "node/erasure/coding_scheduler.h"
 
+#include <array>
+
 #include "map/fragment_sets.h"
 
 namespace picket {
@@ -7,9 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Converting rounds are long, and have slots of their own so that they delay no repair.
-constexpr size_t kListingSlotCount = 4;
-constexpr size_t kConvertingSlotCount = 2;
+// By RoundKind. A conversion never delays a repair, and neither delays a new primary's report.
+constexpr std::array<size_t, 3> kSlotCounts{2, 3, 2};
 // The parts of store_erase_time_ms and of erasure_min_age_ms that may pass between two rounds.
 constexpr int kPeriodDivisor = 8;
 // New writes cause a scan at most this often, which bounds the scans' share of the CPU.
@@ -36,7 +37,20 @@ void CodingScheduler::on_map() {
   });
   for (auto& [id, group] : groups_) {
     if (find_set(map_, id)->epoch != group.state.set_epoch) restart_group(group);
+    const size_t source_count = count_sources(id);
+    if (source_count > std::exchange(group.source_count, source_count)) {
+      group.retry_time = runtime_.get_time();
+      group.retry_delay = {};
+    }
   }
+}
+
+size_t CodingScheduler::count_sources(GroupId group) const {
+  const auto is_up = [this](Member member) { return map_.get_node(member.node).up; };
+  const SetRecord& set = *find_set(map_, group);
+  return std::ranges::count_if(set.holders, is_up) +
+         std::ranges::count_if(set.former_holders, is_up, &FormerHolder::member) +
+         std::ranges::count_if(list_holders(map_.get_group(group)), is_up);
 }
 
 void CodingScheduler::restart_group(ScheduledGroup& group) {
@@ -143,7 +157,7 @@ CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group
   if (!hosted.get_primary()->is_active()) return Reason::kNone;
   const bool is_clean = hosted.get_primary()->get_coding_log().is_clean_at(0);
   if (!state.is_listed) {
-    return is_clean || now - group.round_time >= kCleanTimeout ? Reason::kRepair : Reason::kNone;
+    return is_clean || now - group.round_time >= kCleanTimeout ? Reason::kFirstList : Reason::kNone;
   }
   if (state.needs_repair(map_)) return Reason::kRepair;
   if (!is_clean) return Reason::kNone;
@@ -158,13 +172,19 @@ CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group
   return has_conversion(state) ? Reason::kConversion : Reason::kNone;
 }
 
-// Groups with the fewest complete holders go first, and then those that have waited longest.
+bool CodingScheduler::can_serve(RoundKind kind, Reason reason) {
+  return kind >= (reason == Reason::kConversion ? RoundKind::kConverting
+                  : reason == Reason::kRepair   ? RoundKind::kRepairing
+                                                : RoundKind::kListing);
+}
+
+// Groups with the fewest complete holders go first, and then those that have waited longest. Each
+// takes the free slot in which it can do most.
 void CodingScheduler::start_rounds() {
-  size_t listing_count = 0;
-  size_t converting_count = 0;
+  std::array<size_t, 3> free_counts = kSlotCounts;
   std::vector<std::tuple<Reason, ptrdiff_t, TimePoint, GroupId>> candidates;
   for (const auto& [id, group] : groups_) {
-    if (group.round) ++(group.round->is_converting() ? converting_count : listing_count);
+    if (group.round) --free_counts.at(to_number(group.round->get_kind()));
     const Reason reason = find_reason(group);
     if (reason == Reason::kNone) continue;
     const auto is_complete = [this](const HolderState& holder) { return holder.is_complete(map_); };
@@ -173,16 +193,17 @@ void CodingScheduler::start_rounds() {
   }
   std::ranges::sort(candidates);
   for (const auto& [reason, complete_count, round_time, id] : candidates) {
-    const bool is_converting = converting_count < kConvertingSlotCount;
-    if (!is_converting && (reason == Reason::kConversion || listing_count >= kListingSlotCount)) {
+    for (const RoundKind kind :
+         {RoundKind::kConverting, RoundKind::kRepairing, RoundKind::kListing}) {
+      if (free_counts.at(to_number(kind)) == 0 || !can_serve(kind, reason)) continue;
+      --free_counts.at(to_number(kind));
+      start_round(groups_.at(id), kind);
       break;
     }
-    ++(is_converting ? converting_count : listing_count);
-    start_round(groups_.at(id), is_converting);
   }
 }
 
-void CodingScheduler::start_round(ScheduledGroup& group, bool is_converting) {
+void CodingScheduler::start_round(ScheduledGroup& group, RoundKind kind) {
   // An answer about the previous list must not count for this round's.
   group.poll_lifetime = std::make_unique<Lifetime>();
   group.round_time = runtime_.get_time();
@@ -192,7 +213,7 @@ void CodingScheduler::start_round(ScheduledGroup& group, bool is_converting) {
   const auto on_finished = [this, &group] {
     runtime_.defer(group.poll_lifetime->guard_callback([this, &group] { end_round(group); }));
   };
-  group.round = std::make_unique<CodingRound>(context_, group.state, is_converting, on_finished);
+  group.round = std::make_unique<CodingRound>(context_, group.state, kind, on_finished);
   group.round->on_tick();
 }
 
@@ -204,10 +225,11 @@ void CodingScheduler::end_round(ScheduledGroup& group) {
       holder.poll_time = now;
     }
   }
-  // A round that only lacked a converting slot has not failed.
+  round->release_rows();
+  // A round that only lacked another kind of slot has not failed.
   const Reason reason = find_reason(group);
   const bool has_failed = !round->has_made_progress() && reason != Reason::kNone &&
-                          (reason != Reason::kConversion || round->is_converting());
+                          can_serve(round->get_kind(), reason);
   const Duration max_delay = kMaxRetryDelay + get_scan_delay(group.state);
   group.retry_delay =
       has_failed ? std::clamp(2 * group.retry_delay, kMinRetryDelay, max_delay) : Duration();

@@ -30,7 +30,7 @@ class CodingScheduler {
 
  private:
   // In the order of priority.
-  enum class Reason : uint8_t { kRepair, kList, kConversion, kNone };
+  enum class Reason : uint8_t { kFirstList, kRepair, kList, kConversion, kNone };
 
   struct ScheduledGroup {
     GroupCoding state;
@@ -38,17 +38,20 @@ class CodingScheduler {
     TimePoint round_time;  // When the last round began, or the interval or set.
     TimePoint retry_time;  // No round begins before it.
     Duration retry_delay{};
+    size_t source_count = 0;  // Of the nodes that are up, and may have its bodies or fragments.
     std::unique_ptr<Lifetime> poll_lifetime = std::make_unique<Lifetime>();
   };
 
   void update_groups();
   void restart_group(ScheduledGroup& group);
+  [[nodiscard]] size_t count_sources(GroupId group) const;
+  [[nodiscard]] static bool can_serve(RoundKind kind, Reason reason);
   void poll_holders(ScheduledGroup& group);
   [[nodiscard]] Duration get_rescan_delay(const GroupCoding& state, bool has_new_writes) const;
   [[nodiscard]] bool has_conversion(const GroupCoding& state) const;
   [[nodiscard]] Reason find_reason(const ScheduledGroup& group) const;
   void start_rounds();
-  void start_round(ScheduledGroup& group, bool is_converting);
+  void start_round(ScheduledGroup& group, RoundKind kind);
   void end_round(ScheduledGroup& group);
 
   CodingContext context_;

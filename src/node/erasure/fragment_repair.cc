@@ -163,7 +163,8 @@ void FragmentRepair::store_fragment(const JobPointer& job, uint32_t index, Buffe
       HolderState& holder = state_.holders[index];
       if (holder.missing_count > 1) --holder.missing_count;
       holder.missing_bytes = subtract_saturating(holder.missing_bytes, uint64_t{size});
-      ++stored_count_;
+      // Groups with fewer complete holders then get their turn.
+      if (++stored_count_ == kMaxRoundBodyCount) pipeline_.stop_jobs();
       context_.counters.repaired_bytes += size;
       context_.node.budget.record_repair();
     } else {
