@@ -35,6 +35,7 @@ struct MonitorSettings : FailoverTimings {
   bool demote_slow_disks = true;  // Off: a slow disk is masked, but stays primary.
   Duration slow_disk_tail_floor = std::chrono::milliseconds(100);
   Duration slow_disk_median_floor = std::chrono::milliseconds(20);
+  Duration slow_hard_disk_floor = std::chrono::milliseconds(50);
   double slow_disk_ratio = 5;
   double slow_disk_max_fraction = 0.1;
   Duration slow_disk_drain_delay = std::chrono::minutes(30);

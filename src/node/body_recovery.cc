@@ -280,7 +280,35 @@ void BodyRecovery::on_batch_listed(Fetch& fetch, RecordPage page) {
   listed_cost_ += cost;
   fetch.records = std::move(page.records);
   fetch.unpaid_cost = cost / kReceiverCostDivisor;
-  start_attempt(fetch);
+  context_.store.has_body_directory() ? skip_readable_bodies(fetch) : start_attempt(fetch);
+}
+
+// S30: after its disk has returned, a node has most of its missing bodies.
+void BodyRecovery::skip_readable_bodies(Fetch& fetch) {
+  fetch.restore_count = 1;
+  const std::function<void()> finish_read = fetch.lifetime.guard_callback([this, &fetch] {
+    if (--fetch.restore_count != 0) return;
+    std::erase_if(fetch.records, [](const auto& record) { return record.key().empty(); });
+    if (!fetch.records.empty()) return start_attempt(fetch);
+    budget_.acquire(std::exchange(fetch.unpaid_cost, 0),
+                    fetch.lifetime.guard_callback([this, &fetch] { list_batch(fetch); }));
+  });
+  for (proto::ObjectRecord& record : fetch.records) {
+    ++fetch.restore_count;
+    const auto on_read = [this, &fetch, &record, finish_read](const Result<ReadResult>& result) {
+      if (result.ok() && result->body && result->record &&
+          get_version(*result->record) == get_version(record)) {
+        PICKET_COVER("missing_body_found_on_disk");
+        fetch.has_restored = true;
+        budget_.record_repair();
+        record.clear_key();
+      }
+      finish_read();
+    };
+    context_.store.read_once(fetch.group, std::string(record.key()),
+                             fetch.lifetime.guard_callback(on_read));
+  }
+  finish_read();
 }
 
 // A body that can be read is no longer missing.

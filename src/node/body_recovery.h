@@ -77,7 +77,7 @@ class BodyRecovery {
     bool is_overdue = false;
     TimePoint progress_time;  // When the request was sent, or last reported as queued.
     TimePoint poll_time;
-    size_t restore_count = 0;  // Bodies on their way to the disk.
+    size_t restore_count = 0;  // Bodies on their way to the disk, or from it.
     bool has_restored = false;
     std::optional<TimePoint> reread_start_time;  // Of the first batch that had no space.
     uint64_t released_segment = 0;  // If not 0, `records` are unreadable bodies of this segment.
@@ -105,6 +105,7 @@ class BodyRecovery {
   void list_batch(Fetch& fetch);
   void on_batch_listed(Fetch& fetch, RecordPage page);
   void reread_bodies(Fetch& fetch, std::vector<proto::ObjectRecord> records);
+  void skip_readable_bodies(Fetch& fetch);
   void start_attempt(Fetch& fetch);
   void send_request(Fetch& fetch);
   void assemble_next_body(Fetch& fetch);

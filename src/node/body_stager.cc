@@ -14,6 +14,8 @@ constexpr uint64_t kMaxQueuedBytes = uint64_t{32} << 20;
 constexpr Duration kCheckInterval = 100ms;
 // A write goes on without an acknowledgement once no byte has left for this long.
 constexpr Duration kProgressTimeout = 300ms;
+// The same while it waits only for hard disks. BodyInbox keeps it for longer.
+constexpr Duration kStoreTimeout = 1500ms;
 // A body is forgotten this long after it has arrived without being named, or after its lane has
 // become idle without an acknowledgement. BodyInbox keeps it for longer.
 constexpr Duration kRetentionTime = 500ms;
@@ -41,20 +43,26 @@ void BodyStager::stage_body(const Buffer& body, uint64_t transfer_key,
       return;
     }
   }
-  Transfer& transfer = start_transfer(body, receivers);
+  Transfer& transfer = start_transfer(body, receivers, true);
+  transfer.is_stored = !store_.write_body_ahead(body, [this, body_id = transfer.body_id] {
+    const auto found = std::ranges::find(transfers_, body_id, &Transfer::body_id);
+    if (found != transfers_.end()) found->is_stored = true;
+    finish_stored_transfers();
+  });
   transfer.transfer_key = transfer_key;
   transfer.callbacks.push_back(std::move(on_staged));
 }
 
 BodyStager::Transfer& BodyStager::start_transfer(const Buffer& body,
-                                                 const std::vector<NodeId>& receivers) {
+                                                 const std::vector<NodeId>& receivers,
+                                                 bool is_new) {
   Transfer& transfer = transfers_.emplace_back(++last_body_id_, 0, body);
   transfer.progress_time = runtime_.get_time();
   for (const NodeId node : receivers) {
     transfer.receivers.push_back({node, map_.get_node(node).boot_id,
                                   runtime_.get_bulk_progress(make_endpoint(node)).sent_bytes,
                                   transfer.progress_time});
-    send_body_(node, transfer.body_id, body);
+    send_body_(node, transfer.body_id, body, is_new);
   }
   schedule_check();
   return transfer;
@@ -79,24 +87,30 @@ uint64_t BodyStager::take_body_id(NodeId receiver, const Buffer& body) {
     if (transfer->receivers.empty()) transfers_.erase(transfer);
     return body_id;
   }
-  Transfer& transfer = start_transfer(body, {receiver});
+  Transfer& transfer = start_transfer(body, {receiver}, false);
   transfer.receivers.front().is_named = true;
   return transfer.body_id;
 }
 
-void BodyStager::on_body_received(NodeId receiver, uint64_t body_id) {
+void BodyStager::on_body_received(NodeId receiver, uint64_t body_id, uint64_t unstored_body_id) {
   for (auto transfer = transfers_.begin();
        transfer != transfers_.end() && transfer->body_id <= body_id;) {
     const auto entry = std::ranges::find(transfer->receivers, receiver, &Receiver::node);
     if (entry != transfer->receivers.end()) {
       entry->is_received = true;
+      entry->is_stored = unstored_body_id == 0 || transfer->body_id < unstored_body_id;
       if (entry->is_named) transfer->receivers.erase(entry);
     }
     const bool is_done = transfer->receivers.empty() && transfer->callbacks.empty();
     transfer = is_done ? transfers_.erase(transfer) : std::next(transfer);
   }
+  finish_stored_transfers();
+}
+
+void BodyStager::finish_stored_transfers() {
   finish_transfers([](const Transfer& transfer) {
-    return std::ranges::any_of(transfer.receivers, &Receiver::is_received);
+    return std::ranges::count(transfer.receivers, true, &Receiver::is_stored) >=
+           (transfer.is_stored ? 1 : 2);
   });
 }
 
@@ -125,8 +139,10 @@ void BodyStager::check_progress() {
   transfers_.remove_if([](const Transfer& transfer) {
     return transfer.receivers.empty() && transfer.callbacks.empty();
   });
-  finish_transfers(
-      [now](const Transfer& transfer) { return now - transfer.progress_time >= kProgressTimeout; });
+  finish_transfers([now](const Transfer& transfer) {
+    const bool has_arrived = std::ranges::any_of(transfer.receivers, &Receiver::is_received);
+    return now - transfer.progress_time >= (has_arrived ? kStoreTimeout : kProgressTimeout);
+  });
   schedule_check();
 }
 

@@ -31,6 +31,9 @@ struct KeyState {
   // If not 0, the state is unknown until this entry is applied, because it depends on the index.
   uint64_t unresolved_sequence = 0;
   const ReadResult* stored = nullptr;  // With is_from_index.
+
+  // See ReadResult::body_delay.
+  [[nodiscard]] bool is_body_delayed() const { return stored != nullptr && stored->body_delay; }
 };
 
 // Calls `done(const KeyState&)`, possibly at once. A state with `unresolved_sequence` comes at

@@ -13,7 +13,7 @@ constexpr size_t kMessageOverheadBytes = 64;
 
 }  // namespace
 
-PeerOutbox::PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
+PeerOutbox::PeerOutbox(Runtime& runtime, const GroupSettings& settings, Store& store,
                        const ClusterMap& map, EchoTable& echoes, DelayTracker& delays,
                        HotKeyTable& hot_keys)
     : runtime_(runtime),
@@ -24,7 +24,8 @@ PeerOutbox::PeerOutbox(Runtime& runtime, const GroupSettings& settings, const St
       hot_keys_(hot_keys),
       arena_block_(kArenaBlockBytes),
       arena_(arena_block_.data(), arena_block_.size()),
-      stager_(runtime, settings, map, std::bind_front(&PeerOutbox::send_staged_body, this)) {}
+      stager_(runtime, settings, map, store, std::bind_front(&PeerOutbox::send_staged_body, this)) {
+}
 
 proto::GroupMessage& PeerOutbox::add_message(NodeId receiver, Delivery delivery, GroupId group,
                                              Epoch interval_epoch, std::span<const Buffer> bodies,
@@ -79,15 +80,20 @@ void PeerOutbox::send_stamp(NodeId receiver, bool reply_requested) {
   if (reply_requested) envelope.mutable_peer()->set_reply_requested(true);
 }
 
-void PeerOutbox::acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id) {
+void PeerOutbox::acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id,
+                                  uint64_t unstored_body_id) {
   Peer& peer = get_peer(receiver);
   if (peer.boot_id != receiver_boot_id) return;
-  open_batch(peer, Lane::kData).envelope->mutable_peer()->set_received_body_id(body_id);
+  proto::PeerMessage& message = *open_batch(peer, Lane::kData).envelope->mutable_peer();
+  message.set_received_body_id(body_id);
+  message.set_unstored_body_id(unstored_body_id);
 }
 
-void PeerOutbox::send_staged_body(NodeId receiver, uint64_t body_id, const Buffer& body) {
+void PeerOutbox::send_staged_body(NodeId receiver, uint64_t body_id, const Buffer& body,
+                                  bool is_new) {
   proto::Envelope envelope;
   envelope.mutable_peer()->set_staged_body_id(body_id);
+  envelope.mutable_peer()->set_is_new_body(is_new);
   delays_.on_body_sent(receiver, body_id, body.size(), runtime_.get_time());
   send_envelope(get_peer(receiver), Lane::kBulk, envelope, {&body, 1});
 }

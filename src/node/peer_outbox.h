@@ -21,8 +21,8 @@ namespace picket {
 
 class PeerOutbox {
  public:
-  PeerOutbox(Runtime& runtime, const GroupSettings& settings, const Store& store,
-             const ClusterMap& map, EchoTable& echoes, DelayTracker& delays, HotKeyTable& hot_keys);
+  PeerOutbox(Runtime& runtime, const GroupSettings& settings, Store& store, const ClusterMap& map,
+             EchoTable& echoes, DelayTracker& delays, HotKeyTable& hot_keys);
 
   // Returns a message to fill at once. `bodies` travel with it; `size_bytes` estimates the rest.
   proto::GroupMessage& add_message(NodeId receiver, Delivery delivery, GroupId group,
@@ -36,7 +36,8 @@ class PeerOutbox {
   bool take_activity() { return std::exchange(has_activity_, false); }
   // Sends a stamp at the end of this loop iteration, and so the newest echo too.
   void send_stamp(NodeId receiver, bool reply_requested);
-  void acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id);
+  void acknowledge_body(NodeId receiver, BootId receiver_boot_id, uint64_t body_id,
+                        uint64_t unstored_body_id);
   // Every later message carries this flag.
   void set_hung_disk(bool has_hung_disk) { has_hung_disk_ = has_hung_disk; }
   BodyStager& get_stager() { return stager_; }
@@ -61,7 +62,7 @@ class PeerOutbox {
   void send_batch(Peer& peer, Lane lane);
   void send_envelope(const Peer& peer, Lane lane, proto::Envelope& envelope,
                      std::span<const Buffer> bodies);
-  void send_staged_body(NodeId receiver, uint64_t body_id, const Buffer& body);
+  void send_staged_body(NodeId receiver, uint64_t body_id, const Buffer& body, bool is_new);
   void flush_batches();
 
   Runtime& runtime_;

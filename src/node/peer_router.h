@@ -23,7 +23,7 @@ class PeerRouter {
         groups_(groups),
         watcher_(watcher),
         recovery_(recovery),
-        inbox_(context.runtime, context.peers) {}
+        inbox_(context.runtime, context.store, context.peers) {}
 
   void on_message(NodeId sender, const proto::PeerMessage& message, std::span<const Buffer> bodies);
   // Call after every new map and local split, and periodically.

@@ -1,5 +1,7 @@
 #include "node/read_reply.h"
 
+#include <algorithm>
+
 #include "base/checksum.h"
 
 namespace picket {
@@ -38,6 +40,7 @@ ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& reques
   ReadCall read{call, interval_epoch, get_version(request), request.include_body(),
                 request.large_body() == proto::LARGE_BODY_ANNOUNCE};
   if (request.has_range()) read.range = {request.range_offset(), request.range_length()};
+  read.range.reports_delay = read.announces_large_body;
   if (request.large_body() == proto::LARGE_BODY_OMIT) read.range.max_bytes = kMinBulkBodyBytes - 1;
   return read;
 }
@@ -58,6 +61,17 @@ uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& recor
 void announce_body(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record) {
   if (!read.announces_large_body || get_reply_length(read, record) < kMinBulkBodyBytes) return;
   begin_object_reply(clients, read, proto::REPLY_OK, record).set_body_follows(true);
+  clients.send_reply(read.call);
+}
+
+void announce_delayed_body(ClientOutbox& clients, const ReadCall& read,
+                           const proto::ObjectRecord& record, Duration delay) {
+  // A disk with a longer queue is overloaded or hangs, so another holder should be asked.
+  constexpr Duration kMaxDelay = std::chrono::milliseconds(500);
+  proto::ClientReply& reply = begin_object_reply(clients, read, proto::REPLY_OK, record);
+  reply.set_body_follows(true);
+  reply.set_body_delay_us(
+      static_cast<uint32_t>(std::min(delay, kMaxDelay) / std::chrono::microseconds(1)));
   clients.send_reply(read.call);
 }
 

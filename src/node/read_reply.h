@@ -34,6 +34,10 @@ uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& recor
 
 // If the reader has asked for that, tells it that a large body follows.
 void announce_body(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record);
+// The same for a body of any size that waits for a hard disk. The client's window and its hedges
+// then do not take that time for the node's.
+void announce_delayed_body(ClientOutbox& clients, const ReadCall& read,
+                           const proto::ObjectRecord& record, Duration delay);
 
 // `body` is the whole body or the requested range. Returns false if the reply says that this node
 // lacks the requested body.

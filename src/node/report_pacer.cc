@@ -19,7 +19,11 @@ bool ReportPacer::shows_delay(const proto::NodeReport& report) const {
       {disk.sync_max_us(), disk.read_max_us(), load.backlog_us(), load.min_round_trip_us()}));
   const microseconds typical_delay(
       std::max({disk.sync_median_us(), disk.read_median_us(), load.queue_delay_us()}));
-  return longest_delay >= timings_.slow_link_floor ||
+  constexpr int kHardDiskFactor = 10;
+  const bool has_slow_body_disk =
+      microseconds(disk.body().median_us()) >= timings_.slow_link_floor ||
+      microseconds(disk.body().max_us()) >= kHardDiskFactor * timings_.slow_link_floor;
+  return has_slow_body_disk || longest_delay >= timings_.slow_link_floor ||
          typical_delay >= timings_.slow_link_floor / kTypicalDelayDivisor || load.has_new_queue() ||
          !report.late_peers().empty() || !report.body_waits().empty();
 }

@@ -418,10 +418,12 @@ void GroupTable::drop_body(const BodyReference& body, std::function<void(bool)> 
 
 void GroupTable::mark_body_readable(const BodyReference& body) {
   if (!body.is_unreadable) return;
-  update_body(body.group, ObjectOperation::Type::kMarkReadable, body.object, body.location,
-              [this](bool has_changed_row) {
-                if (has_changed_row) writer_.request_checkpoint({});
-              });
+  update_body(
+      body.group, ObjectOperation::Type::kMarkReadable, body.object, body.location,
+      // A body directory may have millions of these, and a crash only repeats the read.
+      [this, is_rare = !pool_.is_in_body_directory(body.location.segment)](bool has_changed_row) {
+        if (has_changed_row && is_rare) writer_.request_checkpoint({});
+      });
 }
 
 void GroupTable::update_body(GroupId id, ObjectOperation::Type type,

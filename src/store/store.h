@@ -106,6 +106,8 @@ struct BodyRange {
   uint64_t length = UINT64_MAX;
   // If more of the range lies within the object, the body is neither read nor returned.
   uint64_t max_bytes = UINT64_MAX;
+  // If the bytes must wait for a body directory, a result with `body_delay` comes first.
+  bool reports_delay = false;
 
   [[nodiscard]] uint64_t get_length_within(uint64_t size) const {
     return offset < size ? std::min(length, size - offset) : 0;
@@ -121,6 +123,7 @@ struct ReadResult {
   bool is_from_disk = false;        // `body` was not cached.
   // Ranges of this coded body are read so often that it should be assembled whole, and cached.
   bool is_worth_caching = false;
+  std::optional<Duration> body_delay;  // If set, the result with the body follows about then.
 };
 
 struct ScanRequest {
@@ -405,6 +408,8 @@ class Store {
 
   // Space and health.
 
+  // Its missing bodies may then be on the disk, and a read of one finds that out (S30).
+  [[nodiscard]] virtual bool has_body_directory() const = 0;
   // Bytes that new bodies may take. The store keeps a reserve beyond this for deletes, peering,
   // in-flight entries and compaction, and append() uses it; if that runs out too, bodies wait.
   [[nodiscard]] virtual uint64_t get_available_bytes() const = 0;

@@ -33,6 +33,7 @@ class PicketCluster:
     program: Path
     directory: Path
     cpus: Sequence[int]
+    has_body_dirs: bool = False
 
     @property
     def config_path(self) -> Path:
@@ -43,6 +44,7 @@ class PicketCluster:
         """Runs the cluster on `cpus`. The keys of `shape` are options of `picket local up`."""
         shape = {"gateways": 0, **shape}
         options = [word for name, count in shape.items() for word in (f"--{name}", count)]
+        options += ["--body-dirs"] if self.has_body_dirs else []
         options += ["--timeout", 600, *format_assignments("--set", settings)]
         try:
             self._run_local("up", *options)

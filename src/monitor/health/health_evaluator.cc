@@ -32,17 +32,23 @@ constexpr CountingRule kQueueRule{900ms, 900ms, 1500ms, {1, 1}};
 constexpr CountingRule kStallRule{3s, 900ms, 1500ms, {1, 1}};
 constexpr CountingRule kBacklogRule{0ms, 400ms, 1s, {1, 1}};
 
+constexpr int kHardDiskTailFactor = 10;
+
 struct SignalType {
   const char* description;
   const CountingRule& rule;
   Duration MonitorSettings::* floor;
   double floor_factor = 1;
 };
-const std::array<SignalType, 10> kSignalTypes{{
+const std::array<SignalType, 12> kSignalTypes{{
     {"its slowest sync took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
     {"its median sync took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
     {"its slowest read took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
     {"its median read took", kDiskRule, &MonitorSettings::slow_disk_median_floor},
+    {"the slowest operation of its body_dir took", kDiskRule,
+     &MonitorSettings::slow_hard_disk_floor, kHardDiskTailFactor},
+    {"the median operation of its body_dir took", kDiskRule,
+     &MonitorSettings::slow_hard_disk_floor},
     {"its large writes waited for its disk for", kBacklogRule,
      &MonitorSettings::slow_disk_tail_floor},
     {"large bodies waited on its link for", kBacklogRule, &MonitorSettings::slow_disk_tail_floor},
@@ -125,9 +131,12 @@ void HealthEvaluator::update_nodes() {
   histories_.resize(view_.get_map().nodes.size());
   reporting_nodes_.clear();
   zones_.clear();
+  for (std::vector<NodeId>& nodes : device_nodes_) nodes.clear();
   for (const NodeId id : view_.get_node_ids()) {
     if (view_.has_recent_report(id)) {
       reporting_nodes_.push_back(id);
+      device_nodes_[get_device_kind(id, kMedianSync)].push_back(id);
+      if (view_.get_node(id).disk.has_body()) device_nodes_[kBodyDevice].push_back(id);
       if (const auto zone = view_.get_map().get_node(id).zone) zones_[*zone].push_back(id);
     } else {
       histories_[to_number(id)].silent_time = view_.get_time();
@@ -217,6 +226,8 @@ void HealthEvaluator::measure_delays() {
                                                     microseconds(node.disk.sync_median_us()),
                                                     microseconds(node.disk.read_max_us()),
                                                     microseconds(node.disk.read_median_us()),
+                                                    microseconds(node.disk.body().max_us()),
+                                                    microseconds(node.disk.body().median_us()),
                                                     microseconds(node.load.backlog_us()),
                                                     link.body_wait,
                                                     link.late_round_trip,
@@ -238,6 +249,8 @@ void HealthEvaluator::measure_delays() {
     if (node.disk.sync_count() < kMinMedianOperationCount) signals[kMedianSync].delay = 0s;
     if (node.disk.read_count() < kMinMedianOperationCount) signals[kMedianRead].delay = 0s;
     signals[kWriteQueue].delay -= microseconds(node.load.loop_stall_us());
+    // Large writes queue at any hard disk, and this one has signals of its own.
+    if (node.disk.has_body()) signals[kWriteQueue].delay = 0s;
     signals[kBodyWait].delay = PICKET_WEAKENED("ignore_backlog") ? 0s : link.own_body_wait;
     // The load of a node in its backoff may be that of the bandwidth test.
     if (history.is_hot && !node.is_backing_off) {
@@ -266,9 +279,40 @@ Duration HealthEvaluator::compute_limit(Signal signal, const std::vector<NodeId>
                compute_median(std::move(peaks)) * settings.slow_disk_ratio));
 }
 
-std::vector<NodeId> HealthEvaluator::list_comparable_nodes(NodeId id) const {
+HealthEvaluator::DeviceKind HealthEvaluator::get_device_kind(NodeId id, Signal signal) const {
+  if (signal == kSlowestBodyOperation || signal == kMedianBodyOperation) return kBodyDevice;
+  return view_.get_node(id).disk.is_hard_disk() && !PICKET_WEAKENED("compare_all_disks")
+             ? kHardDisk
+             : kSolidState;
+}
+
+void HealthEvaluator::set_device_limits(Signal signal, std::vector<Duration>& limits) const {
+  const bool is_body_signal = signal == kSlowestBodyOperation || signal == kMedianBodyOperation;
+  const bool is_median =
+      signal == kMedianSync || signal == kMedianRead || signal == kMedianBodyOperation;
+  const Duration hard_disk_floor =
+      view_.get_settings().slow_hard_disk_floor * (is_median ? 1 : kHardDiskTailFactor);
+  for (const DeviceKind kind : {kSolidState, kHardDisk, kBodyDevice}) {
+    const std::vector<NodeId>& nodes = device_nodes_[kind];
+    if (is_body_signal != (kind == kBodyDevice) || nodes.size() == reporting_nodes_.size())
+      continue;
+    const bool has_peers = nodes.size() >= kReplicaCount;
+    const Duration limit = has_peers ? compute_limit(signal, nodes) : Duration();
+    for (const NodeId id : nodes) {
+      Duration& node_limit = limits[to_number(id)];
+      if (has_peers) {
+        node_limit = limit;
+      } else if (kind != kSolidState) {
+        node_limit = std::max(node_limit, hard_disk_floor);
+      }
+    }
+  }
+}
+
+std::vector<NodeId> HealthEvaluator::list_comparable_nodes(NodeId id, Signal signal) const {
   const auto get_node_load = [this](NodeId node) { return get_load(view_, node); };
-  std::vector<NodeId> nodes = reporting_nodes_;
+  std::vector<NodeId> nodes = device_nodes_[get_device_kind(id, signal)];
+  if (nodes.size() < kReplicaCount) nodes = reporting_nodes_;
   const auto third = nodes.begin() + std::min<ptrdiff_t>(kReplicaCount, std::ssize(nodes)) - 1;
   std::ranges::nth_element(nodes, third, std::greater(), get_node_load);
   const double min_load = std::min(get_node_load(id) / 2, get_node_load(*third));
@@ -278,6 +322,9 @@ std::vector<NodeId> HealthEvaluator::list_comparable_nodes(NodeId id) const {
 
 void HealthEvaluator::judge_signal(Signal signal) {
   const bool is_disk = signal < kWriteQueue;
+  if (device_nodes_[kBodyDevice].empty() &&
+      (signal == kSlowestBodyOperation || signal == kMedianBodyOperation))
+    return;
   const Duration common_limit = reporting_nodes_.size() < kReplicaCount
                                     ? Duration::max()
                                     : compute_limit(signal, reporting_nodes_);
@@ -288,6 +335,7 @@ void HealthEvaluator::judge_signal(Signal signal) {
     const Duration limit = std::max(common_limit, compute_limit(signal, nodes));
     for (const NodeId id : nodes) limits[to_number(id)] = limit;
   }
+  if (signal <= kWriteQueue) set_device_limits(signal, limits);
   std::vector<std::pair<NodeId, Duration>> outliers;
   std::array<size_t, kSeverityCount> affected_counts{};
   for (const NodeId id : reporting_nodes_) {
@@ -295,7 +343,7 @@ void HealthEvaluator::judge_signal(Signal signal) {
     // Load slows any disk, so idle ones are no measure. It explains no hang.
     if (const Duration delay = histories_[to_number(id)].signals[signal].delay;
         is_disk && delay >= limit && delay < kHangThreshold) {
-      limit = std::max(limit, compute_limit(signal, list_comparable_nodes(id)));
+      limit = std::max(limit, compute_limit(signal, list_comparable_nodes(id, signal)));
     }
     if (record_outlier(id, signal, limit)) outliers.emplace_back(id, limit);
     for (const Severity severity : {kMild, kSevere}) {
@@ -369,7 +417,7 @@ bool HealthEvaluator::has_sparse_late_syncs(NodeId id) const {
   if (view_.get_node(id).disk.sync_count() > kMaxLightSyncCount ||
       count_late_syncs(id) < kMaxOutlierCount)
     return false;
-  const std::vector<NodeId> nodes = list_comparable_nodes(id);
+  const std::vector<NodeId> nodes = list_comparable_nodes(id, kSlowestSync);
   return 2 * std::ranges::count(nodes, size_t{0}, count_late_syncs) > std::ssize(nodes);
 }
 

@@ -3,7 +3,7 @@
 // Each signal is a delay that is attributed to one node, and all take the same test: the delay is
 // far above the median node's, more often than chance explains. Load excuses a node's delays,
 // because it would move with its roles, and so does the distance of its zone. See
-// journal/health-model.md.
+// journal/health-model.md. A device is compared only with those of its own kind.
 #pragma once
 
 #include <array>
@@ -29,6 +29,8 @@ class HealthEvaluator {
     kMedianSync,
     kSlowestRead,
     kMedianRead,
+    kSlowestBodyOperation,
+    kMedianBodyOperation,
     kWriteQueue,
     kBodyWait,
     kLateRoundTrip,
@@ -40,6 +42,7 @@ class HealthEvaluator {
   // An outlier is severe at twice its limit.
   enum Severity : uint8_t { kMild, kSevere, kSeverityCount };
   enum class Cause : uint8_t { kNone, kDisk, kLink, kStall, kQueue };
+  enum DeviceKind : uint8_t { kSolidState, kHardDisk, kBodyDevice, kDeviceKindCount };
   struct Finding {
     Cause cause{};
     std::string reason;
@@ -78,8 +81,13 @@ class HealthEvaluator {
   void measure_delays();
   void judge_signal(Signal signal);
   [[nodiscard]] Duration compute_limit(Signal signal, const std::vector<NodeId>& nodes) const;
-  // The nodes with at least half of the load of `node`, or else the three with the most load.
-  [[nodiscard]] std::vector<NodeId> list_comparable_nodes(NodeId node) const;
+  // The kind of the node's device that `signal` measures.
+  [[nodiscard]] DeviceKind get_device_kind(NodeId node, Signal signal) const;
+  // Replaces the `limits` of the devices that the common one does not fit.
+  void set_device_limits(Signal signal, std::vector<Duration>& limits) const;
+  // Of the nodes whose device is of that kind, unless they are too few: those with at least half of
+  // the load of `node`, or else the three with the most load.
+  [[nodiscard]] std::vector<NodeId> list_comparable_nodes(NodeId node, Signal signal) const;
   // Returns whether `delay` is an outlier now.
   bool record_outlier(NodeId node, Signal signal, Duration limit);
   // Whether the node's outliers are too many for chance, if `affected_count` nodes have had one.
@@ -98,7 +106,8 @@ class HealthEvaluator {
   ClusterView& view_;
   std::vector<History> histories_;
   std::vector<NodeId> reporting_nodes_;
-  std::map<uint32_t, std::vector<NodeId>> zones_;  // Of the reporting nodes.
+  std::map<uint32_t, std::vector<NodeId>> zones_;                   // Of the reporting nodes.
+  std::array<std::vector<NodeId>, kDeviceKindCount> device_nodes_;  // Likewise.
   TimePoint update_time_;
   TimePoint period_end_time_;
 };

@@ -78,6 +78,11 @@ void add_condition(const ClusterView& view, proto::NodeStatus& node) {
     disk.clear_read_count();
     disk.clear_read_median_us();
     disk.clear_read_max_us();
+    if (disk.has_body()) {
+      disk.mutable_body()->clear_operation_count();
+      disk.mutable_body()->clear_median_us();
+      disk.mutable_body()->clear_max_us();
+    }
   }
   if (observation.slow_reason.empty()) return;
   if (!node.slow()) node.set_slow_reason(observation.slow_reason);
@@ -118,6 +123,12 @@ void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
     return map.get_node(id).up &&
            static_cast<double>(disk.free_bytes()) <
                (1 - kNearlyFullFraction) * static_cast<double>(disk.capacity_bytes());
+  });
+  add(fmt::format("more than {:.0f}% full in data_dir", 100 * kNearlyFullFraction), [&](NodeId id) {
+    const proto::BodyDiskReport& disk = view.get_node(id).disk.body();
+    return map.get_node(id).up &&
+           static_cast<double>(disk.data_free_bytes()) <
+               (1 - kNearlyFullFraction) * static_cast<double>(disk.data_capacity_bytes());
   });
 }
 

@@ -145,8 +145,9 @@ void BodyQueue::add_sample(Kind kind, uint64_t length, Duration latency) {
   samples.push_back({end_time_, std::max(latency - get_transfer_time(length), Duration())});
 }
 
-Duration BodyQueue::estimate_delay() const {
-  Duration delay = is_busy_ ? kSeekTime + get_transfer_time(running_bytes_) : Duration();
+Duration BodyQueue::estimate_delay(uint64_t length) const {
+  Duration delay = kSeekTime + get_transfer_time(length);
+  if (is_busy_) delay += kSeekTime + get_transfer_time(running_bytes_);
   for (const Request& request : queues_.front()) {
     delay += kSeekTime + get_transfer_time(request.length);
   }

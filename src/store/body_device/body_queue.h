@@ -35,8 +35,8 @@ class BodyQueue {
   // Reads the start of file `name` if the device has been idle, so that a hang is noticed.
   void probe_if_idle(const std::string& name);
 
-  // How long a healthy hard disk takes for the clients' requests that are queued or running.
-  [[nodiscard]] Duration estimate_delay() const;
+  // How long a healthy hard disk would take until it has served a client's read of `length` bytes.
+  [[nodiscard]] Duration estimate_delay(uint64_t length) const;
   void fill_report(proto::BodyDiskReport& report);
   [[nodiscard]] Disk& get_disk() const { return disk_; }
 

@@ -284,6 +284,10 @@ class SegmentStore final : public Store {
 
   FragmentStore& get_fragments() override { return parts_->fragments; }
 
+  [[nodiscard]] bool has_body_directory() const override {
+    return parts_->body_directory != nullptr;
+  }
+
   [[nodiscard]] uint64_t get_available_bytes() const override {
     const uint64_t bytes = subtract_saturating(parts_->pool.get_available_bytes(),
                                                parts_->sequencer.get_queued_bytes());

@@ -75,6 +75,57 @@ TEST_F(SlowDiskTest, DemotesByHandoverAndRestoresSlowly) {
   EXPECT_TRUE(wait_until([&] { return count_primaries(0) > 0; }, 10s));
 }
 
+class MixedDiskTest : public SlowDiskTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  ~MixedDiskTest() override { test_hooks.weakened_rule.clear(); }
+
+  // The parameter is the number of nodes, of nine, whose data_dir is on a hard disk.
+  void start_mixed_cluster() {
+    start_cluster(make_racks(3, 3), 30);
+    for (uint32_t node = 0; node < GetParam(); ++node) {
+      get_disk(node).set_is_hard_disk(true);
+      get_disk(node).set_sync_count(40);
+      get_disk(node).set_sync_median_us(25'000);
+      get_disk(node).set_sync_max_us(150'000);
+    }
+    world.run_for(30s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(HardDiskCounts, MixedDiskTest, testing::Values(1, 3, 6));
+
+TEST_P(MixedDiskTest, DemotesOnlyTheDisksThatAreSlowForTheirKind) {
+  start_mixed_cluster();
+  EXPECT_EQ(count_slow_nodes(), 0);
+  get_disk(0).set_sync_median_us(300'000);
+  get_disk(8).set_sync_count(40);
+  get_disk(8).set_sync_median_us(45'000);
+  EXPECT_TRUE(wait_until([&] { return map.nodes[0].slow && map.nodes[8].slow; }, 10s));
+}
+
+TEST_P(MixedDiskTest, ComparedWithAllDisksTheMinorityIsMisjudged) {
+  test_hooks.weakened_rule = "compare_all_disks";
+  start_mixed_cluster();
+  const bool has_demoted_healthy_node = count_slow_nodes() != 0;
+  get_disk(8).set_sync_count(40);
+  get_disk(8).set_sync_median_us(45'000);
+  EXPECT_TRUE(has_demoted_healthy_node || !wait_until([&] { return map.nodes[8].slow; }, 10s));
+}
+
+TEST_P(MixedDiskTest, JudgesABodyDeviceByItselfAndNotByItsQueue) {
+  start_cluster(make_racks(3, 3), 30);
+  for (uint32_t node = 0; node < GetParam(); ++node) {
+    get_disk(node).mutable_body()->set_median_us(25'000);
+    get_disk(node).mutable_body()->set_max_us(150'000);
+    nodes[node].report_template.mutable_load()->set_backlog_us(400'000);
+  }
+  world.run_for(30s);
+  EXPECT_EQ(count_slow_nodes(), 0);
+  get_disk(0).mutable_body()->set_median_us(300'000);
+  EXPECT_TRUE(wait_until([&] { return map.nodes[0].slow; }, 10s));
+  EXPECT_THAT(get_status().nodes(0).slow_reason(), testing::HasSubstr("body_dir"));
+}
+
 TEST_F(SlowDiskTest, DemotesAHungDiskWithinTwoSecondsOfItsReport) {
   start_cluster(make_racks(3, 1), 6);
   get_disk(0).set_sync_max_us(2'000'000);
