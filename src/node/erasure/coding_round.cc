@@ -1,6 +1,7 @@
 #include "node/erasure/coding_round.h"
 
 #include "base/coding_state.h"
+#include "base/log.h"
 #include "erasure/codec.h"
 #include "map/fragment_sets.h"
 
@@ -301,6 +302,9 @@ void CodingRound::release_rows() {
 void CodingRound::finish_round() {
   if (is_finished()) return;
   changes_.flush_rows();
+  log(LogLevel::kDebug, "group {}: the round at {}.{} ends, {}: {}", to_number(state_.group),
+      to_number(base_.epoch), base_.sequence, is_agreed_ ? "agreed" : "not agreed",
+      state_.make_report(map_).ShortDebugString());
   enter_phase(Phase::kFinished);
   on_finished_();
 }

@@ -143,10 +143,12 @@ Duration CodingScheduler::get_rescan_delay(const GroupCoding& state, bool has_ne
   return std::min(delay, erase_delay);
 }
 
+bool CodingScheduler::can_code(const GroupCoding& state) const {
+  return state.are_holders_complete(map_) && find_set(map_, state.group)->is_separated;
+}
+
 bool CodingScheduler::has_conversion(const GroupCoding& state) const {
-  return state.converts_back ||
-         ((state.totals.backlog_bytes() != 0 || state.totals.pending_count() != 0) &&
-          state.are_holders_complete(map_) && find_set(map_, state.group)->is_separated);
+  return state.converts_back || (state.totals.backlog_bytes() != 0 && can_code(state));
 }
 
 CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group) const {
@@ -169,7 +171,8 @@ CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group
       (is_uncompleted && !state.converts_back)) {
     return Reason::kList;
   }
-  return has_conversion(state) ? Reason::kConversion : Reason::kNone;
+  if (has_conversion(state)) return Reason::kConversion;
+  return state.totals.pending_count() != 0 && can_code(state) ? Reason::kList : Reason::kNone;
 }
 
 bool CodingScheduler::can_serve(RoundKind kind, Reason reason) {
@@ -179,7 +182,8 @@ bool CodingScheduler::can_serve(RoundKind kind, Reason reason) {
 }
 
 // Groups with the fewest complete holders go first, and then those that have waited longest. Each
-// takes the free slot in which it can do most.
+// takes the free slot in which it can do most. Regular lists would starve the conversions if they
+// could take their slots.
 void CodingScheduler::start_rounds() {
   std::array<size_t, 3> free_counts = kSlotCounts;
   std::vector<std::tuple<Reason, ptrdiff_t, TimePoint, GroupId>> candidates;
@@ -195,7 +199,10 @@ void CodingScheduler::start_rounds() {
   for (const auto& [reason, complete_count, round_time, id] : candidates) {
     for (const RoundKind kind :
          {RoundKind::kConverting, RoundKind::kRepairing, RoundKind::kListing}) {
-      if (free_counts.at(to_number(kind)) == 0 || !can_serve(kind, reason)) continue;
+      if (free_counts.at(to_number(kind)) == 0 || !can_serve(kind, reason) ||
+          (kind == RoundKind::kConverting && !has_conversion(groups_.at(id).state))) {
+        continue;
+      }
       --free_counts.at(to_number(kind));
       start_round(groups_.at(id), kind);
       break;

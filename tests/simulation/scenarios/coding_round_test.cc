@@ -61,6 +61,15 @@ TEST_F(CodingRounds, IdleGroupRunsNoRound) {
   EXPECT_EQ(sum_metric("node_coding_rounds_total"), round_count);
 }
 
+TEST_F(CodingRounds, RegularRoundsOfManyGroupsDoNotStarveTheCoding) {
+  options.node_racks = {0, 1, 2};
+  options.group_count = 120;
+  options.settings["store_erase_time_ms"] = "10000";
+  start_with_coded_objects("1+2");
+  put_objects("later", 50, kBodyBytes);
+  wait_until_settled(30s);
+}
+
 TEST_F(CodingRounds, BodiesAndChunksAreCodedOnceTheyAreOld) {
   options.settings["erasure_min_age_ms"] = "60000";
   start_with_objects();
