@@ -122,7 +122,14 @@ class PowerLossInARound : public ErasureScenario, public testing::WithParamInter
     set_erasure_code(value);
     const proto::CodingState state = value == "replicas" ? CODING_REPLICATED : CODING_CODED;
     run_for(3s);
-    wait_until([&] { return cluster->is_clean() && count_rows(state) == 1; }, 2min);
+    // The power may be cut during the scan.
+    const auto is_converted = [&] {
+      const auto rows = read_all_rows(*cluster);
+      return rows.ok() && std::ranges::any_of(*rows, [&](const proto::ObjectRecord& row) {
+               return row.size() == kBodyBytes && row.coding().state() == state;
+             });
+    };
+    wait_until([&] { return cluster->is_clean() && is_converted(); }, 2min);
     wait_until_settled();
     expect_values(values);
     return std::exchange(remaining_step_count_, -1) < 0;
