@@ -176,10 +176,10 @@ void add_right_options(Command& command, AccessKeyArguments& arguments) {
       .add("--list", scopes[proto::RIGHT_LIST], "It may list them")
       .add("--put", scopes[proto::RIGHT_PUT], "It may upload and replace them")
       .add("--delete", scopes[proto::RIGHT_DELETE], "It may delete them")
-      .add(
-          "--configure", scopes[proto::RIGHT_CONFIGURE],
-          "It may set this bucket's CORS and lifecycle rules, and delete its policy; '*' also lets "
-          "it create and delete buckets")
+      .add("--configure", scopes[proto::RIGHT_CONFIGURE],
+           "It may set this bucket's CORS rules, lifecycle rules and events, and delete its "
+           "policy; '*' also lets "
+           "it create and delete buckets")
       .add("--publish", scopes[proto::RIGHT_PUBLISH],
            "With --configure and --get, it may set a policy that makes this scope public")
       .add("--history", scopes[proto::RIGHT_HISTORY],

@@ -5,6 +5,7 @@
 
 #include "base/thread_scheduling.h"
 #include "gateway/configuration/document_import.h"
+#include "gateway/feed/feed_worker.h"
 #include "gateway/protocol/xml.h"
 #include "gateway/server/worker.h"
 #include "monitor_client/server_report.h"
@@ -49,7 +50,8 @@ Result<gateway::HttpsContext> load_certificate(const GatewaySettings& settings) 
 class ThreadedGateway final : public Gateway {
  public:
   ThreadedGateway(EventLoop& loop, const GatewayOptions& options, Descriptor socket,
-                  gateway::HttpsContext https, std::vector<gateway::IpRange> trusted_proxies)
+                  gateway::HttpsContext https, std::vector<gateway::IpRange> trusted_proxies,
+                  std::vector<gateway::IpRange> outbound_networks)
       : loop_(loop),
         on_drained_(options.on_drained),
         shared_{options.settings, options.client_settings},
@@ -78,6 +80,7 @@ class ThreadedGateway final : public Gateway {
                                                   options.monitor_addresses, callbacks));
       callbacks.on_overrides = nullptr;  // One worker's map is enough.
     }
+    feed_.emplace(options, std::move(outbound_networks), callbacks.on_failure);
     report_problem();
     report_map_epoch();
     listener_.emplace(loop.get_reactor(), std::move(socket), Lane::kData,
@@ -89,6 +92,7 @@ class ThreadedGateway final : public Gateway {
   void shut_down() override {
     listener_.reset();
     shared_.is_draining = true;
+    feed_->start_drain();
     stop_when_idle(loop_.get_time() + shared_.settings.shutdown_timeout);
   }
 
@@ -129,6 +133,7 @@ class ThreadedGateway final : public Gateway {
       key_age = std::max(key_age, worker->get_access_key_age());
     }
     totals.copy_to(sink);
+    feed_->collect_metrics(sink);
     shared_.access_log.collect_metrics(sink);
     sink.add_gauge("gateway_threads", "Threads that serve S3 requests.",
                    static_cast<double>(workers_.size()), {});
@@ -182,8 +187,9 @@ class ThreadedGateway final : public Gateway {
 
   void stop_when_idle(TimePoint deadline) {
     constexpr Duration kPollInterval = std::chrono::milliseconds(20);
-    if (count_connections() == 0 || loop_.get_time() >= deadline) {
+    if ((count_connections() == 0 && feed_->is_drained()) || loop_.get_time() >= deadline) {
       for (const auto& worker : workers_) worker->stop_thread();
+      feed_->stop_thread();
       on_drained_();
       return loop_.stop("");
     }
@@ -198,6 +204,7 @@ class ThreadedGateway final : public Gateway {
   gateway::BucketConfiguration configuration_;
   gateway::Task<> migration_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::optional<gateway::FeedWorker> feed_;
   std::optional<Listener> listener_;
   ScopedTimer timer_;
   uint64_t refused_count_ = 0;
@@ -211,6 +218,9 @@ Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
   auto trusted_proxies =
       gateway::parse_ip_ranges("gateway_trusted_proxies", settings.trusted_proxies);
   if (!trusted_proxies.ok()) return trusted_proxies.status();
+  auto outbound_networks =
+      gateway::parse_ip_ranges("gateway_outbound_networks", settings.outbound_networks);
+  if (!outbound_networks.ok()) return outbound_networks.status();
   Result<gateway::HttpsContext> https = load_certificate(settings);
   if (!https.ok()) return https.status();
   if (Status status = gateway::AccessLog::check_file(settings.access_log_file); !status.ok()) {
@@ -227,7 +237,8 @@ Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
                               options.listen_address));
   }
   return std::unique_ptr<Gateway>(std::make_unique<ThreadedGateway>(
-      main_loop, options, *std::move(socket), *std::move(https), *std::move(trusted_proxies)));
+      main_loop, options, *std::move(socket), *std::move(https), *std::move(trusted_proxies),
+      *std::move(outbound_networks)));
 }
 
 }  // namespace picket

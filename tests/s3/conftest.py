@@ -9,10 +9,11 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("backup_harness", "s3_harness", "stored_data")
+pytest.register_assert_rewrite("backup_harness", "s3_harness", "stored_data", "webhook_harness")
 
 from harness import Cluster  # noqa: E402
 from s3_harness import CLIENT_DIRECTORY, Gateway  # noqa: E402
+from webhook_harness import Receiver  # noqa: E402
 
 BUCKET_NUMBERS = itertools.count()
 
@@ -74,3 +75,22 @@ def bucket(gateway):
     name = f"bucket-{next(BUCKET_NUMBERS)}"
     assert gateway.send_request("PUT", f"/{name}").status == 200
     return name
+
+
+@pytest.fixture
+def start_receiver():
+    """Starts webhooks with the arguments of `Receiver`."""
+    receivers = []
+
+    def start(*arguments, **options):
+        receivers.append(Receiver(*arguments, **options))
+        return receivers[-1]
+
+    yield start
+    for receiver in receivers:
+        receiver.stop()
+
+
+@pytest.fixture
+def receiver(start_receiver):
+    return start_receiver()

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/records/version_id.h"
+#include "gateway/operations/object_attributes.h"
 #include "gateway/protocol/s3_error.h"
 #include "gateway/protocol/text.h"
 
@@ -45,8 +46,13 @@ std::string quote_text(std::string_view text) {
 std::string format_object_fields(const FeedDelivery& delivery, const EventKind& kind) {
   const proto::FeedEvent& event = delivery.event;
   std::string fields = fmt::format(R"("key":"{}")", encode_key(event.key()));
-  if (kind.category == kCreated) fields += fmt::format(R"(,"size":{})", event.size());
-  if (!event.etag().empty()) fields += R"(,"eTag":)" + quote_text(remove_quotes(event.etag()));
+  if (kind.category == kCreated) {
+    ObjectInfo info;
+    info.version = delivery.version;
+    info.etag = event.etag();
+    fields += fmt::format(R"(,"size":{},"eTag":{})", event.size(),
+                          quote_text(remove_quotes(get_etag(info))));
+  }
   if (event.is_versioned()) {
     const Version version = event.target_epoch() == 0
                                 ? delivery.version

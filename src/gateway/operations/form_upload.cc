@@ -1,6 +1,7 @@
 // PostObject: an upload from an HTML form, authorized by a signed policy.
 #include <boost/algorithm/string/replace.hpp>
 
+#include "client/objects/gateway_metadata.h"
 #include "gateway/auth/authorization.h"
 #include "gateway/auth/form_policy.h"
 #include "gateway/operations/feature_check.h"
@@ -160,7 +161,7 @@ Task<> post_object(Exchange& exchange) {
   request.key = fields.get_value("key");
   check_key_length(request.key);
   require_rights(exchange, kPutRight, request.bucket, request.key);
-  StoreRequest store_request;
+  StoreRequest store_request{.call_name = kPostCall};
   store_request.expected = ExpectedDigests::from_fields(fields);
   store_request.metadata = make_metadata(fields);
   if (const std::string_view tagging = fields.get_value("tagging"); !tagging.empty()) {

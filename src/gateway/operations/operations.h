@@ -58,6 +58,10 @@ Task<> list_objects_v2(Exchange& exchange);
 Task<> list_object_versions(Exchange& exchange);
 Task<> list_multipart_uploads(Exchange& exchange);
 
+// notification_operations.cc
+Task<> get_bucket_notification(Exchange& exchange);
+Task<> put_bucket_notification(Exchange& exchange);
+
 // read_operations.cc
 Task<> get_object(Exchange& exchange);  // Also for HEAD.
 

@@ -1,4 +1,5 @@
 // PutObject and CopyObject.
+#include "client/objects/gateway_metadata.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 #include "gateway/protocol/tags.h"
@@ -59,6 +60,7 @@ Task<> put_object(Exchange& exchange) {
 Task<> copy_object(Exchange& exchange) {
   CopySource source = co_await CopySource::open(exchange);
   StoreRequest request = make_copy_request(exchange.request.headers, source);
+  request.call_name = kCopyCall;
   const StoredPayload stored = co_await store_payload(exchange, source, request);
   // The primary assigns the time. Any other could validate a later version in If-Modified-Since, so
   // none is reported if the lookup fails or finds that the copy has been replaced.

@@ -1,5 +1,6 @@
 #include "gateway/transfer/storage.h"
 
+#include "client/objects/gateway_metadata.h"
 #include "config/config_file.h"
 #include "gateway/auth/authorization.h"
 #include "gateway/lifecycle/expiration_header.h"
@@ -155,6 +156,7 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   options.tags = std::move(request.tags);
   store_checksum(digests.checksum, options.metadata);
   remove_excess_attributes(options);
+  if (request.call_name != nullptr) options.metadata[kCallName] = request.call_name;
   co_await resolve_condition(exchange, key, request.condition, options);
   const WallTime commit_time = exchange.services.runtime.get_wall_time();
   const Result<WriteInfo> version = co_await writer.commit(options);

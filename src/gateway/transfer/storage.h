@@ -51,6 +51,7 @@ struct StoreRequest {
   WriteCondition condition;
   std::string upload_id;  // With `part_number`, stores a part.
   uint32_t part_number = 0;
+  const char* call_name = nullptr;  // The value of kCallName, unless the event is a plain put.
 };
 
 struct StoredPayload {

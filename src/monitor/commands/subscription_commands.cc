@@ -78,6 +78,8 @@ std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
     put.creation_epoch = old->creation_epoch;
     put.gap_epoch = old->gap_epoch;
     *old = std::move(put);
+    // S3's clients expect to read a whole configuration back in its order.
+    if (change.removes_others()) std::rotate(old, old + 1, subscriptions.end());
   }
   for (Subscription& subscription : subscriptions) {
     if (change.clears_gaps() && subscription.kind == kind) subscription.gap_epoch = {};

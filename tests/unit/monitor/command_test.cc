@@ -107,6 +107,44 @@ TEST(Permission, AGatewayReadsAccessKeysAndAdministersNothing) {
   EXPECT_EQ(check_permission(gateway, request).code(), StatusCode::kPermissionDenied);
 }
 
+TEST(Permission, OnlyAdministratorsChangeDestinationsAndNoClientReadsThem) {
+  const Endpoint gateway{.role = Role::kClient, .is_gateway = true};
+  proto::AdminRequest request;
+  request.mutable_list_destinations();
+  EXPECT_TRUE(check_permission(gateway, request).ok());
+  EXPECT_FALSE(check_permission({.role = Role::kClient}, request).ok());
+  EXPECT_FALSE(check_permission({.role = Role::kNode}, request).ok());
+  request.mutable_put_destination();
+  EXPECT_FALSE(check_permission(gateway, request).ok());
+  request.mutable_remove_destination();
+  EXPECT_FALSE(check_permission(gateway, request).ok());
+}
+
+TEST_F(CommandTest, ListsAsManyDestinationsAsItStores) {
+  proto::AdminRequest request;
+  proto::Destination& destination = *request.mutable_put_destination();
+  destination.set_url("https://example.com/");
+  destination.set_secret("a secret");
+  destination.set_region("us-east-1");
+  destination.add_buckets("*");
+  destination.set_ca_certificates(std::string(1950, 'c'));
+  for (int index = 0; index < 200; ++index) {
+    destination.set_name(std::to_string(index));
+    ASSERT_TRUE(run_command(request).ok());
+  }
+  destination.set_name("another");
+  EXPECT_EQ(run_command(request).status().code(), StatusCode::kNoSpace);
+  destination.set_name("0");
+  EXPECT_TRUE(run_command(request).ok());
+  destination.set_ca_certificates(std::string(20'000, 'c'));
+  EXPECT_EQ(run_command(request).status().code(), StatusCode::kNoSpace);
+
+  request.mutable_list_destinations();
+  EXPECT_EQ(run_command(request)->destinations(199).secret(), "");
+  request.mutable_list_destinations()->set_includes_secrets(true);
+  EXPECT_EQ(run_command(request)->destinations(199).secret(), "a secret");
+}
+
 TEST_F(CommandTest, ValidatesSettingsAndNodeChanges) {
   proto::AdminRequest request;
   request.mutable_change_setting()->set_name("mark_out_delay_ms");
