@@ -9,6 +9,8 @@ namespace {
 
 // A tick of an idle group is mostly cache misses: see journal/performance.md.
 constexpr uint32_t kIdleSkippedTickCount = 9;
+// A map wakes every group. Beyond this many, they take turns, so that a tick stalls no request.
+constexpr size_t kMaxTickedGroupCount = 512;
 
 }  // namespace
 
@@ -239,7 +241,6 @@ std::vector<GroupId> HostedGroups::list_awake_groups() const {
   for (const auto& [id, slot] : groups_by_id_) {
     if (slot.skipped_tick_count == 0) ids.push_back(id);
   }
-  std::ranges::sort(ids);
   return ids;
 }
 
@@ -292,13 +293,20 @@ void HostedGroups::on_tick() {
   prepare_split();
   // With thousands of replicas, the idle ones skip more ticks, and not all the same number.
   const auto skip_range = static_cast<uint32_t>(1 + groups_by_id_.size() / 1000 * 20);
-  for (auto& [id, slot] : groups_by_id_) {
+  auto item =
+      first_unticked_group_ ? groups_by_id_.find(*first_unticked_group_) : groups_by_id_.end();
+  first_unticked_group_.reset();
+  size_t tick_count = 0;
+  for (size_t index = 0; index < groups_by_id_.size(); ++index, ++item) {
+    if (item == groups_by_id_.end()) item = groups_by_id_.begin();
+    auto& [id, slot] = *item;
     if (slot.skipped_tick_count > 0) {
       --slot.skipped_tick_count;
-      continue;
-    }
-    slot.group->on_tick();
-    if (slot.group->is_idle()) {
+    } else if (++tick_count > kMaxTickedGroupCount) {
+      first_unticked_group_ = first_unticked_group_.value_or(id);
+    } else {
+      slot.group->on_tick();
+      if (!slot.group->is_idle()) continue;
       slot.skipped_tick_count = kIdleSkippedTickCount + to_number(id) % skip_range;
     }
   }

@@ -63,7 +63,7 @@ class HostedGroups {
   [[nodiscard]] const Groups& get_groups() const { return groups_; }
   // With those that the local splits will yield.
   [[nodiscard]] std::vector<GroupId> list_held_groups() const;
-  // The groups that were not idle at their last tick, or may have changed since. Sorted.
+  // The groups that were not idle at their last tick, or may have changed since.
   [[nodiscard]] std::vector<GroupId> list_awake_groups() const;
   [[nodiscard]] const LocalSplitter& get_splitter() const { return splitter_; }
   void fill_split_report(proto::NodeReport& report) const;
@@ -112,6 +112,7 @@ class HostedGroups {
   Environment environment_;
   Groups groups_;
   boost::unordered_flat_map<GroupId, GroupSlot> groups_by_id_;  // For requests and ticks.
+  std::optional<GroupId> first_unticked_group_;                 // The next tick starts with it.
   std::deque<DurableWaiter> durable_waiters_;
   std::vector<DurableWaiter> durable_batch_;  // Only for on_durable().
   uint64_t queued_bytes_ = 0;
