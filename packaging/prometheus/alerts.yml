@@ -150,6 +150,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps failing to apply lifecycle rules. Its log says why."
+      - alert: PicketFeedLagging
+        expr: picket_cluster_feed_max_lag_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "A webhook or replication is over 10 minutes behind. See `picket feed status`."
+      - alert: PicketFeedFull
+        expr: picket_cluster_feeds{state="full"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A webhook refuses writes, or a replication drops changes. See `picket feed status`."
+      - alert: PicketWebhookMissedEvents
+        expr: picket_cluster_feeds{state="gap"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A webhook may have missed events in a recovery. See `picket feed status`."
       - alert: PicketNodeOverloaded
         expr: rate(picket_node_replies_total{status="overloaded"}[5m]) > 1
         for: 5m

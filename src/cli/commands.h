@@ -23,6 +23,7 @@ void add_split_command(Command& program, Session& session);
 void add_maintenance_commands(Command& program, Session& session);
 void add_settings_commands(Command& program, Session& session);
 void add_access_key_commands(Command& program, Session& session);
+void add_feed_commands(Command& program, Session& session);
 void add_destination_commands(Command& program, Session& session);
 // The subcommands of `picket node` and `picket monitor`.
 void add_node_commands(Command& node, Session& session);

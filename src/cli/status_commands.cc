@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/feed_backlog.h"
 #include "cli/arguments.h"
 #include "cli/chunk_check.h"
 #include "cli/commands.h"
@@ -138,6 +139,15 @@ std::string describe_splits(const proto::ClusterStatus& status) {
                      splits.blocked_reason().empty() ? "" : ", but ", splits.blocked_reason());
 }
 
+std::string describe_feeds(const proto::ClusterStatus& status) {
+  proto::FeedBacklog total;
+  for (const proto::FeedStatus& feed : status.feeds()) merge_backlog(feed.backlog(), total);
+  return fmt::format(
+      "{} subscriptions, {} pending events, lag {}", status.feeds_size(), total.pending_count(),
+      total.is_lag_unknown() ? "unknown"
+                             : format_duration(static_cast<double>(total.lag_ms()) / 1000));
+}
+
 void print_status(const proto::ClusterStatus& status) {
   const proto::GroupCounts& groups = status.groups();
   const auto count_nodes = [&](auto test) { return std::ranges::count_if(status.nodes(), test); };
@@ -156,6 +166,7 @@ void print_status(const proto::ClusterStatus& status) {
       {"Data:", describe_data(status)},
       {"Recovery:", describe_recovery(status.recovery())}};
   add_erasure_rows(status.erasure(), rows);
+  if (!status.feeds().empty()) rows.push_back({"Feed:", describe_feeds(status)});
   rows.push_back({"Versions:", describe_versions(status)});
   print_table(rows);
   if (!status.problems().empty()) fmt::print("\nProblems:\n");

@@ -8,6 +8,8 @@
 #include <set>
 #include <vector>
 
+#include "base/utf8.h"
+#include "http/feed_summary.h"
 #include "http/load_plots.h"
 #include "http/monitor_links.h"
 #include "http/units.h"
@@ -356,6 +358,19 @@ std::string render_gateways(const proto::ClusterStatus& status) {
          render_table("gateways", {"Host", "State", "Address", "Version"}, rows);
 }
 
+std::string render_feeds(const proto::ClusterStatus& status) {
+  std::string rows;
+  for (const proto::FeedStatus& feed : status.feeds()) {
+    std::vector<std::string> cells = summarize_feed(feed);
+    for (std::string& cell : cells) cell = escape_html(make_valid_utf8(cell));
+    rows += render_row(cells);
+  }
+  if (rows.empty()) return {};
+  return "<h2>Webhooks and replications</h2>" +
+         render_table("feeds", {"Bucket", "Kind", "Name", "Destination", "Pending", "Lag", "State"},
+                      rows);
+}
+
 }  // namespace
 
 std::string render_status_page(const proto::ClusterStatus& status) {
@@ -372,6 +387,7 @@ std::string render_status_page(const proto::ClusterStatus& status) {
       render_racks(status),
       render_monitors(status),
       render_gateways(status),
+      render_feeds(status),
       render_nodes(status)};
   return fmt::format("{}{}\n<main data-age-ms=\"{}\"><section>{}</section></main></body></html>\n",
                      kHead, render_age(status), status.age_ms(),

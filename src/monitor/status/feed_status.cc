@@ -45,6 +45,7 @@ std::string describe_problem(const proto::FeedStatus& feed, Duration lag_limit) 
 
 void add_feeds(const ClusterView& view, proto::ClusterStatus& status) {
   constexpr size_t kMaxProblemCount = 5;
+  constexpr size_t kMaxErrorCount = 100;
   const auto subscriptions = list_subscriptions(view.get_map());
   if (subscriptions.empty()) return;
   std::map<uint64_t, proto::FeedBacklog> backlogs;
@@ -55,6 +56,7 @@ void add_feeds(const ClusterView& view, proto::ClusterStatus& status) {
     }
   }
   size_t problem_count = 0;
+  size_t error_count = 0;
   for (const auto& [id, subscription] : subscriptions) {
     proto::FeedStatus& feed = *status.add_feeds();
     feed.set_bucket(subscription.bucket_name);
@@ -66,6 +68,7 @@ void add_feeds(const ClusterView& view, proto::ClusterStatus& status) {
     backlog.set_subscription(to_number(id));
     if (status.groups().active() < status.groups().total()) backlog.set_is_lag_unknown(true);
     const std::string problem = describe_problem(feed, view.get_settings().feed_lag_warning);
+    if (!backlog.last_error().empty() && ++error_count > kMaxErrorCount) backlog.clear_last_error();
     if (problem.empty() || ++problem_count > kMaxProblemCount) continue;
     status.add_problems(fmt::format("{} {:?} of bucket {:?} {}",
                                     is_webhook(feed) ? "webhook" : "replication", subscription.name,
@@ -96,9 +99,17 @@ void collect_feed_metrics(const proto::ClusterStatus& status, MetricSink& sink) 
              [](Feed feed) { return feed.backlog().is_lag_unknown(); });
   add_gauges("cluster_feed_node_bytes", "A subscription's outbox on the node that has the most.",
              [](Feed feed) { return feed.backlog().stored_bytes(); });
-  add_gauges("cluster_feed_full", "1 while that has reached feed_max_bytes.",
-             [](Feed feed) { return feed.backlog().is_full(); });
-  add_gauges("cluster_feed_gap", "1 while a webhook may have missed events.", has_gap);
+  proto::FeedBacklog total;
+  for (Feed feed : status.feeds()) merge_backlog(feed.backlog(), total);
+  sink.add_gauge("cluster_feed_max_lag_seconds", "The highest cluster_feed_lag_seconds, or 0.",
+                 static_cast<double>(total.lag_ms()) / 1000, "");
+  const auto add_count = [&](std::string_view label, const auto& matches) {
+    sink.add_gauge("cluster_feeds", "Subscriptions in each state.",
+                   static_cast<double>(std::ranges::count_if(status.feeds(), matches)), label);
+  };
+  add_count(R"(state="total")", [](Feed) { return true; });
+  add_count(R"(state="full")", [](Feed feed) { return feed.backlog().is_full(); });
+  add_count(R"(state="gap")", has_gap);
 }
 
 }  // namespace picket

@@ -21,8 +21,8 @@ OutboxStream::OutboxStream(StreamContext& context, SubscriptionId id, Kind kind,
     : context_(context), id_(id), kind_(kind), interval_epoch_(interval_epoch) {}
 
 void OutboxStream::on_write(const OutboxWrite& write) {
-  if (write.key.is_gap()) {
-    if (write.event) add_gap(write.key.placement_hash, write.version);
+  if (write.event && write.key.is_gap()) {
+    add_gap(write.key.placement_hash, write.version);
   } else if (!write.event && scan_) {
     scan_->applied_trims.push_back(write.version);
   } else if (!write.event) {
@@ -37,7 +37,7 @@ void OutboxStream::on_write(const OutboxWrite& write) {
 }
 
 void OutboxStream::add_gap(uint64_t placement_hash, Version version) {
-  if (kind_ == Kind::kRemoved) return trims_.push_back({{id_, {}, placement_hash}, version});
+  if (kind_ == Kind::kRemoved) return queue_trim({id_, {}, placement_hash}, version);
   if (!gap_) gap_ = {placement_hash};
   gap_->version = std::max(gap_->version, version);
 }
@@ -47,9 +47,8 @@ OutboxStream::Row OutboxStream::make_row(const OutboxKey& key, const std::string
           .may_be_repeat = key.version.epoch < interval_epoch_};
   row.event.ParseFromString(event);
   if (kind_ != Kind::kReplication || !row.may_be_repeat) return row;
-  const Duration lease = context_.settings.feed_lease;
   if (!PICKET_WEAKENED("feed_overlaps_earlier_leases")) {
-    row.ready_time = row.block_end = start_time_ + lease + get_drift_margin(lease);
+    row.ready_time = row.block_end = inherited_lease_end_;
   }
   if (!PICKET_WEAKENED("feed_trims_inherited_rows")) row.hold_end = inherited_hold_end_;
   return row;
@@ -136,9 +135,13 @@ void OutboxStream::erase_row(Version version) {
   --context_.parked_count;
 }
 
-void OutboxStream::trim_row(Version version) {
-  trims_.push_back({{id_, version, rows_.at(version).placement_hash}, version});
+void OutboxStream::queue_trim(const OutboxKey& key, Version version) {
+  trims_.push_back({key, version});
   untrimmed_rows_.insert(version);
+}
+
+void OutboxStream::trim_row(Version version) {
+  queue_trim({id_, version, rows_.at(version).placement_hash}, version);
   erase_row(version);
 }
 
@@ -249,7 +252,7 @@ void OutboxStream::finish_gap_lease(const Lease& lease, proto::FeedOutcome outco
   gap_ready_time_ = get_time() + retry_delay;
   if (outcome != proto::FEED_DELIVERED) return;
   gap_ready_time_ = get_time() + context_.settings.feed_lease;
-  trims_.push_back({{id_, {}, gap.placement_hash}, lease.version});
+  queue_trim({id_, {}, gap.placement_hash}, lease.version);
   if (gap.version == lease.version) gap_.reset();
 }
 
@@ -261,7 +264,7 @@ bool OutboxStream::is_delivered(Version version) const {
 }
 
 bool OutboxStream::is_empty() const {
-  return is_at_end_ && keys_.empty() && !gap_ && trims_.empty() && untrimmed_rows_.empty() &&
+  return is_at_end_ && keys_.empty() && !gap_ && untrimmed_rows_.empty() &&
          recheck_cursor_ >= recheck_last_;
 }
 

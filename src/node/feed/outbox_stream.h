@@ -142,6 +142,7 @@ class OutboxStream {
   void offer_row(Version version);
   void withdraw_row(Version version);
   void erase_row(Version version);
+  void queue_trim(const OutboxKey& key, Version version);
   void trim_row(Version version);
   void advance_key(Keys::iterator key);
   void finish_gap_lease(const Lease& lease, proto::FeedOutcome outcome, Duration retry_delay);
@@ -152,8 +153,10 @@ class OutboxStream {
   const SubscriptionId id_;
   const Kind kind_;
   const Epoch interval_epoch_;
-  const TimePoint start_time_ = get_time();
-  const TimePoint inherited_hold_end_ = start_time_ + context_.settings.feed_recheck_delay;
+  // Every lease of an earlier primary has ended by then.
+  const TimePoint inherited_lease_end_ =
+      get_time() + context_.settings.feed_lease + get_drift_margin(context_.settings.feed_lease);
+  const TimePoint inherited_hold_end_ = inherited_lease_end_ + context_.settings.feed_recheck_delay;
 
   std::map<Version, Row> rows_;
   size_t parked_count_ = 0;

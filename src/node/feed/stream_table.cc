@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace picket {
 namespace {
 
@@ -28,7 +30,9 @@ std::optional<Epoch> StreamTable::find_interval(GroupId id) const {
   }
   const GroupLog& log = group->get_replica().get_log();
   const Epoch epoch = group->get_replica().get_record().interval_epoch;
-  const bool has_applied_activation = log.get_version_at(log.get_applied_sequence()).epoch == epoch;
+  const bool has_applied_activation =
+      log.get_version_at(log.get_applied_sequence()).epoch == epoch ||
+      PICKET_WEAKENED("feed_starts_before_activation");
   return has_applied_activation ? std::optional(epoch) : std::nullopt;
 }
 

@@ -40,12 +40,12 @@ Cluster::Cluster(const ClusterOptions& options)
   };
   context_.on_index_write = [this](std::span<const IndexChange> changes) {
     if (!get_map().sets.empty()) fragment_checker_.on_index_write(changes);
-    version_model_.on_index_write(changes, get_map().get_layout(), world_->get_time());
+    write_recorder_.on_index_write(changes, get_map().get_layout(), world_->get_time());
   };
   get_network().set_observer(
       [this, check_writes = options.check_writes](const MessageView& message) {
         transcript_.print_message(message);
-        version_model_.on_message(message, world_->get_time());
+        write_recorder_.on_message(message, world_->get_time());
         fragment_checker_.on_message(message);
         if (check_writes) {
           invariants_.on_message(message);

@@ -60,6 +60,7 @@ class Cluster {
   Network& get_network() { return world_->get_network(); }
   Settings& get_settings() { return context_.settings; }
   History& get_history() { return history_; }
+  WriteRecorder& get_write_recorder() { return write_recorder_; }
   VersionModel& get_version_model() { return version_model_; }
   std::deque<MonitorServer>& get_monitors() { return monitors_; }
   std::deque<NodeServer>& get_nodes() { return nodes_; }
@@ -110,7 +111,8 @@ class Cluster {
   uint64_t body_directory_mask_ = 0;
   InvariantChecker invariants_;
   FragmentChecker fragment_checker_;
-  VersionModel version_model_;
+  WriteRecorder write_recorder_;
+  VersionModel version_model_{write_recorder_};
   std::map<GroupId, Duration> loss_times_;
   uint32_t partition_depth_;
   std::deque<MonitorServer> monitors_;

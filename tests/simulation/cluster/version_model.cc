@@ -11,7 +11,6 @@
 #include "client/records/version_id.h"
 #include "proto/envelope.pb.h"
 #include "store/index/index_rows.h"
-#include "store/key_groups.h"
 
 namespace picket::sim {
 namespace {
@@ -195,50 +194,6 @@ std::string describe_wrong_read(const VersionRead& read, std::span<const Stack> 
 
 }  // namespace
 
-void VersionModel::on_message(const MessageView& message, Duration now) {
-  if (!bucket_) return;
-  const proto::ClientRequest& request = message.envelope.client_request();
-  const std::string& key = request.write().object().key();
-  if ((is_history_key(key) || key.starts_with(to_number(KeySpace::kObject))) &&
-      get_bucket_id(key) == bucket_) {
-    const RequestId id{request.write().client_id(), request.write().request_sequence()};
-    writes_.try_emplace(id, request.write(), now);
-    attempts_[{message.sender, request.tag()}] = id;
-  }
-  if (!message.envelope.has_client_reply()) return;
-  const proto::ClientReply& reply = message.envelope.client_reply();
-  const auto attempt = attempts_.extract({message.receiver, reply.tag()});
-  if (attempt &&
-      (reply.status() == proto::REPLY_OK || reply.status() == proto::REPLY_CONDITION_FAILED)) {
-    Write& write = writes_.at(attempt.mapped());
-    write.replies.push_back(reply);
-    write.commit_time = std::min(write.commit_time, now);
-  }
-}
-
-void VersionModel::on_index_write(std::span<const IndexChange> changes, GroupLayout layout,
-                                  Duration now) {
-  if (!bucket_) return;
-  for (const IndexChange& change : changes) {
-    if (!change.key.starts_with(to_number(RowKind::kRequests))) continue;
-    disk_format::RequestRow row;
-    PICKET_CHECK(row.ParseFromString(change.value));
-    for (int index = 0; index < row.sequences_size(); ++index) {
-      const auto write = writes_.find({row.client_ids(index), row.request_sequences(index)});
-      if (write == writes_.end() || write->second.record) continue;
-      // S20e: an uncommitted entry of a parent may survive only in the child that lacks its key.
-      const GroupId group{static_cast<uint32_t>(get_row_owner(change.key))};
-      if (!is_key_in_group(layout, group, write->second.request.object().key())) continue;
-      proto::RequestRecord& record = write->second.record.emplace();
-      set_version(record, {Epoch{row.epochs(index)}, row.sequences(index)});
-      record.set_condition_failed(row.conditions_failed(index));
-      if (index < row.version_results_size())
-        *record.mutable_version_result() = row.version_results(index);
-      write->second.commit_time = std::min(write->second.commit_time, now);
-    }
-  }
-}
-
 // V3: a call's state has ended once a later call has succeeded.
 bool VersionModel::may_have_state(Versioning versioning, const Write& write) const {
   return std::ranges::any_of(versioning_calls_, [&](const VersioningCall& call) {
@@ -316,7 +271,8 @@ std::vector<std::string> VersionModel::find_violations() const {
   std::vector<std::string> violations;
   std::map<std::string, std::vector<const Write*>> writes_by_key;
   for (const auto& [key, reads] : reads_) writes_by_key[key];
-  for (const auto& [id, write] : writes_) {
+  for (const auto& [id, write] : recorder_.get_writes()) {
+    if (get_bucket_id(write.request.object().key()) != bucket_) continue;
     const std::string key(get_user_key(write.request.object().key()));
     if (write.record) {
       writes_by_key[key].push_back(&write);

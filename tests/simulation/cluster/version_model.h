@@ -9,15 +9,11 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
-#include "base/group_layout.h"
 #include "picket/client.h"
-#include "proto/client.pb.h"
-#include "store/index/key_value_index.h"
-#include "support/network.h"
+#include "simulation/cluster/write_recorder.h"
 
 namespace picket::sim {
 
@@ -41,10 +37,9 @@ struct VersioningCall {
 
 class VersionModel {
  public:
-  // Until this call, the model ignores all events.
-  void watch_bucket(BucketId bucket) { bucket_ = bucket; }
-  void on_message(const MessageView& message, Duration now);
-  void on_index_write(std::span<const IndexChange> changes, GroupLayout layout, Duration now);
+  explicit VersionModel(WriteRecorder& recorder) : recorder_(recorder) {}
+
+  void watch_bucket(BucketId bucket) { recorder_.watch_bucket(bucket_.emplace(bucket)); }
   void add_read(VersionRead read) { reads_[read.key].push_back(std::move(read)); }
   // The reference stays valid.
   VersioningCall& add_versioning_call(VersioningCall call) {
@@ -55,14 +50,7 @@ class VersionModel {
   [[nodiscard]] std::vector<std::string> find_violations() const;
 
  private:
-  using RequestId = std::pair<uint64_t, uint64_t>;
-  struct Write {
-    proto::WriteRequest request;
-    Duration send_time{};
-    Duration commit_time = Duration::max();  // It was committed by then.
-    std::optional<proto::RequestRecord> record;
-    std::vector<proto::ClientReply> replies;  // Those with a logged result.
-  };
+  using Write = RecordedWrite;
 
   [[nodiscard]] bool may_have_state(Versioning versioning, const Write& write) const;
   // Returns the first violation. `writes` are the key's committed ones, in the order of the log.
@@ -70,8 +58,7 @@ class VersionModel {
                                                      const std::vector<const Write*>& writes) const;
 
   std::optional<BucketId> bucket_;
-  std::map<RequestId, Write> writes_;
-  std::map<std::pair<Endpoint, uint64_t>, RequestId> attempts_;  // By sender and tag.
+  WriteRecorder& recorder_;
   std::map<std::string, std::vector<VersionRead>> reads_;
   // A new bucket has no versioning.
   std::deque<VersioningCall> versioning_calls_{{Versioning::kOff, {}, {}, true}};

@@ -191,6 +191,16 @@ SeedPlan draw_seed_plan(uint64_t seed) {
   if (seed % 3 == 0) plan.equal_body_probability = random.draw_choice({0.1, 0.6});
   plan.cluster.settings["hot_object_reads_per_s"] = random.draw_choice({"1", "1", "600"});
   plan.cluster.settings["hot_object_min_clients"] = "1";
+  // An accepted loss also loses events.
+  plan.has_feed =
+      (seed % 8 == 1 || seed % 8 == 4) && plan.damage_model != DamageModel::kEvidentDamage;
+  if (plan.has_feed) {
+    plan.cluster.settings["feed_max_bytes"] =
+        random.draw_choice({"2048", "8192", "1000000", "1000000"});
+    plan.cluster.settings["feed_window_events"] = random.draw_choice({"4", "16", "256"});
+    plan.cluster.settings["feed_trim_delay_ms"] = random.draw_choice({"0", "500", "3000"});
+    plan.cluster.settings["feed_recheck_delay_ms"] = random.draw_choice({"2000", "8000"});
+  }
   if (seed % 5 < 2) draw_coding(random, plan);
   if (seed % 5 == 2 || seed % 10 == 1) {
     plan.cluster.body_directory_mask = random.draw_bool(0.6) ? UINT64_MAX : random.draw_bits() | 1;

@@ -38,6 +38,7 @@ struct SeedPlan {
   // The run is long enough for request ids to expire and for chunks to be reclaimed.
   bool is_long = false;
   bool has_small_disks = false;  // They fill up during the run.
+  bool has_feed = false;         // A FeedWorkload runs too.
   bool has_versions = false;     // A VersionWorkload runs too.
   // The codes that erasure_code takes in turn with its other values. Empty: coding stays off.
   std::vector<ErasureCode> erasure_codes = {};

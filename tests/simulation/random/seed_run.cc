@@ -10,6 +10,7 @@
 #include "jobs/reclaimer.h"
 #include "simulation/cluster/convergence.h"
 #include "simulation/random/fault_injector.h"
+#include "simulation/random/feed_workload.h"
 #include "simulation/random/version_workload.h"
 #include "simulation/random/workload.h"
 
@@ -51,6 +52,8 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   }
   std::optional<VersionWorkload> version_workload;
   if (plan.has_versions) version_workload.emplace(cluster, plan);
+  std::optional<FeedWorkload> feed_workload;
+  if (plan.has_feed) feed_workload.emplace(cluster, plan);
   Workload workload(cluster, plan);
   FaultInjector injector(cluster, plan);
   const auto is_complete = [&] {
@@ -71,6 +74,9 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
     result.violations.emplace_back("P5: a call on versions did not finish");
   std::ranges::move(run_recovery_tasks(cluster, convergence, injector.get_recovery_tasks()),
                     std::back_inserter(result.violations));
+  if (feed_workload && result.violations.empty()) {
+    result.violations = feed_workload->check_deliveries(convergence);
+  }
   std::ranges::move(check_convergence(cluster, convergence), std::back_inserter(result.violations));
   if (version_workload && result.violations.empty())
     result.violations = version_workload->check_versions();

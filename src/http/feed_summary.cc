@@ -1,0 +1,34 @@
+#include "http/feed_summary.h"
+
+#include <fmt/format.h>
+
+#include "http/units.h"
+
+namespace picket {
+namespace {
+
+std::string describe_state(const proto::FeedStatus& feed, bool is_webhook) {
+  const proto::FeedBacklog& backlog = feed.backlog();
+  if (backlog.is_full()) return is_webhook ? "full: refuses writes" : "full: drops changes";
+  if (!backlog.last_error().empty()) return "retrying: " + backlog.last_error();
+  if (is_webhook && feed.subscription().gap_epoch() != 0) return "may have missed events";
+  return backlog.has_gap() ? "incomplete" : "ok";
+}
+
+}  // namespace
+
+std::vector<std::string> summarize_feed(const proto::FeedStatus& feed) {
+  const proto::Subscription& subscription = feed.subscription();
+  const proto::FeedBacklog& backlog = feed.backlog();
+  const bool is_webhook = subscription.kind() == proto::SUBSCRIPTION_WEBHOOK;
+  return {feed.bucket(),
+          is_webhook ? "webhook" : "replication",
+          subscription.name(),
+          subscription.destination(),
+          fmt::to_string(backlog.pending_count()),
+          backlog.is_lag_unknown() ? "unknown"
+                                   : format_duration(static_cast<double>(backlog.lag_ms()) / 1000),
+          describe_state(feed, is_webhook)};
+}
+
+}  // namespace picket
