@@ -155,7 +155,6 @@ TEST_F(ReplicationFeed, DeposedPrimaryWithAStoppedClockGrantsNoLease) {
   run_for(5s);
   p->freeze();
   cut_off({&p->get_host(), &late.client.get_host()});
-  receiver = &add_receiver();
   wait_for_failover(*p);
   run_for(kLease);
   late.concurrency = 1;
