@@ -11,6 +11,7 @@
 #include "base/version_state.h"
 #include "cli/arguments.h"
 #include "cli/cluster_records.h"
+#include "cli/coded_body_reader.h"
 #include "cli/commands.h"
 #include "cli/object_assembler.h"
 #include "cli/output.h"
@@ -92,7 +93,8 @@ class CopyReader {
         client_(session.get_threaded_client()),
         map_(fetch_map(session)),
         copy_(arguments.data_directory, arguments.body_directory, map_.get_layout(), group_,
-              arguments.retained_number),
+              arguments.retained_number,
+              [this, &session](const auto& record) { return assemble_body(session, record); }),
         assembler_(copy_, client_, map_, arguments.output_directory + "/chunks") {
     if (copy_.get_cluster_id() != map_.cluster_id ||
         arguments.group >= map_.get_layout().get_end_id()) {
@@ -111,6 +113,7 @@ class CopyReader {
   [[nodiscard]] const GroupRecord& get_group(const proto::ObjectRecord& record) const {
     return map_.get_group(map_.find_group(get_placement_hash(record.key())));
   }
+  std::optional<Buffer> assemble_body(Session& session, const proto::ObjectRecord& record);
   void add_lost_deletes(const std::set<std::string>& copy_keys);
   // `is_destroyed`: the copy has removed this version, and not only the key's current object.
   void add_lost_delete(const proto::ObjectRecord& record, Version last_version, bool is_destroyed);
@@ -124,6 +127,7 @@ class CopyReader {
   GroupId group_{arguments_.group};
   ThreadedClient& client_;
   ClusterMap map_;
+  std::optional<CodedBodyReader> coded_bodies_;
   StoredCopy copy_;
   ObjectAssembler assembler_;
   // By the prefix of their upload. Saving its object removes an entry.
@@ -177,6 +181,13 @@ void CopyReader::read_objects() {
       }
     }
   }
+}
+
+std::optional<Buffer> CopyReader::assemble_body(Session& session,
+                                                const proto::ObjectRecord& record) {
+  if (!coded_bodies_) coded_bodies_.emplace(session.get_client_options());
+  Result<Buffer> body = coded_bodies_->read_body(record);
+  return body.ok() ? std::optional(*std::move(body)) : std::nullopt;
 }
 
 // A copy has no record of an applied delete. It has deleted each of the group's objects that it
@@ -291,9 +302,10 @@ void CopyReader::save_object(const proto::ObjectRecord& record, const proto::Att
   }
   if (!body) {
     object["state"] = "missing";
+    const char* cause = record.has_coding() ? "too few holders have supplied its fragments"
+                                            : "this disk lacks its body";
     problems_.push_back(fmt::format(
-        "{}: {}", name,
-        is_in_copy ? "this disk lacks its body" : "its manifest is unreadable or was replaced"));
+        "{}: {}", name, is_in_copy ? cause : "its manifest is unreadable or was replaced"));
     return;
   }
   object["state"] = "saved";

@@ -26,16 +26,19 @@ Command Session::add_command(Command& parent, const std::string& name,
   return command;
 }
 
-ThreadedClient& Session::get_threaded_client() {
-  if (client_) return *client_;
+ClientOptions Session::get_client_options() const {
   const char* variable = std::getenv("PICKET_CONFIG");
   const std::string path = config_path_.empty() && variable != nullptr ? variable : config_path_;
   if (path.empty()) {
     throw_error(StatusCode::kInvalidArgument,
                 "no cluster is named: pass --config client.toml or set PICKET_CONFIG");
   }
-  const ClientOptions options{path, get_or_throw(parse_assignments(assignments_))};
-  client_ = get_or_throw(ThreadedClient::start(options, /*wait_for_map=*/false));
+  return {path, get_or_throw(parse_assignments(assignments_))};
+}
+
+ThreadedClient& Session::get_threaded_client() {
+  if (client_) return *client_;
+  client_ = get_or_throw(ThreadedClient::start(get_client_options(), /*wait_for_map=*/false));
   return *client_;
 }
 

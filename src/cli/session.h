@@ -31,6 +31,8 @@ class Session {
   [[nodiscard]] bool is_json() const { return is_json_; }
   [[nodiscard]] const std::string& get_config_path() const { return config_path_; }
   [[nodiscard]] const std::vector<std::string>& get_assignments() const { return assignments_; }
+  // Throws StatusError if no cluster is named.
+  [[nodiscard]] ClientOptions get_client_options() const;
 
   // These connect on first use, and throw StatusError.
   BlockingClient get_client();

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/version_state.h"
+#include "cli/run_loop.h"
 #include "config/status_error.h"
 #include "store/index/index_rows.h"
 #include "store/index/rocksdb_index.h"
@@ -33,8 +34,12 @@ void check_data_directory(const std::string& path) {
 }  // namespace
 
 StoredCopy::StoredCopy(const std::string& data_directory, const std::string& body_directory,
-                       GroupLayout layout, GroupId group, uint32_t retained_number)
-    : layout_(layout), group_(group), loop_(get_or_throw(EventLoop::create({}))) {
+                       GroupLayout layout, GroupId group, uint32_t retained_number,
+                       AssembleBody assemble_body)
+    : layout_(layout),
+      group_(group),
+      assemble_body_(std::move(assemble_body)),
+      loop_(get_or_throw(EventLoop::create({}))) {
   check_data_directory(data_directory);
   store_settings_.runs_maintenance = false;
   disk_ = get_or_throw(FileDisk::open(*loop_, data_directory, disk_settings_));
@@ -104,16 +109,7 @@ std::vector<GroupId> StoredCopy::list_aliases(GroupId group) const {
 
 template <class T>
 T StoredCopy::call_store(const std::function<void(Store::Done<T>)>& start_call) {
-  std::optional<Result<T>> outcome;
-  loop_->defer([&] {
-    start_call([&](Result<T> result) {
-      outcome = std::move(result);
-      loop_->stop("");
-    });
-  });
-  throw_if_failed(loop_->run());
-  if (!outcome) throw_error(StatusCode::kUnavailable, "the store stopped before it answered");
-  return get_or_throw(*std::move(outcome));
+  return get_or_throw(run_loop_until_done<T>(*loop_, start_call));
 }
 
 class StoredCopy::ChangeEditor final : public RowEditor {
@@ -192,7 +188,10 @@ std::optional<Buffer> StoredCopy::read_key(GroupId group, const std::string& key
     const auto body = changes.bodies.find(get_version(*change->second));
     if (body != changes.bodies.end()) return body->second;
   }
-  return call_store<ReadResult>([&](auto done) { store_->read_once(group, key, done); }).body;
+  const auto result =
+      call_store<ReadResult>([&](auto done) { store_->read_once(group, key, done); });
+  if (result.body || !result.record || !result.record->has_coding()) return result.body;
+  return assemble_body_(*result.record);
 }
 
 std::optional<Buffer> StoredCopy::read_body(const proto::ObjectRecord& record) {

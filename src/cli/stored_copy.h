@@ -20,10 +20,14 @@ namespace picket {
 // Every call blocks, and throws StatusError for a failure.
 class StoredCopy {
  public:
+  // Returns the body of a pending or coded record from its fragments, if they suffice.
+  using AssembleBody = std::function<std::optional<Buffer>(const proto::ObjectRecord&)>;
+
   // Recovers the store as a starting node does. A `retained_number` above 0 selects what that
   // rebuild of the replica removed (S21) instead, counted from the newest.
   StoredCopy(const std::string& data_directory, const std::string& body_directory,
-             GroupLayout layout, GroupId group, uint32_t retained_number);
+             GroupLayout layout, GroupId group, uint32_t retained_number,
+             AssembleBody assemble_body);
 
   [[nodiscard]] uint64_t get_cluster_id() const { return state_.boot.cluster_id; }
   // The version of the log's last entry. Empty for a retained copy, which has no log.
@@ -55,6 +59,7 @@ class StoredCopy {
 
   GroupLayout layout_;
   GroupId group_;
+  AssembleBody assemble_body_;
   DiskSettings disk_settings_;
   StoreSettings store_settings_;
   std::unique_ptr<EventLoop> loop_;

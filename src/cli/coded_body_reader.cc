@@ -1,0 +1,39 @@
+#include "cli/coded_body_reader.h"
+
+#include "cli/run_loop.h"
+
+namespace picket {
+
+CodedBodyReader::CodedBodyReader(const ClientOptions& options)
+    : client_(get_or_throw(ClientLoop::create(options))),
+      fragments_(client_->get_loop(), client_->get_core().get_map()),
+      assembler_(client_->get_loop(), client_->get_core().get_map(), fragments_) {
+  client_->get_loop().set_handler(this);
+  proto::AdminRequest request;
+  request.mutable_sync_map();
+  get_or_throw(run_loop_until_done<proto::AdminResult>(
+      client_->get_loop(), [&](auto done) { client_->get_core().run_command(request, done); }));
+}
+
+Result<Buffer> CodedBodyReader::read_body(const proto::ObjectRecord& record) {
+  return run_loop_until_done<Buffer>(client_->get_loop(),
+                                     [&](auto done) { assembler_.assemble_body(record, done); });
+}
+
+void CodedBodyReader::on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                                 std::span<const Buffer> bodies) {
+  if (sender.role == Role::kNode && envelope.has_fragment_reply()) {
+    fragments_.on_reply(NodeId{static_cast<uint32_t>(sender.id)}, envelope.fragment_reply(),
+                        bodies);
+  } else {
+    client_->get_core().on_message(sender, envelope, bodies);
+  }
+}
+
+void CodedBodyReader::on_connection_lost(const Endpoint& peer, bool refused) {
+  if (peer.role == Role::kNode)
+    fragments_.on_connection_lost(NodeId{static_cast<uint32_t>(peer.id)});
+  client_->get_core().on_connection_lost(peer, refused);
+}
+
+}  // namespace picket

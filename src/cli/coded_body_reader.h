@@ -1,0 +1,30 @@
+// Assembles coded bodies from their holders for `picket read-copy`. It needs no group, so it also
+// reads the bodies that only a kept copy names (E5). Holders answer only an administrator.
+#pragma once
+
+#include <memory>
+
+#include "client/client_loop.h"
+#include "node/erasure/body_assembler.h"
+
+namespace picket {
+
+// Every call blocks, and throws StatusError if it cannot reach the monitors.
+class CodedBodyReader final : private MessageHandler {
+ public:
+  explicit CodedBodyReader(const ClientOptions& options);
+
+  // Fails if too few holders have a fragment of `record`.
+  Result<Buffer> read_body(const proto::ObjectRecord& record);
+
+ private:
+  void on_message(const Endpoint& sender, const proto::Envelope& envelope,
+                  std::span<const Buffer> bodies) override;
+  void on_connection_lost(const Endpoint& peer, bool refused) override;
+
+  std::unique_ptr<ClientLoop> client_;
+  FragmentClient fragments_;
+  BodyAssembler assembler_;
+};
+
+}  // namespace picket
