@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <cmath>
-
 #include "base/test_hooks.h"
 #include "map/set_codec.h"
 #include "monitor/erasure/former_holders.h"
@@ -14,17 +12,17 @@
 namespace picket {
 namespace {
 
-constexpr double kRepairTimeConstantS = 5;
-constexpr double kReadTimeConstantS = 300;
+constexpr double kRepairWindowS = 5;
+constexpr double kMaxReadWindowS = 300;
 constexpr ErasureCode kDefaultCode{6, 3};
 // Each further fragment of a read costs a lookup in its holder's index, and the read itself.
 constexpr double kDiskReadsPerFragment = 2;
 
 void update_rate(double& rate, uint64_t& sampled, uint64_t total, double elapsed_s,
-                 double time_constant_s) {
+                 double window_s) {
   const double current = static_cast<double>(total - std::exchange(sampled, total)) / elapsed_s;
-  rate += (rate == 0 ? 1 : 1 - std::exp(-elapsed_s / time_constant_s)) * (current - rate);
-  if (rate < 0.01) rate = 0;
+  rate += std::min(elapsed_s / window_s, 1.0) * (current - rate);
+  if (current == 0 && rate < 0.01) rate = 0;
 }
 
 // The groups in one state, and the first of them.
@@ -59,11 +57,11 @@ IndexSet get_source_indexes(const ClusterView& view, SetId set) {
 }
 
 // A holder that has gone down or booted since the report is taken to lack all of its fragments.
-void add_missing_fragments(const ClusterView& view, GroupId group, IndexSet source_indexes,
-                           proto::ErasureStatus& erasure, GroupTallies& tallies) {
+void add_missing_fragments(const ClusterView& view, GroupId group, IndexSet complete_indexes,
+                           IndexSet source_indexes, proto::ErasureStatus& erasure,
+                           GroupTallies& tallies) {
   const ErasureCode code = view.get_map().erasure_code;
   const proto::CodingReport& report = get_last_coding(view, group);
-  const IndexSet complete_indexes = get_complete_indexes(view, group);
   const size_t incomplete_count = code.count_fragments() - complete_indexes.count();
   const size_t outdated_count =
       incomplete_count -
@@ -98,9 +96,12 @@ void add_group(const ClusterView& view, GroupId group, const SetRecord& set,
   if (has_all_fragments(view, group)) return;
   if (find_current_coding(view, group) == nullptr || Epoch{report.set_epoch()} != set.epoch) {
     tallies.unreported.add_group(group);
-  } else {
-    add_missing_fragments(view, group, source_indexes, erasure, tallies);
+    if (count_rows(report) == 0 ||
+        std::cmp_not_equal(report.holder_boot_ids_size(), set.holders.size()))
+      return;
   }
+  add_missing_fragments(view, group, match_holder_boots(view, set, report), source_indexes, erasure,
+                        tallies);
 }
 
 GroupTallies add_sets(const ClusterView& view, proto::ErasureStatus& erasure) {
@@ -186,12 +187,14 @@ void add_set_problems(const ClusterView& view, const GroupTallies& tallies,
 
 void ErasureReporter::sample_progress(double elapsed_s) {
   const FragmentTotals& totals = view_.get_fragments().get_totals();
+  const bool has_reads = totals.eligible_read_count + totals.coded_read_count != 0;
+  read_window_s_ = has_reads ? std::min(read_window_s_ + elapsed_s, kMaxReadWindowS) : 0;
   update_rate(repaired_bytes_per_s_, sampled_totals_.repaired_bytes, totals.repaired_bytes,
-              elapsed_s, kRepairTimeConstantS);
+              elapsed_s, repaired_bytes_per_s_ == 0 ? elapsed_s : kRepairWindowS);
   update_rate(eligible_reads_per_s_, sampled_totals_.eligible_read_count,
-              totals.eligible_read_count, elapsed_s, kReadTimeConstantS);
+              totals.eligible_read_count, elapsed_s, std::max(read_window_s_, elapsed_s));
   update_rate(coded_reads_per_s_, sampled_totals_.coded_read_count, totals.coded_read_count,
-              elapsed_s, kReadTimeConstantS);
+              elapsed_s, std::max(read_window_s_, elapsed_s));
 }
 
 void ErasureReporter::add_rates(proto::ErasureStatus& erasure) {

@@ -26,6 +26,7 @@ class ErasureReporter {
   double repaired_bytes_per_s_ = 0;
   double eligible_reads_per_s_ = 0;
   double coded_reads_per_s_ = 0;
+  double read_window_s_ = 0;  // The time over which those two are means.
   RecoveryEstimator estimator_;
 };
 

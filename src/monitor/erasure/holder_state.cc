@@ -23,21 +23,25 @@ bool may_have_fragments(const ClusterView& view, GroupId group) {
 }
 
 IndexSet get_complete_indexes(const ClusterView& view, GroupId group) {
-  const ClusterMap& map = view.get_map();
-  const SetRecord* set = find_set(map, group);
+  const SetRecord* set = find_set(view.get_map(), group);
   const proto::CodingReport* report = find_current_coding(view, group);
+  const bool is_current =
+      set != nullptr && report != nullptr &&
+      (Epoch{report->set_epoch()} == set->epoch || PICKET_WEAKENED("count_holders_of_old_set"));
+  return is_current ? match_holder_boots(view, *set, *report) : IndexSet();
+}
+
+IndexSet match_holder_boots(const ClusterView& view, const SetRecord& set,
+                            const proto::CodingReport& report) {
+  const ClusterMap& map = view.get_map();
   IndexSet indexes;
-  if (set == nullptr || report == nullptr ||
-      (Epoch{report->set_epoch()} != set->epoch && !PICKET_WEAKENED("count_holders_of_old_set")) ||
-      std::cmp_not_equal(report->holder_boot_ids_size(), set->holders.size())) {
-    return indexes;
-  }
-  for (int index = 0; index < report->holder_boot_ids_size(); ++index) {
-    const Member holder = set->holders[index];
-    const BootId boot_id{report->holder_boot_ids(index)};
-    indexes[index] = view.is_available(holder) && boot_id != BootId{} &&
-                     (boot_id == map.get_node(holder.node).boot_id ||
-                      PICKET_WEAKENED("count_holders_of_old_set"));
+  if (std::cmp_not_equal(report.holder_boot_ids_size(), set.holders.size())) return indexes;
+  for (int index = 0; index < report.holder_boot_ids_size(); ++index) {
+    const Member holder = set.holders[index];
+    const BootId boot_id{report.holder_boot_ids(index)};
+    indexes[index] =
+        view.is_available(holder) && boot_id != BootId{} &&
+        (boot_id == map.get_node(holder.node).boot_id || PICKET_WEAKENED("count_rebooted_holder"));
   }
   return indexes;
 }

@@ -24,6 +24,9 @@ bool may_have_fragments(const ClusterView& view, GroupId group);
 
 // E7: the indexes whose holders are up and have every fragment of `group`.
 IndexSet get_complete_indexes(const ClusterView& view, GroupId group);
+// The same by any `report`. That is only an estimate unless it is of the current interval and set.
+IndexSet match_holder_boots(const ClusterView& view, const SetRecord& set,
+                            const proto::CodingReport& report);
 // Whether `group` needs no fragment that is missing or unconfirmed.
 bool has_all_fragments(const ClusterView& view, GroupId group);
 // E6: whether each group of `set` has completed a round in its current interval and set, and still

@@ -99,6 +99,7 @@ class ErasureTest : public Harness {
         if (!is_complete)
           coding.set_missing_fragment_count(coding.missing_fragment_count() + row_count);
       }
+      coding.set_missing_fragment_bytes(coding.missing_fragment_count() * kMebibyte);
       if (completes_rounds && coding.missing_fragment_count() == 0) {
         coding.set_completed_map_epoch(to_number(node_map.epoch));
       }
@@ -339,7 +340,7 @@ TEST_F(ErasureTest, AWholeZoneMayStopWithoutASpareHolder) {
 
 TEST_P(ErasureRuleTest, AHolderThatHasBootedIsNotComplete) {
   start_coding();
-  weaken("count_holders_of_old_set");
+  weaken("count_rebooted_holder");
   reports_holders = false;
   for (const size_t index : {0, 1}) {
     nodes[get_holder(index)].host.kill_process();
@@ -347,6 +348,33 @@ TEST_P(ErasureRuleTest, AHolderThatHasBootedIsNotComplete) {
     world.run_for(5s);
   }
   EXPECT_EQ(check_stop({get_holder(2)}).ok(), !is_sound());
+}
+
+TEST_P(ErasureRuleTest, ANewHolderIsNotCompleteByTheReportOfAnEarlierSet) {
+  start_coding();
+  weaken("count_holders_of_old_set");
+  reports_holders = false;
+  const uint32_t id = get_holder(0);
+  ASSERT_TRUE(change_node(id, proto::NODE_DRAIN).ok());
+  world.run_for(15s);
+  ASSERT_NE(get_holder(0), id);
+  EXPECT_EQ(check_stop({get_holder(2)}).ok(), !is_sound());
+}
+
+TEST_F(ErasureTest, TheStatusPredictsAddedReadsAndTheEndOfARepair) {
+  start_coding();
+  incomplete_nodes = {get_holder(0)};
+  for (uint64_t second = 1; second <= 40; ++second) {
+    nodes[0].report_template.set_repaired_fragment_bytes(second * 2 * kMebibyte);
+    nodes[0].report_template.mutable_fragments()->set_eligible_read_count(second * 100);
+    world.run_for(1s);
+    get_status();
+  }
+  const proto::ErasureStatus erasure = get_status().erasure();
+  EXPECT_EQ(erasure.repair_bytes(), erasure.missing_fragment_count() * kMebibyte);
+  EXPECT_NEAR(erasure.remaining_s(), erasure.missing_fragment_count() / 2.0,
+              0.3 * erasure.remaining_s());
+  EXPECT_NEAR(erasure.added_disk_reads_per_s(), 1100, 150);
 }
 
 TEST_P(ErasureRuleTest, AFormerMemberStaysUntilEnoughHoldersAreComplete) {
