@@ -97,7 +97,7 @@ std::string format_event_record(const FeedDelivery& delivery, const GatewaySetti
       R"("bucket":{{"name":"{}","ownerIdentity":{{"principalId":{}}},"arn":"arn:aws:s3:::{}"}},)"
       R"("object":{{{}}}}}}}]}})",
       kind->record_version, quote_text(settings.region),
-      format_iso_time(WallTime(std::chrono::microseconds(delivery.event.time_us()))),
+      format_millisecond_time(WallTime(std::chrono::microseconds(delivery.event.time_us()))),
       kind->category, kind->action, owner, quote_text(delivery.subscription->name),
       delivery.subscription->bucket_name, owner, delivery.subscription->bucket_name,
       format_object_fields(delivery, *kind));

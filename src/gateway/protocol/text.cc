@@ -1,5 +1,6 @@
 #include "gateway/protocol/text.h"
 
+#include <fmt/compile.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
@@ -210,6 +211,15 @@ std::string format_iso_time(WallTime time) {
   std::string text = "0000-00-00T00:00:00.000Z";
   write_date(text, civil, 1);
   write_clock(text, 11, civil);
+  return text;
+}
+
+std::string format_millisecond_time(WallTime time) {
+  constexpr size_t kSecondsSize = std::string_view("1994-11-06T08:49:37").size();
+  std::string text = format_iso_time(time);
+  text.resize(kSecondsSize);
+  fmt::format_to(std::back_inserter(text), FMT_COMPILE(".{:03}Z"),
+                 time.time_since_epoch() / std::chrono::milliseconds(1) % 1000);
   return text;
 }
 

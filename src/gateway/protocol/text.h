@@ -40,6 +40,8 @@ std::string decode_uri(std::string_view text, bool is_strict = true);
 std::string format_http_time(WallTime time);     // Sun, 06 Nov 1994 08:49:37 GMT
 std::string format_iso_time(WallTime time);      // 1994-11-06T08:49:37.000Z
 std::string format_compact_time(WallTime time);  // 19941106T084937Z
+// As format_iso_time(), which rounds down to a second, but with the milliseconds.
+std::string format_millisecond_time(WallTime time);
 // Also accepts the two obsolete formats of RFC 9110, section 5.6.7.
 std::optional<WallSeconds> parse_http_time(std::string_view text);
 std::optional<WallSeconds> parse_iso_time(std::string_view text);

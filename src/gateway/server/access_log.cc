@@ -39,10 +39,7 @@ void append_field(std::string& line, std::string_view name, std::string_view tex
 }
 
 void format_record(const AccessRecord& record, std::string& line) {
-  constexpr size_t kSecondsSize = std::string_view("1994-11-06T08:49:37").size();
-  line.assign(R"({"time":")").append(format_iso_time(record.time), 0, kSecondsSize);
-  fmt::format_to(std::back_inserter(line), FMT_COMPILE(".{:03}Z\""),
-                 record.time.time_since_epoch() / std::chrono::milliseconds(1) % 1000);
+  line.assign(R"({"time":")").append(format_millisecond_time(record.time)) += '"';
   append_field(line, "request_id", record.request_id);
   append_field(line, "remote_address", record.remote_address);
   append_field(line, "forwarded_for", record.forwarded_for);

@@ -4,6 +4,7 @@
 #include "base/http_url.h"
 #include "expect_error.h"
 #include "gateway/feed/delivery_limiter.h"
+#include "gateway/feed/event_record.h"
 #include "gateway/feed/notification_rules.h"
 #include "gateway/feed/webhook_handler.h"
 
@@ -36,6 +37,12 @@ TEST(WebhookSignatureTest, MatchesTheSpecification) {
   EXPECT_EQ(sign_webhook("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw", "msg_p5jXN8AQM9LWM0D4loKWxJek",
                          "1614265330", R"({"test": 2432232314})"),
             "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=");
+}
+
+TEST(EventRecordTest, TimeHasMilliseconds) {
+  FeedDelivery delivery{.subscription = std::make_shared<BucketSubscription>()};
+  delivery.event.set_time_us(1'800'000'000'012'345);
+  EXPECT_THAT(format_event_record(delivery, {}), testing::HasSubstr("2027-01-15T08:00:00.012Z"));
 }
 
 TEST(DeliveryLimiterTest, SubscriptionsShareTheLimit) {
