@@ -20,8 +20,8 @@ constexpr Duration kEarlyBodyLifetime = std::chrono::seconds(4);
 void ExtentWriter::write_body(ExtentStream stream, uint32_t group,
                               const proto::ObjectRecord& object, Buffer body, Done done) {
   const auto early = std::ranges::find_if(early_bodies_, [&](const EarlyBody& other) {
-    return other.body.data() == body.data() && other.body.size() == body.size() &&
-           !other.record_done;
+    return stream == ExtentStream::kEntries && other.body.data() == body.data() &&
+           other.body.size() == body.size() && !other.record_done;
   });
   if (early == early_bodies_.end()) {
     return queue_write(stream, make_body_record(group, object), std::move(body), std::move(done));
