@@ -75,6 +75,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Deleted data, and compaction on a full-size node](deleted-data.md)
 - [Full disks, unreadable sectors and the segments of a lost index](full-disks.md)
 - [Large bodies in the store](large-bodies.md)
+- [Hard disks: a second directory, and erasure in place](hard-disks.md)
 - [Large objects](large-objects.md)
 - [Transport](transport.md)
 - [The bulk lane](bulk-lane.md)

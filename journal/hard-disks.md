@@ -1,0 +1,58 @@
+# Hard disks
+
+A node had one directory. On a hard disk, its log, index and thumbnails waited behind the seeks for photos. In a mixed cluster,
+the monitors demoted the nodes with 25 ms syncs. No hard disk was available, so every figure here is from a device that serves
+one request at a time, with 8 ms for a seek and 200 MB/s.
+
+## Knowing what the second device holds
+
+The body device can be empty, old or another node's while the index is current, and the reverse.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| A position in both directories, written with each body | A second seek for each put | Rejected |
+| That position, written periodically | A copy restored within the period passes | Rejected |
+| Reading each body's header at a start | 3.4 million seeks, or 7.6 hours, for 15 TB | Rejected |
+| Files that only grow, with their salts and ends in the index | One listing at a start | Chosen (S30) |
+
+So these files are never recycled, and their space is allocated without changing their size. Only a hole changes a file without changing its length. An old index
+beside a newer body directory would then name bodies that are zeros. Hence the token, which changes in both directories before each sweep.
+
+A lost body keeps its location. The likeliest cause of an empty directory is a disk that is not mounted, and that disk may return with the last copy.
+Recovery therefore reads the location again before it asks a peer.
+
+The log learned of a commit only with the group's next entry. After a lost body device, every idle group thus ended with an uncommitted entry without a body, and was
+rolled back. `RECORD_COMMIT` narrows that to the last tick.
+
+## One operation for a photo
+
+The header with the block checksums precedes the body, so a range read took two seeks.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| The checksums in the index row | Up to 1 KiB more in each photo's row | Rejected |
+| A checksum beside each block | Another format, and a copy of each body to remove them | Rejected |
+| One read from the header to the range's end | 5 ms for each MB before the range | Chosen |
+
+The store gives the device one request at a time, so that clients overtake background work. That gives up the drive's own reordering, which the simulated device does not have.
+A real disk may do better with a deeper queue. Queued appends to one file share a write of up to 8 MiB, which a refill needs to exceed half of the sequential rate.
+
+## Thumbnails
+
+A second device was not enough. A thumbnail still waited for a photo in two places.
+
+- **The group's log.** Entries commit in order, so a thumbnail behind a photo waited for that photo's seek and queue. The members now write a photo before it gets its version, and
+  its entry takes the finished extent. A refused write leaves a dead extent, so at most 64 MiB are written ahead.
+- **The client's window.** A read that waited for the disk looked like a queue in the node, and was hedged, which cost a second seek. The node now announces the body and its expected delay before the read.
+
+## Erasure in place
+
+Compaction rewrites a whole file for one dead body. Deleting 0.5% of the originals would rewrite about 75% of a node within the erasure deadline.
+
+A list of dead extents would need an entry from every path that drops a row, and one wrong entry destroys a body. A sweep instead derives the holes from the rows that exist,
+in one snapshot of all tables (S31). It costs one scan of the index on the SSD for 256 files, and no read of the hard disk. An open snapshot needs no wait, because it reads no body.
+
+## Slow disks
+
+A busy hard disk has a long queue by design, and a large body takes long by its size. The reported latency therefore leaves out the queue and the transfer.
+An idle device is read every 2 s, so that a hang is noticed without requests.
