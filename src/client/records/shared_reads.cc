@@ -109,8 +109,15 @@ void SharedReads::on_batch_result(uint64_t id, const Result<Record>& result) {
   }
   // One late read has met a stall or a write, and two have met a queue.
   const Duration latency = now - queue.send_time;
-  const Duration delay = std::min(latency, std::exchange(queue.previous_latency, latency)) -
-                         dispatcher_.get_limiter().get_base_latency();
+  Duration delay = std::min(latency, std::exchange(queue.previous_latency, latency)) -
+                   dispatcher_.get_limiter().get_base_latency();
+  // Unless the key is written all the time. The primary's other replies then overtake its reads.
+  if (result.ok() && delay > kTolerableDelay && !PICKET_WEAKENED("pace_written_key")) {
+    const ClusterMap& map = dispatcher_.get_map();
+    const GroupId group = map.find_group(get_placement_hash(queue.spec.key));
+    delay =
+        std::min(delay, dispatcher_.get_limiter().get_recent_delay(map.get_group(group).primary));
+  }
   if (batch.size() > 1 && result.ok() && delay > kTolerableDelay) {
     PICKET_COVER("client_paces_popular_key");
     dispatcher_.get_runtime().start_timer(

@@ -207,6 +207,28 @@ TEST_P(FlowControl, SilentNodeLeavesRoomForTheOthers) {
   EXPECT_EQ(run_reads(12'000, 500us, 600) > 1500, GetParam());
 }
 
+// Each read of the key waits 8 ms for a write, while its primary answers other reads at once.
+TEST_P(FlowControl, PopularKeyThatWaitsForWritesIsNotPaced) {
+  start_cluster("pace_written_key", {.group_count = 1, .settings = {.hedged_reads = false}});
+  size_t request_count = 0;
+  cluster->handler = [&](const FakeRequest& request) {
+    FakeResponse response = cluster->serve(request);
+    if (request.message.read().key().ends_with("old0")) {
+      ++request_count;
+      response.delay = 8ms;
+    }
+    return response;
+  };
+  std::vector<Read> reads;
+  for (int index = 0; index < 1000; ++index) {
+    reads.push_back(calls->start_get("old0"));
+    reads.push_back(calls->start_get("absent" + std::to_string(index)));
+    cluster->world.run_for(1ms);
+  }
+  for (const Read& read : reads) std::ignore = finish_call(cluster->world, read);
+  EXPECT_EQ(request_count < 100, GetParam()) << request_count;
+}
+
 TEST_P(FlowControl, PopularKeyHasOneReadInFlight) {
   start_cluster("no_shared_reads", {.settings = {.hedged_reads = false}});
   limit_nodes({{0, 1ms}, {1, 1ms}, {2, 1ms}});
