@@ -20,6 +20,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 
 - [Reads in one round trip, without leases](witness-reads.md)
 - [Witness reads and re-copies on 40 one-core hosts](witness-reads-on-hosts.md)
+- [What reads wait for while a rack is silent](two-replicas-floor.md)
 - [The gateway's key check travels with the read](key-check-with-the-read.md)
 - [Hedged reads, retries and warm connections](hedging.md)
 - [The client cache and hot objects](client-cache.md)
@@ -116,6 +117,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 ## Measurements
 
 - [Performance of the whole cluster](performance.md)
+- [The Zipf mix on six nodes](zipf-mix.md)
 - [Real hosts: what broke at each step](scale.md)
 - [The failure scenarios, with and without each mechanism](failure-scenarios.md)
 - [Faults on 40 hosts, beside the floor](fault-table.md)
