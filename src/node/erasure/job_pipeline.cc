@@ -3,7 +3,8 @@
 namespace picket {
 namespace {
 
-constexpr size_t kMaxRunningJobCount = 4;
+constexpr size_t kMaxRunningJobCount = 16;
+constexpr uint64_t kMaxRunningBytes = 3 * kMaxBodyBytes;  // No job starts beyond this.
 // A job then leaves the fetch window, so that one slow holder cannot fill it.
 constexpr Duration kOverdueTime = std::chrono::milliseconds(200);
 
@@ -20,7 +21,9 @@ void JobPipeline::schedule_next() {
 
 void JobPipeline::request_next() {
   if (context_.map.recovery_paused) stop_jobs();
-  if (is_waiting_ || running_count_ == kMaxRunningJobCount) return;
+  if (is_waiting_ || running_count_ == kMaxRunningJobCount || running_bytes_ > kMaxRunningBytes) {
+    return;
+  }
   if (next_index_ >= jobs_.count) {
     if (running_count_ == 0 && done_) std::exchange(done_, {})();
     return;
@@ -31,22 +34,24 @@ void JobPipeline::request_next() {
       cost, lifetime_.guard_callback([this, cost](ByteWindow::Slot slot) {
         context_.budget.acquire(
             cost, lifetime_.guard_callback(
-                      [this, slot = std::move(slot)]() mutable { start_job(std::move(slot)); }));
+                      [this, cost, slot = std::move(slot)]() mutable { start_job(cost, std::move(slot)); }));
       }));
 }
 
-void JobPipeline::start_job(ByteWindow::Slot slot) {
+void JobPipeline::start_job(uint64_t cost_bytes, ByteWindow::Slot slot) {
   is_waiting_ = false;
   schedule_next();
   if (next_index_ >= jobs_.count) return;
   ++running_count_;
+  running_bytes_ += cost_bytes;
   const auto held_slot = std::make_shared<ByteWindow::Slot>(std::move(slot));
   const TimerId timer =
       context_.runtime.start_timer(kOverdueTime, [held_slot] { held_slot->reset(); });
-  jobs_.start_job(next_index_++, lifetime_.guard_callback([this, held_slot, timer] {
+  jobs_.start_job(next_index_++, lifetime_.guard_callback([this, cost_bytes, held_slot, timer] {
     context_.runtime.cancel_timer(timer);
     held_slot->reset();
     --running_count_;
+    running_bytes_ -= cost_bytes;
     schedule_next();
   }));
 }

@@ -27,13 +27,14 @@ class JobPipeline {
  private:
   void schedule_next();
   void request_next();
-  void start_job(ByteWindow::Slot slot);
+  void start_job(uint64_t cost_bytes, ByteWindow::Slot slot);
 
   NodeContext& context_;
   Jobs jobs_;
   std::function<void()> done_;
   size_t next_index_ = 0;
   size_t running_count_ = 0;
+  uint64_t running_bytes_ = 0;
   bool is_waiting_ = false;  // For the budget.
   Lifetime lifetime_;
 };

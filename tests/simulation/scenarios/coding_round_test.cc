@@ -1,7 +1,6 @@
 // Rounds of erasure coding: encoding, repair, moves and erasure (E1, E2, E4, E7, E9, E11).
 #include "base/coding_state.h"
 #include "map/members.h"
-#include "simulation/cluster/payload.h"
 #include "simulation/scenarios/erasure_scenario.h"
 #include "unit/client/version_calls.h"
 
@@ -11,7 +10,6 @@ namespace {
 using proto::CODING_CODED;
 using proto::CODING_PENDING;
 using proto::CODING_REPLICATED;
-using testing::HasSubstr;
 
 class CodingRounds : public ErasureScenario {
  protected:
@@ -202,10 +200,48 @@ TEST_F(CodingRounds, WrongIndexOfThePrimaryErasesNoFragment) {
   expect_values(values);
 }
 
+TEST_F(CodingRounds, ShortScanOfThePrimarySendsNoList) {
+  start_with_coded_objects();
+  write_checkpoint(*p);
+  MemoryIndexState& index = p->get_index();
+  index.unscannable_key = std::ranges::find_if(index.entries, [](const auto& entry) {
+                            return entry.first.ends_with("key5");
+                          })->first;
+  const size_t& merge_count = count_messages({.from = p, .condition = is_list_merge});
+  put_object("small");
+  wait_until([&] { return get_replica(*p).needs_snapshot; });
+  EXPECT_EQ(merge_count, 0);
+  EXPECT_EQ(count_all_fragments(), 4 * kObjectCount);
+}
+
+TEST_F(CodingRounds, ClientsGetNoCoding) {
+  start_with_coded_objects();
+  const size_t& reply_count = count_messages({.condition = [](const MessageView& message) {
+    const proto::ClientReply& reply = message.envelope.client_reply();
+    return reply.object().has_coding() ||
+           std::ranges::any_of(reply.objects(), &proto::ObjectRecord::has_coding);
+  }});
+  EXPECT_TRUE(client->list().is_ok());
+  expect_values(values);
+  EXPECT_EQ(reply_count, 0);
+}
+
+TEST_F(CodingRounds, PauseOfRecoveryStopsTheCoding) {
+  start_with_coded_objects();
+  proto::AdminRequest request;
+  request.mutable_set_recovery()->set_paused(true);
+  ASSERT_TRUE(client->run_command(request).ok());
+  put_object("new", kBodyBytes);
+  run_for(1min);
+  EXPECT_FALSE(get_row("new").has_coding());
+  request.mutable_set_recovery()->set_paused(false);
+  ASSERT_TRUE(client->run_command(request).ok());
+  wait_until_settled();
+}
+
 TEST_F(CodingRounds, FragmentsOfARetainedRowStayAsLongAsItDoes) {
   options.settings["store_erase_time_ms"] = "400000";
   start_with_coded_objects();
-  const std::string key = get_row("key5").key();
   for (NodeServer* node : {b, c}) remove_row_and_its_hash(*node, "key5");
   scrub_cluster();
   wait_until([&] { return p->get_metric("store_retained_objects") == 1; }, 1min);
