@@ -43,7 +43,7 @@ Both are from real processes of a test build, on a machine at a load average of 
 
 ## Remaining risks
 
-- A round holds its group's pending and coded rows in memory, about 300 bytes each, and a node runs up to seven rounds.
+- A round holds its group's pending and coded rows in memory, about 600 bytes each with the lists, by estimate. A node runs up to seven rounds, or three once a group has over 40,000 such rows.
 - Agreement travels with heartbeats, so a round takes up to a second however small its group is.
 - E11 protects a stray's full copies from release, but not from catching up. If placement makes that node a member again while more than m fragments are lost, it applies the coded state and frees them.
 - `accept-loss` on a copy that was rolled back can revive a coded row whose fragments were erased after a deletion or a conversion back. That body is unavailable (E9).

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 // By RoundKind. A conversion never delays a repair, and neither delays a new primary's report.
 constexpr std::array<size_t, 3> kSlotCounts{2, 3, 2};
+// A round takes about 600 bytes for each listed row. Beyond this many, each kind has one slot.
+constexpr uint64_t kLargeListRowCount = 40'000;
 // The parts of store_erase_time_ms and of erasure_min_age_ms that may pass between two rounds.
 constexpr int kPeriodDivisor = 8;
 // New writes cause a scan at most this often, which bounds the scans' share of the CPU.
@@ -175,6 +177,17 @@ CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group
   return state.totals.pending_count() != 0 && can_code(state) ? Reason::kList : Reason::kNone;
 }
 
+// Groups are of similar size, so those that have been scanned stand for the others.
+bool CodingScheduler::may_have_large_lists() const {
+  std::optional<uint64_t> max_count;
+  for (const auto& [id, group] : groups_) {
+    const proto::CodingReport& totals = group.state.totals;
+    if (!group.state.has_report) continue;
+    max_count = std::max(max_count.value_or(0), totals.coded_count() + totals.pending_count());
+  }
+  return max_count.value_or(UINT64_MAX) > kLargeListRowCount;
+}
+
 bool CodingScheduler::can_serve(RoundKind kind, Reason reason) {
   return kind >= (reason == Reason::kConversion ? RoundKind::kConverting
                   : reason == Reason::kRepair   ? RoundKind::kRepairing
@@ -185,10 +198,10 @@ bool CodingScheduler::can_serve(RoundKind kind, Reason reason) {
 // takes the free slot in which it can do most. Regular lists would starve the conversions if they
 // could take their slots.
 void CodingScheduler::start_rounds() {
-  std::array<size_t, 3> free_counts = kSlotCounts;
+  std::array<size_t, 3> used_counts{};
   std::vector<std::tuple<Reason, ptrdiff_t, TimePoint, GroupId>> candidates;
   for (const auto& [id, group] : groups_) {
-    if (group.round) --free_counts.at(to_number(group.round->get_kind()));
+    if (group.round) ++used_counts.at(to_number(group.round->get_kind()));
     const Reason reason = find_reason(group);
     if (reason == Reason::kNone) continue;
     const auto is_complete = [this](const HolderState& holder) { return holder.is_complete(map_); };
@@ -196,14 +209,16 @@ void CodingScheduler::start_rounds() {
                             group.round_time, id);
   }
   std::ranges::sort(candidates);
+  const bool has_one_slot = !candidates.empty() && may_have_large_lists();
   for (const auto& [reason, complete_count, round_time, id] : candidates) {
     for (const RoundKind kind :
          {RoundKind::kConverting, RoundKind::kRepairing, RoundKind::kListing}) {
-      if (free_counts.at(to_number(kind)) == 0 || !can_serve(kind, reason) ||
+      size_t& used_count = used_counts.at(to_number(kind));
+      if (used_count >= (has_one_slot ? 1 : kSlotCounts.at(to_number(kind))) || !can_serve(kind, reason) ||
           (kind == RoundKind::kConverting && !has_conversion(groups_.at(id).state))) {
         continue;
       }
-      --free_counts.at(to_number(kind));
+      ++used_count;
       start_round(groups_.at(id), kind);
       break;
     }

@@ -45,6 +45,7 @@ class CodingScheduler {
   void update_groups();
   void restart_group(ScheduledGroup& group);
   [[nodiscard]] size_t count_sources(GroupId group) const;
+  [[nodiscard]] bool may_have_large_lists() const;
   [[nodiscard]] static bool can_serve(RoundKind kind, Reason reason);
   void poll_holders(ScheduledGroup& group);
   [[nodiscard]] Duration get_rescan_delay(const GroupCoding& state, bool has_new_writes) const;

@@ -229,12 +229,12 @@ TEST_F(CodingRounds, ClientsGetNoCoding) {
 TEST_F(CodingRounds, PauseOfRecoveryStopsTheCoding) {
   start_with_coded_objects();
   proto::AdminRequest request;
-  request.mutable_set_recovery()->set_paused(true);
+  request.set_set_recovery_paused(true);
   ASSERT_TRUE(client->run_command(request).ok());
   put_object("new", kBodyBytes);
   run_for(1min);
   EXPECT_FALSE(get_row("new").has_coding());
-  request.mutable_set_recovery()->set_paused(false);
+  request.set_set_recovery_paused(false);
   ASSERT_TRUE(client->run_command(request).ok());
   wait_until_settled();
 }
