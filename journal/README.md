@@ -15,6 +15,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Known damage is never outvoted, and recovery commands erase nothing](damaged-members.md)
 - [Erasing strays, and what protects a copy](strays-and-kept-copies.md)
 - [A replica checks its own index (S21)](index-checksum.md)
+- [Erasure coding: row states and rounds](erasure-coding.md)
 
 ## Reads
 

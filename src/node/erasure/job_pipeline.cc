@@ -33,8 +33,9 @@ void JobPipeline::request_next() {
   context_.budget.get_fetch_window().acquire(
       cost, lifetime_.guard_callback([this, cost](ByteWindow::Slot slot) {
         context_.budget.acquire(
-            cost, lifetime_.guard_callback(
-                      [this, cost, slot = std::move(slot)]() mutable { start_job(cost, std::move(slot)); }));
+            cost, lifetime_.guard_callback([this, cost, slot = std::move(slot)]() mutable {
+              start_job(cost, std::move(slot));
+            }));
       }));
 }
 
