@@ -56,6 +56,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Followers forward to the monitor leader](monitor-forwarding.md)
 - [Rebuilding the monitors](monitor-rebuild.md)
 - [Placement and moves](placement.md)
+- [Sets of fragment holders, and the monitors' guards](fragment-sets.md)
 - [Buckets in map deltas](bucket-deltas.md)
 - [Buckets' documents move to the monitors](bucket-documents.md)
 

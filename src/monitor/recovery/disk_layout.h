@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "map/cluster_map.h"
 #include "proto/report.pb.h"
 
@@ -20,7 +21,8 @@ inline uint32_t get_min_split_count(const ClusterMap& map, const proto::BootRequ
     if (count <= kMaxGroupCount - layout.initial_count) split_count = std::max(split_count, count);
   };
   for (const proto::ReplicaPosition& replica : request.replicas()) add_group(replica.group());
-  if (request.has_max_base_group()) add_group(request.max_base_group());
+  if (request.has_max_base_group() && !PICKET_WEAKENED("boot_ignores_bases"))
+    add_group(request.max_base_group());
   return split_count;
 }
 

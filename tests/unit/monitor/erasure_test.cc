@@ -413,6 +413,17 @@ TEST_F(ErasureTest, SetsSplitWithTheirGroupsAndKeepTheirHolders) {
   EXPECT_TRUE(wait_until_healthy());
 }
 
+TEST_P(ErasureRuleTest, ABaseOfAChildSplitsTheMap) {
+  start_coding();
+  weaken("boot_ignores_bases");
+  nodes[0].host.kill_process();
+  nodes[0].boot_request.set_max_base_group(71);
+  nodes[0].start();
+  world.run_for(2s);
+  EXPECT_EQ(map.is_live(GroupId{71}), is_sound());
+  EXPECT_EQ(map.sets.size(), is_sound() ? 4 : 3);
+}
+
 class ErasureRebuildTest : public ErasureRuleTest {
  protected:
   std::string take_backup() {

@@ -1,0 +1,115 @@
+// The monitors keep the fragments that are still needed, and find those that the map lacks (E6,
+// E10).
+#include "simulation/scenarios/erasure_scenario.h"
+
+namespace picket::sim {
+namespace {
+
+class FragmentGuards : public ErasureScenario {
+ protected:
+  Result<proto::AdminResult> run_command(const proto::AdminRequest& request) {
+    return cluster->get_admin().run_command(request);
+  }
+
+  proto::ClusterStatus get_status() {
+    proto::AdminRequest request;
+    request.mutable_get_status();
+    return run_command(request)->status();
+  }
+
+  bool is_ok_to_stop(const NodeServer& node) {
+    proto::AdminRequest request;
+    request.mutable_check_stop()->add_nodes(to_number(node.get_id()));
+    return run_command(request)->stop_check().ok();
+  }
+
+  uint32_t get_index(const NodeServer& holder) {
+    return std::ranges::find(get_set().holders, holder.get_id(), &Member::node) -
+           get_set().holders.begin();
+  }
+
+  // With 2+2, the body then needs the fragment of `index`.
+  void corrupt_two_other_fragments(const std::string& key, uint32_t index) {
+    for (const uint32_t offset : {1, 2}) corrupt_fragment(key, (index + offset) % 4);
+  }
+};
+
+TEST_F(FragmentGuards, DrainedNodeKeepsItsFragmentsUntilTheNewHolderHasThem) {
+  start_with_coded_objects();
+  NodeServer& drained = get_outside_holder();
+  const uint32_t index = get_index(drained);
+  drop_messages({.condition = is_fragment_store});
+  change_node(drained, proto::NODE_DRAIN);
+  wait_until([&] { return &get_holder(index) != &drained; });
+  run_for(30s);
+  EXPECT_EQ(get_status().nodes(to_number(drained.get_id())).fragment_range_count(), 1);
+  corrupt_two_other_fragments("key3", index);
+  expect_values(values);
+  clear_message_rules();
+  wait_until_settled(5min);
+  wait_until(
+      [&] { return get_status().nodes(to_number(drained.get_id())).fragment_range_count() == 0; });
+}
+
+TEST_F(FragmentGuards, ReturningDiskThatTheMapHasForgottenSuppliesTheLastFragments) {
+  start_with_coded_objects();
+  NodeServer& absent = get_outside_holder();
+  const uint32_t index = get_index(absent);
+  absent.kill();
+  wait_until([&] { return !is_up(absent); });
+  change_node(absent, proto::NODE_MARK_OUT);
+  wait_until([&] { return &get_holder(index) != &absent && get_set().former_holders.empty(); },
+             2min);
+  corrupt_fragment("key3", index);
+  corrupt_two_other_fragments("key3", index);
+  scrub_cluster();
+  wait_until([&] { return get_status().erasure().undecodable_count() == 1; });
+  EXPECT_NE(get_status().health(), "ok");
+  absent.start();
+  wait_until_settled();
+  expect_values(values);
+}
+
+TEST_F(FragmentGuards, NoHolderMayStopWhileAnotherIsBeingRepaired) {
+  start_with_coded_objects();
+  NodeServer& wiped = get_outside_holder();
+  NodeServer& other = get_holder((get_index(wiped) + 1) % 4);
+  EXPECT_TRUE(is_ok_to_stop(other));
+  drop_messages({.condition = is_fragment_store});
+  wiped.kill();
+  wiped.wipe_disk();
+  wiped.start();
+  run_for(20s);
+  EXPECT_FALSE(is_ok_to_stop(other));
+  EXPECT_EQ(get_status().erasure().missing_fragment_count(), kObjectCount);
+  clear_message_rules();
+  wait_until([&] { return is_ok_to_stop(other); }, 5min);
+}
+
+TEST_F(FragmentGuards, RebuildFromABackupBeforeTheCodeMovesNoFragment) {
+  start_with_objects();
+  proto::AdminRequest request;
+  request.mutable_get_backup();
+  const std::string backup = run_command(request)->backup();
+  set_erasure_code("2+2");
+  wait_until([&] { return count_rows(proto::CODING_CODED) == kObjectCount; });
+  wait_until_settled();
+  const std::vector<Member> holders = get_set().holders;
+  for (Server* server : cluster->get_servers()) server->cut_power();
+  for (MonitorServer& monitor : cluster->get_monitors()) {
+    monitor.wipe_disk();
+    monitor.permit_bootstrap();
+  }
+  for (Server* server : cluster->get_servers()) server->start();
+  run_for(15s);
+  request.mutable_rebuild()->set_backup(backup);
+  ASSERT_TRUE(run_command(request).ok());
+  run_for(30s);
+  expect_values(values);
+  ASSERT_FALSE(cluster->get_map().sets.empty());
+  EXPECT_EQ(get_set().holders, holders);
+  EXPECT_EQ(sum_metric("node_coding_repaired_bytes_total"), 0);
+}
+
+}  // namespace
+}  // namespace picket::sim
