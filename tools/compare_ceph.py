@@ -12,12 +12,13 @@ import statistics
 import time
 
 from harness import system
-from harness.ceph_cluster import CEPH_PACKAGES, CephCluster
+from harness.ceph_cluster import CephCluster
 from harness.comparison import (
     PAUSE_S,
     Case,
     CaseRuns,
     System,
+    build_programs,
     count_failures,
     get_median,
     measure_cases,
@@ -26,7 +27,6 @@ from harness.comparison import (
     start_picket,
 )
 from harness.figures import Figure
-from harness.system import run_command
 
 REPLICA_COUNT = 3
 CASES = {
@@ -71,22 +71,6 @@ def list_figures(case: Case, runs: CaseRuns) -> list[Figure]:
     return figures
 
 
-def build_programs(options: argparse.Namespace) -> None:
-    """Builds build/release, with the librados driver unless Ceph is left out."""
-    system.install_packages(["fio"])
-    if not options.without_ceph:
-        system.install_packages(CEPH_PACKAGES)
-    if options.program_directory is not None:
-        return
-    print("Building", flush=True)
-    run_command(["make", "-C", system.REPOSITORY, "build"])
-    options.program_directory = system.DEFAULT_PROGRAM.parent
-    if not options.without_ceph:
-        build_directory = options.program_directory.parent
-        run_command(["cmake", "-DPICKET_BUILD_RADOS_BENCH=ON", build_directory])
-        run_command(["cmake", "--build", build_directory, "--target", "picket-rados-bench"])
-
-
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
@@ -96,6 +80,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> int:
     options = parse_options()
+    system.install_packages(["fio"])
     build_programs(options)
     print(
         f"{options.nodes} Picket nodes and {options.osds} Ceph OSDs on {len(options.server_cpus)} "

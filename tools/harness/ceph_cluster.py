@@ -1,7 +1,8 @@
 """A Ceph cluster on loopback, from Debian's packages, to compare Picket with.
 
 It has three monitors, a manager, and BlueStore OSDs in three racks. The pool `bench` keeps three
-copies. Authentication, debug logs, scrubbing and the operation tracker are off, in Ceph's favor.
+copies, or is erasure-coded. Authentication, debug logs, scrubbing and the operation tracker are
+off, in Ceph's favor.
 """
 
 import configparser
@@ -38,14 +39,23 @@ def find_free_ports(count: int) -> list[int]:
 
 
 class CephCluster:
-    def __init__(self, directory: Path, cpus: Sequence[int]) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        cpus: Sequence[int],
+        erasure_code: tuple[int, int] | None = None,
+        osd_settings: Mapping[str, str] | None = None,
+    ) -> None:
+        """`erasure_code` holds the numbers of data and parity chunks of every pool."""
         self.config_path = directory / "ceph.conf"
         self._directory = directory
         self._cpus = cpus
-        self._processes: list[subprocess.Popen[bytes]] = []
+        self._erasure_code = erasure_code
+        self._osd_settings = osd_settings or {}
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def list_pids(self) -> list[int]:
-        return [process.pid for process in self._processes]
+        return [process.pid for process in self._processes.values()]
 
     @contextlib.contextmanager
     def start(
@@ -59,9 +69,29 @@ class CephCluster:
             self._set_up_pools(pools)
             yield
         finally:
-            for process in self._processes:
+            for process in self._processes.values():
                 process.kill()
                 process.wait()
+
+    def kill_osd(self, osd_id: int) -> None:
+        """Returns once the monitors have marked it down."""
+        up_count = self._count_up_osds()
+        process = self._processes.pop(f"osd.{osd_id}")
+        process.kill()
+        process.wait()
+        wait_until(lambda: self._count_up_osds() < up_count, 120, f"OSD {osd_id} is down")
+
+    def mark_out(self, osd_ids: Sequence[int]) -> None:
+        self._run_ceph("osd", "out", *osd_ids)
+
+    def fetch_group_states(self) -> dict[str, int]:
+        """Returns the number of placement groups in each state."""
+        summary = json.loads(self._run_ceph("pg", "stat", "-f", "json"))["pg_summary"]
+        return {state["name"]: state["num"] for state in summary["num_pg_by_state"]}
+
+    def fetch_stored_bytes(self, osd_id: int) -> int:
+        nodes = json.loads(self._run_ceph("osd", "df", f"osd.{osd_id}", "-f", "json"))["nodes"]
+        return int(nodes[0]["kb_used_data"]) << 10
 
     def _run_ceph(self, *arguments: object) -> str:
         return run_command(["ceph", "-c", self.config_path, "--connect-timeout", 60, *arguments])
@@ -71,10 +101,8 @@ class CephCluster:
         # The size of the allocator's cache is the one in Debian's /etc/default/ceph.
         environment = os.environ | {"TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES": str(128 << 20)}
         with open(self._directory / f"{kind}.{name}.out", "wb") as output:
-            self._processes.append(
-                subprocess.Popen(
-                    make_command(command, self._cpus), stdout=output, stderr=output, env=environment
-                )
+            self._processes[f"{kind}.{name}"] = subprocess.Popen(
+                make_command(command, self._cpus), stdout=output, stderr=output, env=environment
             )
 
     def _write_config(self, cluster_id: str, addresses: Sequence[str], shard_count: int) -> None:
@@ -104,6 +132,7 @@ class CephCluster:
             "osd_op_num_threads_per_shard": "2",
             "osd_enable_op_tracker": "false",
             "osd_crush_update_on_start": "false",
+            **self._osd_settings,
         }
         config["client"] = {
             "public_addr": "",
@@ -163,8 +192,14 @@ class CephCluster:
         self._run_ceph("osd", "crush", "rule", "create-replicated", "racks", "default", "rack")
         for flag in ("noscrub", "nodeep-scrub"):
             self._run_ceph("osd", "set", flag)
+        pool_type = ["replicated", "racks"]
+        if self._erasure_code is not None:
+            data_count, parity_count = self._erasure_code
+            profile = ["plugin=isa", "technique=cauchy", f"k={data_count}", f"m={parity_count}"]
+            self._run_ceph("osd", "erasure-code-profile", "set", "coded", *profile)
+            pool_type = ["erasure", "coded"]
         for name, count in pools.items():
-            self._run_ceph("osd", "pool", "create", name, count, count, "replicated", "racks")
+            self._run_ceph("osd", "pool", "create", name, count, count, *pool_type)
         group_count = sum(pools.values())
         wait_until(lambda: self._is_clean(group_count), 180, "every placement group is clean")
         self._run_ceph("balancer", "off")

@@ -13,6 +13,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from harness import system
+from harness.ceph_cluster import CEPH_PACKAGES
 from harness.figures import Figure, format_number
 from harness.load import count_wrong_results, start_load
 from harness.picket_cluster import PicketCluster
@@ -146,6 +147,21 @@ def measure_case(
     return runs
 
 
+def build_programs(options: argparse.Namespace) -> None:
+    """Builds build/release, with the librados driver unless Ceph is left out."""
+    if not options.without_ceph:
+        system.install_packages(CEPH_PACKAGES)
+    if options.program_directory is not None:
+        return
+    print("Building", flush=True)
+    run_command(["make", "-C", system.REPOSITORY, "build"])
+    options.program_directory = system.DEFAULT_PROGRAM.parent
+    if not options.without_ceph:
+        build_directory = options.program_directory.parent
+        run_command(["cmake", "-DPICKET_BUILD_RADOS_BENCH=ON", build_directory])
+        run_command(["cmake", "--build", build_directory, "--target", "picket-rados-bench"])
+
+
 def start_picket(
     stack: contextlib.ExitStack, options: argparse.Namespace, gateway_count: int
 ) -> tuple[Path, System]:
@@ -206,6 +222,15 @@ def print_summary(
     return is_met
 
 
+def divide_cpus(options: argparse.Namespace) -> None:
+    """Sets `server_cpus`, unless it is given, and `client_cpus`."""
+    cpus = sorted(os.sched_getaffinity(0))
+    options.server_cpus = options.server_cpus or cpus[: min(12, len(cpus) // 2)]
+    options.client_cpus = [cpu for cpu in cpus if cpu not in options.server_cpus]
+    if not options.server_cpus or not options.client_cpus:
+        raise HarnessError("the servers and the load generator each need a core of their own")
+
+
 def parse_common_options(
     parser: argparse.ArgumentParser, cases: Mapping[str, Case]
 ) -> argparse.Namespace:
@@ -228,9 +253,5 @@ def parse_common_options(
         parser.error(f"unknown case {unknown.pop()}; the cases are {', '.join(cases)}")
     if options.runs < 1 or options.osds < 3:
         parser.error("--runs must be at least 1, and --osds at least 3")
-    cpus = sorted(os.sched_getaffinity(0))
-    options.server_cpus = options.server_cpus or cpus[: min(12, len(cpus) // 2)]
-    options.client_cpus = [cpu for cpu in cpus if cpu not in options.server_cpus]
-    if not options.server_cpus or not options.client_cpus:
-        raise HarnessError("the servers and the load generator each need a core of their own")
+    divide_cpus(options)
     return options
