@@ -29,7 +29,7 @@ class RequestRouter {
         watcher_(watcher),
         relay_(relay),
         streams_(streams),
-        reads_(context, groups, recovery, detector, assembler),
+        reads_(context, settings, groups, recovery, detector, assembler),
         listings_(context, settings, groups, streams) {}
 
   void on_request(const Endpoint& client, const proto::ClientRequest& request,
@@ -40,6 +40,7 @@ class RequestRouter {
   [[nodiscard]] uint64_t get_request_count(proto::ClientRequest::OperationCase operation) const {
     return request_counts_.at(operation);
   }
+  [[nodiscard]] uint64_t get_eligible_read_count() const { return reads_.get_eligible_count(); }
   [[nodiscard]] size_t get_held_count() const { return held_.size(); }
 
  private:
