@@ -391,7 +391,8 @@ void FragmentHolder::fill_report(proto::NodeReport& report) const {
     for (const auto& [owner, base] : table.bases) {
       proto::FragmentReport& fragments = *report.mutable_fragments();
       fragments.set_fragment_bytes(fragments.fragment_bytes() + base.stored_bytes);
-      for (const GroupId group : map.get_layout().list_live_descendants(owner)) {
+      const std::vector<GroupId> groups = map.get_layout().list_live_descendants(owner);
+      for (const GroupId group : groups) {
         if (base.kept_count != 0) kept_bases[group] = std::max(kept_bases[group], base.kept_base);
         const SetId set = find_set_id(map, group);
         proto::FragmentRange*& range = ranges[set];
@@ -401,6 +402,7 @@ void FragmentHolder::fill_report(proto::NodeReport& report) const {
           range->set_set(to_number(set));
           range->set_is_kept(true);
         }
+        range->set_stored_bytes(range->stored_bytes() + base.stored_bytes / groups.size());
         if (!is_kept(group, base)) range->set_is_kept(false);
         if (state == states_.end() || !state->second.answered_ranges.contains(group)) continue;
         range->set_missing_count(range->missing_count() +

@@ -166,7 +166,7 @@ void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record
   // A body whose ranges are read again and again is loaded whole, and so is cached.
   entry.range_read_bytes += length;
   const bool is_read_often = entry.range_read_bytes > kRangeReadFactor * size;
-  if (is_coded(entry.row)) {
+  if (entry.row.segment() == 0) {  // It is coded.
     if (is_read_often) entry.range_read_bytes = 0;
     return request.done(ReadResult{.record = std::move(record), .is_worth_caching = is_read_often});
   }

@@ -73,7 +73,6 @@ TEST_F(CodedReads, CacheAnswersRepeatedReadsAndRanges) {
 
 TEST_F(CodedReads, ObjectWithoutFragmentsIsUnavailableAndNeverAbsent) {
   start_with_large_object();
-  std::vector<DiskImage> images;
   for (NodeServer& node : cluster->get_nodes())
     node.get_disk().conditions.read_failure_probability = 1;
   SimulatedClient& reader = add_client({{"client_request_timeout_ms", "500"}});
@@ -84,7 +83,7 @@ TEST_F(CodedReads, ObjectWithoutFragmentsIsUnavailableAndNeverAbsent) {
 }
 
 TEST_F(CodedReads, ReadOfAReplacedVersionWhoseFragmentsAreErasedReturnsTheNewOne) {
-  options.settings["store_erase_time_ms"] = "8000";
+  options.settings["store_erase_time_ms"] = "10000";
   start_with_large_object();
   SimulatedClient& reader = add_reader();
   hold_messages({.condition = is_fragment_read});

@@ -73,6 +73,7 @@ TEST(FragmentTable, CountsAsLiveBytesButNotAsObjects) {
   EXPECT_NEAR(store.get_disk_report().live_bytes(), 490'000, 200);
   EXPECT_EQ(store.get_disk_report().object_count(), 0);
   EXPECT_EQ(cluster.get_report().fragment_bytes(), 490'000);
+  EXPECT_EQ(cluster.get_report().ranges(0).stored_bytes(), 490'000);
   ASSERT_TRUE(cluster.merge_list(make_version(1, 6), {}).ok());
   EXPECT_EQ(store.get_disk_report().live_bytes(), 0);
 }
