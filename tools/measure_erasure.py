@@ -37,6 +37,7 @@ GROUP_COUNT = 256
 OBJECT_BYTES = {"4m": 4 << 20, "600k": 600 << 10}
 MEDIA_MEAN_BYTES = 1_200_000
 TIMEOUT_S = 900
+UNIFORM_READS = ("--read-fraction", 1, "--zipf", 0)
 # Ceph's recovery is unthrottled, as Picket's is without clients.
 OSD_SETTINGS = {
     "bluestore_default_buffered_read": "false",
@@ -82,7 +83,8 @@ class Trial:
         command = [*self.target.command, *self.object_options, "--preloaded", *arguments]
         command += ["--duration", duration_s or self.options.duration, "--clients", 8]
         report: Json = {}
-        with start_load(command, self.target.config_path, self.options.client_cpus, WARMUP_S) as load:
+        cpus = self.options.client_cpus
+        with start_load(command, self.target.config_path, cpus, WARMUP_S) as load:
             load.sleep_until(0)
             yield report
             if duration_s:
@@ -106,7 +108,7 @@ class Trial:
     def measure_throughput(self, name: str, object_bytes: int) -> None:
         pids = self.target.list_pids()
         concurrency = (256 << 20) // object_bytes
-        with self.run_load("--read-fraction", 1, "--zipf", 0, "--concurrency", concurrency) as report:
+        with self.run_load(*UNIFORM_READS, "--concurrency", concurrency) as report:
             start_cpu_s = system.get_cpu_seconds(pids)
             time.sleep(self.options.duration)
             cpu_s = system.get_cpu_seconds(pids) - start_cpu_s
@@ -114,7 +116,7 @@ class Trial:
         self.record_rate(name, byte_count, self.options.duration, cpu_s)
 
     def measure_latency(self, name: str, fault: Callable[[], None] = lambda: None) -> Json:
-        with self.run_load("--read-fraction", 1, "--zipf", 0, "--rate", self.options.rate) as report:
+        with self.run_load(*UNIFORM_READS, "--rate", self.options.rate) as report:
             fault()
         for percentile in ("p50", "p99"):
             self.values[f"{name} {percentile} (ms)"] = report["get"][f"{percentile}_ms"]
@@ -135,7 +137,8 @@ class CodedCluster:
         return sum(self.cluster.fetch_node_metrics(node)[name] for node in nodes)
 
     def read_memory_mib(self, field: str) -> list[float]:
-        texts = [Path(f"/proc/{pid}/status").read_text() for pid in self.cluster.list_pids(role="node")]
+        pids = self.cluster.list_pids(role="node")
+        texts = [Path(f"/proc/{pid}/status").read_text() for pid in pids]
         return [int(text.split(f"{field}:")[1].split()[0]) / 1024 for text in texts]
 
     def get_erasure_status(self) -> Json:
@@ -192,7 +195,8 @@ def measure_coded_latency(coded: CodedCluster, trial: Trial, replicated: Json) -
     silent = trial.measure_latency(
         "a silent holder", lambda: coded.cluster.inject_fault("slow_disk", "node:0", **hang_reads)
     )
-    values["p99.9, a silent holder over none"] = silent["get"]["p999_ms"] / healthy["get"]["p999_ms"]
+    ratio = silent["get"]["p999_ms"] / healthy["get"]["p999_ms"]
+    values["p99.9, a silent holder over none"] = ratio
     coded.cluster.inject_fault("restore_disk", "node:0")
     wait_until(lambda: coded.cluster.get_status()["health"] == "ok", TIMEOUT_S, "the health is ok")
 
@@ -231,7 +235,7 @@ def measure_ceph(options: argparse.Namespace, object_bytes: int, object_count: i
     with system.create_work_directory(options.work_directory) as directory:
         code = (DATA_COUNT, PARITY_COUNT)
         ceph = CephCluster(directory / "ceph", options.server_cpus, code, OSD_SETTINGS)
-        with ceph.start(SERVER_COUNT, 256 + options.data_mib // 3, {"bench": GROUP_COUNT // 2}):
+        with ceph.start(SERVER_COUNT, 1024 + options.data_mib // 4, {"bench": GROUP_COUNT // 2}):
             driver = options.program_directory / "picket-rados-bench"
             target = System("ceph", [driver], ceph.config_path, ceph.list_pids)
             trial = Trial(target, ["--size", object_bytes, "--objects", object_count], options, {})
@@ -276,7 +280,7 @@ def measure_media(options: argparse.Namespace) -> Values:
         peaks = zip(coded.read_memory_mib("VmHWM"), steady_mib)
         values["most added memory of a node (MiB)"] = max(peak - start for peak, start in peaks)
         time.sleep(3 * options.duration)  # The last uploads are coded, and compaction ends.
-        data_bytes = coded.cluster.run_client("bucket", "usage", "bench")["bytes"]
+        data_bytes = coded.cluster.run_client("bucket", "usage", "bench")["body_bytes"]
         values["live bytes over the data"] = coded.sum_metric("store_live_bytes") / data_bytes
         values["files over the data"] = coded.sum_metric("store_segment_bytes") / data_bytes
         return values
@@ -350,11 +354,14 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     build_programs(options)
-    results = {case: measure_case(case, options) for case in options.cases}
+    results = {}
+    is_met = True
+    for case in options.cases:
+        results[case] = measure_case(case, options)
+        is_met &= print_case(case, results[case])
     if options.output:
         options.output.write_text(json.dumps(results, indent=1) + "\n")
-    verdicts = [print_case(case, runs) for case, runs in results.items()]
-    return 0 if all(verdicts) else 1
+    return 0 if is_met else 1
 
 
 if __name__ == "__main__":
