@@ -10,6 +10,7 @@
 #include "base/disk.h"
 #include "base/runtime.h"
 #include "store/body_device/body_queue.h"
+#include "store/fragment_store.h"
 #include "store/index/key_value_index.h"
 #include "store/latency_window.h"
 #include "store/segments/segment_format.h"
@@ -44,6 +45,12 @@ struct StoreContext {
   // Whether a body of this size gets an extent.
   [[nodiscard]] bool is_large_body(uint64_t size) const {
     return body_queue ? size >= settings.body_dir_min_bytes : settings.is_large_body(size);
+  }
+
+  // Likewise for a copy of a body. A fragment of the widest code is smaller than any large body,
+  // and would otherwise fill the device of the index.
+  [[nodiscard]] bool is_large_body(uint64_t size, GroupId group) const {
+    return is_large_body(body_queue && is_fragment_group(group) ? 2 * size : size);
   }
 
   [[nodiscard]] bool is_in_body_directory(uint64_t segment) const {

@@ -133,8 +133,10 @@ void FragmentHolder::store_fragment(FragmentTableId table, const FragmentId& fra
   const GroupId group = context_.map.find_group(fragment.placement_hash);
   if (!is_holder(table, group)) return done(make_stale_status("this node is not the holder"));
   // A release would remove the base, and leave a fragment that no report names.
-  if (!states_[table].releasing_groups.empty()) {
-    return done({StatusCode::kUnavailable, "the holder is erasing a range of this table"});
+  if (std::ranges::any_of(states_[table].releasing_groups, [&](GroupId releasing) {
+        return context_.map.get_layout().overlaps(releasing, group);
+      })) {
+    return done({StatusCode::kUnavailable, "the holder is erasing this range"});
   }
   if (context_.store.get_available_bytes() < bytes.size()) {
     PICKET_COVER("holder_lacks_space");
@@ -313,19 +315,21 @@ void FragmentHolder::on_release(const proto::FragmentRelease& release) {
   if (BootId{release.boot_id()} != context_.boot_id && !PICKET_WEAKENED("release_ignores_boot")) {
     return;
   }
+  // A group has one such job at a time. The monitors repeat both until the report changes.
+  for (const proto::ReplicaPosition& discarded : release.discarded_bases()) {
+    const GroupId group{discarded.group()};
+    if (!context_.map.is_live(group)) continue;
+    for (const FragmentTableId table : store_.get_tables() | std::views::keys) {
+      if (!states_[table].releasing_groups.insert(group).second) continue;
+      add_job(table, [=, this] { discard_marks(table, group, get_version(discarded)); });
+    }
+  }
   for (const proto::FragmentRelease::Range& range : release.ranges()) {
     const FragmentTableId table = get_fragment_table(range.table());
     if (!store_.get_tables().contains(table) || !may_release(range)) continue;
     for (const GroupId group : list_set_groups(context_.map, SetId{range.set()})) {
       if (!states_[table].releasing_groups.insert(group).second) continue;
       add_job(table, [=, this] { release_group(range, group); });
-    }
-  }
-  for (const proto::ReplicaPosition& discarded : release.discarded_bases()) {
-    const GroupId group{discarded.group()};
-    for (const FragmentTableId table : store_.get_tables() | std::views::keys) {
-      if (!states_[table].releasing_groups.insert(group).second) continue;
-      add_job(table, [=, this] { discard_marks(table, group, get_version(discarded)); });
     }
   }
 }

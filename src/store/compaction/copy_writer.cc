@@ -14,7 +14,7 @@ constexpr uint32_t kMaxIdleTicks = 20;
 
 void CopyWriter::write_copy(BodyReference reference, Buffer body, std::function<void()> done) {
   moved_bytes_ += body.size();
-  if (context_.is_large_body(body.size())) {
+  if (context_.is_large_body(body.size(), reference.group)) {
     return log_.append_body(SegmentLog::kCompaction, to_number(reference.group), reference.object,
                             std::move(body), std::move(done));
   }

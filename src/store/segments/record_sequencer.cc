@@ -51,7 +51,7 @@ uint64_t RecordSequencer::append_record(disk_format::Record record, Buffer body)
 void RecordSequencer::append_body(SegmentLog::Queue queue, uint32_t group,
                                   const proto::ObjectRecord& object, Buffer body,
                                   std::function<void()> done) {
-  if (!context_.is_large_body(body.size())) {
+  if (!context_.is_large_body(body.size(), GroupId{group})) {
     return log_.append_record(queue, make_body_record(group, object), std::move(body),
                               std::move(done));
   }

@@ -78,6 +78,18 @@ TEST(FragmentTable, CountsAsLiveBytesButNotAsObjects) {
   EXPECT_EQ(store.get_disk_report().live_bytes(), 0);
 }
 
+TEST(FragmentTable, TheSmallestFragmentOfTheWidestCodeGoesToTheBodyDirectory) {
+  HolderCluster cluster;
+  cluster.has_body_directories = true;
+  cluster.restart_node(kHolderNode);
+  const Fragment fragment = make_fragment(1, (512 << 10) / kMaxDataFragmentCount);
+  cluster.store_and_list(make_version(1, 5), {fragment});
+  cluster.restart_node(kHolderNode);
+  EXPECT_TRUE(cluster.has_fragment(fragment));
+  sim::Host& host = *cluster.holders.front().host;
+  EXPECT_EQ(host.get_body_disk().corrupt_occurrences(fragment.bytes.view().substr(0, 32)), 1);
+}
+
 TEST(FragmentTable, AnErasedFragmentLeavesTheFilesInTime) {
   HolderCluster cluster;
   cluster.settings.erase_time = 40s;

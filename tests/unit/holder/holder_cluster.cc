@@ -97,7 +97,8 @@ void HolderCluster::restart_node(NodeId node, bool is_disk_behind) {
   sim::Process& process = holder.host->start_process(make_endpoint(node));
   set_addresses(process);
   holder.store = &process.adopt(
-      *open_store(process, holder.host->get_disk(), create_memory_index(holder.index), settings));
+      *open_store(process, holder.host->get_disk(), create_memory_index(holder.index), settings,
+                  {has_body_directories ? &holder.host->get_body_disk() : nullptr}));
   const RecoveredState recovered = holder.store->start({});
   EXPECT_TRUE(recovered.groups.empty());
   if (recovered.damaged || is_disk_behind) {

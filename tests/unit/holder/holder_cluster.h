@@ -87,6 +87,7 @@ class HolderCluster : public MessageHandler {
 
   sim::World world;
   StoreSettings settings;
+  bool has_body_directories = false;  // From the next restart on.
   ClusterMap map;
   std::deque<Holder> holders;
   sim::Process* sender = nullptr;

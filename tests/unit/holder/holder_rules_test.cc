@@ -197,6 +197,19 @@ TEST(HolderRules, E5AppliesToARelease) {
   });
 }
 
+TEST(HolderRules, E5ADiscardTakesEffectBesideTheRepeatedRelease) {
+  HolderCluster cluster;
+  cluster.store_and_list(make_version(1, 20), {make_fragment(15)});
+  accept_loss(cluster);
+  cluster.move_table(0, kSpareNode);
+  for (int count = 0; count < 3; ++count) {
+    proto::FragmentRelease release = cluster.make_release();
+    *release.mutable_discarded_bases() = cluster.get_report().kept_bases();
+    cluster.deliver_release(release);
+  }
+  EXPECT_FALSE(cluster.has_fragment(make_fragment(15)));
+}
+
 TEST(HolderRules, E6ALateReleaseErasesNothingAfterTheMoveHasReturned) {
   expect_rule_is_needed("release_ignores_set_epoch", [](HolderCluster& cluster) {
     cluster.store_and_list(make_version(1, 5), {make_fragment(1)});
