@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Measures erasure coding, beside Ceph's erasure-coded pool on the same cores.
 
-Both use the code 6+3 on 12 servers and cache no bodies, and the load generator verifies every
-answer. Each run starts new clusters. The case `media` codes `cinderlane-media` under its own load,
-and only Picket runs it.
+Both use the code 6+3 on 12 servers, cache no bodies, and do not throttle their recovery. The load
+generator verifies every answer. Each run starts new clusters. The case `media` codes
+`cinderlane-media` under its own load and the default throttle, and only Picket runs it.
 """
 
 import argparse
@@ -38,7 +38,6 @@ OBJECT_BYTES = {"4m": 4 << 20, "600k": 600 << 10}
 MEDIA_MEAN_BYTES = 1_200_000
 TIMEOUT_S = 900
 UNIFORM_READS = ("--read-fraction", 1, "--zipf", 0)
-# Ceph's recovery is unthrottled, as Picket's is without clients.
 OSD_SETTINGS = {
     "bluestore_default_buffered_read": "false",
     "osd_max_backfills": "16",
@@ -203,7 +202,8 @@ def measure_coded_latency(coded: CodedCluster, trial: Trial, replicated: Json) -
 
 def measure_picket(options: argparse.Namespace, object_bytes: int, object_count: int) -> Values:
     object_options = ["--size", object_bytes, "--objects", object_count]
-    with start_picket(options, object_options, {"store_cache_bytes": 0}) as (coded, trial):
+    settings = {"store_cache_bytes": 0, "recovery_mode": "unlimited"}
+    with start_picket(options, object_options, settings) as (coded, trial):
         trial.measure_throughput("replicated reads", object_bytes)
         replicated = trial.measure_latency("replicated reads")
         trial.time_work("encoding", object_bytes * object_count, coded.code_bodies)

@@ -58,12 +58,6 @@ uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& recor
   return needs_body ? length : 0;
 }
 
-void announce_body(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record) {
-  if (!read.announces_large_body || get_reply_length(read, record) < kMinBulkBodyBytes) return;
-  begin_object_reply(clients, read, proto::REPLY_OK, record).set_body_follows(true);
-  clients.send_reply(read.call);
-}
-
 void announce_delayed_body(ClientOutbox& clients, const ReadCall& read,
                            const proto::ObjectRecord& record, Duration delay) {
   // A disk with a longer queue is overloaded or hangs, so another holder should be asked.
@@ -85,7 +79,10 @@ bool send_object(ClientOutbox& clients, const ReadCall& read, const proto::Objec
     clients.send_reply(read.call);
     return !needs_body;
   }
-  announce_body(clients, read, record);
+  if (read.announces_large_body && length >= kMinBulkBodyBytes) {
+    begin_object_reply(clients, read, proto::REPLY_OK, record).set_body_follows(true);
+    clients.send_reply(read.call);
+  }
   proto::ClientReply& reply = begin_object_reply(clients, read, proto::REPLY_OK, record);
   if (length == record.size()) {
     clients.send_reply(read.call, body);

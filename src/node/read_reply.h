@@ -32,10 +32,8 @@ uint32_t get_body_weight(const ReadCall& read, Version version, uint32_t size);
 // Returns the number of bytes of `record` that the reply must carry.
 uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& record);
 
-// If the reader has asked for that, tells it that a large body follows.
-void announce_body(ClientOutbox& clients, const ReadCall& read, const proto::ObjectRecord& record);
-// The same for a body of any size that waits for a hard disk. The client's window and its hedges
-// then do not take that time for the node's.
+// Tells the reader that a body of any size follows, and waits for a hard disk or for fragments. The
+// client's window and its hedges then do not take that time for the node's.
 void announce_delayed_body(ClientOutbox& clients, const ReadCall& read,
                            const proto::ObjectRecord& record, Duration delay);
 

@@ -322,6 +322,10 @@ Duration BodyAssembler::get_hedge_delay() const {
   return kMinHedgeDelay + mean_latency_ + 4 * latency_deviation_;
 }
 
+Duration BodyAssembler::estimate_delay() const {
+  return (kRangeHedgeFactor + 1) * get_hedge_delay();
+}
+
 void BodyAssembler::add_latency(Duration latency) {
   // The answers of a node that resumes say nothing about the next request.
   const Duration error = std::min(latency, 2 * get_hedge_delay()) - mean_latency_;

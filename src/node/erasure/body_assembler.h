@@ -32,6 +32,8 @@ class BodyAssembler {
   // Concurrent reads of one whole body share its fragments.
   void read_range(const proto::ObjectRecord& record, BodyRange range, Done done);
 
+  // The time within which a read ends, although it has to hedge.
+  [[nodiscard]] Duration estimate_delay() const;
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   void collect_metrics(MetricSink& sink) const;
 

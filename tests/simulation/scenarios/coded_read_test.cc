@@ -125,61 +125,56 @@ TEST_F(CodedReads, StatusCountsTheReadsOfBodiesThatWouldBeCoded) {
   EXPECT_GT(measure_rate("key0"), 0);
 }
 
-// Thumbnails are cached, and each read of an original waits 10 to 90 ms for a disk.
-class SlowOriginals : public ErasureScenario,
-                      public testing::WithParamInterface<std::tuple<bool, uint64_t, int>> {};
+Duration get_percentile(const std::vector<const Call*>& calls, size_t percent) {
+  std::vector<Duration> latencies;
+  for (const Call* call : calls) {
+    latencies.push_back(call->is_ok() ? *call->end_time - call->start_time : Duration::max());
+  }
+  std::ranges::sort(latencies);
+  return latencies[latencies.size() * percent / 100];
+}
 
-INSTANTIATE_TEST_SUITE_P(Lengths, SlowOriginals,
-                         testing::Combine(testing::Bool(), testing::Values(kLargeBytes, 4096),
-                                          testing::Values(4, 2)));
+// Thumbnails are cached, and each read of a fragment waits 10 to 90 ms for a disk. The parameters
+// are the length of the originals' ranges, and their percentage of the reads.
+class SlowOriginals : public ErasureScenario,
+                      public testing::WithParamInterface<std::tuple<uint64_t, uint64_t>> {
+ protected:
+  static constexpr size_t kOriginalCount = 64;
+  static constexpr size_t kOriginalBytes = 130'000;
+};
+
+INSTANTIATE_TEST_SUITE_P(Mixes, SlowOriginals,
+                         testing::Combine(testing::Values(4096, UINT32_MAX),
+                                          testing::Values(25, 90)));
 
 TEST_P(SlowOriginals, DelayNoThumbnailAndAreAssembledOnce) {
-  const auto [is_coded, length, period] = GetParam();
+  const auto [length, percent] = GetParam();
   options.group_count = 8;
   options.node_racks = {0, 1, 2, 3, 4, 5, 6, 7, 8};
-  options.settings["store_cache_bytes"] = "8000000";
-  options.settings["erasure_min_body_bytes"] = "100000";
+  options.settings["store_cache_bytes"] = "4000000";
   start_cluster(options);
-  put_objects("original", 16, kLargeBytes);
-  put_objects("thumbnail", 16, 500);
-  if (is_coded) {
-    set_erasure_code("6+3");
-    wait_until([&] { return count_rows(proto::CODING_CODED) == 16; });
-    wait_until_settled();
-  }
+  put_objects("original", kOriginalCount, kOriginalBytes);
+  put_objects("thumbnail", kOriginalCount, 500);
+  set_erasure_code("6+3");
+  wait_until([&] { return count_rows(proto::CODING_CODED) == kOriginalCount; });
+  wait_until_settled();
   SimulatedClient& reader = add_client({{"client_cache_bytes", "0"}});
-  for (NodeServer& node : cluster->get_nodes())
+  for (NodeServer& node : cluster->get_nodes()) {
     node.get_disk().conditions.read_latency = {10ms, 90ms};
+  }
   std::vector<const Call*> originals;
   std::vector<const Call*> thumbnails;
   Random& random = cluster->get_world().get_random();
-  for (int index = 0; index < 3000; ++index, run_for(random.draw_bits() % 20'000 * 1us)) {
-    const uint64_t number = random.draw_bits() % 16;
-    if (random.draw_bits() % period == 0) {
-      originals.push_back(
-          &reader.start_get(fmt::format("original{}", number), ByteRange{0, length}));
-    } else {
-      thumbnails.push_back(&reader.start_get(fmt::format("thumbnail{}", number)));
-    }
+  for (size_t index = 0; index < 2000; ++index, run_for(random.draw_bits() % 20'000 * 1us)) {
+    const bool is_original = random.draw_bits() % 100 < percent;
+    const std::string key =
+        fmt::format("{}{}", is_original ? "original" : "thumbnail", index % kOriginalCount);
+    (is_original ? originals : thumbnails).push_back(&reader.start_get(key, ByteRange{0, length}));
   }
   run_for(5s);
-  const auto get_percentile = [](const std::vector<const Call*>& calls, size_t percent) {
-    std::vector<Duration> latencies;
-    for (const Call* call : calls) {
-      latencies.push_back(call->is_ok() ? *call->end_time - call->start_time : Duration::max());
-    }
-    std::ranges::sort(latencies);
-    return latencies[latencies.size() * percent / 100];
-  };
-  fmt::print(
-      "RESULT coded {} length {} period {}: thumbnails {} {} {} originals {} {} assembled {:.3f} "
-      "hedges {} decodes {} disk {}\n",
-      is_coded, length, period, get_percentile(thumbnails, 50) / 1.0ms,
-      get_percentile(thumbnails, 90) / 1.0ms, get_percentile(thumbnails, 99) / 1.0ms,
-      get_percentile(originals, 50) / 1.0ms, get_percentile(originals, 99) / 1.0ms,
-      sum_metric("node_coded_reads_total") / originals.size(),
-      sum_metric("node_coded_hedges_total"), sum_metric("node_coded_decodes_total"),
-      sum_metric("store_disk_reads_total"));
+  EXPECT_LT(get_percentile(thumbnails, 99), 2ms);
+  EXPECT_LT(get_percentile(originals, 99), 200ms);
+  EXPECT_LT(sum_metric("node_coded_reads_total"), 1.05 * originals.size());
   for (NodeServer& node : cluster->get_nodes()) node.get_disk().conditions = {};
 }
 
