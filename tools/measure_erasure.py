@@ -36,7 +36,7 @@ RACK_COUNT = 6
 GROUP_COUNT = 256
 OBJECT_BYTES = {"4m": 4 << 20, "600k": 600 << 10}
 MEDIA_MEAN_BYTES = 1_200_000
-TIMEOUT_S = 900
+TIMEOUT_S = 240
 UNIFORM_READS = ("--read-fraction", 1, "--zipf", 0)
 OSD_SETTINGS = {
     "bluestore_default_buffered_read": "false",
@@ -140,19 +140,20 @@ class CodedCluster:
         texts = [Path(f"/proc/{pid}/status").read_text() for pid in pids]
         return [int(text.split(f"{field}:")[1].split()[0]) / 1024 for text in texts]
 
-    def get_erasure_status(self) -> Json:
-        erasure: Json = self.cluster.get_status().get("erasure") or {}
-        return erasure
+    def is_healthy(self) -> bool:
+        return bool(self.cluster.get_status()["health"] == "ok")
 
-    def code_bodies(self) -> None:
+    def get_data_bytes(self) -> int:
+        return int(self.cluster.run_client("bucket", "usage", "bench")["body_bytes"])
+
+    def code_bodies(self, byte_count: float) -> None:
         def is_coded() -> bool:
-            erasure = self.get_erasure_status()
-            names = ("backlog_bytes", "unreported_group_count")
-            return bool(erasure.get("coded_bytes")) and not any(erasure[name] for name in names)
+            erasure = self.cluster.get_status().get("erasure") or {}
+            return bool(erasure.get("coded_bytes", 0) >= byte_count)
 
         code = f"erasure_code={DATA_COUNT}+{PARITY_COUNT}"
         self.cluster.run_client("settings", "set", code, "erasure_min_age_ms=0")
-        wait_until(is_coded, TIMEOUT_S, "every large body is coded")
+        wait_until(is_coded, TIMEOUT_S, f"{byte_count:.0f} bytes are coded")
 
     def repair_nodes(self, nodes: Sequence[int]) -> None:
         def is_repaired() -> bool:
@@ -197,7 +198,7 @@ def measure_coded_latency(coded: CodedCluster, trial: Trial, replicated: Json) -
     ratio = silent["get"]["p999_ms"] / healthy["get"]["p999_ms"]
     values["p99.9, a silent holder over none"] = ratio
     coded.cluster.inject_fault("restore_disk", "node:0")
-    wait_until(lambda: coded.cluster.get_status()["health"] == "ok", TIMEOUT_S, "the health is ok")
+    wait_until(coded.is_healthy, TIMEOUT_S, "the health is ok")
 
 
 def measure_picket(options: argparse.Namespace, object_bytes: int, object_count: int) -> Values:
@@ -206,7 +207,8 @@ def measure_picket(options: argparse.Namespace, object_bytes: int, object_count:
     with start_picket(options, object_options, settings) as (coded, trial):
         trial.measure_throughput("replicated reads", object_bytes)
         replicated = trial.measure_latency("replicated reads")
-        trial.time_work("encoding", object_bytes * object_count, coded.code_bodies)
+        data_bytes = object_bytes * object_count
+        trial.time_work("encoding", data_bytes, lambda: coded.code_bodies(data_bytes))
         time.sleep(options.duration)  # Compaction removes the full copies.
         trial.measure_throughput("healthy reads", object_bytes)
         measure_coded_latency(coded, trial, replicated)
@@ -263,12 +265,12 @@ def measure_media(options: argparse.Namespace) -> Values:
         steady_mib = coded.read_memory_mib("VmRSS")
         for pid in coded.cluster.list_pids(role="node"):
             Path(f"/proc/{pid}/clear_refs").write_text("5")  # Resets VmHWM.
+        coded_bytes = coded.get_data_bytes()  # Uploads continue, so the backlog never ends.
         with trial.run_load("--rate", options.rate, duration_s=TIMEOUT_S) as coding:
             start_s = time.monotonic()
-            coded.code_bodies()
+            coded.code_bodies(coded_bytes)
             time_s = time.monotonic() - start_s
-        coded_mib = coded.get_erasure_status()["coded_bytes"] / MIB
-        values["coding under load, each node (MiB/s)"] = coded_mib / time_s / SERVER_COUNT
+        values["coding under load, each node (MiB/s)"] = coded_bytes / MIB / time_s / SERVER_COUNT
         for kind in ("get", "put"):
             ratio = coding[kind]["p99_ms"] / steady[kind]["p99_ms"]
             values[f"p99 of {kind}s, coding over steady"] = ratio
@@ -280,7 +282,7 @@ def measure_media(options: argparse.Namespace) -> Values:
         peaks = zip(coded.read_memory_mib("VmHWM"), steady_mib)
         values["most added memory of a node (MiB)"] = max(peak - start for peak, start in peaks)
         time.sleep(3 * options.duration)  # The last uploads are coded, and compaction ends.
-        data_bytes = coded.cluster.run_client("bucket", "usage", "bench")["body_bytes"]
+        data_bytes = coded.get_data_bytes()
         values["live bytes over the data"] = coded.sum_metric("store_live_bytes") / data_bytes
         values["files over the data"] = coded.sum_metric("store_segment_bytes") / data_bytes
         return values
