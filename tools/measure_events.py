@@ -25,8 +25,8 @@ from time_paths import KIB, NODE_COUNT, Bench
 RECEIVER_COUNT = 4
 RESPONSE = b"HTTP/1.1 204 No Content\r\n\r\n"
 EVENT_PATTERN = re.compile(rb'webhook-id: (\S+).*"eventTime":"([^"]+)"', re.S)
-RULES = ("<NotificationConfiguration><QueueConfiguration><Queue>arn:picket:sqs:::bench</Queue>"
-         "<Event>s3:ObjectCreated:*</Event></QueueConfiguration></NotificationConfiguration>")
+RULE = ("<QueueConfiguration><Id>{}</Id><Queue>arn:picket:sqs:::bench</Queue>"
+        "<Event>s3:ObjectCreated:*</Event></QueueConfiguration>")
 
 
 @dataclass(frozen=True)
@@ -87,7 +87,8 @@ def receive_events(bench: Bench, port: int, response_delay_s: float) -> Iterator
     arrivals: list[Arrival] = []
     yield arrivals
     time.sleep(3)  # The status may predate the last writes.
-    wait_until(lambda: not bench.cluster.get_status()["feeds"][0]["backlog"]["pending_count"],
+    wait_until(lambda: not any(feed["backlog"]["pending_count"]
+                               for feed in bench.cluster.get_status()["feeds"]),
                3600, "no event is pending")
     for pipe, _ in pipes:
         pipe.send(None)
@@ -97,12 +98,13 @@ def receive_events(bench: Bench, port: int, response_delay_s: float) -> Iterator
     print(f"  {len(arrivals)} events, {len(received) - len(arrivals)} duplicates")
 
 
-def subscribe_bucket(cluster: PicketCluster, port: int) -> None:
-    cluster.run_client("bucket", "create", "bench")
+def subscribe_bucket(cluster: PicketCluster, port: int, rule_count: int = 1) -> None:
+    rules = "".join(map(RULE.format, range(rule_count)))
+    document = f"<NotificationConfiguration>{rules}</NotificationConfiguration>"
     cluster.run_client("destination", "add", "bench", f"http://127.0.0.1:{port}/", "--bucket=bench")
     s3 = cluster.read_record()["s3"]
     run_command(["curl", "--fail", "--silent", "--show-error", "--noproxy", "*", "--request", "PUT",
-                 "--aws-sigv4", "aws:amz:us-east-1:s3", "--data-binary", RULES,
+                 "--aws-sigv4", "aws:amz:us-east-1:s3", "--data-binary", document,
                  "--user", f"{s3['access_key']}:{s3['secret_key']}",
                  "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
                  f"{s3['endpoints'][0]}/bench?notification="])
@@ -140,6 +142,23 @@ def measure_delay(bench: Bench, options: argparse.Namespace, port: int,
               f"p99 {delays_ms[len(delays_ms) * 99 // 100]:.1f} ms, max {delays_ms[-1]:.1f} ms")
 
 
+@contextlib.contextmanager
+def start_event_bench(options: argparse.Namespace) -> Iterator[tuple[Bench, int]]:
+    """Also yields the port for the receivers."""
+    cpus = sorted(os.sched_getaffinity(0))
+    server_count = len(cpus) // 2
+    # It reserves the port, and refuses connections while no receiver listens.
+    with system.create_work_directory(options.work_directory) as directory, \
+            socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
+        cluster = PicketCluster(options.program, directory / "cluster", cpus[:server_count])
+        with cluster.start({"nodes": NODE_COUNT, "racks": 3, "gateways": options.gateways},
+                           {"gateway_outbound_networks": "127.0.0.1", "gateway_threads": 1}):
+            yield Bench(cluster, cpus[server_count:], options.duration), port
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--backlog", type=int, default=1_000_000, help="events to drain")
@@ -152,20 +171,10 @@ def main() -> int:
     parser.add_argument("--program", type=Path, default=system.DEFAULT_PROGRAM)
     parser.add_argument("--work-directory", type=Path, default=system.REPOSITORY / "build")
     options = parser.parse_args()
-    cpus = sorted(os.sched_getaffinity(0))
-    server_count = len(cpus) // 2
-    # It reserves the port, and refuses connections while no receiver listens.
-    with system.create_work_directory(options.work_directory) as directory, \
-            socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
-        reservation.bind(("127.0.0.1", 0))
-        port = reservation.getsockname()[1]
-        cluster = PicketCluster(options.program, directory / "cluster", cpus[:server_count])
-        with cluster.start({"nodes": NODE_COUNT, "racks": 3, "gateways": options.gateways},
-                           {"gateway_outbound_networks": "127.0.0.1", "gateway_threads": 1}):
-            bench = Bench(cluster, cpus[server_count:], options.duration)
-            subscribe_bucket(cluster, port)
-            measure_delay(bench, options, port, measure_drain(bench, options, port))
+    with start_event_bench(options) as (bench, port):
+        bench.cluster.run_client("bucket", "create", "bench")
+        subscribe_bucket(bench.cluster, port)
+        measure_delay(bench, options, port, measure_drain(bench, options, port))
     return 0
 
 

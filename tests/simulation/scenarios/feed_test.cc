@@ -55,7 +55,7 @@ class Feed : public FeedScenario {
       ASSERT_TRUE(run_call<Status>(world, [&](auto done) {
                     writer->write(Buffer::copy_from("part"), done);
                   }).ok());
-      parts.push_back({number, *run_call<Result<WriteInfo>>(
+      parts.push_back({number, *run_call<Result<Version>>(
                                    world, [&](auto done) { writer->commit({}, done); })});
     }
     ASSERT_TRUE(run_call<Result<WriteInfo>>(world, [&](auto done) {

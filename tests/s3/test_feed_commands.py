@@ -1,0 +1,60 @@
+"""`picket feed`, the status page and the metrics, while a webhook's backlog reaches its bound."""
+
+import itertools
+import urllib.request
+
+import pytest
+
+from harness import wait_until
+from s3_harness import start_small_cluster
+from webhook_harness import SETTINGS, find_backlog, put_objects, subscribe_bucket
+
+
+def read_leader_page(cluster, path):
+    status = cluster.get_status()
+    address = cluster.get_process("monitor", status["monitor_leader"])["status_address"]
+    with urllib.request.urlopen(f"http://{address}{path}") as response:
+        return response.read().decode()
+
+
+@pytest.mark.fault
+def test_full_webhook_refuses_writes_until_it_drains_or_is_removed(start_cluster, receiver):
+    cluster, gateway = start_small_cluster(start_cluster, feed_max_bytes=4096, **SETTINGS)
+    assert "No bucket has a webhook" in cluster.run("feed", "status").stdout.decode()
+    subscribe_bucket(cluster, gateway, "photos", receiver.url, rule_id="thumbnails")
+    numbers = itertools.count()
+    accepted_keys = []
+
+    def is_put_refused():
+        key = str(next(numbers))
+        response = gateway.send_request("PUT", f"/photos/{key}", b"body")
+        if response.status == 200:
+            accepted_keys.append(key)
+        return response.status == 503 and b"undelivered events" in response.body
+
+    def fill_outbox():
+        receiver.stop()
+        wait_until(is_put_refused, "a put is refused")
+        return cluster.wait_for_status(lambda status: find_backlog(status, "photos")["is_full"],
+                                       "the webhook is full")
+
+    assert any("the bucket refuses writes" in problem for problem in fill_outbox()["problems"])
+    assert "full: refuses writes" in cluster.run("feed", "status").stdout.decode()
+    assert "1 subscriptions" in cluster.run("status").stdout.decode()
+    wait_until(lambda: "full: refuses writes" in read_leader_page(cluster, "/"), "the page shows it")
+    assert 'picket_cluster_feeds{state="full"} 1' in read_leader_page(cluster, "/metrics")
+
+    receiver.start()
+    receiver.wait_for_keys(*accepted_keys)
+    wait_until(lambda: gateway.send_request("PUT", "/photos/again", b"body").status == 200,
+               "puts are accepted again")
+    cluster.wait_for_status(lambda status: not find_backlog(status, "photos")["is_full"],
+                            "the webhook has drained")
+    cluster.run("feed", "clear-gap", "photos")
+
+    fill_outbox()
+    result = cluster.run("feed", "remove", "photos", "other", expected_code=3)
+    assert 'has no webhook "other"' in result.stderr
+    cluster.run("feed", "remove", "photos", "thumbnails")
+    put_objects(gateway, "photos", "after")
+    assert cluster.run_json("feed", "status") == []
