@@ -41,7 +41,7 @@ def test_full_webhook_refuses_writes_until_it_drains_or_is_removed(start_cluster
     assert any("the bucket refuses writes" in problem for problem in fill_outbox()["problems"])
     assert "full: refuses writes" in cluster.run("feed", "status").stdout.decode()
     assert "1 subscriptions" in cluster.run("status").stdout.decode()
-    wait_until(lambda: "full: refuses writes" in read_leader_page(cluster, "/"), "the page shows it")
+    wait_until(lambda: "full: refuses writes" in read_leader_page(cluster, "/"), "the page has it")
     assert 'picket_cluster_feeds{state="full"} 1' in read_leader_page(cluster, "/metrics")
 
     receiver.start()

@@ -255,6 +255,23 @@ bool FeedWorkload::is_drained() {
   });
 }
 
+std::string FeedWorkload::describe_backlogs() const {
+  std::string text = fmt::format("{} pending calls", pending_count_);
+  for (const NodeServer& node : cluster_.get_nodes()) {
+    if (!node.is_running()) continue;
+    for (const auto& [id, size_bytes] : node.get_store().get_outbox_bytes()) {
+      text += fmt::format("\n  {} has {} bytes of {}", node.get_name(), size_bytes, to_number(id));
+    }
+    for (const ReplicaStatus& replica : node.get_node().get_replica_statuses()) {
+      for (const auto& [id, totals] : node.get_store().get_outbox_totals(replica.group)) {
+        text += fmt::format("\n    group {} has {} rows of {}", to_number(replica.group),
+                            totals.row_count, to_number(id));
+      }
+    }
+  }
+  return text;
+}
+
 void FeedWorkload::compare_destination(const Destination& destination) {
   for (const std::string& key : list_keys(destination.subscription.bucket_id)) {
     std::optional<Result<std::optional<Version>>> version;
@@ -295,7 +312,7 @@ std::vector<std::string> FeedWorkload::check_deliveries(const ConvergenceOptions
     return world_.get_time() - busy_time > 1500ms;
   };
   if (!cluster_.wait_until(has_stayed_drained, 10min, 100ms)) {
-    return {"F3: the outboxes did not drain"};
+    return {"F3: the outboxes did not drain: " + describe_backlogs()};
   }
   for (const auto& [id, destination] : destinations_) compare_destination(destination);
   std::ranges::move(checker_.find_violations(cluster_.get_write_recorder()),

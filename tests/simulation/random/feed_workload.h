@@ -64,6 +64,7 @@ class FeedWorkload {
   proto::FeedOutcome draw_outcome(const FeedDelivery& delivery);
   Duration draw_delay();
   bool is_drained();
+  [[nodiscard]] std::string describe_backlogs() const;
   void compare_destination(const Destination& destination);
   void remove_subscriptions();
 
