@@ -183,7 +183,8 @@ TEST_F(CodingRounds, ScrubRepairsADamagedFragment) {
   start_with_coded_objects();
   corrupt_fragment("key3", 3);
   scrub_cluster();
-  wait_until([&] { return sum_metric("node_coding_repaired_bytes_total") == kBodyBytes / 2; }, 5s);
+  wait_until([&] { return sum_metric("node_coding_repaired_bytes_total") == kBodyBytes / 2.0; },
+             5s);
 }
 
 TEST_F(CodingRounds, WrongIndexOfThePrimaryErasesNoFragment) {

@@ -145,7 +145,8 @@ TEST_P(PowerLossInARound, LosesNothing) {
   start_cluster(options);
   values["key"] = put_object("key", kBodyBytes);
   drop_messages({.condition = [this](const MessageView& message) {
-    if (is_step(message) && remaining_step_count_ >= 0 && remaining_step_count_-- == 0) {
+    if (!is_step(message) || remaining_step_count_ < 0) return false;
+    if (--remaining_step_count_ < 0) {
       cluster->get_world().schedule(
           700us, [this, sender = message.sender.id, receiver = message.receiver.id] {
             cut_power(sender, receiver);
