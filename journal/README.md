@@ -16,6 +16,8 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Erasing strays, and what protects a copy](strays-and-kept-copies.md)
 - [A replica checks its own index (S21)](index-checksum.md)
 - [Erasure coding: row states and rounds](erasure-coding.md)
+- [How a holder stores fragments and merges lists](fragment-holders.md)
+- [Reads of coded bodies](coded-reads.md)
 
 ## Reads
 
