@@ -71,15 +71,19 @@ Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& 
                         state.boot().node(), is_other_cluster ? " of another cluster" : "",
                         to_number(node_))};
   }
-  Result<FoundSegments> found = find_segments(*files);
-  if (!found.ok()) return found.status();
   if (std::ranges::count(*files, kStateFileName, &FileInfo::name) != 0) {
     return {StatusCode::kInvalidArgument,
             fmt::format("body_dir holds {}, so it is a data directory: move everything but the "
                         "extents-* files to data_dir",
                         kStateFileName)};
   }
-  segments.extents = std::move(found->extents);
+  // One by one, because a restore may have left several files with one id.
+  for (const FileInfo& file : *files) {
+    Result<FoundSegments> found = find_segments({file});
+    if (!found.ok()) return found.status();
+    segments.extents.merge(found->extents);
+    duplicate_files_.merge(found->extents);
+  }
   return {};
 }
 
@@ -90,12 +94,16 @@ void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileR
       token != checkpoint.body_token() &&
       (!checkpoint.has_previous_body_token() || token != checkpoint.previous_body_token()) &&
       !PICKET_WEAKENED("store_ignore_body_token");
-  SegmentMap found = std::exchange(segments.extents, {});
+  std::multimap<uint64_t, Segment> found = std::exchange(duplicate_files_, {});
+  found.merge(std::exchange(segments.extents, {}));
   for (const auto& [id, known] : list_known_files(rows, log)) {
     Segment& segment = segments.extents[id];
-    const auto file = found.find(id);
-    if (file == found.end() || known.is_ambiguous ||
-        (known.salt != 0 && known.salt != file->second.name.salt)) {
+    const auto range = found.equal_range(id);
+    const auto file =
+        std::find_if(range.first, range.second, [&, salt = known.salt](const auto& item) {
+          return salt == 0 ? std::next(range.first) == range.second : salt == item.second.name.salt;
+        });
+    if (file == range.second || known.is_ambiguous) {
       segment = {.name = {id, known.salt}, .end_offset = known.end_offset.value_or(1)};
       continue;
     }

@@ -55,6 +55,7 @@ class BodyDirectory {
   GroupTable& groups_;
   StateFile state_file_{context_, context_.body_queue->get_disk(), kBodyStateFileName};
   SegmentFiles files_{context_, context_.body_queue.get()};
+  std::multimap<uint64_t, Segment> duplicate_files_;  // By id, until match_files().
   NodeId node_{};
   bool has_other_token_ = false;
   bool is_writing_state_ = false;

@@ -76,6 +76,23 @@ TEST_F(BodyDirectoryTest, AnOldCopyLacksTheBodiesOfReplayedEntries) {
   EXPECT_FALSE(recovered.groups.at(0).rolled_back);
 }
 
+// As after a restore into a directory that was not empty.
+TEST_F(BodyDirectoryTest, TheSaltSelectsAmongFilesWithOneId) {
+  const std::vector<proto::LogEntry> photos = put_photos(30);
+  write_checkpoint();
+  sim::DiskImage files = body_disk.get_image();
+  for (const auto& [file_name, file] : body_disk.get_image()) {
+    std::optional<SegmentName> name = parse_segment_name(file_name);
+    if (!name) continue;
+    for (const uint64_t salt : {uint64_t{1}, UINT64_MAX}) {
+      name->salt = salt;
+      files[format_segment_name(*name)].size = kDiskBlockBytes;
+    }
+  }
+  EXPECT_EQ(restart_with(files), 0);
+  for (const proto::LogEntry& photo : photos) expect_body(photo);
+}
+
 TEST_F(BodyDirectoryTest, AnOldIndexTrustsNoBodyAfterAnErasure) {
   EXPECT_EQ(restore_index_from_before_erasure(), 10);
   EXPECT_EQ(verify_bodies(kGroup), 0);
