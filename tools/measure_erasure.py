@@ -33,7 +33,7 @@ from harness.system import MIB, Json, run_command, wait_until
 DATA_COUNT, PARITY_COUNT = 6, 3
 SERVER_COUNT = 12
 RACK_COUNT = 6
-GROUP_COUNT = 256
+GROUP_COUNT = 128
 OBJECT_BYTES = {"4m": 4 << 20, "600k": 600 << 10}
 MEDIA_MEAN_BYTES = 1_200_000
 TIMEOUT_S = 240
@@ -237,7 +237,7 @@ def measure_ceph(options: argparse.Namespace, object_bytes: int, object_count: i
     with system.create_work_directory(options.work_directory) as directory:
         code = (DATA_COUNT, PARITY_COUNT)
         ceph = CephCluster(directory / "ceph", options.server_cpus, code, OSD_SETTINGS)
-        with ceph.start(SERVER_COUNT, 1024 + options.data_mib // 4, {"bench": GROUP_COUNT // 2}):
+        with ceph.start(SERVER_COUNT, 1024 + options.data_mib // 4, {"bench": GROUP_COUNT}):
             driver = options.program_directory / "picket-rados-bench"
             target = System("ceph", [driver], ceph.config_path, ceph.list_pids)
             trial = Trial(target, ["--size", object_bytes, "--objects", object_count], options, {})
