@@ -1,4 +1,5 @@
 // S30: a start knows which bodies its body directory holds. See also the property test.
+#include "store/segments/segment_format.h"
 #include "unit/store/body_fixture.h"
 
 namespace picket::test {
