@@ -89,7 +89,10 @@ void FragmentClient::send_request(FragmentAddress holder, proto::Envelope& envel
   request.set_request_id(id);
   request.set_map_epoch(to_number(map_.epoch));
   set_fragment_table(*request.mutable_table(), holder.table);
-  const NodeRecord& node = map_.get_node(holder.node);
+  // The map of rebuilt monitors may lack a node that an earlier one named.
+  static const NodeRecord kUnknownNode;
+  const NodeRecord& node =
+      to_number(holder.node) < map_.nodes.size() ? map_.get_node(holder.node) : kUnknownNode;
   // A node that is marked down may still serve a read for which no other holder remains.
   const bool is_sent = node.up || (request.has_read() && node.incarnation != 0);
   const TimerId timer = runtime_.start_timer(is_sent ? timeout : Duration(), [this, id, is_sent] {

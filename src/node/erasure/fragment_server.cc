@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint64_t kMaxPendingBytes = uint64_t{96} << 20;
 constexpr uint64_t kRequestOverheadBytes = 1024;
-constexpr uint64_t kMaxPendingReadCount = 4096;
+constexpr uint64_t kMaxPendingReadBytes = uint64_t{128} << 20;
 constexpr Duration kMaxHoldTime = std::chrono::seconds(1);
 
 Status make_busy_status() { return {StatusCode::kUnavailable, "the holder is overloaded"}; }
@@ -110,12 +110,14 @@ void FragmentServer::execute_request(const Call& call, const proto::FragmentRequ
 
 void FragmentServer::read_fragment(const Call& call, FragmentTableId table,
                                    const proto::FragmentRequest::Read& read) {
-  if (pending_read_count_ >= kMaxPendingReadCount) return send_status(call, make_busy_status());
-  ++pending_read_count_;
+  if (pending_read_bytes_ >= kMaxPendingReadBytes) return send_status(call, make_busy_status());
+  // The disk reads whole checksummed blocks.
+  const uint64_t cost_bytes = std::min<uint64_t>(read.length(), kMaxBodyBytes) + kMinBulkBodyBytes;
+  pending_read_bytes_ += cost_bytes;
   const FragmentId fragment = decode_fragment_id(read.fragment());
-  const auto on_read = [this, call, size = fragment.size,
+  const auto on_read = [this, call, cost_bytes, size = fragment.size,
                         is_background = read.is_background()](const Result<Buffer>& bytes) {
-    --pending_read_count_;
+    pending_read_bytes_ -= cost_bytes;
     if (!bytes.ok()) return send_status(call, bytes.status());
     read_bytes_ += bytes->size();
     proto::FragmentReply reply;

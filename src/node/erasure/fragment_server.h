@@ -50,7 +50,7 @@ class FragmentServer {
   std::deque<HeldRequest> held_;    // E3: they wait for their sender's map.
   std::set<uint64_t> lost_hashes_;  // Since the last tick.
   uint64_t pending_bytes_ = 0;      // Of the unanswered requests, apart from reads.
-  uint64_t pending_read_count_ = 0;
+  uint64_t pending_read_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   bool has_stopped_ = false;

@@ -151,6 +151,25 @@ TEST(BodyAssembler, SharesConcurrentReadsAndBoundsItsBytesInFlight) {
   EXPECT_NEAR(traffic.max_in_flight_bytes, 64 << 20, 1000);
 }
 
+TEST(BodyAssembler, AHolderWithAHungDiskBoundsItsPendingReads) {
+  HolderCluster cluster;
+  const Fragment fragment = make_fragment(1, 1 << 20);
+  ASSERT_TRUE(cluster.store_fragment(fragment).ok());
+  sim::SimulatedDisk& disk = cluster.holders.front().host->get_disk();
+  disk.set_hung(true);
+  size_t refusal_count = 0;
+  for (int count = 0; count < 200; ++count) {
+    cluster.client->read_fragment({{}, kTable}, {fragment.id}, [&](const Result<Buffer>& bytes) {
+      refusal_count += bytes.ok() ? 0 : 1;
+    });
+  }
+  cluster.world.run_for(100ms);
+  EXPECT_NEAR(refusal_count, 200 - 128, 10);
+  disk.set_hung(false);
+  cluster.world.run_for(100ms);
+  EXPECT_TRUE(cluster.has_fragment(fragment));
+}
+
 TEST(BodyAssembler, FailsWithoutSetsOrWithAMalformedCoding) {
   HolderCluster cluster;
   CodedBody body = cluster.store_body(100);
