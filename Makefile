@@ -167,6 +167,7 @@ test-packages:
 
 s3-clients:
 	@tests/s3/install-clients .cache/s3-clients
+	@tests/s3/install-minio .cache/s3-clients
 
 previous-release: test-packages
 	@nice tests/build-previous-release $(JOBS)

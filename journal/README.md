@@ -96,6 +96,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [URLs as applications make them](urls-as-applications-make-them.md)
 - [Versions below the gateway](versions.md)
 - [Restoring a prefix, and versions through S3](restore.md)
+- [Replicating a bucket: late requests, loops and the initial copy](bucket-replication.md)
 - [Lifecycle rules without a wall clock](lifecycle.md)
 - [Each primary expires its own objects](expiry-on-primaries.md)
 - [The outbox: events as rows of the group's table](outbox.md)

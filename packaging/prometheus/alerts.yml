@@ -160,6 +160,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A webhook refuses writes, or a replication drops changes. See `picket feed status`."
+      - alert: PicketReplicationIncomplete
+        expr: picket_cluster_feeds{state="incomplete"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A second site may lack objects until a sync has finished. See `picket feed status`."
       - alert: PicketWebhookMissedEvents
         expr: picket_cluster_feeds{state="gap"} > 0
         labels: {severity: warning}

@@ -22,6 +22,7 @@ void add_split_command(Command& program, Session& session);
 // maintenance, recovery, primary-affinity, split, and the commands about losses
 void add_maintenance_commands(Command& program, Session& session);
 void add_settings_commands(Command& program, Session& session);
+void add_replication_commands(Command& program, Session& session);
 void add_access_key_commands(Command& program, Session& session);
 void add_feed_commands(Command& program, Session& session);
 void add_destination_commands(Command& program, Session& session);

@@ -41,6 +41,7 @@ int main(int argument_count, char** arguments) {
     add_access_key_commands(program, session);
     add_destination_commands(program, session);
     add_feed_commands(program, session);
+    add_replication_commands(program, session);
     program.set_heading("Servers");
     add_server_commands(program, session);
     add_local_commands(program);

@@ -1,5 +1,5 @@
-// A Status as an exception. Only the `picket` command and the start-up of its servers throw it:
-// there every failure ends the process with its message.
+// A Status as an exception. In the `picket` command and the start-up of its servers, it ends the
+// process with its message. In the gateway's replication, it ends one attempt.
 #pragma once
 
 #include <fmt/format.h>

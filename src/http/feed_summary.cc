@@ -10,6 +10,7 @@ namespace {
 std::string describe_state(const proto::FeedStatus& feed, bool is_webhook) {
   const proto::FeedBacklog& backlog = feed.backlog();
   if (backlog.is_full()) return is_webhook ? "full: refuses writes" : "full: drops changes";
+  if (!feed.incomplete_reason().empty()) return "incomplete: " + feed.incomplete_reason();
   if (!backlog.last_error().empty()) return "retrying: " + backlog.last_error();
   if (is_webhook && feed.subscription().gap_epoch() != 0) return "may have missed events";
   return backlog.has_gap() ? "incomplete" : "ok";

@@ -126,6 +126,12 @@ void Draft::put_destination(const proto::Destination& destination) {
   edit_globals().access_key_version = to_number(next_epoch_);
 }
 
+void Draft::put_replication(const proto::ReplicationState& state) {
+  tables_.put_replication(state);
+  *change_.add_replications() = state;
+  has_table_changes_ = true;
+}
+
 void Draft::set_document_import(proto::DocumentImport state) {
   change_.set_document_import(tables_.document_import = state);
   has_table_changes_ = true;

@@ -59,6 +59,7 @@ class Draft {
   proto::NodeDetails& edit_details(NodeId node);
   void set_preferred_primary(GroupId group, NodeId node);
   void put_access_key(const proto::AccessKey& key);
+  void put_replication(const proto::ReplicationState& state);
   void set_document_import(proto::DocumentImport state);
   void trust_document_objects();
   void set_gateways(const proto::GatewayList& gateways);

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/commands/replication_commands.h"
 #include "monitor/erasure/former_holders.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/node_lifecycle.h"
@@ -352,6 +353,7 @@ const proto::ClusterStatus& Leader::get_status() {
     }
     split_policy_.fill_status(*status_.mutable_splits());
     add_suspension_problem(view_, status_);
+    add_replication_status(view_.get_draft(), status_);
     context_.complete_status(status_);
     status_time_ = view_.get_time();
   }

@@ -28,6 +28,14 @@ void MonitorTables::put_destination(const proto::Destination& destination) {
   }
 }
 
+void MonitorTables::put_replication(const proto::ReplicationState& state) {
+  if (state.revision() == 0) {
+    replications.erase(SubscriptionId{state.subscription()});
+  } else {
+    replications[SubscriptionId{state.subscription()}] = state;
+  }
+}
+
 void MonitorTables::put_document(const proto::BucketDocument& document) {
   const DocumentKey key(BucketId{document.bucket_id()}, document.kind());
   if (document.epoch() == 0) {
@@ -63,6 +71,7 @@ proto::StateChange encode_state(const ClusterMap& map, const MonitorTables& tabl
   }
   for (const auto& [id, key] : tables.access_keys) *state.add_access_keys() = key;
   for (const auto& [name, entry] : tables.destinations) *state.add_destinations() = entry;
+  for (const auto& [id, entry] : tables.replications) *state.add_replications() = entry;
   for (const auto& [key, document] : tables.documents) *state.add_documents() = document;
   state.set_document_import(tables.document_import);
   state.set_trusts_document_objects(tables.trusts_document_objects);
@@ -129,6 +138,7 @@ void MonitorState::apply_tables(const proto::StateChange& change) {
   }
   for (const proto::AccessKey& key : change.access_keys()) tables_.put_access_key(key);
   for (const proto::Destination& entry : change.destinations()) tables_.put_destination(entry);
+  for (const proto::ReplicationState& entry : change.replications()) tables_.put_replication(entry);
   for (const proto::BucketDocument& document : change.documents()) tables_.put_document(document);
   tables_.document_import = std::max(tables_.document_import, change.document_import());
   if (change.trusts_document_objects()) tables_.trusts_document_objects = true;

@@ -25,6 +25,7 @@ struct MonitorTables {
   std::vector<NodeId> preferred_primaries;  // Indexed like ClusterMap::groups.
   std::map<std::string, proto::AccessKey> access_keys;
   std::map<std::string, proto::Destination> destinations;
+  std::map<SubscriptionId, proto::ReplicationState> replications;
   // A deleted document stays, without text, as long as its bucket does.
   std::map<DocumentKey, proto::BucketDocument> documents;
   proto::DocumentImport document_import = proto::IMPORT_NOT_STARTED;
@@ -37,6 +38,7 @@ struct MonitorTables {
 
   void put_access_key(const proto::AccessKey& key);
   void put_destination(const proto::Destination& destination);
+  void put_replication(const proto::ReplicationState& state);
   void put_document(const proto::BucketDocument& document);
   void add_event(const proto::Event& event);
   void add_reply(const proto::CommandReply& reply);

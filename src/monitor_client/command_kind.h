@@ -25,7 +25,8 @@ inline bool is_query(const proto::AdminRequest& request) {
          request.has_list_events() || request.has_get_scrub() || request.has_check_stop() ||
          request.has_list_access_keys() || request.has_get_backup() || request.has_preview_loss() ||
          request.has_list_public_keys() || request.has_upload_backup() ||
-         request.has_list_lifecycle_rules() || request.has_list_destinations();
+         request.has_list_lifecycle_rules() || request.has_list_destinations() ||
+         request.has_get_replication();
 }
 
 }  // namespace picket

@@ -9,7 +9,8 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("backup_harness", "s3_harness", "stored_data", "webhook_harness")
+pytest.register_assert_rewrite("backup_harness", "replication_harness", "s3_harness", "stored_data",
+                               "webhook_harness")
 
 from harness import Cluster  # noqa: E402
 from s3_harness import CLIENT_DIRECTORY, Gateway  # noqa: E402

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "gateway/feed/webhook_handler.h"
+#include "gateway/replication/replication_handler.h"
 
 namespace picket::gateway {
 namespace {
@@ -31,6 +32,7 @@ FeedDispatcher::FeedDispatcher(const GatewaySettings& settings, IoLoop& loop, Cl
            [this](FeedDelivery delivery) { start_delivery(std::move(delivery)); }})),
       services_{settings, loop, client, *consumer_, destinations_} {
   handlers_[SubscriptionKind::kWebhook] = create_webhook_handler(services_);
+  handlers_[SubscriptionKind::kReplication] = create_replication_handler(services_);
 }
 
 size_t FeedDispatcher::get_concurrency(const BucketSubscription& subscription) {

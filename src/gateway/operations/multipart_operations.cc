@@ -7,6 +7,7 @@
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
 #include "gateway/operations/part_selection.h"
+#include "gateway/operations/replica_requests.h"
 #include "gateway/protocol/tags.h"
 #include "gateway/transfer/storage.h"
 
@@ -275,6 +276,7 @@ Task<> complete_multipart_upload(Exchange& exchange) {
     }
     if (condition_failure) std::rethrow_exception(condition_failure);
     options.etag = selection.digests.etag;
+    apply_replica_etag(exchange, options.etag);
     options.metadata = page->upload.metadata;
     options.tags = load_tags(options.metadata);
     erase_gateway_metadata(options);

@@ -39,6 +39,16 @@ bool exceeds_metadata_limits(const WriteOptions& options) {
 
 }  // namespace
 
+std::string encode_native_metadata(const Metadata& metadata) {
+  std::string bytes;
+  for (const auto& [name, value] : metadata) {
+    if (is_body_attribute(name)) continue;
+    append_string(bytes, name);
+    append_string(bytes, value);
+  }
+  return encode_base64(bytes);
+}
+
 void decode_native_metadata(std::string_view text, Metadata& metadata) {
   const std::optional<std::string> decoded = decode_base64(text);
   if (!decoded) throw_s3_error(kInvalidArgument, "{} is not Base64", kNativeMetadataHeader);
@@ -73,13 +83,8 @@ bool is_native_metadata_requested(const Exchange& exchange) {
 }
 
 void add_native_metadata_headers(Exchange& exchange, const ObjectInfo& info) {
-  std::string bytes;
-  for (const auto& [name, value] : info.metadata) {
-    if (is_body_attribute(name)) continue;
-    append_string(bytes, name);
-    append_string(bytes, value);
-  }
-  if (!bytes.empty()) exchange.add_header(kNativeMetadataHeader, encode_base64(bytes));
+  const std::string text = encode_native_metadata(info.metadata);
+  if (!text.empty()) exchange.add_header(kNativeMetadataHeader, text);
   exchange.add_header(
       "x-amz-picket-version",
       fmt::format("{}.{}", static_cast<uint64_t>(info.version.epoch), info.version.sequence));

@@ -8,6 +8,8 @@ namespace picket::gateway {
 
 inline constexpr std::string_view kNativeMetadataHeader = "x-amz-picket-metadata";
 
+// Omits the entries that describe one stored body.
+std::string encode_native_metadata(const Metadata& metadata);
 // Adds the entries in `text`, a value of kNativeMetadataHeader, to `metadata`. Throws S3Error.
 void decode_native_metadata(std::string_view text, Metadata& metadata);
 

@@ -25,12 +25,6 @@ std::string remove_aws_chunked(std::string_view encodings) {
   return fmt::to_string(fmt::join(items, ","));
 }
 
-bool is_printable_etag(std::string_view etag) {
-  return !etag.empty() && std::ranges::all_of(etag, [](unsigned char byte) {
-    return byte > ' ' && byte < 0x7f && byte != '"' && byte != ',';
-  });
-}
-
 // Python's http.client, and so boto3 and the AWS CLI, rejects a response with more than 99 headers.
 constexpr size_t kMaxPythonHeaderCount = 99;
 constexpr size_t kOtherHeaderCount = 12;   // The most that a response has beside the metadata.
@@ -133,6 +127,12 @@ std::string quote_etag(std::string_view etag) {
   std::string quoted;
   quoted.reserve(etag.size() + 2);
   return std::move(quoted.append("\"").append(etag).append("\""));
+}
+
+bool is_printable_etag(std::string_view etag) {
+  return !etag.empty() && std::ranges::all_of(etag, [](unsigned char byte) {
+    return byte > ' ' && byte < 0x7f && byte != '"' && byte != ',';
+  });
 }
 
 std::string get_etag(const ObjectInfo& info) {

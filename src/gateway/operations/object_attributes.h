@@ -31,6 +31,7 @@ Checksum load_object_checksum(const ObjectInfo& info);
 void add_checksum_headers(Exchange& exchange, const Checksum& checksum);
 void add_checksum_elements(XmlWriter& document, const Checksum& checksum);
 
+bool is_printable_etag(std::string_view etag);
 // With quotes. An object that the native API stored without an etag gets one from its version.
 std::string get_etag(const ObjectInfo& info);
 std::string quote_etag(std::string_view etag);

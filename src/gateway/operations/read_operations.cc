@@ -6,6 +6,7 @@
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
+#include "gateway/operations/replica_requests.h"
 #include "gateway/transfer/download_buffer.h"
 #include "gateway/transfer/read_window.h"
 #include "gateway/transfer/storage.h"
@@ -85,15 +86,6 @@ bool is_range_satisfiable(const ReadOptions& options, const ObjectInfo& info) {
                  info.size);
 }
 
-Task<Buffer> read_piece(ObjectReader& reader) {
-  Completion<Result<Buffer>> read;
-  reader.read(read.get_callback());
-  Result<Buffer> result = co_await read;
-  Buffer piece = take_value(std::move(result));
-  if (piece.empty()) throw_s3_error(kInternalError, "the object ends before its size");
-  co_return piece;
-}
-
 // Reads the range of an object that is not chunked. A part of a body is copied, because a slice
 // would keep the whole body in memory.
 Task<Buffer> read_range(ObjectReader& reader) {
@@ -152,6 +144,7 @@ Task<bool> send_object(Exchange& exchange, ObjectReader& reader, const ReadOptio
                                                      range.offset + range.length - 1, info.size));
   }
   if (request.method == "HEAD" || range.length == 0) {
+    if (request.headers.contains(kDigestHeader)) co_await add_digest_header(exchange, reader);
     co_await exchange.start_response(range.length, {});
   } else if (needs_buffer) {
     Buffer body = co_await read_range(reader);

@@ -5,6 +5,7 @@
 #include "gateway/auth/authorization.h"
 #include "gateway/operations/feature_check.h"
 #include "gateway/operations/operations.h"
+#include "gateway/operations/replica_requests.h"
 
 namespace picket::gateway {
 namespace {
@@ -227,6 +228,7 @@ Task<> run_request(Exchange& exchange, const Route*& route) {
   } else if (!is_preflight && route->handler != post_object) {
     check_route_rights(exchange, *route);
   }
+  if (request.headers.contains(kReplicationHeader)) co_await admit_replica_request(exchange);
   if (request.method == "DELETE" ||
       (!is_read(request) && !is_preflight && !exchange.has_unread_body())) {
     co_await exchange.wait_for_pipelined_requests();

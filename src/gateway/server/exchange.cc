@@ -138,7 +138,9 @@ bool Exchange::may_client_have_closed() const {
 }
 
 WriteOptions Exchange::make_write_options() const {
-  return {.is_cancelled = [this] { return may_client_have_closed(); }};
+  return {.is_cancelled = [this] {
+    return get_wall_time() > last_commit_time || may_client_have_closed();
+  }};
 }
 
 void Exchange::require_connected_client() const {

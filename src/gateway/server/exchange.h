@@ -88,7 +88,8 @@ class Exchange {
   // requests that the client has pipelined behind it, until no more arrive. Throws S3Error if they
   // are too large. read_body_bytes() calls it at the end of the body.
   Task<> wait_for_pipelined_requests();
-  // Every write must use these options, which cancel its commit once the client has disconnected.
+  // Every write must use these options, which cancel its commit once the client has disconnected,
+  // or `last_commit_time` has passed.
   [[nodiscard]] WriteOptions make_write_options() const;
   // For the calls that take no options. Throws S3Error if the client has disconnected.
   void require_connected_client() const;
@@ -140,8 +141,9 @@ class Exchange {
   std::optional<BucketId> public_bucket_id;     // Set if that bucket's policy allowed the request.
   std::optional<ChunkVerifier> chunk_verifier;  // For a body with signed chunks.
   std::optional<DeferredCheck> deferred_check;  // While it is set, no response is sent.
-  FieldList error_elements;                     // Further elements of an Error document.
-  std::string version_id;                       // With the next, as in AccessRecord.
+  WallSeconds last_commit_time = WallSeconds::max();  // No later attempt is sent.
+  FieldList error_elements;                           // Further elements of an Error document.
+  std::string version_id;                             // With the next, as in AccessRecord.
   std::string added_marker_id;
   unsigned status = 200;
   uint64_t received_body_bytes = 0;

@@ -6,6 +6,7 @@
 #include "gateway/lifecycle/expiration_header.h"
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/object_lookup.h"
+#include "gateway/operations/replica_requests.h"
 #include "gateway/transfer/block_writer.h"
 
 namespace picket::gateway {
@@ -152,6 +153,7 @@ Task<StoredPayload> store_payload(Exchange& exchange, ByteSource& source, StoreR
   const std::string& key = exchange.request.key;
   WriteOptions options = exchange.make_write_options();
   options.etag = digests.etag;
+  if (request.upload_id.empty()) apply_replica_etag(exchange, options.etag);
   options.metadata = std::move(request.metadata);
   options.tags = std::move(request.tags);
   store_checksum(digests.checksum, options.metadata);
@@ -227,6 +229,15 @@ Task<std::string_view> CopySource::read_bytes() {
   const std::string_view bytes = buffer_.view().substr(offset_, kCopyStepBytes);
   offset_ += bytes.size();
   co_return bytes;
+}
+
+Task<Buffer> read_piece(ObjectReader& reader) {
+  Completion<Result<Buffer>> read;
+  reader.read(read.get_callback());
+  Result<Buffer> result = co_await read;
+  Buffer piece = take_value(std::move(result));
+  if (piece.empty()) throw_s3_error(kInternalError, "the object ends before its size");
+  co_return piece;
 }
 
 ReadOptions parse_range(std::string_view header) {

@@ -82,6 +82,9 @@ class CopySource final : public ByteSource {
   bool is_destination_ = false;
 };
 
+// Returns the next bytes of a reader that is not at its end. Throws S3Error.
+Task<Buffer> read_piece(ObjectReader& reader);
+
 // Parses "bytes=FIRST-LAST", "bytes=FIRST-" and "bytes=-LENGTH". Anything else selects the whole.
 ReadOptions parse_range(std::string_view header);
 

@@ -39,6 +39,7 @@ std::optional<std::string_view> find_subject(const ClusterMap& map,
       return request.remove_destination().name();
     case Command::kRenewBucketMark:
     case Command::kChangeDocument:
+    case Command::kChangeReplication:
     case Command::kAdvanceDocumentImport:
     case Command::kRebuild:
       return std::nullopt;

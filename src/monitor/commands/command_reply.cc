@@ -10,7 +10,7 @@ namespace {
 bool needs_administrator(const proto::AdminRequest& request) {
   if (is_query(request)) {
     return request.has_list_access_keys() || request.has_get_backup() ||
-           request.has_list_destinations();
+           request.has_list_destinations() || request.has_get_replication();
   }
   return !request.has_create_bucket() && !request.has_mark_bucket() &&
          !request.has_remove_bucket() && !request.has_unmark_bucket() &&
@@ -23,7 +23,8 @@ Status check_permission(const Endpoint& sender, const proto::AdminRequest& reque
   if (!needs_administrator(request) || (sender.role == Role::kClient && sender.is_admin)) return {};
   if (sender.is_gateway &&
       (request.has_list_access_keys() || request.has_change_document() ||
-       request.has_advance_document_import() || request.has_list_destinations())) {
+       request.has_advance_document_import() || request.has_list_destinations() ||
+       request.has_change_replication() || request.has_get_replication())) {
     return {};
   }
   if (sender.is_gateway && request.has_change_subscriptions() &&

@@ -8,6 +8,7 @@
 #include "monitor/commands/command_reply.h"
 #include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/commands/replication_commands.h"
 #include "monitor/commands/subscription_commands.h"
 #include "monitor/leader.h"
 #include "monitor/recovery/loss_commands.h"
@@ -135,6 +136,8 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
       return list_access_keys(view_.get_draft(), request.list_access_keys());
     case Command::kListDestinations:
       return list_destinations(view_.get_draft().get_tables(), request.list_destinations());
+    case Command::kGetReplication:
+      return get_replication(view_.get_draft(), SubscriptionId{request.get_replication()});
     case Command::kListPublicKeys:
       add_public_keys(view_.get_draft().get_tables(), result);
       return result;
@@ -208,6 +211,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return put_destination(view_, request.put_destination());
     case Command::kRemoveDestination:
       return remove_destination(view_, request.remove_destination().name());
+    case Command::kChangeReplication:
+      return change_replication(view_.get_draft(), request.change_replication());
     case Command::kConfirmAccessKeys:
       return confirm_access_keys(view_);
     case Command::kChangeDocument:

@@ -110,6 +110,7 @@ void collect_feed_metrics(const proto::ClusterStatus& status, MetricSink& sink) 
   add_count(R"(state="total")", [](Feed) { return true; });
   add_count(R"(state="full")", [](Feed feed) { return feed.backlog().is_full(); });
   add_count(R"(state="gap")", has_gap);
+  add_count(R"(state="incomplete")", [](Feed feed) { return !feed.incomplete_reason().empty(); });
 }
 
 }  // namespace picket

@@ -1,0 +1,48 @@
+# Replicating a bucket: late requests, loops and the initial copy
+
+## Late requests
+
+The design signed each request with a time before the lease's last renewal, relied on S3's limit of 15 minutes, and delivered the key
+again after 35 minutes. That converges, but a frozen gateway can undo a delete for those 35 minutes. Three servers were probed, on loopback:
+
+| | MinIO 2025-01-20 | SeaweedFS 4.18 | Garage 2.2.0 |
+| --- | --- | --- | --- |
+| Header signature 1,000 s and 2 h old | 403 | 403 | **200**; 400 at 25 h |
+| Presigned URL 2 s after its expiry | 403 | 403 | 400 |
+| Presigned for 5 s, last byte after 20, 45, 130 s | **200**, 503, 503 | **200, 200**, 500 | **200, 200, 200** |
+| PUT of `/lead` | stored as `lead` | stored as `lead` | stored as `lead` |
+| `a//b`, `./here`, `../up` | refused | renamed or dropped | kept |
+| Listing in byte order | yes | no | yes |
+| Tags | yes | yes | 501 |
+
+So the limit of 15 minutes is not general, but the expiry of a presigned URL is. Options:
+
+- **Conditional writes.** `If-None-Match: *` holds again after the delete, which is the case that matters. Rejected.
+- **A header signature backdated by 15 minutes.** Needs no presigning, but fails with Garage.
+- **A presigned request that expires before the lease.** Chosen. The expiry comes from the destination's `Date`, so a clock offset between
+  the sites neither blocks requests nor extends them. The price is that a key with an unknown outcome waits for the lease's end.
+
+No other store checks the expiry when the body ends. The sender resets the connection at the deadline, which leaves only bytes that
+are already in the network; the delivery after 35 minutes repairs those. Picket checks before each attempt to commit.
+
+A deadline bounds what one PUT can carry: 64 MiB in 14 s needs 38 Mbit/s. Parts have no deadline, because only the completion changes the object.
+A window of bytes keeps requests short, and a PUT that times out right after a successful comparison makes larger objects go as parts.
+
+## Renamed keys
+
+All three stores turn `/lead` into `lead` without an error, so deleting the first at the source would delete the copy of the second. For a key
+with an irregular segment, the gateway first starts a multipart upload, and compares the key in the response.
+
+## Loops
+
+A marker on each copy that stops it from being replicated again would allow two directions, but those still overwrite each other's newer
+writes. Refusing replicated writes into any bucket that is a source prevents cycles of every length, and also fences the old site during a return.
+It rules out chains.
+
+## The initial copy
+
+- **In the gateways, not in the command.** A copy can take days, and only gateways may call the destination.
+- **No merge of two listings.** A listing shows neither metadata nor tags, an ETag of the native API proves nothing, and SeaweedFS lists in another
+  order. The sync enqueues the destination's keys that the source lacks, then all of the source's. The delivery compares digests.
+- **Progress at the monitors.** A row that enqueues its successor would fork at each repeated delivery.
+- **No automatic sync after a gap or a loss.** A sync deletes. After `accept-loss` or a failover, the destination may have the only copy.

@@ -1,0 +1,72 @@
+#include "gateway/operations/replica_requests.h"
+
+#include <algorithm>
+
+#include "gateway/configuration/bucket_document.h"
+#include "gateway/transfer/storage.h"
+#include "proto/admin.pb.h"
+
+namespace picket::gateway {
+
+Task<> admit_replica_request(Exchange& exchange) {
+  const Request& request = exchange.request;
+  if (!exchange.access_key) throw_s3_error(kAccessDenied, "{} needs a key", kReplicationHeader);
+  const uint64_t last_second = request.headers.find_number(kReplicationHeader).value_or(0);
+  if (last_second > 0) {
+    exchange.last_commit_time = WallSeconds(std::chrono::seconds(last_second));
+  }
+  exchange.add_common_header(kReplicationHeader, "1");
+  // Of two opposite replications that are created at once, the later check must see the other.
+  if (request.key == kReplicationCheckKey) {
+    proto::AdminRequest query;
+    query.mutable_sync_map();
+    Completion<Result<proto::AdminResult>> sync;
+    exchange.client.run_command(query, sync.get_callback());
+    const Result<proto::AdminResult> result = co_await sync;
+    check_status(result.status());
+  }
+  const std::optional<BucketId> bucket = find_bucket_id(exchange.client, request.bucket);
+  if (bucket && std::ranges::any_of(exchange.client.get_map().buckets.at(*bucket).subscriptions,
+                                    &Subscription::is_replication)) {
+    throw_s3_error(kAccessDenied,
+                   "bucket {:?} is the source of a replication, so it cannot be a destination",
+                   request.bucket);
+  }
+}
+
+void apply_replica_etag(const Exchange& exchange, std::string& etag) {
+  const FieldList& headers = exchange.request.headers;
+  const std::optional<std::string_view> text = headers.find_value(kReplicaEtagHeader);
+  if (!text || !headers.contains(kReplicationHeader)) return;
+  std::optional<std::string> decoded = decode_base64(*text);
+  if (!decoded) throw_s3_error(kInvalidArgument, "{} is not Base64", kReplicaEtagHeader);
+  etag = *std::move(decoded);
+}
+
+Task<> add_digest_header(Exchange& exchange, ObjectReader& reader) {
+  if (!exchange.request.headers.contains(kReplicationHeader)) co_return;
+  const uint64_t length = reader.get_range().length;
+  if (length > kMaxDigestBytes) {
+    throw_s3_error(kInvalidArgument, "the range of {} has {} bytes; the limit is {}", kDigestHeader,
+                   length, kMaxDigestBytes);
+  }
+  const uint64_t window_bytes = std::min<uint64_t>(length, kMaxBodyBytes);
+  exchange.reserve_memory(window_bytes);
+  reader.set_window_limit(window_bytes);
+  const std::string digest = co_await digest_reader(reader, Algorithm::kSha256);
+  exchange.add_header(kDigestHeader, encode_base64(digest));
+}
+
+Task<std::string> digest_reader(ObjectReader& reader, Algorithm algorithm,
+                                std::vector<Buffer>* pieces) {
+  Digest digest(algorithm);
+  for (uint64_t byte_count = 0; byte_count < reader.get_range().length;) {
+    Buffer piece = co_await read_piece(reader);
+    digest.add_bytes(piece.view());
+    byte_count += piece.size();
+    if (pieces != nullptr) pieces->push_back(std::move(piece));
+  }
+  co_return digest.finish_digest();
+}
+
+}  // namespace picket::gateway

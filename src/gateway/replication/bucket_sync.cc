@@ -1,0 +1,238 @@
+#include "gateway/replication/bucket_sync.h"
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "base/utf8.h"
+#include "client/feed/feed_calls.h"
+#include "config/status_error.h"
+#include "proto/admin.pb.h"
+
+namespace picket::gateway {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kPollInterval = seconds(1);
+constexpr Duration kCheckpointInterval = seconds(2);
+constexpr Duration kTakeoverDelay = seconds(15);
+constexpr Duration kBacklogDelay = milliseconds(100);
+constexpr uint32_t kPageKeyCount = 1000;
+constexpr size_t kEnqueueConcurrency = 128;
+
+bool is_running(const proto::ReplicationState& state) {
+  return state.phase() != proto::SYNC_NONE && state.phase() != proto::SYNC_FINISHED;
+}
+
+void set_cursor(proto::ReplicationState& state, const std::string& cursor) {
+  state.set_cursor(cursor);
+  if (cursor.empty()) state.set_phase(static_cast<proto::SyncPhase>(state.phase() + 1));
+}
+
+}  // namespace
+
+struct BucketSync::Batch {
+  proto::ReplicationState& state;
+  std::vector<std::string> keys;
+  size_t next_index = 0;
+  uint64_t enqueued_count = 0;
+};
+
+BucketSync::BucketSync(Runtime& runtime, ClientCore& client, BucketSubscription subscription,
+                       const proto::Destination& destination, RemoteBucket& remote,
+                       KeyCopier& copier, SyncOwner owner)
+    : runtime_(runtime),
+      client_(client),
+      subscription_(std::move(subscription)),
+      url_(destination.url()),
+      destination_checksum_(compute_checksum(destination.SerializeAsString())),
+      remote_(remote),
+      copier_(copier),
+      owner_(owner) {}
+
+Task<> BucketSync::fetch_state() {
+  proto::AdminRequest request;
+  request.set_get_replication(to_number(subscription_.id));
+  Completion<Result<proto::AdminResult>> query;
+  client_.run_command(request, query.get_callback());
+  Result<proto::AdminResult> result = co_await query;
+  const proto::ReplicationState state = get_or_throw(std::move(result)).replication();
+  if (state.revision() != state_.revision()) change_time_ = runtime_.get_time();
+  state_ = state;
+}
+
+Task<> BucketSync::store_state(proto::ReplicationState& state) {
+  proto::AdminRequest request;
+  *request.mutable_change_replication() = state;
+  Completion<Result<proto::AdminResult>> change;
+  client_.run_command(request, change.get_callback());
+  const Result<proto::AdminResult> result = co_await change;
+  // After an unknown outcome too, the state must be read again.
+  if (!result.ok()) throw StatusError({StatusCode::kConditionFailed, result.status().message()});
+  state.set_revision(state.revision() + 1);
+  state_ = state;
+  change_time_ = runtime_.get_time();
+}
+
+Task<> BucketSync::record_gap() {
+  co_await fetch_state();
+  if (state_.phase() == proto::SYNC_NONE || PICKET_WEAKENED("replication_ignores_gap")) co_return;
+  proto::ReplicationState state = state_;
+  state.set_phase(proto::SYNC_NONE);
+  state.set_error("its backlog reached feed_max_bytes, and events were dropped");
+  co_await store_state(state);
+}
+
+Task<> BucketSync::run() {
+  while (!is_stopped_) {
+    try {
+      co_await fetch_state();
+      const bool has_other_owner = state_.owner_id() != 0 && state_.owner_id() != owner_.id;
+      const bool is_available = runtime_.get_time() - change_time_ >=
+                                (has_other_owner ? kTakeoverDelay : owner_.start_delay);
+      if (is_running(state_) && is_available && !state_.needs_sync() &&
+          state_.destination_checksum() == destination_checksum_) {
+        co_await run_sync();
+      }
+    } catch (const StatusError& error) {
+      log(LogLevel::kDebug, "the sync of bucket {:?}: {}", subscription_.bucket_name, error.what());
+    }
+    co_await sleep_for(runtime_, kPollInterval);
+  }
+}
+
+Task<> BucketSync::run_sync() {
+  proto::ReplicationState state = state_;
+  state.set_owner_id(owner_.id);
+  co_await store_state(state);
+  for (TimePoint store_time = runtime_.get_time(); is_running(state) && !is_stopped_;) {
+    const proto::SyncPhase phase = state.phase();
+    try {
+      co_await advance_sync(state);
+      state.clear_error();
+    } catch (const std::runtime_error& error) {
+      state.set_error(make_valid_utf8(error.what()));
+      if (phase == proto::SYNC_CHECK) state.set_phase(proto::SYNC_NONE);
+      // Another gateway may do better.
+      state.clear_owner_id();
+    }
+    if (state.phase() != phase || state.owner_id() == 0 ||
+        runtime_.get_time() - store_time >= kCheckpointInterval) {
+      co_await store_state(state);
+      store_time = runtime_.get_time();
+    }
+    if (state.owner_id() == 0) break;
+  }
+}
+
+Task<> BucketSync::advance_sync(proto::ReplicationState& state) {
+  if (state.phase() == proto::SYNC_CHECK) return check_destination(state);
+  if (state.phase() == proto::SYNC_DESTINATION) return scan_destination(state);
+  return state.phase() == proto::SYNC_SOURCE ? scan_source(state) : scan_outbox(state);
+}
+
+Task<ListPage> BucketSync::list_source(const std::string& start_after, uint32_t limit) {
+  Completion<Result<ListPage>> listing;
+  client_.list(subscription_.bucket_name, {.start_after = start_after, .limit = limit},
+               listing.get_callback());
+  Result<ListPage> page = co_await listing;
+  co_return get_or_throw(std::move(page));
+}
+
+Task<> BucketSync::check_destination(proto::ReplicationState& state) {
+  co_await remote_.check_expiry();
+  co_await copier_.check_write_right();
+  const std::string no_cursor;
+  const RemotePage page = co_await remote_.list_keys(no_cursor, 1);
+  const bool is_empty = page.keys.empty() && page.next_token.empty();
+  if (!is_empty && state.checked_url() != url_ && !PICKET_WEAKENED("replica_overwrites_bucket")) {
+    const ListPage source_page = co_await list_source(no_cursor, 1);
+    if (source_page.objects.empty() && !source_page.next_start_after) {
+      throw_error(StatusCode::kNotEmpty,
+                  "the source is empty, so every object in the destination would be deleted");
+    }
+    if (!state.may_overwrite()) {
+      throw_error(StatusCode::kNotEmpty,
+                  "the destination has objects; --overwrite replaces them with the source's, and "
+                  "deletes all others");
+    }
+  }
+  state.set_checked_url(url_);
+  state.set_was_empty(is_empty);
+  state.set_phase(proto::SYNC_DESTINATION);
+}
+
+Task<> BucketSync::scan_destination(proto::ReplicationState& state) {
+  RemotePage page = co_await remote_.list_keys(state.cursor(), kPageKeyCount);
+  Batch batch{state, std::move(page.keys)};
+  co_await enqueue_keys(batch);
+  set_cursor(state, page.next_token);
+}
+
+Task<> BucketSync::scan_source(proto::ReplicationState& state) {
+  ListPage page = co_await list_source(state.cursor(), kPageKeyCount);
+  Batch batch{state};
+  for (ObjectInfo& object : page.objects) batch.keys.push_back(std::move(object.key));
+  co_await enqueue_keys(batch);
+  set_cursor(state, page.next_start_after.value_or(""));
+}
+
+// No event of this sync is added any more, so a page that has none need not be read again.
+Task<> BucketSync::scan_outbox(proto::ReplicationState& state) {
+  Completion<Result<PendingPage>> listing;
+  list_pending_events(client_, subscription_.id, state.cursor(), listing.get_callback());
+  Result<PendingPage> result = co_await listing;
+  const PendingPage page = get_or_throw(std::move(result));
+  const auto is_undelivered = [](const PendingEvent& pending) {
+    return is_sync_event(pending.event) && !pending.event.is_recheck();
+  };
+  if (std::ranges::any_of(page.events, is_undelivered) && !PICKET_WEAKENED("sync_ends_early")) {
+    const Duration delay = kPollInterval / 2;
+    co_await sleep_for(runtime_, delay);
+  } else {
+    set_cursor(state, page.next_cursor.value_or(""));
+  }
+}
+
+Task<> BucketSync::enqueue_keys(Batch& batch) {
+  // The backlog may be deep for hours, during which the owner must show that it is alive.
+  while (true) {
+    std::vector<Task<>> tasks;
+    while (tasks.size() < kEnqueueConcurrency) tasks.push_back(enqueue_next_keys(batch));
+    co_await wait_for_all(tasks);
+    std::erase(batch.keys, "");
+    if (batch.keys.empty()) break;
+    PICKET_COVER("sync_waits_for_backlog");
+    if (is_stopped_) throw_error(StatusCode::kUnavailable, "the gateway has stopped the sync");
+    if (runtime_.get_time() - change_time_ >= kCheckpointInterval)
+      co_await store_state(batch.state);
+    co_await sleep_for(runtime_, kBacklogDelay);
+    batch.next_index = 0;
+  }
+  batch.state.set_key_count(batch.state.key_count() + batch.enqueued_count);
+}
+
+// Clears each key that needs no further attempt, and ends at the first that is refused.
+Task<> BucketSync::enqueue_next_keys(Batch& batch) {
+  const proto::FeedEventType type =
+      batch.state.was_empty() ? proto::FEED_COPY_KEY : proto::FEED_COMPARE_KEY;
+  while (batch.next_index < batch.keys.size()) {
+    std::string& key = batch.keys[batch.next_index++];
+    if (batch.state.phase() == proto::SYNC_DESTINATION) {
+      const auto source = co_await SourceObject::find(client_, subscription_.bucket_name, key);
+      if (source) key.clear();
+      if (source) continue;
+    }
+    Completion<Status> write;
+    enqueue_key(client_, subscription_.bucket_id, subscription_.id, key, type,
+                write.get_callback());
+    const Status status = co_await write;
+    if (status.code() == StatusCode::kOverloaded) break;
+    throw_if_failed(status);
+    key.clear();
+    ++batch.enqueued_count;
+  }
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,69 @@
+// F9: the initial copy of a replication, and every later sync.
+//
+// A sync only enqueues keys, so it is ordered with the application's writes like any event, and two
+// gateways may run it at once. Its progress is at the monitors. A gateway takes it over once that
+// has not changed for a while, and its owner stops when its next change is refused.
+#pragma once
+
+#include "gateway/replication/key_copier.h"
+#include "proto/destination.pb.h"
+#include "proto/feed.pb.h"
+#include "proto/replication.pb.h"
+
+namespace picket::gateway {
+
+inline bool is_sync_event(const proto::FeedEvent& event) {
+  return event.type() == proto::FEED_COPY_KEY || event.type() == proto::FEED_COMPARE_KEY;
+}
+
+struct SyncOwner {
+  uint64_t id = 1;  // Identifies the gateway, and is not 0.
+  // How long it leaves a sync to the other gateways.
+  Duration start_delay{};
+};
+
+class BucketSync {
+ public:
+  BucketSync(Runtime& runtime, ClientCore& client, BucketSubscription subscription,
+             const proto::Destination& destination, RemoteBucket& remote, KeyCopier& copier,
+             SyncOwner owner);
+
+  // Follows the state, and runs each sync that has no owner, until stop().
+  Task<> run();
+  void stop() { is_stopped_ = true; }
+
+  // As of the last fetch or change. Its revision is 0 before that.
+  [[nodiscard]] const proto::ReplicationState& get_state() const { return state_; }
+  // These two throw StatusError.
+  Task<> fetch_state();
+  Task<> record_gap();
+
+ private:
+  // Fails with kConditionFailed if the state has changed since it was read.
+  Task<> store_state(proto::ReplicationState& state);
+  Task<> run_sync();
+  Task<> advance_sync(proto::ReplicationState& state);
+  Task<> check_destination(proto::ReplicationState& state);
+  Task<> scan_destination(proto::ReplicationState& state);
+  Task<> scan_source(proto::ReplicationState& state);
+  Task<> scan_outbox(proto::ReplicationState& state);
+  Task<ListPage> list_source(const std::string& start_after, uint32_t limit);
+
+  struct Batch;
+  Task<> enqueue_keys(Batch& batch);
+  Task<> enqueue_next_keys(Batch& batch);
+
+  Runtime& runtime_;
+  ClientCore& client_;
+  BucketSubscription subscription_;
+  std::string url_;
+  uint64_t destination_checksum_;
+  RemoteBucket& remote_;
+  KeyCopier& copier_;
+  SyncOwner owner_;
+  proto::ReplicationState state_;
+  TimePoint change_time_;  // When `state_` got its revision.
+  bool is_stopped_ = false;
+};
+
+}  // namespace picket::gateway

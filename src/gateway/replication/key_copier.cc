@@ -1,0 +1,297 @@
+#include "gateway/replication/key_copier.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "config/status_error.h"
+#include "gateway/operations/object_attributes.h"
+#include "gateway/operations/replica_requests.h"
+#include "gateway/protocol/tags.h"
+#include "gateway/replication/copy_attributes.h"
+#include "gateway/replication/copy_comparison.h"
+
+namespace picket::gateway {
+namespace {
+
+constexpr int kMaxSourceChangeCount = 3;
+constexpr int kMaxPartAttemptCount = 6;
+constexpr size_t kPartConcurrency = 4;
+constexpr Duration kPutLimitLifetime = std::chrono::minutes(10);
+// With a key and the signature, this still fits in a gateway's limit for a request's header.
+constexpr size_t kMaxAttributeHeaderBytes = size_t{8} << 10;
+
+// Stores that map keys to paths drop such segments, and so would overwrite another key.
+bool has_irregular_segment(std::string_view key) {
+  const std::string path = fmt::format("/{}{}", key, key.ends_with('/') ? "" : "/");
+  return std::ranges::any_of(std::array{"//", "/./", "/../", "\\"}, [&](const char* text) {
+    return path.find(text) != std::string::npos;
+  });
+}
+
+bool is_invalid_key_error(const HttpResponse& response) {
+  const std::string code = find_response_text(response, "Code").value_or("");
+  return code == "KeyTooLongError" || code.ends_with("InvalidObjectName") ||
+         code.ends_with("InvalidResourceName");
+}
+
+void set_body(HttpRequest& request, SourceRange range) {
+  request.head.headers.add_field("content-md5", encode_base64(range.md5));
+  request.body = std::move(range.pieces);
+}
+
+void set_xml_body(HttpRequest& request, std::string document) {
+  std::string md5 = compute_digest(Algorithm::kMd5, document);
+  set_body(request, {std::move(md5), {Buffer::from_string(std::move(document))}});
+}
+
+HttpRequest make_upload_creation(const RemoteBucket& remote, std::string_view key) {
+  HttpRequest request = remote.make_request("POST", key);
+  request.head.query.add_field("uploads", "");
+  return request;
+}
+
+}  // namespace
+
+struct KeyCopier::Upload {
+  KeyCopy& copy;
+  SourceObject& source;
+  PartLayout layout;
+  std::string id;
+  std::vector<std::string> etags = std::vector<std::string>(layout.ranges.size());
+  size_t next_index = 0;
+};
+
+KeyCopier::KeyCopier(Runtime& runtime, ClientCore& client, std::string bucket, RemoteBucket& remote)
+    : runtime_(runtime), client_(client), bucket_(std::move(bucket)), remote_(remote) {}
+
+Task<> KeyCopier::copy_key(KeyCopy& copy) {
+  co_await remote_.identify_server();
+  for (int change_count = 1;; ++change_count) {
+    try {
+      co_return co_await copy_present_state(copy);
+    } catch (const StatusError& error) {
+      if (error.get_code() != StatusCode::kConditionFailed || change_count == kMaxSourceChangeCount)
+        throw;
+      PICKET_COVER("replica_source_changed");
+      copy.may_be_equal = false;
+    }
+  }
+}
+
+Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
+  std::optional<SourceObject> source = co_await SourceObject::find(client_, bucket_, copy.key);
+  const bool is_preserved = co_await is_key_preserved(copy.key);
+  if (!source) {
+    if (is_preserved) co_await delete_copy(copy);
+    co_return;
+  }
+  if (!is_preserved) {
+    throw_error(StatusCode::kInvalidArgument, "the destination refuses or renames this key");
+  }
+  CopyState state = CopyState::kDifferent;
+  if (copy.may_be_equal) state = co_await compare_copy(*source, remote_);
+  if (state == CopyState::kEqual) co_return;
+  const ObjectInfo& info = source->get_info();
+  if (state == CopyState::kDifferent) {
+    const uint64_t limit_bytes =
+        runtime_.get_time() < limit_end_time_ ? put_limit_bytes_ : kMaxRequestBytes;
+    const bool is_multipart = info.size > limit_bytes || (info.part_count > 0 && info.size > 0);
+    Task<bool> write = is_multipart ? upload_copy(copy, *source) : put_copy(copy, *source);
+    const bool has_sent_tags = co_await write;
+    if (has_sent_tags || info.tags.empty()) co_return;
+  }
+  co_await put_tags(copy, info.tags);
+}
+
+// The response to CreateMultipartUpload shows the key as the store has understood it.
+Task<bool> KeyCopier::is_key_preserved(const std::string& key) {
+  if (remote_.is_picket() || !has_irregular_segment(key) || PICKET_WEAKENED("replica_key_renamed"))
+    co_return true;
+  HttpRequest request = make_upload_creation(remote_, key);
+  const HttpResponse response = co_await remote_.send_request(request);
+  if (response.status / 100 == 3 || is_invalid_key_error(response)) co_return false;
+  remote_.require_success(request, response);
+  const std::string upload_id = find_response_text(response, "UploadId").value_or("");
+  co_await abort_upload(key, upload_id);
+  co_return find_response_text(response, "Key") == key;
+}
+
+Task<> KeyCopier::check_write_right() {
+  const std::string key = kReplicationCheckKey;
+  HttpRequest request = make_upload_creation(remote_, key);
+  const HttpResponse response = co_await remote_.send_request(request);
+  remote_.require_success(request, response);
+  const std::string upload_id = find_response_text(response, "UploadId").value_or("");
+  co_await abort_upload(key, upload_id);
+}
+
+Task<> KeyCopier::delete_copy(KeyCopy& copy) {
+  HttpRequest request = remote_.make_request("DELETE", copy.key);
+  const HttpResponse response = co_await remote_.send_write(request, copy.lease);
+  if (response.is_success() || is_invalid_key_error(response) ||
+      find_response_text(response, "Code") == "NoSuchKey") {
+    co_return;
+  }
+  remote_.require_success(request, response);
+}
+
+// Another store might ignore x-amz-tagging, but cannot ignore PutObjectTagging.
+bool KeyCopier::add_attributes(HttpRequest& request, const ObjectInfo& info) const {
+  FieldList& headers = request.head.headers = make_metadata_headers(info, remote_.is_picket());
+  std::string tags = format_tagging_header(info.tags);
+  size_t byte_count = tags.size() + info.etag.size() * 2;
+  for (const Field& header : headers) byte_count += header.value.size();
+  if (tags.empty() || !remote_.is_picket() || byte_count > kMaxAttributeHeaderBytes) return false;
+  headers.add_field("x-amz-tagging", std::move(tags));
+  return true;
+}
+
+// The destination verifies the uploader's own checksum, and stores it.
+void KeyCopier::add_body_attributes(HttpRequest& request, const ObjectInfo& info,
+                                    bool has_checksum) const {
+  if (!remote_.is_picket()) return;
+  FieldList& headers = request.head.headers;
+  headers.add_field(std::string(kReplicaEtagHeader), encode_base64(get_copy_etag(info)));
+  if (Checksum checksum = load_object_checksum(info); has_checksum && checksum.kind != nullptr) {
+    headers.add_field(std::string(checksum.kind->header), std::move(checksum.value));
+  }
+}
+
+Task<bool> KeyCopier::put_copy(KeyCopy& copy, SourceObject& source) {
+  const ObjectInfo& info = source.get_info();
+  const uint64_t byte_count = info.size;
+  const UploadWindow::Share share = co_await window_->acquire_bytes(byte_count);
+  SourceRange body = co_await source.read_whole_object();
+  HttpRequest request = remote_.make_request("PUT", copy.key);
+  const bool has_tags = add_attributes(request, info);
+  add_body_attributes(request, info, load_object_checksum(info).get_type() == "FULL_OBJECT");
+  set_body(request, std::move(body));
+  const TimePoint start_time = runtime_.get_time();
+  try {
+    const HttpResponse response = co_await remote_.send_write(request, copy.lease);
+    window_->record_request(byte_count, start_time);
+    remote_.require_success(request, response);
+  } catch (const StatusError&) {
+    if (runtime_.get_time() < request.deadline) throw;
+    window_->record_request(byte_count, start_time);
+    // The destination has just answered the comparison, so the link may be too narrow.
+    if (copy.may_be_equal && byte_count > UploadWindow::kMinBytes) {
+      PICKET_COVER("replica_put_limited");
+      put_limit_bytes_ = byte_count / 2;
+      limit_end_time_ = runtime_.get_time() + kPutLimitLifetime;
+    }
+    throw;
+  }
+  co_return has_tags;
+}
+
+Task<> KeyCopier::put_tags(KeyCopy& copy, const Tags& tags) {
+  HttpRequest request = remote_.make_request(tags.empty() ? "DELETE" : "PUT", copy.key);
+  request.head.query.add_field("tagging", "");
+  if (!tags.empty()) set_xml_body(request, format_tagging(tags));
+  const HttpResponse response = co_await remote_.send_write(request, copy.lease);
+  remote_.require_success(request, response);
+}
+
+Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source) {
+  const ObjectInfo& info = source.get_info();
+  PartLayout layout = co_await source.plan_parts();
+  Upload upload{copy, source, std::move(layout)};
+  HttpRequest request = make_upload_creation(remote_, copy.key);
+  const bool has_tags = add_attributes(request, info);
+  const Checksum checksum = load_object_checksum(info);
+  const bool has_checksum = remote_.is_picket() && checksum.kind != nullptr &&
+                            (checksum.get_type() == "COMPOSITE" ? upload.layout.is_original
+                                                                : is_crc(checksum.kind->algorithm));
+  if (has_checksum) {
+    request.head.headers.add_field("x-amz-checksum-algorithm", std::string(checksum.kind->name));
+    request.head.headers.add_field("x-amz-checksum-type", std::string(checksum.get_type()));
+  }
+  const HttpResponse response = co_await remote_.send_request(request);
+  remote_.require_success(request, response);
+  upload.id = find_response_text(response, "UploadId").value_or("");
+  // A part without an id would be a put of the object.
+  if (upload.id.empty()) throw_error(StatusCode::kUnavailable, "the response has no UploadId");
+  std::exception_ptr failure;
+  try {
+    std::vector<Task<>> tasks;
+    while (tasks.size() < kPartConcurrency) tasks.push_back(upload_parts(upload));
+    co_await wait_for_all(tasks);
+    co_await complete_upload(upload, has_checksum);
+    co_return has_tags;
+  } catch (const std::runtime_error&) {
+    failure = std::current_exception();
+  }
+  co_await abort_upload(copy.key, upload.id);
+  std::rethrow_exception(failure);
+}
+
+// A part is retried, because a failure would discard all the others.
+Task<> KeyCopier::upload_parts(Upload& upload) {
+  while (upload.next_index < upload.etags.size()) {
+    const size_t index = upload.next_index++;
+    for (int attempt = 1; upload.etags[index].empty(); ++attempt) {
+      try {
+        upload.etags[index] = co_await upload_part(upload, index);
+        break;
+      } catch (const std::runtime_error& error) {
+        const auto* status_error = dynamic_cast<const StatusError*>(&error);
+        if (attempt == kMaxPartAttemptCount ||
+            upload.copy.lease.get_end_time() <= runtime_.get_time() ||
+            (status_error && status_error->get_code() == StatusCode::kConditionFailed)) {
+          upload.next_index = upload.etags.size();
+          throw;
+        }
+      }
+      const Duration delay = std::chrono::milliseconds(100 << attempt);
+      co_await sleep_for(runtime_, delay);
+    }
+  }
+}
+
+Task<std::string> KeyCopier::upload_part(Upload& upload, size_t index) {
+  const ByteRange range = upload.layout.ranges[index];
+  const UploadWindow::Share share = co_await window_->acquire_bytes(range.length);
+  if (upload.copy.lease.get_end_time() <= runtime_.get_time()) {
+    throw_error(StatusCode::kUnavailable, "the lease has not been renewed");
+  }
+  SourceRange body = co_await upload.source.read_range(range);
+  HttpRequest request = remote_.make_request("PUT", upload.copy.key);
+  request.head.query.add_field("partNumber", fmt::to_string(index + 1));
+  request.head.query.add_field("uploadId", upload.id);
+  set_body(request, std::move(body));
+  const TimePoint start_time = runtime_.get_time();
+  const HttpResponse response = co_await remote_.send_request(request);
+  window_->record_request(range.length, start_time);
+  remote_.require_success(request, response);
+  co_return std::string(response.headers.get_value("etag"));
+}
+
+Task<> KeyCopier::complete_upload(Upload& upload, bool has_checksum) {
+  XmlWriter document("CompleteMultipartUpload");
+  for (size_t index = 0; index < upload.etags.size(); ++index) {
+    document.open_element("Part")
+        .add_number("PartNumber", index + 1)
+        .add_element("ETag", upload.etags[index])
+        .close_element();
+  }
+  HttpRequest request = remote_.make_request("POST", upload.copy.key);
+  request.head.query.add_field("uploadId", upload.id);
+  request.body = {Buffer::from_string(document.finish_document())};
+  add_body_attributes(request, upload.source.get_info(), has_checksum);
+  const HttpResponse response = co_await remote_.send_write(request, upload.copy.lease);
+  remote_.require_success(request, response);
+}
+
+// After a failure, the destination's own expiry removes the upload.
+Task<> KeyCopier::abort_upload(const std::string& key, const std::string& upload_id) {
+  if (upload_id.empty()) co_return;
+  HttpRequest request = remote_.make_request("DELETE", key);
+  request.head.query.add_field("uploadId", upload_id);
+  try {
+    co_await remote_.send_request(request);
+  } catch (const StatusError& error) {
+    log(LogLevel::kDebug, "aborting the upload of {:?}: {}", key, error.what());
+  }
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,207 @@
+#include "gateway/replication/remote_bucket.h"
+
+#include <pugixml.hpp>
+
+#include "base/test_hooks.h"
+#include "config/status_error.h"
+#include "gateway/operations/replica_requests.h"
+
+namespace picket::gateway {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr seconds kSignatureLifetime{300};
+// It covers the offsets among the clocks of the destination's servers.
+constexpr Duration kMaxExpiryMargin = seconds(5);
+constexpr Duration kIdentificationLifetime = seconds(60);
+constexpr size_t kMaxListingBytes = size_t{8} << 20;
+constexpr size_t kMaxErrorMessageBytes = 300;
+
+// A server that keeps a connection alive sends spaces before the document.
+pugi::xml_node parse_response(const HttpResponse& response, pugi::xml_document& document) {
+  constexpr unsigned kOptions = pugi::parse_escapes | pugi::parse_cdata | pugi::parse_ws_pcdata;
+  if (response.is_truncated ||
+      !document.load_buffer(response.body.data(), response.body.size(), kOptions)) {
+    return {};
+  }
+  return document.document_element();
+}
+
+// Any other error may come from a proxy that has passed the request on.
+bool is_definite_outcome(const HttpRequest& request, const HttpResponse& response) {
+  if (response.is_success()) {
+    // CompleteMultipartUpload reports its outcome in the body.
+    return request.head.method != "POST" || find_response_text(response, "ETag");
+  }
+  return response.status < 500 || response.status == 501 ||
+         (response.status != 500 && response.headers.contains(kReplicationHeader)) ||
+         find_response_text(response, "Code") == "SlowDown";
+}
+
+}  // namespace
+
+std::optional<std::string> find_response_text(const HttpResponse& response, const char* name) {
+  pugi::xml_document document;
+  const pugi::xml_node element = parse_response(response, document).child(name);
+  return element ? std::optional<std::string>(element.child_value()) : std::nullopt;
+}
+
+std::optional<Tags> parse_response_tags(const HttpResponse& response) {
+  pugi::xml_document document;
+  const pugi::xml_node root = parse_response(response, document);
+  if (!root) return std::nullopt;
+  Tags tags;
+  for (const pugi::xml_node& tag : root.child("TagSet").children("Tag")) {
+    tags.emplace(tag.child_value("Key"), tag.child_value("Value"));
+  }
+  return tags;
+}
+
+RemoteBucket::RemoteBucket(Runtime& runtime, HttpClient& client, RequestSigner& signer,
+                           std::string bucket)
+    : runtime_(runtime), client_(client), signer_(signer), bucket_(std::move(bucket)) {}
+
+HttpRequest RemoteBucket::make_request(std::string_view method, std::string_view key) const {
+  HttpRequest request;
+  request.head.method = method;
+  request.head.encoded_path =
+      key.empty() ? "/" + bucket_ : fmt::format("/{}/{}", bucket_, encode_uri(key, UriPart::kPath));
+  return request;
+}
+
+WallSeconds RemoteBucket::get_remote_time(TimePoint time) const {
+  if (!clock_ || PICKET_WEAKENED("replica_expiry_by_local_clock")) {
+    return std::chrono::floor<seconds>(runtime_.get_wall_time() + (time - runtime_.get_time()));
+  }
+  return clock_->remote_time + std::chrono::floor<seconds>(time - clock_->arrival_time);
+}
+
+void RemoteBucket::presign_request(HttpRequest& request, WallSeconds last_second) {
+  request.head.headers.add_field(std::string(kReplicationHeader),
+                                 fmt::to_string(last_second.time_since_epoch().count()));
+  signer_.presign_request(request.head, client_.get_url().authority,
+                          last_second - kSignatureLifetime, kSignatureLifetime);
+}
+
+Task<Result<HttpResponse>> RemoteBucket::exchange_messages(const HttpRequest& request) {
+  Result<HttpResponse> response = co_await client_.send_request(request);
+  if (!response.ok()) co_return response;
+  if (const auto time = parse_http_time(response->headers.get_value("date"))) {
+    clock_ = {*time, runtime_.get_time()};
+    if (response->is_success()) {
+      is_picket_ = response->headers.contains(kReplicationHeader);
+      identification_time_ = runtime_.get_time();
+    }
+  }
+  co_return response;
+}
+
+Task<HttpResponse> RemoteBucket::send_request(HttpRequest& request) {
+  request.head.headers.add_field(std::string(kReplicationHeader), "0");
+  signer_.sign_request(request.head, client_.get_url().authority,
+                       get_remote_time(runtime_.get_time()));
+  Result<HttpResponse> response = co_await exchange_messages(request);
+  co_return get_or_throw(std::move(response));
+}
+
+Task<HttpResponse> RemoteBucket::send_write(HttpRequest& request, WriteLease& lease) {
+  const TimePoint now = runtime_.get_time();
+  TimePoint end_time = std::min(lease.get_end_time(), now + kMaxReplicaWriteTime);
+  if (PICKET_WEAKENED("replica_write_outlives_lease")) end_time += std::chrono::minutes(15);
+  const TimePoint deadline = end_time - std::min((end_time - now) / 4, kMaxExpiryMargin);
+  if (deadline <= now) throw_error(StatusCode::kUnavailable, "the lease has not been renewed");
+  // A server accepts the request throughout its last second.
+  presign_request(request, get_remote_time(deadline) - seconds(1));
+  // Other stores check the expiry only when the header arrives.
+  if (request.head.method == "PUT") request.deadline = deadline;
+  Result<HttpResponse> response = co_await exchange_messages(request);
+  if (response.ok() ? is_definite_outcome(request, *response)
+                    : response.status().code() != StatusCode::kOutcomeUnknown) {
+    co_return get_or_throw(std::move(response));
+  }
+  PICKET_COVER("replica_write_outcome_unknown");
+  lease.has_unknown_outcome = !PICKET_WEAKENED("replica_write_retried_before_expiry");
+  const Status failure = response.ok() ? describe_failure(request, *response) : response.status();
+  throw StatusError({StatusCode::kOutcomeUnknown, failure.message()});
+}
+
+Status RemoteBucket::describe_failure(const HttpRequest& request,
+                                      const HttpResponse& response) const {
+  std::string text = fmt::format("{} in bucket {:?} at {} got {}", request.head.method, bucket_,
+                                 client_.get_url().format_origin(), response.status);
+  if (const std::optional<std::string> code = find_response_text(response, "Code")) {
+    const std::string detail = *code + ": " + find_response_text(response, "Message").value_or("");
+    text += fmt::format(" {:?}", detail.substr(0, kMaxErrorMessageBytes));
+  }
+  // Only kInvalidArgument may depend on the key.
+  const bool is_refusal = response.status == 400 || response.status == 501;
+  return {is_refusal ? StatusCode::kInvalidArgument : StatusCode::kUnavailable, text};
+}
+
+void RemoteBucket::require_success(const HttpRequest& request, const HttpResponse& response) const {
+  if (!response.is_success()) throw StatusError(describe_failure(request, response));
+}
+
+Task<> RemoteBucket::identify_server() {
+  if (identification_time_ && runtime_.get_time() - *identification_time_ < kIdentificationLifetime)
+    co_return;
+  const std::string no_token;
+  co_await list_keys(no_token, 0);
+  if (!identification_time_) {
+    throw_error(StatusCode::kUnavailable, "the responses of {} have no Date header",
+                client_.get_url().format_origin());
+  }
+}
+
+Task<RemotePage> RemoteBucket::list_keys(const std::string& token, uint32_t limit) {
+  HttpRequest request = make_request("GET", "");
+  FieldList& query = request.head.query;
+  query.add_field("list-type", "2");
+  query.add_field("encoding-type", "url");
+  query.add_field("max-keys", fmt::to_string(limit));
+  if (!token.empty()) query.add_field("continuation-token", token);
+  request.max_response_bytes = kMaxListingBytes;
+  const HttpResponse response = co_await send_request(request);
+  require_success(request, response);
+  pugi::xml_document document;
+  const pugi::xml_node root = parse_response(response, document);
+  const bool is_encoded = std::string_view(root.child_value("EncodingType")) == "url";
+  RemotePage page;
+  for (const pugi::xml_node& entry : root.children("Contents")) {
+    const std::string key = entry.child_value("Key");
+    page.keys.push_back(is_encoded ? decode_uri(key, false) : key);
+  }
+  if (std::string_view(root.child_value("IsTruncated")) != "false" && limit > 0) {
+    page.next_token = root.child_value("NextContinuationToken");
+    if (page.next_token.empty() || page.next_token == token) {
+      throw_error(StatusCode::kUnavailable, "the listing of {:?} at {} is incomplete", bucket_,
+                  client_.get_url().format_origin());
+    }
+  }
+  co_return page;
+}
+
+Task<> RemoteBucket::check_expiry() {
+  if (client_.get_url().target != "/") {
+    throw_error(StatusCode::kInvalidArgument, "the URL of an S3 server must have no path");
+  }
+  co_await identify_server();
+  for (const seconds remaining_time : std::to_array({seconds(60), seconds(-5)})) {
+    HttpRequest request = make_request("GET", "");
+    request.head.query.add_field("list-type", "2");
+    request.head.query.add_field("max-keys", "1");
+    presign_request(request, get_remote_time(runtime_.get_time()) + remaining_time);
+    Result<HttpResponse> result = co_await exchange_messages(request);
+    const HttpResponse response = get_or_throw(std::move(result));
+    if (remaining_time > seconds(0) || response.status >= 500) {
+      require_success(request, response);
+    } else if (response.is_success() && !PICKET_WEAKENED("replica_expiry_unchecked")) {
+      throw_error(StatusCode::kInvalidArgument,
+                  "{} accepts expired requests, so a late one could undo a delete",
+                  client_.get_url().format_origin());
+    }
+  }
+}
+
+}  // namespace picket::gateway

@@ -1,0 +1,79 @@
+// Calls the destination's bucket. The tasks throw StatusError.
+//
+// F8: a write must not take effect after its gateway's lease has ended, because another gateway may
+// by then have sent a newer copy or a delete. So each write is a presigned request that expires
+// before the lease does. The expiry is computed from the destination's own Date header, which is a
+// lower bound of its clock, so the clocks of the two sites need not agree.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "gateway/auth/request_signer.h"
+#include "gateway/feed/http_client.h"
+#include "picket/client.h"
+
+namespace picket::gateway {
+
+// A write expires within this time, however long a lease lasts.
+inline constexpr Duration kMaxReplicaWriteTime = std::chrono::seconds(30);
+
+// The right to write one key.
+struct WriteLease {
+  std::function<TimePoint()> get_end_time;
+  bool has_unknown_outcome = false;  // A write got no definite answer.
+};
+
+struct RemotePage {
+  std::vector<std::string> keys;
+  std::string next_token;  // Empty on the last page.
+};
+
+// Returns the text of a child of the root element of the response's body, if there is one.
+std::optional<std::string> find_response_text(const HttpResponse& response, const char* name);
+// For the response to GetObjectTagging. Returns nothing if that is malformed.
+std::optional<Tags> parse_response_tags(const HttpResponse& response);
+
+class RemoteBucket {
+ public:
+  RemoteBucket(Runtime& runtime, HttpClient& client, RequestSigner& signer, std::string bucket);
+
+  // An empty `key` addresses the bucket.
+  [[nodiscard]] HttpRequest make_request(std::string_view method, std::string_view key) const;
+  // Learns the destination's time and kind, unless a recent response has shown them.
+  Task<> identify_server();
+  [[nodiscard]] bool is_picket() const { return is_picket_; }
+
+  // For a request that changes no object. Returns a response with any status.
+  Task<HttpResponse> send_request(HttpRequest& request);
+  // Returns a response with any status that is a definite outcome. Otherwise it fails with
+  // kOutcomeUnknown, and nothing more may be written under `lease`.
+  Task<HttpResponse> send_write(HttpRequest& request, WriteLease& lease);
+  void require_success(const HttpRequest& request, const HttpResponse& response) const;
+
+  Task<RemotePage> list_keys(const std::string& token, uint32_t limit);
+  // Fails unless the destination refuses an expired request, and accepts a valid one.
+  Task<> check_expiry();
+
+ private:
+  struct ClockSample {
+    WallSeconds remote_time;
+    TimePoint arrival_time;
+  };
+
+  [[nodiscard]] WallSeconds get_remote_time(TimePoint time) const;
+  void presign_request(HttpRequest& request, WallSeconds last_second);
+  Task<Result<HttpResponse>> exchange_messages(const HttpRequest& request);
+  [[nodiscard]] Status describe_failure(const HttpRequest& request,
+                                        const HttpResponse& response) const;
+
+  Runtime& runtime_;
+  HttpClient& client_;
+  RequestSigner& signer_;
+  std::string bucket_;
+  std::optional<ClockSample> clock_;
+  bool is_picket_ = false;
+  std::optional<TimePoint> identification_time_;
+};
+
+}  // namespace picket::gateway

@@ -1,0 +1,111 @@
+#include "monitor/commands/replication_commands.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "map/losses.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kMaxStateBytes = size_t{16} << 10;
+
+Status make_removal_error() { return {StatusCode::kNotFound, "the replication has been removed"}; }
+
+bool needs_new_sync(const proto::ReplicationState& state, const std::string& url) {
+  return state.phase() == proto::SYNC_NONE || state.has_source_loss() ||
+         (state.phase() != proto::SYNC_CHECK && state.checked_url() != url);
+}
+
+std::string describe_incompleteness(const proto::ReplicationState& state, bool needs_sync) {
+  if (!needs_sync) {
+    if (state.phase() == proto::SYNC_FINISHED) return "";
+    return state.error().empty() ? "its sync is running" : "its sync is failing: " + state.error();
+  }
+  if (state.has_source_loss()) {
+    return "the source may have lost objects: restore them from the destination, then run `picket "
+           "replication sync --overwrite`";
+  }
+  std::string cause = "the destination's URL has changed";
+  if (state.phase() == proto::SYNC_NONE) {
+    cause = state.error().empty() ? "no sync has started" : state.error();
+  }
+  return cause + ": run `picket replication sync`";
+}
+
+proto::ReplicationState describe_state(const Draft& draft, const Subscription& subscription) {
+  const MonitorTables& tables = draft.get_tables();
+  const auto stored = tables.replications.find(subscription.id);
+  proto::ReplicationState state;
+  if (stored != tables.replications.end()) state = stored->second;
+  state.set_subscription(to_number(subscription.id));
+  // A rebuild from a backup skips epochs, and may have forgotten a gap.
+  const uint64_t start_epoch =
+      std::max(state.start_epoch(), to_number(subscription.creation_epoch));
+  if (to_number(draft.get_map().epoch) > start_epoch + kRebuildEpochGap / 2) {
+    state.set_phase(proto::SYNC_NONE);
+    state.set_error("the monitors have been rebuilt");
+  }
+  state.set_has_source_loss(to_number(subscription.gap_epoch) > start_epoch);
+  const auto destination = tables.destinations.find(subscription.destination);
+  const proto::Destination& record = destination == tables.destinations.end()
+                                         ? proto::Destination::default_instance()
+                                         : destination->second;
+  state.set_destination_checksum(compute_checksum(record.SerializeAsString()));
+  state.set_needs_sync(needs_new_sync(state, record.url()));
+  state.set_incomplete_reason(describe_incompleteness(state, state.needs_sync()));
+  return state;
+}
+
+}  // namespace
+
+CommandResult get_replication(const Draft& draft, SubscriptionId id) {
+  const auto subscriptions = list_subscriptions(draft.get_map());
+  const auto subscription = subscriptions.find(id);
+  if (subscription == subscriptions.end()) return make_removal_error();
+  proto::AdminResult result;
+  *result.mutable_replication() = describe_state(draft, subscription->second);
+  return result;
+}
+
+CommandResult change_replication(Draft& draft, proto::ReplicationState state) {
+  const auto subscriptions = list_subscriptions(draft.get_map());
+  const SubscriptionId id{state.subscription()};
+  if (!subscriptions.contains(id)) return make_removal_error();
+  if (!proto::SyncPhase_IsValid(state.phase()) || state.ByteSizeLong() > kMaxStateBytes) {
+    return Status(StatusCode::kInvalidArgument, "the state of the sync is invalid or too large");
+  }
+  const auto& states = draft.get_tables().replications;
+  const auto stored = states.find(id);
+  if (state.revision() != (stored == states.end() ? 0 : stored->second.revision())) {
+    return Status(StatusCode::kConditionFailed, "another change of the sync came first");
+  }
+  std::vector<SubscriptionId> removed_ids;
+  for (const auto& [other_id, other_state] : states) {
+    if (!subscriptions.contains(other_id)) removed_ids.push_back(other_id);
+  }
+  for (const SubscriptionId removed_id : removed_ids) {
+    proto::ReplicationState removal;
+    removal.set_subscription(to_number(removed_id));
+    draft.put_replication(removal);
+  }
+  state.set_revision(state.revision() + 1);
+  state.clear_incomplete_reason();
+  draft.put_replication(state);
+  return proto::AdminResult();
+}
+
+void add_replication_status(const Draft& draft, proto::ClusterStatus& status) {
+  for (proto::FeedStatus& feed : *status.mutable_feeds()) {
+    const Subscription subscription = decode_subscription(feed.subscription());
+    if (!subscription.is_replication()) continue;
+    const proto::ReplicationState state = describe_state(draft, subscription);
+    feed.set_incomplete_reason(state.incomplete_reason());
+    if (!state.needs_sync() && state.error().empty()) continue;
+    status.add_problems(fmt::format("the replication of bucket {:?} to {}/{} is incomplete: {}",
+                                    feed.bucket(), subscription.destination,
+                                    subscription.remote_bucket, state.incomplete_reason()));
+  }
+}
+
+}  // namespace picket

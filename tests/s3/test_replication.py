@@ -1,0 +1,443 @@
+"""Replication of a bucket to a second cluster and to MinIO."""
+
+import base64
+import hashlib
+import itertools
+import re
+import shutil
+import threading
+from dataclasses import replace
+
+import pytest
+
+from harness import (EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, IS_SANITIZED, PICKET, REPOSITORY,
+                     TIMEOUT_S, Cluster, find_free_ports, wait_until)
+from replication_harness import (CONTENT_FIELDS, SOURCE_SETTINGS, MinioServer, Replication,
+                                 list_keys, read_objects)
+from s3_harness import (AWKWARD_KEYS, MIB, Gateway, create_key, make_bytes, read_peak_rss_mib,
+                        read_response)
+
+BUCKET_NUMBERS = itertools.count()
+HEADERS = {"ContentType": "image/jpeg", "CacheControl": "max-age=60,  public",
+           "ContentDisposition": 'inline; filename="a b.jpg"', "ContentEncoding": "identity",
+           "ContentLanguage": "de", "Metadata": {"owner": "12", "camera": "a=b;  c"}}
+MINIO_REFUSED_KEYS = ["a//b", "../up", "./here", "/lead", "k" * 1024]
+PICKET_FIELDS = (*CONTENT_FIELDS, "ETag", "ChecksumCRC32", "ChecksumSHA256", "ChecksumType")
+UNAVAILABLE_RESPONSE = (b"HTTP/1.0 503 Busy\r\nContent-Length: 36\r\n\r\n"
+                        b"<Error><Code>SlowDown</Code></Error>")
+with_both_stores = pytest.mark.parametrize("store", ["picket", "minio"])
+
+
+@pytest.fixture(scope="module")
+def clusters(clients, tmp_path_factory):
+    """The source and the destination, for the tests that stop no server."""
+    pair = [Cluster(tmp_path_factory.mktemp(name)) for name in ("source", "destination")]
+    try:
+        for cluster in pair:
+            cluster.start(nodes=3, monitors=1, groups=8,
+                          settings={**SOURCE_SETTINGS, "feed_recheck_delay_ms": 20000})
+        yield pair
+    finally:
+        for cluster in pair:
+            cluster.close()
+    for cluster in pair:
+        cluster.check_logs()
+        shutil.rmtree(cluster.directory)
+
+
+@pytest.fixture(scope="module")
+def minio(clients, tmp_path_factory):
+    server = MinioServer(tmp_path_factory.mktemp("minio"))
+    try:
+        server.start()
+        yield server
+    finally:
+        server.kill()
+    shutil.rmtree(server.directory)
+
+
+@pytest.fixture
+def store():
+    return "picket"
+
+
+@pytest.fixture
+def replication(request, clusters, store):
+    remote = (request.getfixturevalue("minio").gateway if store == "minio"
+              else Gateway.from_cluster(clusters[1]))
+    return Replication(clusters[0], remote, f"replica-{next(BUCKET_NUMBERS)}")
+
+
+def is_object_write(request):
+    return request.command != "GET" and "X-Amz-Expires" in request.path
+
+
+@with_both_stores
+def test_copy_follows_every_kind_of_change(replication, store):
+    keys = [key for key in AWKWARD_KEYS if store == "picket" or key not in MINIO_REFUSED_KEYS]
+    fields = PICKET_FIELDS if store == "picket" else (*CONTENT_FIELDS, "ETag")
+    s3, bucket = replication.s3, replication.bucket
+
+    def put_objects(seed):
+        for key in keys:
+            replication.put_object(key, b"" if key.endswith("/") else make_bytes(999, seed + key),
+                                   Tagging=f"seed={seed}", **HEADERS)
+        replication.put_object(f"{seed}-empty", b"")
+        replication.put_object(f"{seed}-chunked", make_bytes(5 * MIB, seed),
+                               ChecksumAlgorithm="SHA256")
+        replication.put_parts(f"{seed}-parts", [make_bytes(6 * MIB, seed), b"last part"],
+                              ChecksumAlgorithm="CRC32", Tagging="a%20b=c%2Bd", **HEADERS)
+
+    put_objects("initial")
+    replication.run("create")
+    replication.wait_until_delivered()
+    assert len(replication.check_equality(fields)) == len(keys) + 3
+
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    put_objects("live")
+    replication.put_object("promoted", b"old")
+    version = s3.put_object(Bucket=bucket, Key="promoted", Body=b"new")["VersionId"]
+    replication.wait_until_delivered()
+    replication.check_equality(fields)
+
+    s3.delete_object(Bucket=bucket, Key="promoted", VersionId=version)
+    s3.copy_object(Bucket=bucket, Key="copied", CopySource=f"{bucket}/live-empty")
+    for key in keys[2:]:
+        replication.delete_object(key)
+    s3.delete_object_tagging(Bucket=bucket, Key=keys[0])
+    replication.put_tags("live-parts", {"changed": "1"})
+    # No request header can hold these.
+    large_tags = {str(index): ("真" if store == "picket" else "t") * 256 for index in range(10)}
+    replication.put_tags(keys[1], large_tags)
+    s3.copy_object(Bucket=bucket, Key="large-tags", CopySource={"Bucket": bucket, "Key": keys[1]})
+    replication.wait_until_delivered()
+    assert replication.check_equality(fields)["large-tags"]["tags"] == large_tags
+
+
+@with_both_stores
+def test_native_metadata_is_kept(replication, clusters, store):
+    metadata = {"Upper": "line\nbreak", "plain": "1", "name": "é", "empty": ""}
+    path = f"{replication.bucket}/{'k' * 200}"
+    replication.run("create")
+    replication.cluster.put(path, b"image", *(f"--metadata={name}={value}"
+                                              for name, value in metadata.items()))
+    if store == "picket":
+        full_path = f"{replication.bucket}/{'真' * 341}"
+        replication.cluster.put(full_path, b"image", *(f"--metadata={index:03}={'v' * 29}"
+                                                       for index in range(256)))
+    replication.wait_until_delivered()
+    if store == "picket":
+        assert clusters[1].run_json("stat", path)["metadata"] == metadata
+        assert len(clusters[1].run_json("stat", full_path)["metadata"]) == 256
+        return
+    copy = replication.remote.head_object(Bucket=replication.bucket, Key="k" * 200)["Metadata"]
+    assert copy["plain"] == "1"
+    assert base64.b64decode(copy["picket-metadata"]) == (
+        b"\0\5Upper\0\12line\nbreak\0\5empty\0\0\0\4name\0\2\xc3\xa9")
+
+
+def test_key_that_the_store_would_rename_leaves_the_other_key_alone(clusters, minio):
+    replication = Replication(clusters[0], minio.gateway, "renamed")
+    replication.put_object("lead", b"regular")
+    replication.run("create")
+    replication.wait_until_delivered()
+    for key in MINIO_REFUSED_KEYS:
+        replication.put_object(key)
+    replication.put_object("later")
+    wait_until(lambda: sorted(replication.run_json("pending")["keys"])
+               == sorted(MINIO_REFUSED_KEYS), "only the refused keys are pending")
+    for key in MINIO_REFUSED_KEYS:
+        replication.delete_object(key)
+    replication.wait_until_delivered()
+    assert list(replication.check_equality()) == ["later", "lead"]
+
+
+def test_large_object_needs_bounded_memory(start_cluster, minio):
+    cluster = start_cluster(nodes=3, monitors=1, settings=SOURCE_SETTINGS)
+    replication = Replication(cluster, minio.gateway, "large")
+    body = make_bytes(MIB + 1) * (70 if IS_SANITIZED else 330)
+    cluster.put("large/video", body)
+    replication.run("create")
+    replication.wait_until_delivered()
+    assert IS_SANITIZED or read_peak_rss_mib(cluster.get_process("gateway", 0)) < 250
+    assert read_objects(replication.remote, "large")["video"]["digest"] == (
+        hashlib.sha1(body).hexdigest())
+    replication.remote.delete_object(Bucket="large", Key="video")
+
+
+@with_both_stores
+def test_sync_sends_only_what_differs(replication):
+    written_keys = []
+
+    def record_write(request, forward):
+        if is_object_write(request):
+            written_keys.append(re.match(r"/[^/]*/(\w*)", request.path)[1])
+        return forward()
+
+    for key in ("equal", "body", "metadata", "tags", "missing"):
+        replication.put_object(key, Tagging="a=1")
+    replication.put_parts("parts", [make_bytes(5 * MIB), b"last part"])
+    replication.cluster.put(f"{replication.bucket}/native", b"without an etag")
+    with replication.intercept_requests(record_write):
+        replication.run("create")
+        replication.wait_until_delivered()
+        remote, bucket = replication.remote, replication.bucket
+        remote.put_object(Bucket=bucket, Key="body", Body=b"other", Tagging="a=1")
+        remote.put_object(Bucket=bucket, Key="metadata", Body=b"image", Tagging="a=1",
+                          Metadata={"extra": "1"})
+        remote.delete_object_tagging(Bucket=bucket, Key="tags")
+        remote.delete_object(Bucket=bucket, Key="missing")
+        remote.put_object(Bucket=bucket, Key="extra", Body=b"image")
+        written_keys.clear()
+        replication.sync()
+        assert set(written_keys) == {"body", "metadata", "tags", "missing", "extra"}
+    replication.check_equality()
+
+
+def test_damaged_body_is_refused_and_sent_again(replication):
+    statuses = []
+
+    def damage_first_write(request, forward):
+        if is_object_write(request) and not statuses:
+            request.data = request.data[:-1] + b"!"
+            response = forward()
+            statuses.append(response[9:12])
+            return response
+        return forward()
+
+    replication.cluster.put(f"{replication.bucket}/photo", b"image")
+    with replication.intercept_requests(damage_first_write):
+        replication.run("create")
+        replication.wait_until_delivered()
+    assert statuses == [b"400"]
+    replication.check_equality()
+
+
+def test_create_refuses_what_would_destroy_objects(replication, clusters):
+    remote, bucket = replication.remote, replication.bucket
+    remote.put_object(Bucket=bucket, Key="theirs", Body=b"image")
+    assert "the source is empty" in replication.run("create", "--overwrite",
+                                                    expected_code=EXIT_FAILED).stderr
+    replication.put_object("ours")
+    assert "--overwrite" in replication.run("create", expected_code=EXIT_FAILED).stderr
+    replication.run("status", expected_code=EXIT_NOT_FOUND)
+    assert replication.list_remote_keys() == ["theirs"]
+
+    replication.run("create", "--overwrite")
+    replication.run("create")
+    replication.wait_until_delivered()
+    assert replication.list_remote_keys() == ["ours"]
+
+    replication.s3.create_bucket(Bucket=f"{bucket}-2")
+    assert "already replicated" in clusters[0].run(
+        "replication", "create", f"{bucket}-2", f"{bucket}/{bucket}", "--overwrite",
+        expected_code=EXIT_FAILED).stderr
+    replication.add_destination(replication.gateway, clusters[1])
+    assert "is the source of a replication" in clusters[1].run(
+        "replication", "create", bucket, f"{bucket}/{bucket}", "--overwrite",
+        expected_code=EXIT_FAILED).stderr
+    replication.put_object("later")
+    replication.wait_until_delivered()
+    assert list(replication.check_equality()) == ["later", "ours"]
+
+
+def test_create_names_what_is_wrong_with_the_destination(replication, clusters):
+    gateway, bucket = replication.remote_gateway, replication.bucket
+    for destination, message in [
+            (replace(gateway, secret_key="wrong-secret"), "SignatureDoesNotMatch"),
+            (create_key(clusters[1], "--read", bucket), "AccessDenied"),
+            (replace(gateway, endpoint=f"http://127.0.0.1:{find_free_ports(1)}"), "refused"),
+            (replace(gateway, endpoint=gateway.endpoint + "/path"), "no path"),
+            (replication.gateway, "is the source of a replication")]:
+        replication.add_destination(destination)
+        assert message in replication.run("create", expected_code=EXIT_FAILED).stderr
+    replication.add_destination(gateway)
+    for target, expected_code, message in [(f"{bucket}/absent", EXIT_FAILED, "NoSuchBucket"),
+                                           (bucket, EXIT_USAGE, "NAME/REMOTE_BUCKET"),
+                                           ("unknown/photos", None, "unknown")]:
+        assert message in clusters[0].run("replication", "create", bucket, target,
+                                          expected_code=expected_code).stderr
+    assert bucket not in [feed["bucket"] for feed in clusters[0].get_status()["feeds"]]
+
+
+def test_new_url_gets_nothing_before_a_sync(replication, minio):
+    replication.put_object("first")
+    replication.run("create")
+    replication.wait_until_delivered()
+    moved = Replication(replication.cluster, minio.gateway, replication.bucket)
+    assert "URL has changed" in moved.run_json("status")["incomplete_reason"]
+    moved.put_object("second")
+    moved.sync()
+    moved.wait_until_delivered()
+    assert list(moved.check_equality()) == ["first", "second"]
+
+
+@pytest.mark.parametrize("store, late_part", [
+    ("picket", "put"), ("picket", "body"), ("picket", "completion"), ("minio", "put")])
+def test_late_write_does_not_undo_a_delete(replication, late_part):
+    late_requests = []
+    connections = []
+
+    def hold_first_write(request, forward):
+        if not is_object_write(request) or late_requests:
+            return forward()
+        connections.append(replication.remote_gateway.connect() if late_part == "body" else None)
+        if connections[0]:
+            connections[0].sendall(request.data[:-1])
+        late_requests.append(request.data)
+        return b""
+
+    def refuse_aborts(request, forward):
+        is_abort = request.command == "DELETE" and "uploadId" in request.path
+        return UNAVAILABLE_RESPONSE if is_abort else hold_first_write(request, forward)
+
+    with replication.intercept_requests(refuse_aborts):
+        replication.run("create")
+        replication.wait_until_delivered()
+        if late_part == "completion":
+            replication.put_parts("photo", [b"image"])
+        else:
+            replication.put_object("photo")
+        wait_until(lambda: late_requests, "the write is held")
+        replication.delete_object("photo")
+        replication.wait_until_delivered()
+        with connections[0] or replication.remote_gateway.connect() as connection:
+            connection.sendall(late_requests[0][-1 if connections[0] else 0:])
+            assert read_response(connection).status >= 400
+        assert replication.list_remote_keys() == []
+
+
+@pytest.mark.parametrize("store", ["minio"])
+def test_late_write_that_another_store_accepts_is_repaired(replication):
+    is_dropped = threading.Event()
+
+    def drop_first_write(request, forward):
+        if not is_object_write(request) or is_dropped.is_set():
+            return forward()
+        is_dropped.set()
+        return b""
+
+    with replication.intercept_requests(drop_first_write):
+        replication.run("create")
+        replication.wait_until_delivered()
+        replication.put_object("photo")
+        assert is_dropped.wait(TIMEOUT_S)
+        replication.delete_object("photo")
+        replication.wait_until_delivered()
+        replication.remote.put_object(Bucket=replication.bucket, Key="photo", Body=b"image")
+        wait_until(lambda: not replication.list_remote_keys(), "the key is compared once more")
+
+
+def test_initial_copy_survives_its_gateway_and_never_ends_early(start_cluster, clusters):
+    cluster = start_cluster(nodes=3, monitors=1, settings=SOURCE_SETTINGS)
+    replication = Replication(cluster, Gateway.from_cluster(clusters[1]), "resumed")
+    keys = [f"{index:04}" for index in range(1100)]
+    for key in keys:
+        assert replication.gateway.send_request("PUT", f"/resumed/{key}", b"image").status == 200
+    refused_paths = {"/resumed/0001", "/resumed/1099"}
+
+    def refuse_some_writes(request, forward):
+        is_refused = request.path.partition("?")[0] in refused_paths
+        return b"HTTP/1.0 400 Bad\r\nContent-Length: 0\r\n\r\n" if is_refused else forward()
+
+    with replication.intercept_requests(refuse_some_writes):
+        replication.run("create")
+        wait_until(replication.list_remote_keys, "the copy has begun")
+        cluster.inject_fault("kill", "gateway:0")
+        for key in ("0000", "0500", "1098"):
+            cluster.run("delete", f"resumed/{key}")
+        cluster.inject_fault("restart", "gateway:0")
+        wait_until(lambda: set(replication.run_json("pending")["keys"]) == {"0001", "1099"},
+                   "only the refused keys are pending")
+        assert not replication.run_json("status")["is_complete"]
+        refused_paths.clear()
+        replication.sync()
+    assert replication.list_remote_keys() == list_keys(replication.s3, "resumed")
+
+
+def test_full_backlog_stops_no_upload_and_needs_a_sync(start_cluster, clusters):
+    cluster = start_cluster(nodes=3, monitors=1, groups=8,
+                            settings={**SOURCE_SETTINGS, "feed_max_bytes": 64 << 10})
+    replication = Replication(cluster, Gateway.from_cluster(clusters[1]), "overflow")
+    is_down = threading.Event()
+    replication.put_object("deleted")
+    with replication.intercept_requests(
+            lambda _, forward: UNAVAILABLE_RESPONSE if is_down.is_set() else forward()):
+        replication.run("create")
+        replication.wait_until_delivered()
+        is_down.set()
+        indexes = itertools.count()
+
+        def fill_backlog():
+            for index in itertools.islice(indexes, 50):
+                replication.put_object(f"{index}-{'k' * 500}")
+            return not replication.run_json("status")["is_complete"]
+
+        wait_until(fill_backlog, "events are dropped")
+        replication.delete_object("deleted")
+        assert not replication.run_json("pending")["is_complete"]
+        is_down.clear()
+        cluster.wait_for_status(lambda status: any("replication sync" in problem
+                                                   for problem in status["problems"]),
+                                "the status asks for a sync")
+        replication.run("status", "--wait", expected_code=EXIT_FAILED)
+        replication.sync()
+        replication.wait_until_delivered()
+    assert "deleted" not in replication.check_equality()
+    cluster.wait_until_healthy()
+
+
+def test_manual_fails_over_and_returns(clients, start_cluster, tmp_path):
+    east, west = (start_cluster(nodes=3, monitors=1, groups=8, settings=SOURCE_SETTINGS)
+                  for _ in range(2))
+    gateways = {name: Gateway.from_cluster(cluster)
+                for name, cluster in (("EAST", east), ("WEST", west))}
+    east_s3, west_s3 = (gateway.create_boto_client() for gateway in gateways.values())
+    (tmp_path / "east.toml").symlink_to(east.config)
+    (tmp_path / "west.toml").symlink_to(west.config)
+    manual = (REPOSITORY / "docs/replication.md").read_text()
+
+    def run_block(title, index):
+        section = manual.partition(f"\n## {title}\n")[2].partition("\n## ")[0]
+        block = re.findall(r"(?:^    \S.*\n)+", section, re.MULTILINE)[index]
+        variables = "".join(f"{name}_URL={item.endpoint}\n" for name, item in gateways.items())
+        gateways["EAST"].run_program("/bin/bash", "-ec", f"PATH=$0:$PATH\n{variables}{block}",
+                                     PICKET.parent, home=tmp_path)
+
+    def check_bodies(expected):
+        for cluster, s3 in ((east, east_s3), (west, west_s3)):
+            keys = list_keys(s3, "photos")
+            assert {key: cluster.get(f"photos/{key}") for key in keys} == expected
+
+    for cluster in (east, west):
+        cluster.run("settings", "set", "feed_lease_ms=10000")  # `remove` waits this long.
+    east.run("bucket", "create", "photos")
+    for key in ("kept", "deleted", "replaced", "conflict"):
+        east.put(f"photos/{key}", b"1")
+    run_block("Set it up", 0)
+    run_block("Watch it", 0)
+    run_block("Repair it", 0)
+    run_block("Fail over", 0)
+
+    east.inject_fault("kill", "gateway:0")
+    east.put("photos/unsent", b"east")
+    east.put("photos/conflict", b"east")
+    east.inject_fault("kill", "all")
+    run_block("Fail over", 1)
+    for key in ("replaced", "conflict", "new"):
+        west.put(f"photos/{key}", b"2")
+    west.run("delete", "photos/deleted")
+
+    east.start()
+    run_block("Return", 0)
+    assert set((tmp_path / "pending.txt").read_text().split()) >= {"conflict", "unsent"}
+    expected = {"kept": b"1", "replaced": b"2", "conflict": b"2", "new": b"2"}
+    check_bodies(expected)
+    versions = east_s3.list_object_versions(Bucket="photos")["Versions"]
+    assert sorted(item["Key"] for item in versions if not item["IsLatest"]) == [
+        "conflict", "deleted", "replaced", "unsent"]
+
+    run_block("Return", 1)
+    east.put("photos/back", b"3")
+    run_block("Fail over", 0)
+    check_bodies(expected | {"back": b"3"})

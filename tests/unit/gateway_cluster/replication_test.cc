@@ -1,0 +1,429 @@
+// F7 to F9: gateways replicate a bucket of a simulated cluster to a SimulatedStore.
+#include <fmt/format.h>
+
+#include "client/feed/feed_calls.h"
+#include "gateway/configuration/bucket_document.h"
+#include "gateway/replication/bucket_replication.h"
+#include "support/random.h"
+#include "unit/client_cluster/cluster_fixture.h"
+#include "unit/gateway_cluster/simulated_store.h"
+
+namespace picket::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using Bodies = std::map<std::string, std::string>;
+using Fate = SimulatedStore::Fate;
+
+constexpr size_t kMebibyte = size_t{1} << 20;
+
+struct ReplicatingGateway {
+  ReplicatingGateway(sim::SimulatedClient& simulated_client, SimulatedStore& store,
+                     const BucketSubscription& subscription, const proto::Destination& record)
+      : client(simulated_client),
+        consumer(FeedConsumer::create(client.get_core(),
+                                      {[](const BucketSubscription&) { return 8; },
+                                       [this](FeedDelivery delivery) {
+                                         tasks.push_back(deliver_event(std::move(delivery)));
+                                       }})),
+        replication(client.get_process(), client.get_core(), *consumer, subscription,
+                    std::make_shared<Destination>(record, store.create_client(client.get_process()),
+                                                  RequestSigner("id", "secret", "region")),
+                    {.id = owner_id}) {}
+
+  Task<> deliver_event(FeedDelivery delivery) {
+    const DeliveryResult result = co_await replication.deliver_event(delivery);
+    consumer->finish_delivery(delivery.id, result.outcome, 500ms);
+  }
+
+  sim::SimulatedClient& client;
+  uint64_t owner_id = client.get_process().get_random() | 1;
+  std::unique_ptr<FeedConsumer> consumer;
+  BucketReplication replication;
+  std::deque<Task<>> tasks;
+};
+
+class Sites {
+ public:
+  explicit Sites(uint64_t seed = 1, const sim::SettingValues& settings = {})
+      : cluster({.seed = seed, .group_count = 2, .settings = settings}) {
+    EXPECT_TRUE(cluster.start().ok());
+    sim::SimulatedClient& client = cluster.add_client();
+    calls.emplace(UploadCalls{{world, client.get_core(), sim::kBucket}});
+    store.start_time = client.get_process().get_wall_time() - world.get_time();
+  }
+
+  void create_replication(size_t gateway_count = 1) {
+    proto::AdminRequest request;
+    proto::Destination& record = *request.mutable_put_destination();
+    record.set_name("west");
+    record.set_url("http://store");
+    record.set_access_key("id");
+    record.set_secret("secret");
+    record.set_region("region");
+    record.add_buckets("*");
+    EXPECT_TRUE(cluster.get_admin().run_command(request).ok());
+    proto::SubscriptionChange change;
+    change.set_bucket(sim::kBucket);
+    change.set_kind(proto::SUBSCRIPTION_REPLICATION);
+    proto::Subscription& put = *change.add_puts();
+    put.set_name("west/copies");
+    put.set_kind(proto::SUBSCRIPTION_REPLICATION);
+    put.set_destination("west");
+    put.set_remote_bucket("copies");
+    ClientCore& core = cluster.get_admin().get_core();
+    EXPECT_TRUE(
+        run_call<Status>(world, [&](auto done) { change_subscriptions(core, change, done); }).ok());
+    subscription = list_subscriptions(core.get_map()).begin()->second;
+    while (gateways.size() < gateway_count) {
+      gateways.emplace_back(cluster.add_client(), store, subscription, record);
+    }
+    start_sync();
+  }
+
+  proto::ReplicationState get_state() {
+    proto::AdminRequest request;
+    request.set_get_replication(to_number(subscription.id));
+    const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
+    return result.ok() ? result->replication() : proto::ReplicationState();
+  }
+
+  void start_sync() {
+    proto::AdminRequest request;
+    proto::ReplicationState& state = *request.mutable_change_replication() = get_state();
+    state.set_phase(proto::SYNC_CHECK);
+    state.set_start_epoch(to_number(cluster.get_map().epoch));
+    state.clear_error();
+    EXPECT_TRUE(cluster.get_admin().run_command(request).ok());
+  }
+
+  // Returns whether the replication becomes complete, with no pending event.
+  bool wait_until_delivered(Duration timeout = 5min) {
+    for (const Duration end_time = world.get_time() + timeout; world.get_time() < end_time;) {
+      const auto backlog = run_call<Result<proto::FeedBacklog>>(world, [&](auto done) {
+        read_backlog(cluster.get_admin().get_core(), subscription.id, done);
+      });
+      const proto::ReplicationState state = get_state();
+      if (backlog.ok() && backlog->pending_count() == 0 && !backlog->has_gap() &&
+          state.revision() > 0 && state.incomplete_reason().empty()) {
+        return true;
+      }
+      world.run_for(200ms);
+    }
+    return false;
+  }
+
+  void put(const std::string& key, const std::string& body, const WriteOptions& options = {}) {
+    EXPECT_TRUE(calls->put(key, body, options).ok());
+  }
+
+  void set_store_down(bool is_down) {
+    store.choose_fate = [is_down](const auto&) { return is_down ? Fate::kRefused : Fate::kServed; };
+  }
+
+  sim::Cluster cluster;
+  sim::World& world = cluster.get_world();
+  SimulatedStore store{world};
+  std::optional<UploadCalls> calls;
+  BucketSubscription subscription;
+  std::deque<ReplicatingGateway> gateways;
+};
+
+// Each scenario returns whether its outcome is right.
+
+bool keeps_delete_after_late_put(Duration store_clock_offset) {
+  Sites sites;
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.store.start_time += store_clock_offset;
+  sites.world.run_for(2min);
+  sites.store.choose_fate = [](const HttpRequest& request) {
+    return is_object_write(request) ? Fate::kDelayed : Fate::kServed;
+  };
+  sites.put("key", "body");
+  EXPECT_TRUE(sites.world.run_until([&] { return !sites.store.delayed_requests.empty(); }, 1min));
+  sites.set_store_down(false);
+  EXPECT_TRUE(sites.calls->remove("key").ok());
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.store.serve_delayed_requests();
+  return sites.store.bodies.empty();
+}
+
+bool keeps_copy_while_source_is_unreadable() {
+  Sites sites;
+  sites.create_replication();
+  sites.put("key", "first");
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.world.run_for(2min);
+  bool was_deleted = false;
+  sites.store.on_write = [&](const auto&, const std::string* body) { was_deleted |= !body; };
+  // The delivery's first request identifies the store, and precedes its read of the source.
+  bool has_started = false;
+  sites.store.get_latency = [&](const auto&) { return (has_started = true, 20ms); };
+  sites.put("key", "second");
+  EXPECT_TRUE(sites.world.run_until([&] { return has_started; }, 1min));
+  for (sim::NodeServer& node : sites.cluster.get_nodes()) node.pause();
+  sites.world.run_for(20s);
+  for (sim::NodeServer& node : sites.cluster.get_nodes()) node.resume();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  return !was_deleted && sites.store.bodies["key"] == "second";
+}
+
+bool copies_only_whole_versions() {
+  Sites sites;
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  bool is_mixed = false;
+  sites.store.on_write = [&](const auto&, const std::string* body) {
+    is_mixed |= body->front() != body->back();
+  };
+  bool is_sending = false;
+  sites.store.get_latency = [&](const HttpRequest& request) {
+    is_sending |= request.head.query.contains("partNumber");
+    return 3s;
+  };
+  const auto put_parts = [&](char byte) {
+    const UploadRef upload = *sites.calls->create_upload("video");
+    const std::vector<PartRef> parts{
+        *sites.calls->put_part(upload, 1, std::string(5 * kMebibyte, byte)),
+        *sites.calls->put_part(upload, 2, std::string(1, byte))};
+    EXPECT_TRUE(sites.calls->complete(upload, parts).ok());
+  };
+  put_parts('a');
+  EXPECT_TRUE(sites.world.run_until([&] { return is_sending; }, 1min));
+  put_parts('b');
+  EXPECT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies["video"].front(), 'b');
+  return !is_mixed;
+}
+
+bool finds_new_body_with_kept_etag() {
+  Sites sites;
+  const WriteOptions options{.etag = encode_hex(compute_digest(Algorithm::kMd5, "old"))};
+  sites.put("key", "old", options);
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.set_store_down(true);
+  sites.put("key", "new", options);
+  sites.world.run_for(5s);
+  sites.set_store_down(false);
+  EXPECT_TRUE(sites.wait_until_delivered());
+  return sites.store.bodies["key"] == "new";
+}
+
+bool keeps_key_that_another_would_alias() {
+  Sites sites;
+  sites.put("key", "regular");
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.put("/key", "renamed");
+  sites.world.run_for(5s);
+  EXPECT_TRUE(sites.calls->remove("/key").ok());
+  EXPECT_TRUE(sites.wait_until_delivered());
+  return sites.store.bodies == Bodies{{"key", "regular"}};
+}
+
+bool refuses_store_without_expiry() {
+  Sites sites;
+  sites.store.checks_expiry = false;
+  sites.create_replication();
+  sites.world.run_for(10s);
+  return sites.get_state().error().find("accepts expired requests") != std::string::npos;
+}
+
+bool keeps_objects_of_a_used_bucket() {
+  Sites sites;
+  const Bodies expected = sites.store.bodies = {{"shared", "theirs"}, {"other", "theirs"}};
+  sites.put("first", "ours");
+  sites.create_replication();
+  sites.put("shared", "ours");
+  sites.world.run_for(1min);
+  return sites.store.bodies == expected;
+}
+
+bool completes_only_after_last_copy() {
+  Sites sites;
+  for (int index = 0; index < 30; ++index) sites.put(std::to_string(index), "body");
+  sites.store.choose_fate = [](const HttpRequest& request) {
+    return request.head.encoded_path.ends_with("/17") ? Fate::kRefused : Fate::kServed;
+  };
+  sites.create_replication(2);
+  sites.world.run_for(1min);
+  const bool is_complete = sites.get_state().incomplete_reason().empty();
+  sites.set_store_down(false);
+  EXPECT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies.size(), 30);
+  return !is_complete;
+}
+
+bool is_incomplete_after_gap() {
+  Sites sites(1, {{"feed_max_bytes", "65536"}});
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.set_store_down(true);
+  constexpr size_t kKeyCount = 200;
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    sites.put(fmt::format("{:01000}", index), "body");
+    sites.world.run_for(50ms);
+  }
+  sites.set_store_down(false);
+  const bool is_complete = sites.wait_until_delivered(2min);
+  EXPECT_LT(sites.store.bodies.size(), kKeyCount);
+  // The backlog holds far fewer keys than the sync enqueues.
+  sites.start_sync();
+  EXPECT_TRUE(sites.wait_until_delivered(30min));
+  EXPECT_EQ(sites.store.bodies.size(), kKeyCount);
+  return !is_complete;
+}
+
+bool keeps_copy_of_a_lost_object() {
+  Sites sites;
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  std::deque<sim::NodeServer>& nodes = sites.cluster.get_nodes();
+  nodes[2].pause();
+  sites.world.run_for(10s);
+  sites.put("lost", "body");
+  EXPECT_TRUE(sites.wait_until_delivered());
+  for (sim::NodeServer& node : nodes) node.kill();
+  for (const int index : {0, 1}) nodes[index].wipe_disk();
+  for (sim::NodeServer& node : nodes) node.start();
+  sites.world.run_for(20s);
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_all(true);
+  EXPECT_TRUE(sites.cluster.get_admin().run_command(request).ok());
+  EXPECT_TRUE(sites.cluster.wait_until_clean());
+  // As a sync does that has not heard of the loss.
+  EXPECT_TRUE(run_call<Status>(sites.world, [&](auto done) {
+                enqueue_key(sites.cluster.get_admin().get_core(), sites.subscription.bucket_id,
+                            sites.subscription.id, "lost", proto::FEED_COMPARE_KEY, done);
+              }).ok());
+  sites.put("later", "body");
+  EXPECT_FALSE(sites.wait_until_delivered(1min));
+  EXPECT_TRUE(sites.get_state().has_source_loss());
+  const bool is_kept = sites.store.bodies == Bodies{{"later", "body"}, {"lost", "body"}};
+  sites.start_sync();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies, (Bodies{{"later", "body"}}));
+  return is_kept;
+}
+
+struct RuleScenario {
+  std::string rule;
+  std::function<bool()> run;
+};
+
+class ReplicationRule : public testing::TestWithParam<RuleScenario> {
+ protected:
+  ~ReplicationRule() override { test_hooks.weakened_rule.clear(); }
+};
+
+TEST_P(ReplicationRule, Holds) { EXPECT_TRUE(GetParam().run()); }
+
+TEST_P(ReplicationRule, IsNeeded) {
+  test_hooks.weakened_rule = GetParam().rule;
+  EXPECT_FALSE(GetParam().run());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Rules, ReplicationRule,
+    testing::ValuesIn(std::vector<RuleScenario>{
+        {"replica_write_outlives_lease", [] { return keeps_delete_after_late_put(0s); }},
+        {"replica_write_retried_before_expiry", [] { return keeps_delete_after_late_put(1h); }},
+        {"replica_expiry_by_local_clock", [] { return keeps_delete_after_late_put(-10min); }},
+        {"replica_deleted_after_any_error", keeps_copy_while_source_is_unreadable},
+        {"replica_mixes_versions", copies_only_whole_versions},
+        {"replica_compared_by_etag", finds_new_body_with_kept_etag},
+        {"replica_key_renamed", keeps_key_that_another_would_alias},
+        {"replica_expiry_unchecked", refuses_store_without_expiry},
+        {"replica_overwrites_bucket", keeps_objects_of_a_used_bucket},
+        {"replica_written_before_check", keeps_objects_of_a_used_bucket},
+        {"sync_ends_early", completes_only_after_last_copy},
+        {"replication_ignores_gap", is_incomplete_after_gap},
+        {"replica_follows_loss", keeps_copy_of_a_lost_object}}),
+    [](const auto& info) { return info.param.rule; });
+
+TEST(Replication, ObjectCrossesALinkThatIsTooNarrowForOnePut) {
+  Sites sites;
+  sites.store.get_latency = [](const HttpRequest& request) -> Duration {
+    return request.head.method == "PUT" ? 2min : 20ms;
+  };
+  sites.put("photo", std::string(kMebibyte, 'a'));
+  sites.create_replication();
+  ASSERT_TRUE(sites.wait_until_delivered(10min));
+  EXPECT_EQ(sites.store.bodies["photo"].size(), kMebibyte);
+}
+
+TEST(Replication, AnotherGatewayContinuesTheSync) {
+  Sites sites;
+  for (int index = 0; index < 30; ++index) sites.put(std::to_string(index), "body");
+  sites.store.get_latency = [](const auto&) { return 500ms; };
+  sites.create_replication(2);
+  while (sites.get_state().phase() != proto::SYNC_DESTINATION) sites.world.run_for(100ms);
+  for (ReplicatingGateway& gateway : sites.gateways) {
+    if (gateway.owner_id == sites.get_state().owner_id()) gateway.client.get_process().pause();
+  }
+  ASSERT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies.size(), 30);
+}
+
+void inject_random_fault(Sites& sites, sim::Random& random) {
+  const Duration duration = std::chrono::seconds(random.draw_index(50) + 1);
+  sim::NodeServer& node = sites.cluster.get_nodes()[random.draw_index(3)];
+  sim::Process& gateway = sites.gateways[random.draw_index(3)].client.get_process();
+  const auto is_healthy = [](sim::NodeServer& server) { return server.is_running(); };
+  if (random.draw_index(2) == 0) {
+    if (gateway.is_paused()) return;
+    gateway.pause();
+    sites.world.schedule(duration, [&gateway] { gateway.resume(); });
+  } else if (std::ranges::all_of(sites.cluster.get_nodes(), is_healthy)) {
+    node.kill();
+    sites.world.schedule(duration / 5, [&node] { node.start(); });
+  }
+}
+
+// Bodies are increasing numbers, and a deleted key is never written again.
+class RandomReplication : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomReplication, CopyNeverGoesBackAndEndsEqual) {
+  Sites sites(GetParam());
+  sim::Random random(GetParam());
+  sites.store.start_time += std::chrono::minutes(random.draw_index(20)) - 10min;
+  sites.create_replication(3);
+  ASSERT_TRUE(sites.wait_until_delivered());
+  std::map<std::string, uint64_t> newest_numbers;
+  sites.store.on_write = [&](const std::string& key, const std::string* body) {
+    const uint64_t number = body ? std::stoull(*body) : UINT64_MAX;
+    EXPECT_GE(number, std::exchange(newest_numbers[key], number)) << key;
+  };
+  sites.store.choose_fate = [&](const HttpRequest&) {
+    return random.draw_index(12) > 0 ? Fate::kServed
+                                     : (random.draw_index(2) ? Fate::kDelayed : Fate::kRefused);
+  };
+  Bodies expected;
+  std::array<std::string, 6> keys;
+  for (uint64_t number = 0; number < 300; ++number) {
+    std::string& key = keys.at(random.draw_index(keys.size()));
+    if (key.empty()) key = std::to_string(number);
+    if (expected.contains(key) && random.draw_index(4) == 0) {
+      while (!sites.calls->remove(key).ok()) continue;
+      expected.erase(std::exchange(key, ""));
+    } else {
+      expected[key] = std::to_string(number);
+      while (!sites.calls->put(key, expected[key]).ok()) continue;
+    }
+    if (random.draw_index(25) == 0) inject_random_fault(sites, random);
+    if (random.draw_index(20) == 0) sites.store.serve_delayed_requests();
+    sites.world.run_for(std::chrono::milliseconds(random.draw_index(1000)));
+  }
+  sites.set_store_down(false);
+  ASSERT_TRUE(sites.wait_until_delivered());
+  sites.store.serve_delayed_requests();
+  sites.world.run_for(1min);
+  EXPECT_EQ(sites.store.bodies, expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomReplication, testing::Range<uint64_t>(1, 11));
+
+}  // namespace
+}  // namespace picket::gateway
