@@ -85,6 +85,8 @@ void StreamTable::erase_outdated_slots() {
            (kind == OutboxStream::Kind::kRemoved && get_stored_bytes(slot.subscription) == 0 &&
             slot.stream.is_empty());
   });
+  for (auto& [id, queue] : ready_queues_) std::erase_if(queue, std::mem_fn(&SlotRef::expired));
+  std::erase_if(ready_queues_, [](const auto& item) { return item.second.empty(); });
 }
 
 void StreamTable::on_entry(GroupId group, const proto::LogEntry& entry) {
