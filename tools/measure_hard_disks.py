@@ -50,6 +50,8 @@ class Bench:
                      "--concurrency", 8, "--config", self.cluster.config_path])
 
     def simulate_hard_disks(self, target: str = "all", seek_ms: int = SEEK_MS) -> None:
+        if self.options.without_device:
+            return
         self.cluster.inject_fault("slow_disk", target, device="body", seek_ms=seek_ms,
                                   megabytes_per_s=MEGABYTES_PER_S)
 
@@ -180,6 +182,7 @@ def main() -> int:
     add("--duration", type=float, default=120, help="seconds of each load (default: 120)")
     add("--objects", type=int, default=1000, help="scales the preloads (default: 1000)")
     add("--media-rate", type=float, default=MEDIA_RATE, help="requests a second and node")
+    add("--without-device", action="store_true", help="a control: simulates no hard disk")
     add("--set", type=system.parse_assignment, action="append", default=[], metavar="KEY=VALUE")
     add("--program", type=Path, default=system.DEFAULT_PROGRAM, help="the picket executable")
     add("--work-directory", type=Path, default=Path("/var/tmp"), help="for data_dir, on an SSD")
