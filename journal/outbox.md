@@ -48,3 +48,10 @@ Range deletions were not tried: a failing key leaves holes, and the checksum nee
   second row into the first, which that trim removed. Streams now wait until the activation is applied (`feed_starts_before_activation`).
 - Found by a scenario: a delivered gap row did not count as untrimmed. The stream looked empty while the index had a row, restarted after 10 s, and delivered
   the gap three times.
+- Found by the benchmark: at 25,000 writes a second, puts failed with "the disks are full" on an empty disk. `is_index_space_short()` was true between an index
+  write and the extension of its journal. That had always refused a rare delete marker, and would now have given replications gaps. It now needs a failed reservation.
+
+## A limit that remains
+
+Each change of primary starts the wait and the hold of a replication's earlier rows again. Two seeds, in which a node was demoted every few seconds, never trimmed them.
+A group that changes its primary more often than every 30 s would not replicate those keys.

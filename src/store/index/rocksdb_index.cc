@@ -338,7 +338,7 @@ class RocksDbIndex final : public KeyValueIndex {
     // The space that releases before 0.4.0 reserved for the index goes to the journal.
     std::error_code error;
     std::filesystem::remove(path_ / "ballast", error);
-    journal_.reserve_space(get_journal_target());
+    reserve_journal_space();
     return open_for_writing();
   }
 
@@ -410,7 +410,7 @@ class RocksDbIndex final : public KeyValueIndex {
     status = convert_status(batch->Put(kWriteNumberKey, number));
     if (status.ok())
       status = overlay_ ? write_to_overlay(*batch) : write_to_database(*database_, batch);
-    journal_.reserve_space(get_journal_target());
+    reserve_journal_space();
     return status;
   }
 
@@ -431,7 +431,7 @@ class RocksDbIndex final : public KeyValueIndex {
     if (!status.ok()) return status;
     if (flushed_number_ < target_number) return write_journal(lock);
     if (unflushed_bytes_ == 0) journal_.release_space(get_journal_target());
-    journal_.reserve_space(get_journal_target());
+    reserve_journal_space();
     return status;
   }
 
@@ -473,7 +473,8 @@ class RocksDbIndex final : public KeyValueIndex {
 
   [[nodiscard]] bool is_space_short() const override {
     const uint64_t bytes = journal_.get_reserved_bytes();
-    return bytes != 0 && bytes + (get_journal_headroom() / 4) < get_journal_target();
+    return has_failed_reservation_ && bytes != 0 &&
+           bytes + (get_journal_headroom() / 4) < get_journal_target();
   }
 
   void set_early_compaction(bool is_enabled) override { compacts_early_ = is_enabled; }
@@ -516,7 +517,7 @@ class RocksDbIndex final : public KeyValueIndex {
     Status status = open_for_writing();
     if (!status.ok()) return status;
     if (!database_) return {StatusCode::kNoSpace, "no space is left to create " + path_.string()};
-    journal_.reserve_space(get_journal_target());
+    reserve_journal_space();
     return status;
   }
 
@@ -670,6 +671,13 @@ class RocksDbIndex final : public KeyValueIndex {
   }
 
   // The eighth covers the longer encoding of a row in the journal.
+  // The target rises before this call, so only a failure shows that the file system is full.
+  void reserve_journal_space() {
+    const uint64_t target_bytes = get_journal_target();
+    journal_.reserve_space(target_bytes);
+    has_failed_reservation_ = journal_.get_reserved_bytes() < target_bytes;
+  }
+
   [[nodiscard]] uint64_t get_journal_target() const {
     return unflushed_bytes_ + (unflushed_bytes_ / 8) + get_journal_headroom();
   }
@@ -683,6 +691,7 @@ class RocksDbIndex final : public KeyValueIndex {
   IndexJournal journal_;
   RocksDbProgress progress_;
   std::atomic<uint64_t> table_bytes_ = 0;
+  std::atomic<bool> has_failed_reservation_ = false;
   std::atomic<bool> compacts_early_ = false;
   std::unique_ptr<rocksdb::Env> environment_;
 

@@ -301,6 +301,10 @@ void FeedWorkload::remove_subscriptions() {
 
 std::vector<std::string> FeedWorkload::check_deliveries(const ConvergenceOptions& convergence) {
   is_stopped_ = true;
+  // With a seed's limits, a node may be demoted every few seconds, and each change of primary holds
+  // the replications' rows again.
+  bool& demotes_nodes = cluster_.get_settings().monitor.demote_slow_disks;
+  const bool demoted_nodes = std::exchange(demotes_nodes, false);
   // The totals lag by an index batch.
   Duration busy_time = world_.get_time();
   const auto has_stayed_drained = [&] {
@@ -311,6 +315,7 @@ std::vector<std::string> FeedWorkload::check_deliveries(const ConvergenceOptions
   if (!cluster_.wait_until(has_stayed_drained, 10min, 100ms)) {
     return {"F3: the outboxes did not drain: " + describe_backlogs()};
   }
+  demotes_nodes = demoted_nodes;
   for (const auto& [id, destination] : destinations_) compare_destination(destination);
   std::ranges::move(checker_.find_violations(cluster_.get_write_recorder()),
                     std::back_inserter(violations_));

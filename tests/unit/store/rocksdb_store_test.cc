@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <fstream>
 #include <set>
 #include <thread>
@@ -204,6 +205,21 @@ TEST_P(DamagedIndexFileTest, OverwrittenBytesAreReportedAsDamage) {
 
 INSTANTIATE_TEST_SUITE_P(Files, DamagedIndexFileTest,
                          testing::Values(".sst", "MANIFEST", "CURRENT"));
+
+TEST_F(RocksDbStoreTest, SpaceIsNotShortWhileAWriteExtendsTheJournal) {
+  std::filesystem::create_directories(directory);
+  const auto index = create_rocksdb_index(directory, settings);
+  ASSERT_TRUE(index->open().ok());
+  std::atomic<bool> was_short = false;
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested() && !was_short) was_short = index->is_space_short();
+  });
+  for (int count = 0; count < 8; ++count) {
+    const IndexChange change{.key = std::to_string(count), .value = std::string(2 << 20, 'x')};
+    ASSERT_TRUE(index->write({&change, 1}).ok());
+  }
+  EXPECT_FALSE(was_short);
+}
 
 TEST_F(RocksDbStoreTest, AFewSmallFlushesStartNoCompaction) {
   constexpr int kFlushCount = 12;
