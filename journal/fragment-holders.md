@@ -40,3 +40,11 @@ not agreed, and a marked row may be one that a wrong index omits. Erasing at onc
 | The monitors repeat a release and a discard in one message. The release took the group's one job each time, so the discard never ran. | 3 of 1,000 seeds | Discards go first. |
 
 `holder_test` has a scenario for each rule, which runs with and without it.
+
+## The cost of the checkpoints
+
+Coding 880 MiB in 256 groups took 12.9 s on a busy machine, of which the first 5 s only listed empty groups. One node ran 59 rounds and 191 checkpoints.
+RocksDB's flushes and compactions took 32% of the nodes' CPU samples, and ISA-L's kernel 1%. So the rate of a small cluster measures its rounds, not its bytes.
+
+A merge that changes no row cannot skip its checkpoint. A row may be listed at bases 1 and 3 and absent at 2. If a power loss took the base back to 1, the late list 2
+would erase a fragment that list 3 has counted. Only an empty list that changes nothing could skip it, which was not built because it would help only empty groups.
