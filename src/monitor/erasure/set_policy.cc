@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 // The input of a job takes a pass over all groups, so a large cluster has fewer jobs.
 constexpr Duration kMinJobInterval = 250ms;
 constexpr Duration kJobIntervalPerNode = 1ms;
+// Each takes about 15 microseconds of the leader's loop.
+constexpr uint32_t kMaxSetsPerStep = 256;
 // With 6+3, a range has the bytes of almost three replicas.
 constexpr uint64_t kReplicaMovesPerRangeMove = 2;
 
@@ -45,7 +47,11 @@ void store_holders(ClusterView& view, SetId set, std::span<const FragmentNode> n
 void SetPolicy::update_sets() {
   if (view_.get_map().sets.empty()) return;
   if (job_ && job_->is_done) adopt_job(*std::exchange(job_, nullptr));
-  if (job_ || view_.get_time() < next_time_) return;
+  if (!job_ && view_.get_time() >= next_time_) create_job();
+  if (job_ && !job_->is_running && add_next_sets(*job_)) start_job();
+}
+
+void SetPolicy::create_job() {
   next_time_ = view_.get_time() +
                std::max(kMinJobInterval, kJobIntervalPerNode * std::ssize(view_.get_map().nodes));
   // A node that has yet to report may have the fragments of a vacancy.
@@ -53,7 +59,10 @@ void SetPolicy::update_sets() {
     return;
   }
   if (std::exchange(doubts_code_, false)) adopt_reported_code();
-  start_job();
+  job_ = std::make_shared<Job>();
+  job_->code = view_.get_map().erasure_code;
+  job_->nodes = FragmentDomains(view_).nodes;
+  job_->start_epoch = view_.get_map().epoch;
 }
 
 // Any choice is safe, because primaries convert the rows of another code back.
@@ -130,20 +139,32 @@ SetPlacement SetPolicy::describe_set(SetId set, std::vector<FragmentNode>& nodes
   return placement;
 }
 
-void SetPolicy::start_job() {
+bool SetPolicy::add_next_sets(Job& job) {
   const ClusterMap& map = view_.get_map();
-  const auto job = job_ = std::make_shared<Job>();
-  job->code = map.erasure_code;
-  job->nodes = FragmentDomains(view_).nodes;
-  bool is_settled = true;
-  for (const SetId set : map.get_set_ids()) {
-    update_set(set, job->nodes);
-    job->ids.push_back(set);
-    job->epochs.push_back(map.get_set(set).epoch);
-    const SetPlacement& placement = job->sets.emplace_back(describe_set(set, job->nodes));
-    is_settled &= placement.mobility == SetMobility::kComplete &&
-                  map.get_set(set).former_holders.empty() &&
-                  placement.holders.empty() != (map.erasure_mode == ErasureMode::kCoding);
+  job.nodes.resize(map.nodes.size());
+  const uint32_t end_id = map.get_set_layout().get_end_id();
+  for (uint32_t count = 0; job.next_id < end_id && count < kMaxSetsPerStep; ++job.next_id) {
+    const SetId set{job.next_id};
+    if (!map.is_live(set)) continue;
+    ++count;
+    update_set(set, job.nodes);
+    job.ids.push_back(set);
+    job.epochs.push_back(map.get_set(set).epoch);
+    const SetPlacement& placement = job.sets.emplace_back(describe_set(set, job.nodes));
+    job.is_settled &= placement.mobility == SetMobility::kComplete &&
+                      map.get_set(set).former_holders.empty() &&
+                      placement.holders.empty() != (map.erasure_mode == ErasureMode::kCoding);
+  }
+  return job.next_id == end_id;
+}
+
+void SetPolicy::start_job() {
+  const std::shared_ptr<Job> job = job_;
+  job->is_running = true;
+  for (size_t position = 0; position < job->ids.size(); ++position) {
+    // The set has split since it was added, and its halves are in the input too.
+    if (!view_.get_map().is_live(job->ids[position]))
+      job->sets[position] = {.needs_holders = false};
   }
   const ReceiveSpace space(view_);
   const double max_range_bytes =
@@ -151,10 +172,9 @@ void SetPolicy::start_job() {
   for (const NodeId id : view_.get_node_ids()) {
     FragmentNode& node = job->nodes[to_number(id)];
     node.free_bytes = std::max(space.get_free_bytes(id), 0.0);
-    is_settled &= node.weight == 0 || (node.can_receive && node.free_bytes >= max_range_bytes);
+    job->is_settled &= node.weight == 0 || (node.can_receive && node.free_bytes >= max_range_bytes);
   }
-  settled_epoch_.reset();
-  if (is_settled && !view_.get_draft().has_map_changes()) settled_epoch_ = map.epoch;
+  settled_epoch_ = job->is_settled ? std::optional(job->start_epoch) : std::nullopt;
   const auto max_move_count = static_cast<uint32_t>(
       (view_.get_settings().max_moves_per_node + kReplicaMovesPerRangeMove - 1) /
       kReplicaMovesPerRangeMove);

@@ -25,12 +25,19 @@ class SetPolicy {
     std::vector<SetId> ids;
     std::vector<Epoch> epochs;  // Of the sets.
     std::vector<SetPlacement> sets;
+    Epoch start_epoch{};
+    uint32_t next_id = 0;    // The sets below it are in the input.
+    bool is_settled = true;  // Only a change of the map can give those sets work.
+    bool is_running = false;
     bool is_done = false;
   };
 
   void adopt_reported_code();
   void update_set(SetId set, const std::vector<FragmentNode>& nodes);
   [[nodiscard]] SetPlacement describe_set(SetId set, std::vector<FragmentNode>& nodes) const;
+  void create_job();
+  // Returns whether the job has every set.
+  bool add_next_sets(Job& job);
   void start_job();
   void adopt_job(const Job& job);
 
