@@ -26,6 +26,17 @@ A greedy choice of the least loaded node in the least crowded rack, with one ord
 - A lost holder is replaced even against E10, because a fragment in a crowded rack is worth more than none. The set then codes nothing. A drain waits instead, if the racks could hold the code.
 - A planned move changes one holder of a set at a time. The new holder is incomplete meanwhile, so 6+3 can still spare one more node.
 
+The leader's cost with 9,000 nodes, 262,144 groups and 16,384 sets, in CPU time of its loop on a loaded machine, from synthetic reports:
+
+| Work | Without sets | With sets |
+| --- | --- | --- |
+| One full report of every node | 60 to 160 ms | 210 to 380 ms |
+| One status | 55 to 140 ms | 135 to 215 ms |
+| The input of a placement, in one step | | 300 ms |
+| The same, 256 sets in each step (chosen) | | 10 ms a step, and 40 to 60 ms in the last, which estimates the free space |
+
+A placement starts at most every 9 s at that size, and not at all while the map is unchanged and every set is complete. The sets add 0.65 MB to a map of 4.1 MB.
+
 ## A set may have no holders
 
 Creating the sets with holders would have kept every reader simpler. Three cases need the empty state:

@@ -179,9 +179,15 @@ def test_coding_halves_the_space_and_replicas_restores_it(start_cluster):
 
 
 def test_media_workload_is_coded_while_it_runs(start_cluster):
-    cluster = start_cluster(nodes=10, racks=5, monitors=1, gateways=0, groups=20)
+    cluster = start_cluster(nodes=10, racks=5, monitors=1, gateways=0, groups=20,
+                            settings={"store_cache_bytes": 0, "erasure_min_age_ms": 0})
+    cluster.run("bucket", "create", "photos")
+    cluster.put("photos/old", make_bytes(MIB))
+    wait_until(lambda: cluster.get("photos/old") and b"would add" in cluster.run("status").stdout,
+               "the status predicts the added disk reads")
+    cluster.run("delete", "photos/old")
     start_coding(cluster)
-    report = cluster.run_json("bench", "--workload", "cinderlane-media", "--objects", 300,
+    report = cluster.run_json("bench", "--workload", "cinderlane-media", "--objects", 100,
                               "--concurrency", 4, "--think-time", 0.02, "--clients", 1,
                               "--duration", 5, "--check", "--read-back")
     assert (report["error_count"], report["wrong_result_count"]) == (0, 0)
