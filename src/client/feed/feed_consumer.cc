@@ -113,6 +113,7 @@ class Consumer final : public FeedConsumer {
     TimePoint retry_time = TimePoint::min();
     std::optional<Request> update;
     bool is_update_scheduled = false;
+    size_t lease_count = 0;  // Of those that are not in `acknowledgements` yet.
     std::deque<Acknowledgement> acknowledgements;
     ptrdiff_t sent_count = 0;                 // Of those, in `update`.
     std::map<uint64_t, DeliveryId> renewals;  // Due or in `update`, by lease id.
@@ -253,13 +254,16 @@ class Consumer final : public FeedConsumer {
 
   void acknowledge_lease(const Lease& lease, proto::FeedOutcome outcome, Duration retry_delay = {},
                          std::string_view error = {}) {
-    Acknowledgement& item = links_[lease.node].acknowledgements.emplace_back();
+    Link& link = links_[lease.node];
+    Acknowledgement& item = link.acknowledgements.emplace_back();
     item.message.set_lease_id(lease.lease_id);
     item.message.set_outcome(outcome);
     item.message.set_retry_delay_ms(
         std::clamp<int64_t>(retry_delay / milliseconds(1), 0, UINT32_MAX));
     item.message.set_error(std::string(error.substr(0, kMaxDeliveryErrorBytes)));
     item.lease_end = lease.end_time;
+    // No other outcome could share the request, and the key's next event may wait for this one.
+    if (--link.lease_count == 0 && runtime_.get_time() >= link.retry_time) send_update(lease.node);
     schedule_update(lease.node);
   }
 
@@ -292,6 +296,7 @@ class Consumer final : public FeedConsumer {
     link.has_answered = true;
     link.received_sequence = reply.sequence();
     if (!is_stopping_) send_poll(lease.node, link);
+    link.lease_count += reply.leases().size();
     for (const proto::FeedLease& granted : reply.leases()) {
       lease.lease_id = granted.lease_id();
       lease.subscription = SubscriptionId{granted.subscription()};
@@ -324,7 +329,8 @@ class Consumer final : public FeedConsumer {
     const TimePoint now = runtime_.get_time();
     for (const uint64_t id : reply.lost_lease_ids()) set_times(id, now, now);
     link.renewals.clear();
-    if (!acknowledgements.empty()) schedule_update(renewed.node);
+    if (acknowledgements.empty()) return;
+    link.lease_count == 0 ? send_update(renewed.node) : schedule_update(renewed.node);
   }
 
   // A delivery that has not started by its renewal time goes to another consumer.

@@ -92,6 +92,7 @@ void FeedServer::on_update(const Call& call, uint64_t consumer_id,
                ? nullptr
                : &found->second;
   };
+  bool has_unblocked_row = false;
   for (const proto::FeedAcknowledgement& acknowledgement : update.acknowledgements()) {
     const Lease* lease = find_lease(acknowledgement.lease_id());
     if (lease == nullptr) continue;
@@ -103,6 +104,7 @@ void FeedServer::on_update(const Call& call, uint64_t consumer_id,
                                            ? acknowledgement.outcome()
                                            : proto::FEED_OUTCOME_UNKNOWN;
     ++outcome_counts_.at(outcome);
+    if (outcome == proto::FEED_DELIVERED && lease->has_successor) has_unblocked_row = true;
     end_lease(acknowledgement.lease_id(), outcome,
               std::min<Duration>(milliseconds(acknowledgement.retry_delay_ms()), kMaxRetryDelay));
   }
@@ -127,6 +129,8 @@ void FeedServer::on_update(const Call& call, uint64_t consumer_id,
     }
   }
   confirm_reply(pending);
+  // kGrantInterval would limit a key to 100 events a second. The streams' own update is deferred.
+  if (has_unblocked_row) context_.runtime.defer([this] { grant_leases(); });
 }
 
 void FeedServer::end_lease(uint64_t id, proto::FeedOutcome outcome, Duration retry_delay) {
@@ -148,12 +152,14 @@ void FeedServer::schedule_grants() {
     return;
   }
   const TimePoint now = context_.runtime.get_time();
-  context_.runtime.start_timer(std::max(next_grant_time_, now) - now, [this] { grant_leases(); });
+  context_.runtime.start_timer(std::max(next_grant_time_, now) - now, [this] {
+    is_grant_scheduled_ = false;
+    grant_leases();
+  });
 }
 
 // The consumer that has waited longest comes first, so the consumers take turns.
 void FeedServer::grant_leases() {
-  is_grant_scheduled_ = false;
   next_grant_time_ = context_.runtime.get_time() + kGrantInterval;
   std::vector<std::pair<TimePoint, uint64_t>> polls;
   for (const auto& [id, consumer] : consumers_) {

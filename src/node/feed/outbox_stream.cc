@@ -178,6 +178,7 @@ OutboxStream::Lease OutboxStream::lease_row(bool offers_gap, proto::FeedLease& o
                                   : ready_rows_.extract(ready_rows_.begin()).value();
     Row& row = rows_.at(lease.version);
     row.is_leased = true;
+    lease.has_successor = keys_.at(row.event.key()).versions.size() > 1;
     *output.mutable_event() = row.event;
     output.set_failure_count(row.failure_count);
     output.set_may_be_repeat(row.may_be_repeat);

@@ -47,6 +47,7 @@ class OutboxStream {
   struct Lease {
     Version version;  // Of the row.
     bool is_gap = false;
+    bool has_successor = false;  // A later row of its key waits for it.
     TimePoint start_time;
     TimePoint end_time;
   };
