@@ -100,6 +100,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Lifecycle rules without a wall clock](lifecycle.md)
 - [Each primary expires its own objects](expiry-on-primaries.md)
 - [The outbox: events as rows of the group's table](outbox.md)
+- [Webhooks and destinations](webhooks.md)
 
 ## Building and operating
 
