@@ -54,3 +54,8 @@ machine had shown that too, and was wrongly taken for noise. The two halves of t
 tried, because they would add messages at every load.
 
 A drain costs the gateways about 47 µs of CPU for each event. Several records in one request would lower that, but S3 sends one, and six nodes' share of the peak is only 250 writes a second.
+
+## What the tests catch
+
+One build had five defects put in on purpose, and five tests failed, one for each: the unspecified address permitted, no check of the certificate's name,
+a lost response counted as a delivery, no suspension in a rebuild, and no check of the right to list.
