@@ -80,8 +80,7 @@ def test_copy_follows_every_kind_of_change(replication, store):
 
     def put_objects(seed):
         for key in keys:
-            replication.put_object(key, b"" if key.endswith("/") else make_bytes(999, seed + key),
-                                   Tagging=f"seed={seed}", **HEADERS)
+            replication.put_object(key, make_bytes(999, seed + key), Tagging=f"seed={seed}", **HEADERS)
         replication.put_object(f"{seed}-empty", b"")
         replication.put_object(f"{seed}-chunked", make_bytes(5 * MIB, seed),
                                ChecksumAlgorithm="SHA256")
@@ -441,3 +440,20 @@ def test_manual_fails_over_and_returns(clients, start_cluster, tmp_path):
     east.put("photos/back", b"3")
     run_block("Fail over", 0)
     check_bodies(expected | {"back": b"3"})
+
+
+def test_sync_compares_every_range_of_a_partitioned_bucket(clusters):
+    clusters[0].run("bucket", "create", "partitioned", "--partition-depth", 1)
+    replication = Replication(clusters[0], Gateway.from_cluster(clusters[1]), "partitioned")
+    body = make_bytes(MIB + 1) * 64
+    replication.put_object("user/video", body, ChecksumAlgorithm="CRC32")
+    replication.run("create")
+    replication.wait_until_delivered()
+    expected = replication.check_equality(PICKET_FIELDS)
+    etag = base64.b64encode(expected["user/video"]["ETag"].strip('"').encode()).decode()
+    assert replication.remote_gateway.send_request(
+        "PUT", "/partitioned/user/video", body[:-1] + bytes([body[-1] ^ 1]),
+        {"x-picket-replication": 0, "x-picket-etag": etag}).headers["etag"] == (
+            expected["user/video"]["ETag"])
+    replication.sync()
+    replication.check_equality(PICKET_FIELDS)

@@ -53,20 +53,30 @@ Task<> add_digest_header(Exchange& exchange, ObjectReader& reader) {
   const uint64_t window_bytes = std::min<uint64_t>(length, kMaxBodyBytes);
   exchange.reserve_memory(window_bytes);
   reader.set_window_limit(window_bytes);
-  const std::string digest = co_await digest_reader(reader, Algorithm::kSha256);
+  const std::string digest =
+      co_await digest_reader(exchange.services.runtime, reader, Algorithm::kSha256);
   exchange.add_header(kDigestHeader, encode_base64(digest));
 }
 
-Task<std::string> digest_reader(ObjectReader& reader, Algorithm algorithm,
+Task<std::string> digest_reader(Runtime& runtime, ObjectReader& reader, Algorithm algorithm,
                                 std::vector<Buffer>* pieces) {
-  Digest digest(algorithm);
+  constexpr size_t kMinBackgroundBytes = size_t{64} << 10;
+  const auto digest = std::make_shared<Digest>(algorithm);
   for (uint64_t byte_count = 0; byte_count < reader.get_range().length;) {
     Buffer piece = co_await read_piece(reader);
-    digest.add_bytes(piece.view());
+    if (piece.size() < kMinBackgroundBytes) {
+      digest->add_bytes(piece.view());
+    } else {
+      Completion<bool> job_end;
+      runtime.run_in_background(
+          Runtime::kUnorderedQueue, [digest, piece] { digest->add_bytes(piece.view()); },
+          [&job_end] { job_end.complete(true); });
+      co_await job_end;
+    }
     byte_count += piece.size();
     if (pieces != nullptr) pieces->push_back(std::move(piece));
   }
-  co_return digest.finish_digest();
+  co_return digest->finish_digest();
 }
 
 }  // namespace picket::gateway

@@ -23,7 +23,7 @@ void apply_replica_etag(const Exchange& exchange, std::string& etag);
 Task<> add_digest_header(Exchange& exchange, ObjectReader& reader);
 
 // Reads to the end, and appends the bytes to `pieces` unless that is null. Throws S3Error.
-Task<std::string> digest_reader(ObjectReader& reader, Algorithm algorithm,
+Task<std::string> digest_reader(Runtime& runtime, ObjectReader& reader, Algorithm algorithm,
                                 std::vector<Buffer>* pieces = nullptr);
 
 }  // namespace picket::gateway

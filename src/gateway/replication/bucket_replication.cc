@@ -30,7 +30,9 @@ BucketReplication::BucketReplication(Runtime& runtime, ClientCore& client,
 
 Task<> BucketReplication::wait_for_check() {
   const TimePoint deadline = runtime_.get_time() + kCheckTimeout;
-  while (sync_.get_state().checked_url() != destination_->record.url() &&
+  // Any change of a destination raises it.
+  const uint64_t key_version = client_.get_map().access_key_version;
+  while (!sync_.is_destination_checked(key_version) &&
          !PICKET_WEAKENED("replica_written_before_check")) {
     if (runtime_.get_time() >= deadline) {
       throw_error(StatusCode::kUnavailable, "no sync has checked the destination");

@@ -54,12 +54,18 @@ BucketSync::BucketSync(Runtime& runtime, ClientCore& client, BucketSubscription 
 Task<> BucketSync::fetch_state() {
   proto::AdminRequest request;
   request.set_get_replication(to_number(subscription_.id));
+  const uint64_t key_version = client_.get_map().access_key_version;
   Completion<Result<proto::AdminResult>> query;
   client_.run_command(request, query.get_callback());
   Result<proto::AdminResult> result = co_await query;
   const proto::ReplicationState state = get_or_throw(std::move(result)).replication();
   if (state.revision() != state_.revision()) change_time_ = runtime_.get_time();
   state_ = state;
+  key_version_ = state.destination_checksum() == destination_checksum_ ? key_version : 0;
+}
+
+bool BucketSync::is_destination_checked(uint64_t key_version) const {
+  return state_.checked_url() == url_ && key_version_ >= key_version;
 }
 
 Task<> BucketSync::store_state(proto::ReplicationState& state) {
@@ -220,7 +226,8 @@ Task<> BucketSync::enqueue_next_keys(Batch& batch) {
   while (batch.next_index < batch.keys.size()) {
     std::string& key = batch.keys[batch.next_index++];
     if (batch.state.phase() == proto::SYNC_DESTINATION) {
-      const auto source = co_await SourceObject::find(client_, subscription_.bucket_name, key);
+      const auto source =
+          co_await SourceObject::find(runtime_, client_, subscription_.bucket_name, key);
       if (source) key.clear();
       if (source) continue;
     }

@@ -34,6 +34,8 @@ class BucketSync {
 
   // As of the last fetch or change. Its revision is 0 before that.
   [[nodiscard]] const proto::ReplicationState& get_state() const { return state_; }
+  // Whether a sync has checked this destination, and it was current at `key_version` or later.
+  [[nodiscard]] bool is_destination_checked(uint64_t key_version) const;
   // These two throw StatusError.
   Task<> fetch_state();
   Task<> record_gap();
@@ -62,7 +64,8 @@ class BucketSync {
   KeyCopier& copier_;
   SyncOwner owner_;
   proto::ReplicationState state_;
-  TimePoint change_time_;  // When `state_` got its revision.
+  TimePoint change_time_;     // When `state_` got its revision.
+  uint64_t key_version_ = 0;  // An access_key_version at which the destination was current.
   bool is_stopped_ = false;
 };
 

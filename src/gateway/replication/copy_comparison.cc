@@ -9,26 +9,34 @@
 namespace picket::gateway {
 namespace {
 
-Task<HttpResponse> stat_copy(RemoteBucket& remote, const std::string& key,
-                             std::optional<ByteRange> digest_range) {
+// A Picket cluster adds the digest of `range`.
+Task<HttpResponse> stat_copy(RemoteBucket& remote, const std::string& key, ByteRange range) {
   HttpRequest request = remote.make_request("HEAD", key);
   FieldList& headers = request.head.headers;
   headers.add_field("x-picket-metadata-mode", "native");
-  if (digest_range) {
+  if (remote.is_picket() && range.length > 0) {
     headers.add_field(std::string(kDigestHeader), "compute");
-    headers.add_field("range", fmt::format("bytes={}-{}", digest_range->offset,
-                                           digest_range->offset + digest_range->length - 1));
+    headers.add_field("range",
+                      fmt::format("bytes={}-{}", range.offset, range.offset + range.length - 1));
   }
   co_return co_await remote.send_request(request);
 }
 
-Task<bool> compare_range_digests(SourceObject& source, RemoteBucket& remote) {
+std::string_view get_object_size(const FieldList& headers) {
+  const std::string_view text =
+      headers.find_value("content-range").value_or(headers.get_value("content-length"));
+  return text.substr(text.find('/') + 1);
+}
+
+// `response` is that for the first range.
+Task<bool> compare_range_digests(SourceObject& source, RemoteBucket& remote,
+                                 HttpResponse& response) {
   const ObjectInfo& info = source.get_info();
   const std::vector<ByteRange> ranges = divide_bytes(info.size, kMaxDigestBytes);
   for (const ByteRange& range : ranges) {
     if (range.length == 0) break;
+    if (range.offset > 0) response = co_await stat_copy(remote, info.key, range);
     const std::string digest = co_await source.digest_range(range, Algorithm::kSha256);
-    const HttpResponse response = co_await stat_copy(remote, info.key, range);
     if (response.headers.get_value(kDigestHeader) != encode_base64(digest)) co_return false;
   }
   co_return true;
@@ -67,12 +75,13 @@ Task<bool> compare_tags(RemoteBucket& remote, const ObjectInfo& info, const Fiel
 
 Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
   const ObjectInfo& info = source.get_info();
-  const HttpResponse response = co_await stat_copy(remote, info.key, std::nullopt);
+  const ByteRange first_range{0, std::min(info.size, kMaxDigestBytes)};
+  HttpResponse response = co_await stat_copy(remote, info.key, first_range);
   const FieldList& headers = response.headers;
   const std::string_view etag = remove_quotes(headers.get_value("etag"));
   const std::string expected_etag = get_copy_etag(info);
   const bool is_picket = remote.is_picket();
-  if (!response.is_success() || headers.get_value("content-length") != fmt::to_string(info.size) ||
+  if (!response.is_success() || get_object_size(headers) != fmt::to_string(info.size) ||
       !has_same_metadata(info, is_picket, headers) ||
       (is_picket && is_printable_etag(expected_etag) && etag != expected_etag)) {
     co_return CopyState::kDifferent;
@@ -81,7 +90,7 @@ Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
   if (PICKET_WEAKENED("replica_compared_by_etag")) {
     has_same_bytes = etag == info.etag;
   } else if (is_picket) {
-    has_same_bytes = co_await compare_range_digests(source, remote);
+    has_same_bytes = co_await compare_range_digests(source, remote, response);
   } else {
     has_same_bytes = co_await compare_computed_etag(source, etag);
   }

@@ -15,6 +15,9 @@ namespace {
 constexpr int kMaxSourceChangeCount = 3;
 constexpr int kMaxPartAttemptCount = 6;
 constexpr size_t kPartConcurrency = 4;
+// A put has about 14 s until its deadline, and a part has none.
+constexpr Duration kSlowPutTime = std::chrono::seconds(6);
+constexpr Duration kSlowPartTime = std::chrono::seconds(45);
 constexpr Duration kPutLimitLifetime = std::chrono::minutes(10);
 // With a key and the signature, this still fits in a gateway's limit for a request's header.
 constexpr size_t kMaxAttributeHeaderBytes = size_t{8} << 10;
@@ -78,7 +81,8 @@ Task<> KeyCopier::copy_key(KeyCopy& copy) {
 }
 
 Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
-  std::optional<SourceObject> source = co_await SourceObject::find(client_, bucket_, copy.key);
+  std::optional<SourceObject> source =
+      co_await SourceObject::find(runtime_, client_, bucket_, copy.key);
   const bool is_preserved = co_await is_key_preserved(copy.key);
   if (!source) {
     if (is_preserved) co_await delete_copy(copy);
@@ -168,11 +172,11 @@ Task<bool> KeyCopier::put_copy(KeyCopy& copy, SourceObject& source) {
   const TimePoint start_time = runtime_.get_time();
   try {
     const HttpResponse response = co_await remote_.send_write(request, copy.lease);
-    window_->record_request(byte_count, start_time);
+    window_->record_request(byte_count, start_time, kSlowPutTime);
     remote_.require_success(request, response);
   } catch (const StatusError&) {
     if (runtime_.get_time() < request.deadline) throw;
-    window_->record_request(byte_count, start_time);
+    window_->record_request(byte_count, start_time, kSlowPutTime);
     // The destination has just answered the comparison, so the link may be too narrow.
     if (copy.may_be_equal && byte_count > UploadWindow::kMinBytes) {
       PICKET_COVER("replica_put_limited");
@@ -261,7 +265,7 @@ Task<std::string> KeyCopier::upload_part(Upload& upload, size_t index) {
   set_body(request, std::move(body));
   const TimePoint start_time = runtime_.get_time();
   const HttpResponse response = co_await remote_.send_request(request);
-  window_->record_request(range.length, start_time);
+  window_->record_request(range.length, start_time, kSlowPartTime);
   remote_.require_success(request, response);
   co_return std::string(response.headers.get_value("etag"));
 }

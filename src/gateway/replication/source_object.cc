@@ -18,9 +18,9 @@ constexpr uint64_t kPartBytes = uint64_t{16} << 20;
   throw_error(StatusCode::kConditionFailed, "the object was replaced or deleted during its copy");
 }
 
-Task<SourceRange> read_to_end(ObjectReader& reader) {
+Task<SourceRange> read_to_end(Runtime& runtime, ObjectReader& reader) {
   SourceRange range;
-  range.md5 = co_await digest_reader(reader, Algorithm::kMd5, &range.pieces);
+  range.md5 = co_await digest_reader(runtime, reader, Algorithm::kMd5, &range.pieces);
   co_return range;
 }
 
@@ -34,7 +34,8 @@ std::vector<ByteRange> divide_bytes(uint64_t size, uint64_t range_bytes) {
   return ranges;
 }
 
-Task<std::optional<SourceObject>> SourceObject::find(ClientCore& client, const std::string& bucket,
+Task<std::optional<SourceObject>> SourceObject::find(Runtime& runtime, ClientCore& client,
+                                                     const std::string& bucket,
                                                      const std::string& key) {
   Completion<Result<ObjectInfo>> lookup;
   client.stat(bucket, key, lookup.get_callback());
@@ -43,7 +44,7 @@ Task<std::optional<SourceObject>> SourceObject::find(ClientCore& client, const s
       (!info.ok() && PICKET_WEAKENED("replica_deleted_after_any_error"))) {
     co_return std::nullopt;
   }
-  co_return SourceObject(client, bucket, get_or_throw(std::move(info)));
+  co_return SourceObject(runtime, client, bucket, take_value(std::move(info)));
 }
 
 Task<std::shared_ptr<ObjectReader>> SourceObject::open_current_version(const ReadOptions& options) {
@@ -52,7 +53,7 @@ Task<std::shared_ptr<ObjectReader>> SourceObject::open_current_version(const Rea
   Result<std::shared_ptr<ObjectReader>> reader = co_await opening;
   const StatusCode code = reader.status().code();
   if (code == StatusCode::kNotFound || code == StatusCode::kInvalidRange) throw_change_error();
-  co_return get_or_throw(std::move(reader));
+  co_return take_value(std::move(reader));
 }
 
 Task<std::shared_ptr<ObjectReader>> SourceObject::open_range(ByteRange range) {
@@ -67,12 +68,12 @@ Task<std::shared_ptr<ObjectReader>> SourceObject::open_range(ByteRange range) {
 
 Task<std::string> SourceObject::digest_range(ByteRange range, Algorithm algorithm) {
   const std::shared_ptr<ObjectReader> reader = co_await open_range(range);
-  co_return co_await digest_reader(*reader, algorithm);
+  co_return co_await digest_reader(*runtime_, *reader, algorithm);
 }
 
 Task<SourceRange> SourceObject::read_range(ByteRange range) {
   const std::shared_ptr<ObjectReader> reader = co_await open_range(range);
-  co_return co_await read_to_end(*reader);
+  co_return co_await read_to_end(*runtime_, *reader);
 }
 
 Task<SourceRange> SourceObject::read_whole_object() {
@@ -83,7 +84,7 @@ Task<SourceRange> SourceObject::read_whole_object() {
     throw_change_error();
   }
   info_ = info;
-  co_return co_await read_to_end(*reader);
+  co_return co_await read_to_end(*runtime_, *reader);
 }
 
 Task<PartLayout> SourceObject::plan_parts() {
@@ -93,9 +94,10 @@ Task<PartLayout> SourceObject::plan_parts() {
     Completion<Result<std::vector<uint64_t>>> read;
     read_part_sizes(client_->get_dispatcher(), *bucket_id, info_, read.get_callback());
     Result<std::vector<uint64_t>> sizes = co_await read;
+    if (sizes.status().code() == StatusCode::kConditionFailed) throw_change_error();
     PartLayout layout{.is_original = true};
     uint64_t offset = 0;
-    for (const uint64_t size : get_or_throw(std::move(sizes))) {
+    for (const uint64_t size : take_value(std::move(sizes))) {
       layout.ranges.push_back({offset, size});
       offset += size;
       const bool is_last = layout.ranges.size() == info_.part_count;

@@ -1,5 +1,5 @@
-// Reads one version of an object of the source bucket, range by range. The tasks throw StatusError,
-// with kConditionFailed if that version is no longer the current one.
+// Reads one version of an object of the source bucket, range by range. The tasks throw S3Error, or
+// StatusError with kConditionFailed if that version is no longer the current one.
 #pragma once
 
 #include <optional>
@@ -30,8 +30,8 @@ std::vector<ByteRange> divide_bytes(uint64_t size, uint64_t range_bytes);
 class SourceObject {
  public:
   // Returns nothing only if the cluster has answered that the key is absent.
-  static Task<std::optional<SourceObject>> find(ClientCore& client, const std::string& bucket,
-                                                const std::string& key);
+  static Task<std::optional<SourceObject>> find(Runtime& runtime, ClientCore& client,
+                                                const std::string& bucket, const std::string& key);
 
   [[nodiscard]] const ObjectInfo& get_info() const { return info_; }
 
@@ -44,12 +44,13 @@ class SourceObject {
   Task<PartLayout> plan_parts();
 
  private:
-  SourceObject(ClientCore& client, std::string bucket, ObjectInfo info)
-      : client_(&client), bucket_(std::move(bucket)), info_(std::move(info)) {}
+  SourceObject(Runtime& runtime, ClientCore& client, std::string bucket, ObjectInfo info)
+      : runtime_(&runtime), client_(&client), bucket_(std::move(bucket)), info_(std::move(info)) {}
 
   Task<std::shared_ptr<ObjectReader>> open_current_version(const ReadOptions& options);
   Task<std::shared_ptr<ObjectReader>> open_range(ByteRange range);
 
+  Runtime* runtime_;
   ClientCore* client_;
   std::string bucket_;
   ObjectInfo info_;

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace picket::gateway {
-namespace {
-
-constexpr Duration kFastRequestTime = std::chrono::milliseconds(1500);
-constexpr Duration kSlowRequestTime = std::chrono::seconds(4);
-
-}  // namespace
 
 void UploadWindow::release_bytes(uint64_t byte_count) {
   used_bytes_ -= byte_count;
@@ -30,12 +24,12 @@ Task<UploadWindow::Share> UploadWindow::acquire_bytes(uint64_t byte_count) {
   });
 }
 
-void UploadWindow::record_request(uint64_t byte_count, TimePoint start_time) {
+void UploadWindow::record_request(uint64_t byte_count, TimePoint start_time, Duration slow_time) {
   const Duration duration = runtime_.get_time() - start_time;
-  if (duration > kSlowRequestTime && start_time >= decrease_time_) {
+  if (duration > slow_time && start_time >= decrease_time_) {
     window_bytes_ = std::max(window_bytes_ / 2, kMinBytes);
     decrease_time_ = runtime_.get_time();
-  } else if (duration < kFastRequestTime && !waiters_.empty()) {
+  } else if (duration < slow_time / 3 && !waiters_.empty()) {
     window_bytes_ = std::min(window_bytes_ + byte_count, kMaxBytes);
   }
 }

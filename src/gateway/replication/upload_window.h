@@ -24,7 +24,7 @@ class UploadWindow : public std::enable_shared_from_this<UploadWindow> {
   // Admits callers in order, and one of any size while the window is unused.
   Task<Share> acquire_bytes(uint64_t byte_count);
   // Reports the end of a request with `byte_count` bytes that began at `start_time`.
-  void record_request(uint64_t byte_count, TimePoint start_time);
+  void record_request(uint64_t byte_count, TimePoint start_time, Duration slow_time);
 
  private:
   struct Waiter {
