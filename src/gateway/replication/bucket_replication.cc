@@ -91,7 +91,7 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
     result.outcome =
         copy.lease.has_unknown_outcome ? proto::FEED_OUTCOME_UNKNOWN : proto::FEED_FAILED;
     result.is_destination_down = status_error != nullptr && !is_key_error(status_error->get_code());
-    result.error = fmt::format("key {:?}: {}", copy.key, error.what());
+    result.error = fmt::format("{}, for key {:?}", error.what(), copy.key);
   }
   --active_count_;
   co_return result;

@@ -1,6 +1,7 @@
 #include "gateway/replication/copy_comparison.h"
 
 #include "base/test_hooks.h"
+#include "config/status_error.h"
 #include "gateway/operations/object_attributes.h"
 #include "gateway/operations/replica_requests.h"
 #include "gateway/protocol/tags.h"
@@ -26,6 +27,11 @@ std::string_view get_object_size(const FieldList& headers) {
   const std::string_view text =
       headers.find_value("content-range").value_or(headers.get_value("content-length"));
   return text.substr(text.find('/') + 1);
+}
+
+bool has_same_attributes(const ObjectInfo& info, bool is_picket, const HttpResponse& response) {
+  return response.is_success() && get_object_size(response.headers) == fmt::to_string(info.size) &&
+         has_same_metadata(info, is_picket, response.headers);
 }
 
 // `response` is that for the first range.
@@ -73,6 +79,13 @@ Task<bool> compare_tags(RemoteBucket& remote, const ObjectInfo& info, const Fiel
 
 }  // namespace
 
+Task<> require_attributes(const ObjectInfo& info, RemoteBucket& remote) {
+  const ByteRange no_range;
+  const HttpResponse response = co_await stat_copy(remote, info.key, no_range);
+  if (has_same_attributes(info, remote.is_picket(), response)) co_return;
+  throw_error(StatusCode::kInvalidArgument, "the destination drops the body or the metadata");
+}
+
 Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
   const ObjectInfo& info = source.get_info();
   const ByteRange first_range{0, std::min(info.size, kMaxDigestBytes)};
@@ -81,8 +94,7 @@ Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
   const std::string_view etag = remove_quotes(headers.get_value("etag"));
   const std::string expected_etag = get_copy_etag(info);
   const bool is_picket = remote.is_picket();
-  if (!response.is_success() || get_object_size(headers) != fmt::to_string(info.size) ||
-      !has_same_metadata(info, is_picket, headers) ||
+  if (!has_same_attributes(info, is_picket, response) ||
       (is_picket && is_printable_etag(expected_etag) && etag != expected_etag)) {
     co_return CopyState::kDifferent;
   }

@@ -13,5 +13,7 @@ enum class CopyState : uint8_t { kDifferent, kHasOtherTags, kEqual };
 
 // A copy that is absent, or that cannot be compared, is different. Throws StatusError.
 Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote);
+// Fails unless the copy has the size and the metadata of `info`.
+Task<> require_attributes(const ObjectInfo& info, RemoteBucket& remote);
 
 }  // namespace picket::gateway

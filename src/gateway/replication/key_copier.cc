@@ -101,6 +101,8 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
     const bool is_multipart = info.size > limit_bytes || (info.part_count > 0 && info.size > 0);
     Task<bool> write = is_multipart ? upload_copy(copy, *source) : put_copy(copy, *source);
     const bool has_sent_tags = co_await write;
+    // A store that maps keys to paths may create only a directory.
+    if (copy.key.ends_with('/') && !remote_.is_picket()) co_await require_attributes(info, remote_);
     if (has_sent_tags || info.tags.empty()) co_return;
   }
   co_await put_tags(copy, info.tags);

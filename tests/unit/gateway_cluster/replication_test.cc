@@ -354,6 +354,15 @@ TEST(Replication, ObjectCrossesALinkThatIsTooNarrowForOnePut) {
   EXPECT_EQ(sites.store.bodies["photo"].size(), kMebibyte);
 }
 
+TEST(Replication, BodyThatTheStoreDropsStaysPending) {
+  Sites sites;
+  sites.put("empty/", "");
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.put("full/", "body");
+  EXPECT_FALSE(sites.wait_until_delivered(1min));
+}
+
 TEST(Replication, AnotherGatewayContinuesTheSync) {
   Sites sites;
   for (int index = 0; index < 30; ++index) sites.put(std::to_string(index), "body");

@@ -100,7 +100,7 @@ HttpResponse SimulatedStore::serve_object_request(const Request& head, const std
   }
   const bool is_delete = head.method == "DELETE";
   if (on_write) on_write(key, is_delete ? nullptr : &body);
-  bodies[key] = std::move(body);
+  bodies[key] = key.ends_with('/') ? "" : std::move(body);  // It makes that key a directory.
   if (is_delete) bodies.erase(key);
   return response;
 }
