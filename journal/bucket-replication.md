@@ -30,8 +30,10 @@ A window of bytes keeps requests short, and a PUT that times out right after a s
 
 ## Renamed keys
 
-All three stores turn `/lead` into `lead` without an error, so deleting the first at the source would delete the copy of the second. For a key
-with an irregular segment, the gateway first starts a multipart upload, and compares the key in the response.
+All three stores turn `/lead` into `lead` without an error, so deleting the first at the source would delete the copy of the second. The first
+check compared the key in the response to CreateMultipartUpload, which writes nothing. SeaweedFS echoes `./here` and then overwrites `here`, so the gateway now writes a
+temporary object with the same pattern, and lists it. SeaweedFS also accepts `trail/` and drops its body, so such a copy is read back.
+Garage refuses the signature of a metadata value with two spaces in a row; that key stays pending.
 
 ## Loops
 

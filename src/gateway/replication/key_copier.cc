@@ -22,20 +22,6 @@ constexpr Duration kPutLimitLifetime = std::chrono::minutes(10);
 // With a key and the signature, this still fits in a gateway's limit for a request's header.
 constexpr size_t kMaxAttributeHeaderBytes = size_t{8} << 10;
 
-// Stores that map keys to paths drop such segments, and so would overwrite another key.
-bool has_irregular_segment(std::string_view key) {
-  const std::string path = fmt::format("/{}{}", key, key.ends_with('/') ? "" : "/");
-  return std::ranges::any_of(std::array{"//", "/./", "/../", "\\"}, [&](const char* text) {
-    return path.find(text) != std::string::npos;
-  });
-}
-
-bool is_invalid_key_error(const HttpResponse& response) {
-  const std::string code = find_response_text(response, "Code").value_or("");
-  return code == "KeyTooLongError" || code.ends_with("InvalidObjectName") ||
-         code.ends_with("InvalidResourceName");
-}
-
 void set_body(HttpRequest& request, SourceRange range) {
   request.head.headers.add_field("content-md5", encode_base64(range.md5));
   request.body = std::move(range.pieces);
@@ -83,7 +69,7 @@ Task<> KeyCopier::copy_key(KeyCopy& copy) {
 Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   std::optional<SourceObject> source =
       co_await SourceObject::find(runtime_, client_, bucket_, copy.key);
-  const bool is_preserved = co_await is_key_preserved(copy.key);
+  const bool is_preserved = co_await probe_.is_key_preserved(copy.key);
   if (!source) {
     if (is_preserved) co_await delete_copy(copy);
     co_return;
@@ -106,19 +92,6 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
     if (has_sent_tags || info.tags.empty()) co_return;
   }
   co_await put_tags(copy, info.tags);
-}
-
-// The response to CreateMultipartUpload shows the key as the store has understood it.
-Task<bool> KeyCopier::is_key_preserved(const std::string& key) {
-  if (remote_.is_picket() || !has_irregular_segment(key) || PICKET_WEAKENED("replica_key_renamed"))
-    co_return true;
-  HttpRequest request = make_upload_creation(remote_, key);
-  const HttpResponse response = co_await remote_.send_request(request);
-  if (response.status / 100 == 3 || is_invalid_key_error(response)) co_return false;
-  remote_.require_success(request, response);
-  const std::string upload_id = find_response_text(response, "UploadId").value_or("");
-  co_await abort_upload(key, upload_id);
-  co_return find_response_text(response, "Key") == key;
 }
 
 Task<> KeyCopier::check_write_right() {

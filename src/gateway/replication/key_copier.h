@@ -1,7 +1,7 @@
 // F7: makes one key of the destination equal to the source's present state.
 #pragma once
 
-#include "gateway/replication/remote_bucket.h"
+#include "gateway/replication/key_probe.h"
 #include "gateway/replication/source_object.h"
 #include "gateway/replication/upload_window.h"
 
@@ -26,7 +26,6 @@ class KeyCopier {
 
  private:
   Task<> copy_present_state(KeyCopy& copy);
-  Task<bool> is_key_preserved(const std::string& key);
   Task<> delete_copy(KeyCopy& copy);
   // These two return whether the request also carried the tags.
   Task<bool> put_copy(KeyCopy& copy, SourceObject& source);
@@ -45,6 +44,7 @@ class KeyCopier {
   ClientCore& client_;
   std::string bucket_;
   RemoteBucket& remote_;
+  KeyProbe probe_{runtime_, remote_};
   std::shared_ptr<UploadWindow> window_ = std::make_shared<UploadWindow>(runtime_);
   // Until `limit_end_time_`, a larger object is sent as parts, which have no deadline.
   uint64_t put_limit_bytes_ = 0;

@@ -154,12 +154,14 @@ Task<> RemoteBucket::identify_server() {
   }
 }
 
-Task<RemotePage> RemoteBucket::list_keys(const std::string& token, uint32_t limit) {
+Task<RemotePage> RemoteBucket::list_keys(const std::string& token, uint32_t limit,
+                                         std::string_view prefix) {
   HttpRequest request = make_request("GET", "");
   FieldList& query = request.head.query;
   query.add_field("list-type", "2");
   query.add_field("encoding-type", "url");
   query.add_field("max-keys", fmt::to_string(limit));
+  if (!prefix.empty()) query.add_field("prefix", std::string(prefix));
   if (!token.empty()) query.add_field("continuation-token", token);
   request.max_response_bytes = kMaxListingBytes;
   const HttpResponse response = co_await send_request(request);

@@ -51,7 +51,8 @@ class RemoteBucket {
   Task<HttpResponse> send_write(HttpRequest& request, WriteLease& lease);
   void require_success(const HttpRequest& request, const HttpResponse& response) const;
 
-  Task<RemotePage> list_keys(const std::string& token, uint32_t limit);
+  Task<RemotePage> list_keys(const std::string& token, uint32_t limit,
+                             std::string_view prefix = {});
   // Fails unless the destination refuses an expired request, and accepts a valid one.
   Task<> check_expiry();
 

@@ -59,6 +59,7 @@ HttpResponse SimulatedStore::serve_request(const HttpRequest& request) {
     XmlWriter listing("ListBucketResult");
     listing.add_flag("IsTruncated", false);
     for (auto entry = bodies.begin(); key.empty() && entry != bodies.end(); ++entry) {
+      if (!entry->first.starts_with(query.get_value("prefix"))) continue;
       listing.open_element("Contents").add_element("Key", entry->first).close_element();
     }
     response = key.empty() ? make_document_response(listing)
@@ -76,8 +77,7 @@ HttpResponse SimulatedStore::serve_object_request(const Request& head, const std
   if (head.query.contains("tagging")) return {.status = 501};
   if (head.query.contains("uploads")) {
     uploads_[std::to_string(++upload_count_)];
-    return make_document_response(
-        document.add_element("Key", key).add_number("UploadId", upload_count_));
+    return make_document_response(document.add_number("UploadId", upload_count_));
   }
   if (!upload_id.empty()) {
     if (!uploads_.contains(upload_id)) return {.status = 404};
