@@ -91,14 +91,14 @@ def list_times(cluster: PicketCluster, key_prefix: str) -> dict[str, float]:
             for item in objects}
 
 
-def measure_lag(sites: Sites, write_rate: int, duration_s: float) -> None:
+def measure_lag(sites: Sites, label: str, write_rate: int, duration_s: float) -> None:
     """An object's lag is the difference between its two modification times."""
-    sites.run_load("--phase=run", "--key-prefix=live/", "--objects", 10**9, "--zipf=0",
+    sites.run_load("--phase=run", "--key-prefix", label, "--objects", 10**9, "--zipf=0",
                    "--read-fraction=0", "--rate", write_rate, "--duration", duration_s)
     sites.run_replication("status", "--wait")
-    copy_times = list_times(sites.destination, "live/")
-    lags_s = [copy_times[key] - time for key, time in list_times(sites.source, "live/").items()]
-    print(f"  lag at {write_rate} writes/s: median {statistics.median(lags_s):.3f} s, p99 "
+    copy_times = list_times(sites.destination, label)
+    lags_s = [copy_times[key] - time for key, time in list_times(sites.source, label).items()]
+    print(f"  {label} at {write_rate} writes/s: median {statistics.median(lags_s):.3f} s, p99 "
           f"{statistics.quantiles(lags_s, n=100)[-1]:.3f} s, maximum {max(lags_s):.3f} s")
 
 
@@ -109,7 +109,11 @@ def measure_replication(options: argparse.Namespace, workload: Workload) -> None
         add_destination(sites)
         sites.measure_rate("initial copy", count, ["create"], ["status", "--wait"])
         sites.measure_rate("sync of equal objects", count, ["sync"])
-        measure_lag(sites, workload.write_rate, options.duration)
+        measure_lag(sites, "lag", workload.write_rate, options.duration)
+        with ThreadPoolExecutor(1) as executor:
+            sync = executor.submit(sites.run_replication, "sync")
+            measure_lag(sites, "during a sync, lag", workload.write_rate // 2, options.duration / 2)
+            sync.result()
         sites.destination.inject_fault("kill", "gateway:0")
         sites.preload("backlog/", count)
         sites.destination.inject_fault("restart", "gateway:0")

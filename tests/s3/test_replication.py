@@ -80,7 +80,8 @@ def test_copy_follows_every_kind_of_change(replication, store):
 
     def put_objects(seed):
         for key in keys:
-            replication.put_object(key, make_bytes(999, seed + key), Tagging=f"seed={seed}", **HEADERS)
+            replication.put_object(key, make_bytes(999, seed + key), Tagging=f"seed={seed}",
+                                   **HEADERS)
         replication.put_object(f"{seed}-empty", b"")
         replication.put_object(f"{seed}-chunked", make_bytes(5 * MIB, seed),
                                ChecksumAlgorithm="SHA256")
