@@ -112,7 +112,8 @@ void OutboxStream::merge_last_rows(Key& key) {
 void OutboxStream::offer_row(Version version) {
   Row& row = rows_.at(version);
   if (row.failure_count == 0 && row.ready_time <= get_time()) {
-    ready_rows_.insert(version);
+    const proto::FeedEventType type = row.event.type();
+    ready_rows_.emplace(type == proto::FEED_COPY_KEY || type == proto::FEED_COMPARE_KEY, version);
     return;
   }
   waiting_rows_.emplace(row.ready_time, version);
@@ -125,7 +126,7 @@ void OutboxStream::offer_row(Version version) {
 }
 
 void OutboxStream::withdraw_row(Version version) {
-  ready_rows_.erase(version);
+  for (const bool is_enqueued : {false, true}) ready_rows_.erase({is_enqueued, version});
   waiting_rows_.erase({rows_.at(version).ready_time, version});
 }
 
@@ -175,7 +176,7 @@ OutboxStream::Lease OutboxStream::lease_row(bool offers_gap, proto::FeedLease& o
     const bool takes_due_row =
         has_due_row() && (ready_rows_.empty() || ++lease_count_ % kDueShareDivisor == 0);
     lease.version = takes_due_row ? waiting_rows_.extract(waiting_rows_.begin()).value().second
-                                  : ready_rows_.extract(ready_rows_.begin()).value();
+                                  : ready_rows_.extract(ready_rows_.begin()).value().second;
     Row& row = rows_.at(lease.version);
     row.is_leased = true;
     lease.has_successor = keys_.at(row.event.key()).versions.size() > 1;

@@ -163,7 +163,8 @@ class OutboxStream {
   size_t parked_count_ = 0;
   Keys keys_;
   size_t starved_count_ = 0;  // Of the keys without a row in memory.
-  std::set<Version> ready_rows_;
+  // With whether a sync has enqueued them, so that the application's writes go first.
+  std::set<std::pair<bool, Version>> ready_rows_;
   uint64_t lease_count_ = 0;
   std::string last_error_;
   std::set<std::pair<TimePoint, Version>> waiting_rows_;  // By `ready_time`, which may have passed.

@@ -363,6 +363,17 @@ TEST(Replication, BodyThatTheStoreDropsStaysPending) {
   EXPECT_FALSE(sites.wait_until_delivered(1min));
 }
 
+TEST(Replication, WriteOvertakesTheInitialCopy) {
+  Sites sites;
+  for (int index = 0; index < 200; ++index) sites.put(std::to_string(index), "body");
+  sites.store.get_latency = [](const auto& request) { return is_object_write(request) ? 2s : 0s; };
+  sites.create_replication();
+  sites.world.run_for(10s);
+  sites.put("new", "body");
+  ASSERT_TRUE(sites.world.run_until([&] { return sites.store.bodies.contains("new"); }, 5min));
+  EXPECT_LT(sites.store.bodies.size(), 100);
+}
+
 TEST(Replication, AnotherGatewayContinuesTheSync) {
   Sites sites;
   for (int index = 0; index < 30; ++index) sites.put(std::to_string(index), "body");
