@@ -25,14 +25,20 @@ const Replicator::Follower* CodingLog::find_follower(Member member) const {
   return found == followers.end() ? nullptr : &*found;
 }
 
+bool CodingLog::can_agree() const {
+  const std::span<const Member> members = get_members(replica_.get_record());
+  return members.size() == kReplicaCount && std::ranges::all_of(members, [this](Member member) {
+           const Replicator::Follower* follower = find_follower(member);
+           return member == environment_.self || (follower != nullptr && follower->caught_up);
+         });
+}
+
 std::optional<bool> CodingLog::poll_agreement(uint64_t sequence, IndexChecksum checksum) {
   if (PICKET_WEAKENED("erase_by_one_index")) return true;
-  const std::span<const Member> members = get_members(replica_.get_record());
-  if (members.size() != kReplicaCount) return false;
+  if (!can_agree()) return false;
   bool is_scan_expected = false;
-  for (const Member member : members) {
+  for (const Member member : get_members(replica_.get_record())) {
     const Replicator::Follower* follower = find_follower(member);
-    if (member != environment_.self && (follower == nullptr || !follower->caught_up)) return false;
     const proto::IndexDigest& digest =
         follower == nullptr ? replica_.get_digest() : follower->progress.digest();
     if (digest.sequence() < sequence) {

@@ -20,6 +20,8 @@ class CodingLog {
   // Likewise, but only a node that is marked down appends nothing.
   std::optional<uint64_t> append_change(proto::CodingChange change);
 
+  // Whether the group has three members, which have caught up. They may lack bodies.
+  [[nodiscard]] bool can_agree() const;
   // E4: whether all three members have scanned the rows of `checksum` at the scrub point
   // `sequence`, and retain no others. Returns nothing while a scan is still expected.
   std::optional<bool> poll_agreement(uint64_t sequence, IndexChecksum checksum);

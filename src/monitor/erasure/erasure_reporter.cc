@@ -253,6 +253,12 @@ std::string explain_fragments(const ClusterView& view, GroupId group) {
   if (report == nullptr || Epoch{report->set_epoch()} != set.epoch) {
     return "its primary has not reported on its fragments";
   }
+  if (report->other_code_count() != 0) {
+    return fmt::format(
+        "{} bodies have another code than the map's, and are not repaired until they are "
+        "converted back",
+        report->other_code_count());
+  }
   if (set.holders.empty()) return "its fragments have no holders yet";
   const IndexSet complete_indexes = get_complete_indexes(view, group);
   std::vector<std::string> causes;

@@ -52,6 +52,7 @@ void FragmentReports::accept_group_report(const ClusterMap& map, const proto::Gr
     if (!coding) coding.emplace();
     coding->interval_epoch = Epoch{report.interval_epoch()};
     coding->report = report.coding();
+    has_other_code_report_ |= report.coding().other_code_count() != 0;
   } else if (coding) {
     coding->interval_epoch = {};
   }

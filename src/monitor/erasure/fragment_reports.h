@@ -52,6 +52,8 @@ class FragmentReports {
   // Call before `map` splits its lowest live id.
   void split_next_group(const ClusterMap& map);
   void forget_node(NodeId node) { holders_.erase(node); }
+  // Whether, since the last call, a primary has reported coded rows that lack the map's code.
+  bool take_other_code_report() { return std::exchange(has_other_code_report_, false); }
 
   // Each returns null without a report.
   [[nodiscard]] const CodingObservation* find_coding(const ClusterMap& map, GroupId group) const;
@@ -67,6 +69,7 @@ class FragmentReports {
   std::vector<std::optional<CodingObservation>> codings_;  // Indexed like ClusterMap::groups.
   std::map<NodeId, HolderObservation> holders_;
   FragmentTotals totals_;
+  bool has_other_code_report_ = false;
 };
 
 }  // namespace picket

@@ -54,6 +54,10 @@ void SetPolicy::update_sets() {
 void SetPolicy::create_job() {
   next_time_ = view_.get_time() +
                std::max(kMinJobInterval, kJobIntervalPerNode * std::ssize(view_.get_map().nodes));
+  if (view_.get_fragments().take_other_code_report()) {
+    doubts_code_ = true;
+    settled_epoch_.reset();
+  }
   // A node that has yet to report may have the fragments of a vacancy.
   if (settled_epoch_ == view_.get_draft().get_latest_epoch() || !have_all_listed_ranges(view_)) {
     return;
@@ -65,7 +69,8 @@ void SetPolicy::create_job() {
   job_->start_epoch = view_.get_map().epoch;
 }
 
-// Any choice is safe, because primaries convert the rows of another code back.
+// Only the rows of the map's code are repaired. Primaries convert the others back, so those should
+// be the fewer.
 void SetPolicy::adopt_reported_code() {
   std::map<ErasureCode, uint64_t> stored_bytes;
   for (const HolderObservation& holder : view_.get_fragments().get_holders() | std::views::values) {

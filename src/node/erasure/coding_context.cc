@@ -1,6 +1,7 @@
 #include "node/erasure/coding_context.h"
 
 #include "base/test_hooks.h"
+#include "map/fragment_sets.h"
 
 namespace picket {
 namespace {
@@ -24,6 +25,11 @@ void HolderState::record_answer(const Result<HolderAnswer>& answer, Version base
             kFullAvailableShare * static_cast<double>(state.capacity_bytes());
 }
 
+bool GroupCoding::can_code(const ClusterMap& map) const {
+  return !holders.empty() && are_holders_complete(map) &&
+         (find_set(map, group)->is_separated || PICKET_WEAKENED("code_in_unseparated_set"));
+}
+
 void GroupCoding::update_set(const SetRecord& set, ErasureCode code) {
   set_epoch = set.epoch;
   is_listed = false;
@@ -43,8 +49,9 @@ proto::CodingReport GroupCoding::make_report(const ClusterMap& map) const {
   uint64_t missing_count = 0;
   uint64_t missing_bytes = 0;
   for (const HolderState& holder : holders) {
-    report.add_holder_boot_ids(holder.is_complete(map) ? to_number(holder.boot_id) : 0);
-    const bool is_known = holder.has_current_answer(map) && holder.has_list;
+    const bool is_known =
+        holder.has_current_answer(map) && holder.has_list && totals.other_code_count() == 0;
+    report.add_holder_boot_ids(is_known && holder.is_complete(map) ? to_number(holder.boot_id) : 0);
     missing_count +=
         is_known ? holder.missing_count : totals.coded_count() + totals.pending_count();
     missing_bytes += is_known ? holder.missing_bytes

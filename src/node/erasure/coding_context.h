@@ -87,6 +87,8 @@ struct GroupCoding {
     return std::ranges::any_of(holders,
                                [&](const HolderState& holder) { return holder.needs_repair(map); });
   }
+  // E2: the holders are complete, and satisfy E10.
+  [[nodiscard]] bool can_code(const ClusterMap& map) const;
   // Takes the holders of `set`, and keeps what is known about those that have stayed.
   void update_set(const SetRecord& set, ErasureCode code);
   [[nodiscard]] proto::CodingReport make_report(const ClusterMap& map) const;

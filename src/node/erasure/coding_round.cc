@@ -151,8 +151,8 @@ void CodingRound::query_holders() {
   if (pending_request_count_ == 0) finish_listing();
 }
 
-// The monitors keep the former holders until a round is complete, which may take longer than the
-// erasure of deleted bodies may.
+// The monitors keep the former holders until all groups of the set have completed a round, which
+// may take longer than the erasure of deleted bodies may.
 void CodingRound::send_former_lists() {
   for (const FormerHolder& former : find_set(map_, state_.group)->former_holders) {
     if (!is_member_up(map_, former.member)) continue;
@@ -165,11 +165,6 @@ void CodingRound::send_former_lists() {
                             [](const Result<HolderAnswer>&) {});
         });
   }
-}
-
-bool CodingRound::is_separated() const {
-  return !state_.holders.empty() &&
-         (find_set(map_, state_.group)->is_separated || PICKET_WEAKENED("code_in_unseparated_set"));
 }
 
 void CodingRound::finish_listing() {
@@ -186,9 +181,8 @@ void CodingRound::finish_listing() {
   state_.is_agreed = is_agreed_;
   if (is_agreed_ && state_.are_holders_complete(map_) && !has_other_code) {
     state_.totals.set_completed_map_epoch(to_number(start_epoch_));
-  } else if (is_agreed_) {
-    send_former_lists();
   }
+  if (is_agreed_) send_former_lists();
   context_.groups.on_report_change();
 
   const bool converts_back =
@@ -204,8 +198,8 @@ void CodingRound::finish_listing() {
 
 void CodingRound::end_pending_states(const CodingLog& log) {
   const bool is_coding = map_.erasure_mode == ErasureMode::kCoding;
-  const bool has_every_fragment = (state_.are_holders_complete(map_) && is_separated()) ||
-                                  PICKET_WEAKENED("code_without_every_holder");
+  const bool has_every_fragment =
+      state_.can_code(map_) || PICKET_WEAKENED("code_without_every_holder");
   const bool has_every_copy = log.is_clean_at(base_.sequence);
   for (const ListedRow& row : *scanned_.rows) {
     if (is_coded(row.record)) continue;
@@ -220,8 +214,7 @@ void CodingRound::end_pending_states(const CodingLog& log) {
 }
 
 void CodingRound::encode_bodies() {
-  if (!state_.are_holders_complete(map_) || !is_separated() ||
-      context_.node.store.is_index_space_short()) {
+  if (!state_.can_code(map_) || context_.node.store.is_index_space_short()) {
     return finish_round();
   }
   const uint64_t available_bytes =

@@ -78,7 +78,6 @@ class CodingRound {
     return get_erasure_code(row.record) == map_.erasure_code;
   }
   [[nodiscard]] bool is_decodable(size_t row_index) const;
-  [[nodiscard]] bool is_separated() const;
 
   CodingContext& context_;
   Runtime& runtime_ = context_.node.runtime;

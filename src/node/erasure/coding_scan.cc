@@ -68,6 +68,9 @@ void CodingScan::add_record(const proto::ObjectRecord& record, int64_t now_us) {
   if (is_coded(record)) {
     totals.set_coded_count(totals.coded_count() + 1);
     totals.set_coded_bytes(totals.coded_bytes() + record.size());
+    if (get_erasure_code(record) != node_.map.erasure_code) {
+      totals.set_other_code_count(totals.other_code_count() + 1);
+    }
   } else if (record.has_coding()) {
     totals.set_pending_count(totals.pending_count() + 1);
     totals.set_pending_bytes(totals.pending_bytes() + record.size());

@@ -18,8 +18,8 @@ constexpr int kPeriodDivisor = 8;
 // New writes cause a scan at most this often, which bounds the scans' share of the CPU.
 constexpr Duration kMinRescanDelay = 1s;
 constexpr Duration kRescanDelayPerRow = 2ms;
-// A first list waits this long for the group to become clean, so that it can be agreed.
-constexpr Duration kCleanTimeout = 1s;
+// A first list waits this long for the members to catch up, so that it can be agreed.
+constexpr Duration kCatchUpTimeout = 1s;
 constexpr Duration kPollInterval = 30s;
 constexpr Duration kPollRetryDelay = 1s;
 // After a round without progress.
@@ -145,12 +145,8 @@ Duration CodingScheduler::get_rescan_delay(const GroupCoding& state, bool has_ne
   return std::min(delay, erase_delay);
 }
 
-bool CodingScheduler::can_code(const GroupCoding& state) const {
-  return state.are_holders_complete(map_) && find_set(map_, state.group)->is_separated;
-}
-
 bool CodingScheduler::has_conversion(const GroupCoding& state) const {
-  return state.converts_back || (state.totals.backlog_bytes() != 0 && can_code(state));
+  return state.converts_back || (state.totals.backlog_bytes() != 0 && state.can_code(map_));
 }
 
 CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group) const {
@@ -159,12 +155,13 @@ CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group
   const GroupCoding& state = group.state;
   const Group& hosted = *context_.groups.find_without_waking(state.group);
   if (!hosted.get_primary()->is_active()) return Reason::kNone;
-  const bool is_clean = hosted.get_primary()->get_coding_log().is_clean_at(0);
+  const CodingLog log = hosted.get_primary()->get_coding_log();
   if (!state.is_listed) {
-    return is_clean || now - group.round_time >= kCleanTimeout ? Reason::kFirstList : Reason::kNone;
+    return log.can_agree() || now - group.round_time >= kCatchUpTimeout ? Reason::kFirstList
+                                                                        : Reason::kNone;
   }
   if (state.needs_repair(map_)) return Reason::kRepair;
-  if (!is_clean) return Reason::kNone;
+  if (!log.can_agree()) return Reason::kNone;
   const bool has_new_writes =
       hosted.get_replica().get_log().get_last_sequence() != state.scanned_sequence;
   const bool is_uncompleted = Epoch{state.totals.completed_map_epoch()} < state.set_epoch &&
@@ -173,8 +170,9 @@ CodingScheduler::Reason CodingScheduler::find_reason(const ScheduledGroup& group
       (is_uncompleted && !state.converts_back)) {
     return Reason::kList;
   }
+  if (!log.is_clean_at(0)) return Reason::kNone;
   if (has_conversion(state)) return Reason::kConversion;
-  return state.totals.pending_count() != 0 && can_code(state) ? Reason::kList : Reason::kNone;
+  return state.totals.pending_count() != 0 && state.can_code(map_) ? Reason::kList : Reason::kNone;
 }
 
 // Groups are of similar size, so those that have been scanned stand for the others.

@@ -49,7 +49,6 @@ class CodingScheduler {
   [[nodiscard]] static bool can_serve(RoundKind kind, Reason reason);
   void poll_holders(ScheduledGroup& group);
   [[nodiscard]] Duration get_rescan_delay(const GroupCoding& state, bool has_new_writes) const;
-  [[nodiscard]] bool can_code(const GroupCoding& state) const;
   [[nodiscard]] bool has_conversion(const GroupCoding& state) const;
   [[nodiscard]] Reason find_reason(const ScheduledGroup& group) const;
   void start_rounds();

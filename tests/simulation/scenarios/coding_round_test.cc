@@ -316,6 +316,31 @@ TEST_F(CodingRounds, DeletedBodyLeavesEveryDiskAlthoughAHolderWasDown) {
   EXPECT_EQ(count_occurrences(holder), 0);
 }
 
+TEST_F(CodingRounds, MemberThatLacksBodiesDelaysNoErasure) {
+  start_with_coded_objects();
+  drop_messages({.kind = GroupMessage::kBodyReply});
+  c->wipe_disk();
+  c->start();
+  run_for(10s);
+  ASSERT_FALSE(cluster->is_clean());
+  remove_object("key3");
+  NodeServer& holder = get_outside_holder();
+  wait_until([&] { return count_fragments(holder) == kObjectCount - 1; });
+}
+
+TEST_F(CodingRounds, FormerHolderThatIsNotReleasedErasesDeletedBodies) {
+  start_with_coded_objects();
+  drop_messages({.condition = [](const MessageView& message) {
+    return message.envelope.monitor().has_fragment_release();
+  }});
+  NodeServer& former = get_outside_holder();
+  change_node(former, proto::NODE_DRAIN);
+  run_for(20s);
+  ASSERT_EQ(get_set().former_holders.size(), 1);
+  remove_object("key3");
+  wait_until([&] { return count_fragments(former) == kObjectCount - 1; });
+}
+
 TEST_F(CodingRounds, DeletesFreeAFullHolderBeforeTheNextRegularRound) {
   options.node_racks = {0, 1, 2, 3};
   start_with_coded_objects();

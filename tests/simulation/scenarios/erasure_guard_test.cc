@@ -1,5 +1,6 @@
 // The monitors keep the fragments that are still needed, and find those that the map lacks (E6,
 // E10).
+#include "base/test_hooks.h"
 #include "simulation/scenarios/erasure_scenario.h"
 
 namespace picket::sim {
@@ -26,6 +27,26 @@ class FragmentGuards : public ErasureScenario {
   uint32_t get_index(const NodeServer& holder) {
     return std::ranges::find(get_set().holders, holder.get_id(), &Member::node) -
            get_set().holders.begin();
+  }
+
+  std::string get_backup() {
+    proto::AdminRequest request;
+    request.mutable_get_backup();
+    return run_command(request)->backup();
+  }
+
+  void rebuild_monitors(const std::string& backup) {
+    for (Server* server : cluster->get_servers()) server->cut_power();
+    for (MonitorServer& monitor : cluster->get_monitors()) {
+      monitor.wipe_disk();
+      monitor.permit_bootstrap();
+    }
+    for (Server* server : cluster->get_servers()) server->start();
+    run_for(15s);
+    proto::AdminRequest request;
+    request.mutable_rebuild()->set_backup(backup);
+    ASSERT_TRUE(run_command(request).ok());
+    run_for(30s);
   }
 
   // With 2+2, the body then needs the fragment of `index`.
@@ -88,27 +109,41 @@ TEST_F(FragmentGuards, NoHolderMayStopWhileAnotherIsBeingRepaired) {
 
 TEST_F(FragmentGuards, RebuildFromABackupBeforeTheCodeMovesNoFragment) {
   start_with_objects();
-  proto::AdminRequest request;
-  request.mutable_get_backup();
-  const std::string backup = run_command(request)->backup();
+  const std::string backup = get_backup();
   set_erasure_code("2+2");
   wait_until([&] { return count_rows(proto::CODING_CODED) == kObjectCount; });
   wait_until_settled();
   const std::vector<Member> holders = get_set().holders;
-  for (Server* server : cluster->get_servers()) server->cut_power();
-  for (MonitorServer& monitor : cluster->get_monitors()) {
-    monitor.wipe_disk();
-    monitor.permit_bootstrap();
-  }
-  for (Server* server : cluster->get_servers()) server->start();
-  run_for(15s);
-  request.mutable_rebuild()->set_backup(backup);
-  ASSERT_TRUE(run_command(request).ok());
-  run_for(30s);
+  rebuild_monitors(backup);
   expect_values(values);
   ASSERT_FALSE(cluster->get_map().sets.empty());
   EXPECT_EQ(get_set().holders, holders);
   EXPECT_EQ(sum_metric("node_coding_repaired_bytes_total"), 0);
+}
+
+TEST_F(FragmentGuards, RowsOfAnotherCodeBlockStopsUntilTheMapHasThatCode) {
+  options.node_racks = {0, 1, 2, 3};
+  start_with_coded_objects("1+2");
+  const std::string backup = get_backup();
+  set_erasure_code("replicas");
+  wait_until_settled();
+  wait_until([&] { return run_command(make_erasure_command("2+2")).ok(); });
+  wait_until([&] { return count_rows(proto::CODING_CODED) == kObjectCount; });
+  wait_until_settled();
+  // The rebuild misses the code, and the rows cannot be converted back.
+  test_hooks.weakened_rule = "rebuild_keeps_old_code";
+  for (NodeServer& node : cluster->get_nodes()) node.get_index().is_space_short = true;
+  rebuild_monitors(backup);
+  ASSERT_EQ(count_rows(proto::CODING_CODED), kObjectCount);
+  EXPECT_FALSE(cluster->is_clean());
+  EXPECT_FALSE(is_ok_to_stop(*d));
+  EXPECT_THAT(get_problems(), testing::HasSubstr("10 bodies have another code"));
+
+  test_hooks.weakened_rule.clear();
+  wait_until([&] { return cluster->get_map().erasure_code == ErasureCode{2, 2}; });
+  for (NodeServer& node : cluster->get_nodes()) node.get_index().is_space_short = false;
+  wait_until_settled();
+  expect_values(values);
 }
 
 }  // namespace
