@@ -24,6 +24,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Reads in one round trip, without leases](witness-reads.md)
 - [Witness reads and re-copies on 40 one-core hosts](witness-reads-on-hosts.md)
 - [What reads wait for while a rack is silent](two-replicas-floor.md)
+- [A zone's loss on 600 hosts](zone-loss-on-600-hosts.md)
 - [The gateway's key check travels with the read](key-check-with-the-read.md)
 - [Hedged reads, retries and warm connections](hedging.md)
 - [The client cache and hot objects](client-cache.md)
