@@ -58,26 +58,6 @@ SubscriptionId find_replication(Session& session, const ReplicationArguments& ar
               arguments.target);
 }
 
-// Two sources would delete each other's objects.
-void require_unused_target(Session& session, const ReplicationArguments& arguments) {
-  const proto::Subscription target = parse_target(arguments.target);
-  proto::AdminRequest request;
-  request.mutable_list_destinations();
-  const proto::AdminResult result = session.run_command(request);
-  std::map<std::string, std::string> urls;
-  for (const proto::Destination& destination : result.destinations()) {
-    urls[destination.name()] = destination.url();
-  }
-  for (const auto& [id, other] : list_subscriptions(session.fetch_map())) {
-    if (other.is_replication() && other.remote_bucket == target.remote_bucket() &&
-        urls[other.destination] == urls[target.destination()] &&
-        (other.bucket_name != arguments.bucket || other.name != arguments.target)) {
-      throw_error(StatusCode::kAlreadyExists, "bucket {:?} is already replicated to {:?}",
-                  other.bucket_name, other.name);
-    }
-  }
-}
-
 void change_subscription(Session& session, const ReplicationArguments& arguments, bool is_removal) {
   proto::SubscriptionChange change;
   change.set_bucket(arguments.bucket);
@@ -192,7 +172,6 @@ void require_running_sync(const proto::ReplicationState& state) {
 }
 
 void create_replication(Session& session, const ReplicationArguments& arguments) {
-  require_unused_target(session, arguments);
   change_subscription(session, arguments, false);
   const SubscriptionId id = find_replication(session, arguments);
   const proto::AdminRequest query = make_state_query(id);

@@ -228,10 +228,6 @@ def test_create_refuses_what_would_destroy_objects(replication, clusters):
     replication.wait_until_delivered()
     assert replication.list_remote_keys() == ["ours"]
 
-    replication.s3.create_bucket(Bucket=f"{bucket}-2")
-    assert "already replicated" in clusters[0].run(
-        "replication", "create", f"{bucket}-2", f"{bucket}/{bucket}", "--overwrite",
-        expected_code=EXIT_FAILED).stderr
     replication.add_destination(replication.gateway, clusters[1])
     assert "is the source of a replication" in clusters[1].run(
         "replication", "create", bucket, f"{bucket}/{bucket}", "--overwrite",
@@ -239,6 +235,29 @@ def test_create_refuses_what_would_destroy_objects(replication, clusters):
     replication.put_object("later")
     replication.wait_until_delivered()
     assert list(replication.check_equality()) == ["later", "ours"]
+
+
+@with_both_stores
+def test_target_has_one_replication_under_any_url(replication, clusters, minio, store):
+    def create_replication(source, gateway, expected_code):
+        name = f"{bucket}-other"
+        clusters[0].run("destination", "add", name, gateway.endpoint, "--bucket", "*",
+                        "--access-key", gateway.access_key, "--secret-file", "-",
+                        input=gateway.secret_key.encode())
+        return clusters[0].run("replication", "create", source, f"{name}/{bucket}",
+                               expected_code=expected_code).stderr
+
+    bucket = replication.bucket
+    replication.s3.create_bucket(Bucket=f"{bucket}-2")
+    other_store = minio.gateway if store == "picket" else Gateway.from_cluster(clusters[1])
+    other_store.create_boto_client().create_bucket(Bucket=bucket)
+    with replication.intercept_requests(lambda _, forward: forward()):
+        replication.run("create")
+        for source in (bucket, f"{bucket}-2"):
+            assert "is the same bucket" in create_replication(source, replication.remote_gateway,
+                                                              EXIT_FAILED)
+    assert "does not answer" in create_replication(f"{bucket}-2", other_store, EXIT_FAILED)
+    create_replication(bucket, other_store, 0)
 
 
 def test_create_names_what_is_wrong_with_the_destination(replication, clusters):

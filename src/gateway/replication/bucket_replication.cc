@@ -26,7 +26,7 @@ BucketReplication::BucketReplication(Runtime& runtime, ClientCore& client,
       destination_(std::move(destination)),
       remote_(runtime, *destination_->http, destination_->signer, subscription.remote_bucket),
       copier_(runtime, client, subscription.bucket_name, remote_),
-      sync_(runtime, client, subscription, destination_->record, remote_, copier_, owner) {}
+      sync_(runtime, client, subscription, destination_->record, remote_, std::move(owner)) {}
 
 Task<> BucketReplication::wait_for_check() {
   const TimePoint deadline = runtime_.get_time() + kCheckTimeout;

@@ -3,6 +3,7 @@
 
 #include "gateway/feed/delivery_handler.h"
 #include "gateway/replication/bucket_sync.h"
+#include "gateway/replication/key_copier.h"
 
 namespace picket::gateway {
 

@@ -6,6 +6,7 @@
 #include "base/utf8.h"
 #include "client/feed/feed_calls.h"
 #include "config/status_error.h"
+#include "gateway/replication/source_object.h"
 #include "proto/admin.pb.h"
 
 namespace picket::gateway {
@@ -40,16 +41,14 @@ struct BucketSync::Batch {
 };
 
 BucketSync::BucketSync(Runtime& runtime, ClientCore& client, BucketSubscription subscription,
-                       const proto::Destination& destination, RemoteBucket& remote,
-                       KeyCopier& copier, SyncOwner owner)
+                       const proto::Destination& destination, RemoteBucket& remote, SyncOwner owner)
     : runtime_(runtime),
       client_(client),
       subscription_(std::move(subscription)),
       url_(destination.url()),
       destination_checksum_(compute_checksum(destination.SerializeAsString())),
       remote_(remote),
-      copier_(copier),
-      owner_(owner) {}
+      owner_(std::move(owner)) {}
 
 Task<> BucketSync::fetch_state() {
   proto::AdminRequest request;
@@ -148,7 +147,10 @@ Task<ListPage> BucketSync::list_source(const std::string& start_after, uint32_t 
 
 Task<> BucketSync::check_destination(proto::ReplicationState& state) {
   co_await remote_.check_expiry();
-  co_await copier_.check_write_right();
+  if (state.checked_url() != url_) {
+    co_await check_target(runtime_, client_.get_map(), subscription_, remote_,
+                          owner_.find_destination);
+  }
   const std::string no_cursor;
   const RemotePage page = co_await remote_.list_keys(no_cursor, 1);
   const bool is_empty = page.keys.empty() && page.next_token.empty();

@@ -5,7 +5,7 @@
 // has not changed for a while, and its owner stops when its next change is refused.
 #pragma once
 
-#include "gateway/replication/key_copier.h"
+#include "gateway/replication/target_check.h"
 #include "proto/destination.pb.h"
 #include "proto/feed.pb.h"
 #include "proto/replication.pb.h"
@@ -20,13 +20,13 @@ struct SyncOwner {
   uint64_t id = 1;  // Identifies the gateway, and is not 0.
   // How long it leaves a sync to the other gateways.
   Duration start_delay{};
+  DestinationFinder find_destination;
 };
 
 class BucketSync {
  public:
   BucketSync(Runtime& runtime, ClientCore& client, BucketSubscription subscription,
-             const proto::Destination& destination, RemoteBucket& remote, KeyCopier& copier,
-             SyncOwner owner);
+             const proto::Destination& destination, RemoteBucket& remote, SyncOwner owner);
 
   // Follows the state, and runs each sync that has no owner, until stop().
   Task<> run();
@@ -61,7 +61,6 @@ class BucketSync {
   std::string url_;
   uint64_t destination_checksum_;
   RemoteBucket& remote_;
-  KeyCopier& copier_;
   SyncOwner owner_;
   proto::ReplicationState state_;
   TimePoint change_time_;     // When `state_` got its revision.

@@ -1,6 +1,5 @@
 #include "gateway/replication/key_copier.h"
 
-#include "base/log.h"
 #include "base/test_hooks.h"
 #include "config/status_error.h"
 #include "gateway/operations/object_attributes.h"
@@ -30,12 +29,6 @@ void set_body(HttpRequest& request, SourceRange range) {
 void set_xml_body(HttpRequest& request, std::string document) {
   std::string md5 = compute_digest(Algorithm::kMd5, document);
   set_body(request, {std::move(md5), {Buffer::from_string(std::move(document))}});
-}
-
-HttpRequest make_upload_creation(const RemoteBucket& remote, std::string_view key) {
-  HttpRequest request = remote.make_request("POST", key);
-  request.head.query.add_field("uploads", "");
-  return request;
 }
 
 }  // namespace
@@ -94,15 +87,6 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   co_await put_tags(copy, info.tags);
 }
 
-Task<> KeyCopier::check_write_right() {
-  const std::string key = kReplicationCheckKey;
-  HttpRequest request = make_upload_creation(remote_, key);
-  const HttpResponse response = co_await remote_.send_request(request);
-  remote_.require_success(request, response);
-  const std::string upload_id = find_response_text(response, "UploadId").value_or("");
-  co_await abort_upload(key, upload_id);
-}
-
 Task<> KeyCopier::delete_copy(KeyCopy& copy) {
   HttpRequest request = remote_.make_request("DELETE", copy.key);
   const HttpResponse response = co_await remote_.send_write(request, copy.lease);
@@ -114,8 +98,8 @@ Task<> KeyCopier::delete_copy(KeyCopy& copy) {
 }
 
 // Another store might ignore x-amz-tagging, but cannot ignore PutObjectTagging.
-bool KeyCopier::add_attributes(HttpRequest& request, const ObjectInfo& info) const {
-  FieldList& headers = request.head.headers = make_metadata_headers(info, remote_.is_picket());
+bool KeyCopier::add_attributes(FieldList& headers, const ObjectInfo& info) const {
+  headers = make_metadata_headers(info, remote_.is_picket());
   std::string tags = format_tagging_header(info.tags);
   size_t byte_count = tags.size() + info.etag.size() * 2;
   for (const Field& header : headers) byte_count += header.value.size();
@@ -141,7 +125,7 @@ Task<bool> KeyCopier::put_copy(KeyCopy& copy, SourceObject& source) {
   const UploadWindow::Share share = co_await window_->acquire_bytes(byte_count);
   SourceRange body = co_await source.read_whole_object();
   HttpRequest request = remote_.make_request("PUT", copy.key);
-  const bool has_tags = add_attributes(request, info);
+  const bool has_tags = add_attributes(request.head.headers, info);
   add_body_attributes(request, info, load_object_checksum(info).get_type() == "FULL_OBJECT");
   set_body(request, std::move(body));
   const TimePoint start_time = runtime_.get_time();
@@ -175,21 +159,17 @@ Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source) {
   const ObjectInfo& info = source.get_info();
   PartLayout layout = co_await source.plan_parts();
   Upload upload{copy, source, std::move(layout)};
-  HttpRequest request = make_upload_creation(remote_, copy.key);
-  const bool has_tags = add_attributes(request, info);
+  FieldList headers;
+  const bool has_tags = add_attributes(headers, info);
   const Checksum checksum = load_object_checksum(info);
   const bool has_checksum = remote_.is_picket() && checksum.kind != nullptr &&
                             (checksum.get_type() == "COMPOSITE" ? upload.layout.is_original
                                                                 : is_crc(checksum.kind->algorithm));
   if (has_checksum) {
-    request.head.headers.add_field("x-amz-checksum-algorithm", std::string(checksum.kind->name));
-    request.head.headers.add_field("x-amz-checksum-type", std::string(checksum.get_type()));
+    headers.add_field("x-amz-checksum-algorithm", std::string(checksum.kind->name));
+    headers.add_field("x-amz-checksum-type", std::string(checksum.get_type()));
   }
-  const HttpResponse response = co_await remote_.send_request(request);
-  remote_.require_success(request, response);
-  upload.id = find_response_text(response, "UploadId").value_or("");
-  // A part without an id would be a put of the object.
-  if (upload.id.empty()) throw_error(StatusCode::kUnavailable, "the response has no UploadId");
+  upload.id = co_await remote_.create_upload(copy.key, headers);
   std::exception_ptr failure;
   try {
     std::vector<Task<>> tasks;
@@ -200,7 +180,7 @@ Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source) {
   } catch (const std::runtime_error&) {
     failure = std::current_exception();
   }
-  co_await abort_upload(copy.key, upload.id);
+  co_await remote_.abort_upload(copy.key, upload.id);
   std::rethrow_exception(failure);
 }
 
@@ -259,18 +239,6 @@ Task<> KeyCopier::complete_upload(Upload& upload, bool has_checksum) {
   add_body_attributes(request, upload.source.get_info(), has_checksum);
   const HttpResponse response = co_await remote_.send_write(request, upload.copy.lease);
   remote_.require_success(request, response);
-}
-
-// After a failure, the destination's own expiry removes the upload.
-Task<> KeyCopier::abort_upload(const std::string& key, const std::string& upload_id) {
-  if (upload_id.empty()) co_return;
-  HttpRequest request = remote_.make_request("DELETE", key);
-  request.head.query.add_field("uploadId", upload_id);
-  try {
-    co_await remote_.send_request(request);
-  } catch (const StatusError& error) {
-    log(LogLevel::kDebug, "aborting the upload of {:?}: {}", key, error.what());
-  }
 }
 
 }  // namespace picket::gateway

@@ -21,8 +21,6 @@ class KeyCopier {
   // After a success, the destination has a state that the key had during the call. Throws
   // StatusError or S3Error.
   Task<> copy_key(KeyCopy& copy);
-  // Fails unless the destination's key may write. It leaves no object.
-  Task<> check_write_right();
 
  private:
   Task<> copy_present_state(KeyCopy& copy);
@@ -31,14 +29,13 @@ class KeyCopier {
   Task<bool> put_copy(KeyCopy& copy, SourceObject& source);
   Task<bool> upload_copy(KeyCopy& copy, SourceObject& source);
   Task<> put_tags(KeyCopy& copy, const Tags& tags);
-  bool add_attributes(HttpRequest& request, const ObjectInfo& info) const;
+  bool add_attributes(FieldList& headers, const ObjectInfo& info) const;
   void add_body_attributes(HttpRequest& request, const ObjectInfo& info, bool has_checksum) const;
 
   struct Upload;
   Task<> upload_parts(Upload& upload);
   Task<std::string> upload_part(Upload& upload, size_t index);
   Task<> complete_upload(Upload& upload, bool has_checksum);
-  Task<> abort_upload(const std::string& key, const std::string& upload_id);
 
   Runtime& runtime_;
   ClientCore& client_;

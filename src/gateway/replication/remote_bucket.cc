@@ -2,6 +2,7 @@
 
 #include <pugixml.hpp>
 
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "config/status_error.h"
 #include "gateway/operations/replica_requests.h"
@@ -182,6 +183,28 @@ Task<RemotePage> RemoteBucket::list_keys(const std::string& token, uint32_t limi
     }
   }
   co_return page;
+}
+
+Task<std::string> RemoteBucket::create_upload(const std::string& key, const FieldList& headers) {
+  HttpRequest request = make_request("POST", key);
+  request.head.query.add_field("uploads", "");
+  request.head.headers = headers;
+  const HttpResponse response = co_await send_request(request);
+  require_success(request, response);
+  std::string upload_id = find_response_text(response, "UploadId").value_or("");
+  // Without an id, a part would be a put of the object, and an abort its delete.
+  if (upload_id.empty()) throw_error(StatusCode::kUnavailable, "the response has no UploadId");
+  co_return upload_id;
+}
+
+Task<> RemoteBucket::abort_upload(const std::string& key, const std::string& upload_id) {
+  HttpRequest request = make_request("DELETE", key);
+  request.head.query.add_field("uploadId", upload_id);
+  try {
+    co_await send_request(request);
+  } catch (const StatusError& error) {
+    log(LogLevel::kDebug, "aborting the upload of {:?}: {}", key, error.what());
+  }
 }
 
 Task<> RemoteBucket::check_expiry() {

@@ -53,6 +53,10 @@ class RemoteBucket {
 
   Task<RemotePage> list_keys(const std::string& token, uint32_t limit,
                              std::string_view prefix = {});
+  // Returns the upload's id.
+  Task<std::string> create_upload(const std::string& key, const FieldList& headers);
+  // It does not fail, because the destination's own expiry also removes the upload.
+  Task<> abort_upload(const std::string& key, const std::string& upload_id);
   // Fails unless the destination refuses an expired request, and accepts a valid one.
   Task<> check_expiry();
 

@@ -26,8 +26,7 @@ class ReplicationHandler final : public DeliveryHandler {
  private:
   // Replaces one whose destination has changed.
   Result<BucketReplication*> find_replication(const BucketSubscription& subscription) {
-    const Result<std::shared_ptr<Destination>> destination =
-        services_.destinations.find_destination(subscription.destination, subscription.bucket_name);
+    const Result<std::shared_ptr<Destination>> destination = owner_.find_destination(subscription);
     const auto entry = replications_.find(subscription.id);
     if (entry != replications_.end()) {
       if (destination.ok() && &entry->second->get_destination() == destination->get()) {
@@ -72,7 +71,11 @@ class ReplicationHandler final : public DeliveryHandler {
 
   FeedServices services_;
   SyncOwner owner_{services_.loop.get_random() | 1,
-                   services_.settings.outbound_networks.empty() ? kNoNetworkDelay : Duration()};
+                   services_.settings.outbound_networks.empty() ? kNoNetworkDelay : Duration(),
+                   [&table = services_.destinations](const BucketSubscription& subscription) {
+                     return table.find_destination(subscription.destination,
+                                                   subscription.bucket_name);
+                   }};
   Epoch epoch_{};
   std::map<SubscriptionId, BucketSubscription> subscriptions_;
   Replications replications_;

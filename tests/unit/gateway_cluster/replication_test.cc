@@ -374,6 +374,24 @@ TEST(Replication, WriteOvertakesTheInitialCopy) {
   EXPECT_LT(sites.store.bodies.size(), 100);
 }
 
+TEST(Replication, GatewayWithAnOldDestinationDeliversNothing) {
+  Sites sites;
+  sites.create_replication();
+  ASSERT_TRUE(sites.wait_until_delivered());
+  sim::SimulatedClient& gateway = sites.gateways.front().client;
+  for (const sim::MonitorServer& monitor : sites.cluster.get_monitors()) {
+    sites.cluster.get_network().partition({&gateway.get_host()}, {&monitor.get_host()});
+  }
+  proto::AdminRequest request;
+  *request.mutable_put_destination() = sites.gateways.front().replication.get_destination().record;
+  request.mutable_put_destination()->set_url("http://moved");
+  ASSERT_TRUE(sites.cluster.get_admin().run_command(request).ok());
+  sites.world.run_for(10s);
+  sites.put("key", "body");
+  sites.world.run_for(1min);
+  EXPECT_TRUE(sites.store.bodies.empty());
+}
+
 TEST(Replication, AnotherGatewayContinuesTheSync) {
   Sites sites;
   for (int index = 0; index < 30; ++index) sites.put(std::to_string(index), "body");
