@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <map>
 
 #include "base/storage_key.h"
 #include "cli/arguments.h"
 #include "cli/cluster_records.h"
+#include "cli/coded_body_reader.h"
 #include "client/objects/upload.h"
 #include "client/records/version_id.h"
 
@@ -14,17 +16,51 @@ namespace picket {
 namespace {
 
 constexpr size_t kParallelGroupCount = 32;
+constexpr double kReportTimeoutS = 120;
+
+// The versions of the undecodable bodies, by their placement hash.
+using UndecodableBodies = std::multimap<uint64_t, Version>;
+
+UndecodableBodies list_undecodable_bodies(Session& session, const ClusterMap& map) {
+  UndecodableBodies bodies;
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  if (map.sets.empty()) return bodies;
+  const proto::AdminResult result = session.wait_until(
+      request, kReportTimeoutS, "every group has checked its fragments",
+      [](const auto& answer) { return answer.status().erasure().unreported_group_count() == 0; });
+  if (result.status().erasure().undecodable_count() == 0) return bodies;
+  CodedBodyReader reader(session.get_client_options());
+  for (const GroupId group : map.get_group_ids()) {
+    const Result<std::vector<FragmentId>> fragments = reader.list_undecodable(group);
+    if (!fragments.ok()) {
+      throw_error(fragments.status().code(), "cannot check the coded bodies of group {}: {}",
+                  to_number(group), fragments.status().message());
+    }
+    for (const FragmentId& fragment : *fragments) {
+      bodies.emplace(fragment.placement_hash, fragment.version);
+    }
+  }
+  return bodies;
+}
 
 // Checks the manifests of one group after another, on one thread.
 class ManifestChecker {
  public:
-  ManifestChecker(ThreadedClient& client, const ClusterMap& map) : client_(client), map_(map) {}
+  ManifestChecker(ThreadedClient& client, const ClusterMap& map,
+                  const UndecodableBodies& undecodable)
+      : client_(client), map_(map), undecodable_(undecodable) {}
 
   void check_group(GroupId group) {
     throw_if_failed(
         scan_cluster_records(client_, prefix_, {{group}}, [&](const proto::ObjectRecord& record) {
           throw_if_failed(decode_attributes(record.attributes(), attributes_));
-          if (attributes_.has_upload()) check_object(group, record);
+          if (!map_.buckets.contains(get_bucket_id(record.key()))) return true;
+          if (is_undecodable(get_placement_hash(record.key()), get_version(record))) {
+            add_unreadable_object(record, 1);
+          } else if (attributes_.has_upload()) {
+            check_object(group, record);
+          }
           return true;
         }));
   }
@@ -33,6 +69,18 @@ class ManifestChecker {
 
  private:
   [[nodiscard]] bool has_loss(GroupId group) const { return !map_.get_group(group).losses.empty(); }
+
+  [[nodiscard]] bool is_undecodable(uint64_t placement_hash, Version version) const {
+    const auto [first, last] = undecodable_.equal_range(placement_hash);
+    return std::any_of(first, last, [&](const auto& body) { return body.second == version; });
+  }
+
+  void add_unreadable_object(const proto::ObjectRecord& record, uint64_t missing_count) {
+    const std::string& bucket = map_.buckets.at(get_bucket_id(record.key())).name;
+    result_.unreadable_objects.push_back({bucket + '/' + std::string(get_user_key(record.key())),
+                                          get_version(record), missing_count,
+                                          make_write_info(record).version_id});
+  }
 
   std::optional<Record> find_record(std::string key, bool include_body) {
     Result<Record> record = read_cluster_record(client_, std::move(key), include_body);
@@ -49,9 +97,12 @@ class ManifestChecker {
     for (const proto::Extent& extent : get_or_throw(decode_extents(attributes_, manifest_body))) {
       for (uint64_t index = 0; index < get_chunk_count(extent); ++index) {
         std::string key = make_chunk_key(prefix, extent.writer_id(), index);
-        const bool may_be_lost =
-            has_loss(manifest_group) || has_loss(map_.find_group(get_placement_hash(key)));
-        if (may_be_lost && !find_record(std::move(key), false)) ++missing_count;
+        const uint64_t hash = get_placement_hash(key);
+        if (has_loss(manifest_group) || has_loss(map_.find_group(hash)) ||
+            undecodable_.contains(hash)) {
+          const std::optional<Record> chunk = find_record(std::move(key), false);
+          if (!chunk || is_undecodable(hash, chunk->version)) ++missing_count;
+        }
       }
     }
     return missing_count;
@@ -60,8 +111,6 @@ class ManifestChecker {
   // An object that has changed since the scan was written after the loss, and the chunks of its
   // former version are expected to disappear.
   void check_object(GroupId group, const proto::ObjectRecord& record) {
-    const auto bucket = map_.buckets.find(get_bucket_id(record.key()));
-    if (bucket == map_.buckets.end()) return;
     ++result_.chunked_object_count;
     const Version version{Epoch{record.epoch()}, record.sequence()};
     const auto read_unchanged_manifest = [&](bool include_body) {
@@ -72,14 +121,13 @@ class ManifestChecker {
         attributes_.has_extent() ? Record() : read_unchanged_manifest(true);
     if (!manifest) return;
     const uint64_t missing_count = count_missing_chunks(group, manifest->body);
-    if (missing_count == 0 || !read_unchanged_manifest(false)) return;
-    result_.unreadable_objects.push_back(
-        {bucket->second.name + '/' + std::string(get_user_key(record.key())), version,
-         missing_count, make_write_info(record).version_id});
+    if (missing_count != 0 && read_unchanged_manifest(false))
+      add_unreadable_object(record, missing_count);
   }
 
   ThreadedClient& client_;
   const ClusterMap& map_;
+  const UndecodableBodies& undecodable_;
   std::string prefix_{to_number(choose_scan_key_space(map_))};
   proto::Attributes attributes_;  // Of the record that is being checked.
   ChunkCheckResult result_;
@@ -89,13 +137,15 @@ class ManifestChecker {
 
 std::optional<ChunkCheckResult> check_chunks(Session& session) {
   const ClusterMap map = session.fetch_map();
-  if (std::ranges::all_of(map.groups, [](const auto& group) { return group.losses.empty(); })) {
+  const UndecodableBodies undecodable = list_undecodable_bodies(session, map);
+  if (undecodable.empty() &&
+      std::ranges::all_of(map.groups, [](const auto& group) { return group.losses.empty(); })) {
     return std::nullopt;
   }
   ThreadedClient& client = session.get_threaded_client();
   std::atomic<uint32_t> next_group = map.split_count;
   const auto check_groups = [&] {
-    ManifestChecker checker(client, map);
+    ManifestChecker checker(client, map, undecodable);
     for (uint32_t group = next_group++; map.is_live(GroupId{group}); group = next_group++) {
       try {
         checker.check_group(GroupId{group});
@@ -146,9 +196,10 @@ void print_chunk_check(const ChunkCheckResult& result) {
 
 void require_readable_objects(const std::optional<ChunkCheckResult>& result) {
   if (!result || result->unreadable_objects.empty()) return;
-  throw_error(StatusCode::kCorruption,
-              "{} objects lack a chunk: put each again, or delete that version",
-              result->unreadable_objects.size());
+  throw_error(
+      StatusCode::kCorruption,
+      "{} objects lack a chunk or too many fragments: put each again, or delete that version",
+      result->unreadable_objects.size());
 }
 
 }  // namespace picket

@@ -20,6 +20,13 @@ Result<Buffer> CodedBodyReader::read_body(const proto::ObjectRecord& record) {
                                      [&](auto done) { assembler_.assemble_body(record, done); });
 }
 
+Result<std::vector<FragmentId>> CodedBodyReader::list_undecodable(GroupId group) {
+  Result<HolderAnswer> answer = run_loop_until_done<HolderAnswer>(
+      client_->get_loop(), [&](auto done) { fragments_.list_undecodable(group, done); });
+  if (!answer.ok()) return answer.status();
+  return std::move(answer->missing_fragments);
+}
+
 void CodedBodyReader::on_message(const Endpoint& sender, const proto::Envelope& envelope,
                                  std::span<const Buffer> bodies) {
   if (sender.role == Role::kNode && envelope.has_fragment_reply()) {

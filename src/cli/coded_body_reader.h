@@ -16,6 +16,8 @@ class CodedBodyReader final : private MessageHandler {
 
   // Fails if too few holders have a fragment of `record`.
   Result<Buffer> read_body(const proto::ObjectRecord& record);
+  // Returns one fragment of each body that the primary of `group` cannot decode (E9).
+  Result<std::vector<FragmentId>> list_undecodable(GroupId group);
 
  private:
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,

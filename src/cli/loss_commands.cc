@@ -49,7 +49,7 @@ void run_chunk_check(Session& session) {
   } else if (result) {
     print_chunk_check(*result);
   } else {
-    fmt::print("No group has had a loss.\n");
+    fmt::print("No group has had a loss, or has an undecodable body.\n");
   }
   require_readable_objects(result);
 }
@@ -77,7 +77,9 @@ void add_loss_commands(Command& program, Session& session) {
       .add("--confirm-data-loss", arguments->is_confirmed,
            "Accept that acknowledged writes may be lost and deleted objects may reappear")
       .set_action(session.bind_action(accept_loss, arguments));
-  session.add_command(program, "check-chunks", "List the objects that a loss left without a chunk")
+  session
+      .add_command(program, "check-chunks",
+                   "List the objects that have lost a chunk, or too many fragments")
       .set_action([&session] { run_chunk_check(session); });
   add_copy_command(program, session);
   session.add_command(program, "discard-copies", "Erase the copies that were kept after a loss")

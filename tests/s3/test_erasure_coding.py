@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import (EXIT_CONDITION_FAILED, EXIT_UNAVAILABLE, EXIT_USAGE, PICKET, SHORT_TIMEOUT,
-                     TIMEOUT_S, run_picket, wait_until)
+from harness import (EXIT_CONDITION_FAILED, EXIT_FAILED, EXIT_UNAVAILABLE, EXIT_USAGE, PICKET,
+                     SHORT_TIMEOUT, TIMEOUT_S, run_picket, wait_until)
 from s3_harness import MIB, Gateway, make_bytes
 from stored_data import StoredData, has_new_feature_version, send_request
 from test_released_directories import start_on_directories
@@ -240,6 +240,31 @@ def test_every_byte_survives_three_dead_holders_and_a_fourth_loses_nothing(start
     cluster.run("stat", "photos/s3-1")
     inject_faults(cluster, "restart", dead_nodes)
     cluster.wait_until_healthy()
+    photos.check_objects()
+
+
+def test_check_chunks_names_the_objects_that_four_wiped_holders_have_lost(start_cluster):
+    cluster, photos = start_coded_cluster(start_cluster, {"client_reclaim_interval_ms": 200},
+                                          groups=1)
+    (group,) = describe_groups(cluster)
+    wiped_nodes = [node_id for node_id in group["set"]["holder_nodes"]
+                   if node_id not in get_member_nodes(group)][:4]
+    assert cluster.run_json("check-chunks")["unreadable_objects"] == []
+    inject_faults(cluster, "wipe_disk", wiped_nodes)
+    inject_faults(cluster, "restart", wiped_nodes)
+    status = cluster.wait_for_status(
+        lambda status: status["erasure"]["undecodable_count"] == status["erasure"]["coded_count"],
+        "every coded body is undecodable")
+    assert "picket check-chunks" in " ".join(status["problems"])
+    photos.put_object("later", MIB)
+    objects = cluster.run_json("check-chunks", expected_code=EXIT_FAILED)["unreadable_objects"]
+    assert {(item["path"], item["version_id"]) for item in objects} == {
+        (f"photos/{key}", version_id) for (key, version_id), body in photos.bodies.items()
+        if len(body) >= MIN_BODY_BYTES and key != "later"}
+    for item in objects:
+        cluster.run("delete", item["path"], "--version-id", item["version_id"])
+        del photos.bodies[item["path"].removeprefix("photos/"), item["version_id"]]
+    wait_for_coded_bytes(cluster, MIB)
     photos.check_objects()
 
 

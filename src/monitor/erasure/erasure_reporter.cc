@@ -148,7 +148,7 @@ void add_group_problems(const ClusterView& view, const GroupTallies& tallies,
   };
   add_problem(tallies.undecodable,
               fmt::format("have {} coded bodies with too few fragments to be read (bring their "
-                          "holders back, or delete those objects)",
+                          "holders back, or list the objects with `picket check-chunks`)",
                           status.erasure().undecodable_count()));
   add_problem(tallies.endangered, "have no complete fragment holder to spare");
   add_problem(tallies.degraded,

@@ -69,6 +69,8 @@ struct GroupCoding {
   proto::CodingReport totals;        // Without the fields that describe holders.
   bool has_report = false;           // The holders have been asked in this interval.
 
+  Buffer undecodable_list;  // One fragment of each body of `totals.unavailable_count`.
+
   // The results of the last scan.
   uint64_t row_count = 0;
   uint64_t scanned_sequence = 0;  // The log ends here unless it has a write that the scan lacks.

@@ -171,7 +171,10 @@ void CodingRound::finish_listing() {
   enter_phase(Phase::kEncoding);
   const size_t unavailable_count = repair_ ? repair_->get_unavailable_rows().size() : 0;
   has_repaired_ = repair_ && repair_->get_stored_count() != 0;
-  if (repair_ || missing_.empty()) state_.totals.set_unavailable_count(unavailable_count);
+  if (repair_ || missing_.empty()) {
+    state_.totals.set_unavailable_count(unavailable_count);
+    state_.undecodable_list = unavailable_count == 0 ? Buffer() : repair_->list_unavailable_rows();
+  }
   if (unavailable_count != 0 && PICKET_WEAKENED("ignore_undecodable_body")) {
     for (HolderState& holder : state_.holders) holder.missing_count = 0;
     state_.totals.clear_unavailable_count();

@@ -258,6 +258,14 @@ void CodingScheduler::end_round(ScheduledGroup& group) {
   start_rounds();
 }
 
+Result<Buffer> CodingScheduler::get_undecodable_list(GroupId group) const {
+  const auto found = groups_.find(group);
+  if (found != groups_.end() && found->second.state.has_report) {
+    return found->second.state.undecodable_list;
+  }
+  return Status(StatusCode::kUnavailable, "its primary has not checked its fragments yet");
+}
+
 void CodingScheduler::fill_groups(proto::NodeReport& report) const {
   if (groups_.empty()) return;
   for (proto::GroupReport& group_report : *report.mutable_groups()) {

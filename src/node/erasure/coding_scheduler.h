@@ -26,6 +26,8 @@ class CodingScheduler {
 
   // Adds to the report's `groups`.
   void fill_groups(proto::NodeReport& report) const;
+  // Fails unless this node is the primary of `group`, and has sent its lists in this interval.
+  [[nodiscard]] Result<Buffer> get_undecodable_list(GroupId group) const;
   [[nodiscard]] const CodingCounters& get_counters() const { return context_.counters; }
 
  private:

@@ -80,6 +80,13 @@ void FragmentClient::query_state(FragmentAddress holder, GroupId group, Done<Hol
                make_answer_handler(std::move(done)));
 }
 
+void FragmentClient::list_undecodable(GroupId group, Done<HolderAnswer> done) {
+  proto::Envelope envelope;
+  envelope.mutable_fragment_request()->mutable_list_undecodable()->set_group(to_number(group));
+  send_request({map_.get_group(group).primary, {map_.erasure_code}}, envelope, {}, Lane::kData,
+               kMergeTimeout, make_answer_handler(std::move(done)));
+}
+
 void FragmentClient::send_request(FragmentAddress holder, proto::Envelope& envelope,
                                   const Buffer& body, Lane lane, Duration timeout,
                                   OnReply on_reply) {

@@ -59,6 +59,8 @@ class FragmentClient {
   void read_fragment(FragmentAddress holder, const FragmentRead& read, Done<Buffer> done);
   void merge_list(FragmentAddress holder, const FragmentList& list, Done<HolderAnswer> done);
   void query_state(FragmentAddress holder, GroupId group, Done<HolderAnswer> done);
+  // Asks the primary. `missing_fragments` has one for each body that it cannot decode.
+  void list_undecodable(GroupId group, Done<HolderAnswer> done);
 
   void on_reply(NodeId sender, const proto::FragmentReply& reply, std::span<const Buffer> bodies);
   void on_connection_lost(NodeId node);

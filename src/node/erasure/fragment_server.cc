@@ -24,7 +24,9 @@ FragmentServer::FragmentServer(const HolderContext& context) : context_(context)
 
 void FragmentServer::on_request(const Endpoint& sender, const proto::FragmentRequest& request,
                                 std::span<const Buffer> bodies) {
-  if (sender.role != Role::kNode && !(sender.is_admin && request.has_read())) return;
+  if (sender.role != Role::kNode &&
+      !(sender.is_admin && (request.has_read() || request.has_list_undecodable())))
+    return;
   Call call{sender, request.request_id()};
   const FragmentTableId table = get_fragment_table(request.table());
   if (!table.is_valid() || bodies.size() > 1) {
@@ -103,6 +105,10 @@ void FragmentServer::execute_request(const Call& call, const proto::FragmentRequ
     holder_.merge_list(table, request.merge(), body, send_answer);
   } else if (request.has_query()) {
     holder_.query_state(table, GroupId{request.query().group()}, send_answer);
+  } else if (request.has_list_undecodable() && get_undecodable_list) {
+    const Result<Buffer> list = get_undecodable_list(GroupId{request.list_undecodable().group()});
+    if (!list.ok()) return send_status(call, list.status());
+    send_answer(FragmentHolder::Answer{.missing_list = *list});
   } else {
     send_status(call, {StatusCode::kInvalidArgument, "the request has no known operation"});
   }

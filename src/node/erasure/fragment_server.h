@@ -11,9 +11,12 @@ namespace picket {
 
 class FragmentServer {
  public:
+  std::function<Result<Buffer>(GroupId)> get_undecodable_list;
+
   explicit FragmentServer(const HolderContext& context);
 
-  // Only a node may do more than read, and only an administrator's client may read.
+  // An administrator's client may read fragments and list undecodable bodies. Other clients may
+  // not.
   void on_request(const Endpoint& sender, const proto::FragmentRequest& request,
                   std::span<const Buffer> bodies);
   void on_release(const proto::FragmentRelease& release) { holder_.on_release(release); }
