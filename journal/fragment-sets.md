@@ -24,6 +24,8 @@ A greedy choice of the least loaded node in the least crowded rack, with one ord
   9,000 nodes and 16,384 sets, every node has 16 or 17 ranges, and the test's node has over 100 partners. That test, with two runs of the placement, takes 0.6 s on a loaded machine.
 - "Distinct racks where possible" gives a ninth rack of one node a fragment of every set. The limit for a rack is instead the lowest at which no rack is over 1.15 times the mean.
 - A lost holder is replaced even against E10, because a fragment in a crowded rack is worth more than none. The set then codes nothing. A drain waits instead, if the racks could hold the code.
+- A holder that lacked the space for its repair was never replaced, and its incomplete set allowed no other move either. A tester found that. It now counts as lost for that set,
+  and a range returns to a former holder only if the rest of it fits there.
 - A planned move changes one holder of a set at a time. The new holder is incomplete meanwhile, so 6+3 can still spare one more node.
 
 The leader's cost with 9,000 nodes, 262,144 groups and 16,384 sets, in CPU time of its loop on a loaded machine, from synthetic reports:
@@ -33,9 +35,9 @@ The leader's cost with 9,000 nodes, 262,144 groups and 16,384 sets, in CPU time 
 | One full report of every node | 60 to 160 ms | 210 to 380 ms |
 | One status | 55 to 140 ms | 135 to 215 ms |
 | The input of a placement, in one step | | 300 ms |
-| The same, 256 sets in each step (chosen) | | 10 ms a step, and 40 to 60 ms in the last, which estimates the free space |
+| The same, 256 sets in each step (chosen) | | 10 ms a step, and 40 to 60 ms in the one that estimates the free space |
 
-A placement starts at most every 9 s at that size, and not at all while the map is unchanged and every set is complete. The sets add 0.65 MB to a map of 4.1 MB.
+A placement starts at most every 9 s at that size, and an eighth as often while the map is unchanged and every set is complete. The sets add 0.65 MB to a map of 4.1 MB.
 
 ## A set may have no holders
 
@@ -64,5 +66,8 @@ answers with those that the operator has discarded. The cost is that the command
 
 A group without a current report counts as neither clean nor safe to stop. Its missing fragments are estimated from its last report. The first version omitted them, although after a wiped disk
 82 of 800 groups had no current report while 322 fragments were counted.
+
+The health told operators to delete undecodable objects, and nothing named them. Keys in the primary's report would need a limit, and a failure of four disks affects every body of 16 groups.
+Reading each body to find them takes a timeout for each. So `check-chunks` asks the primaries for their whole lists, and matches those against the manifests that it scans anyway.
 
 The forecast of added disk reads is a calculation, 2k−1 for each uncached read of an eligible body. It has not been compared with a measurement on hard disks.

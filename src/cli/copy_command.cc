@@ -187,7 +187,13 @@ std::optional<Buffer> CopyReader::assemble_body(Session& session,
                                                 const proto::ObjectRecord& record) {
   if (!coded_bodies_) coded_bodies_.emplace(session.get_client_options());
   Result<Buffer> body = coded_bodies_->read_body(record);
-  return body.ok() ? std::optional(*std::move(body)) : std::nullopt;
+  if (body.ok()) return *std::move(body);
+  // The group may have converted the body back since, or given it another code.
+  const bool is_chunk = get_key_space(record.key()) == KeySpace::kPart;
+  const Result<Record> current = read_cluster_record(
+      client_, is_chunk ? record.key() : make_history_key(record.key(), get_version(record)));
+  if (!current.ok() || current->version != get_version(record)) return std::nullopt;
+  return current->body;
 }
 
 // A copy has no record of an applied delete. It has deleted each of the group's objects that it
@@ -302,8 +308,9 @@ void CopyReader::save_object(const proto::ObjectRecord& record, const proto::Att
   }
   if (!body) {
     object["state"] = "missing";
-    const char* cause = record.has_coding() ? "too few holders have supplied its fragments"
-                                            : "this disk lacks its body";
+    const char* cause = record.has_coding()
+                            ? "neither its holders nor its group have supplied its body"
+                            : "this disk lacks its body";
     problems_.push_back(fmt::format(
         "{}: {}", name, is_in_copy ? cause : "its manifest is unreadable or was replaced"));
     return;

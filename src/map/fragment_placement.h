@@ -41,7 +41,7 @@ struct SetPlacement {
   std::vector<NodeId> holders = {};  // By fragment index, or empty.
   // By fragment index, a node that still has fragments of it, or kNoNode. It may be empty.
   std::vector<NodeId> reusable_nodes = {};
-  uint32_t lost_indexes = 0;  // A bit for each holder that is gone with its fragments.
+  uint32_t lost_indexes = 0;  // A bit for each holder that is gone, or too full to repair.
   double size = 1;            // Of its range, relative to the other sets.
   double range_bytes = 0;     // Of the fragments of one index.
   SetMobility mobility = SetMobility::kComplete;

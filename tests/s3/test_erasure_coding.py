@@ -386,6 +386,32 @@ def test_rebuild_from_a_backup_before_the_code_finds_every_fragment(start_cluste
         assert cluster.get(f"photos/{key}", "--version-id", version_id) == body
 
 
+def test_read_copy_saves_bodies_that_were_converted_back_since(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=5, racks=5, monitors=1, groups=1, settings=SETTINGS)
+    photos = Photos(cluster)
+    for key, size in (("photo", MIB - 1), ("photo", MIB - 2), ("video", 3 * MIB)):
+        photos.put_object(key, size)
+    cluster.run("bucket", "create", "plain")
+    cluster.put("plain/photo", make_bytes(MIB))
+    start_coding(cluster, "2+2")
+    wait_for_coded_bytes(cluster, photos.count_large_bytes() + MIB)
+    cluster.wait_for_status(
+        lambda status: count_live_bytes(status) < 2.05 * status["erasure"]["coded_bytes"],
+        "the members have freed their copies")
+    keeper = get_member_nodes(describe_groups(cluster)[0])[0]
+    cluster.inject_fault("kill", f"node:{keeper}", graceful=True)
+    cluster.run("node", "out", f"node:{keeper}")
+    cluster.run("settings", "set", "erasure_code=replicas")
+    cluster.wait_for_status(
+        lambda status: not any(node["fragment_bytes"] or node["fragment_range_count"]
+                               for node in status["nodes"] if node["up"]),
+        "the holders have erased their fragments")
+    listing = cluster.run_json("read-copy", cluster.get_process("node", keeper)["data_dir"], 0,
+                               "--output", tmp_path / "saved")
+    assert sorted((tmp_path / "saved" / item["file"]).read_bytes() for item in listing["objects"]) \
+        == sorted([*photos.bodies.values(), make_bytes(MIB)])
+
+
 def test_read_copy_saves_coded_bodies_that_the_group_has_lost(start_cluster, tmp_path):
     cluster = start_cluster(nodes=8, racks=8, monitors=1, groups=1,
                             settings={**SETTINGS, "store_erase_time_ms": 10_000})

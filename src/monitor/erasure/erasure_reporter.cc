@@ -150,7 +150,8 @@ void add_group_problems(const ClusterView& view, const GroupTallies& tallies,
               fmt::format("have {} coded bodies with too few fragments to be read (bring their "
                           "holders back, or list the objects with `picket check-chunks`)",
                           status.erasure().undecodable_count()));
-  add_problem(tallies.endangered, "have no complete fragment holder to spare");
+  add_problem(tallies.endangered,
+              "have no complete fragment holder to spare, or too few for a read");
   add_problem(tallies.degraded,
               fmt::format("lack {} fragments", status.erasure().missing_fragment_count()));
   add_problem(tallies.unreported, "have not checked their fragments yet");

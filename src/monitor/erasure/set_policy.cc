@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 // The input of a job takes a pass over all groups, so a large cluster has fewer jobs.
 constexpr Duration kMinJobInterval = 250ms;
 constexpr Duration kJobIntervalPerNode = 1ms;
+// A disk can fill up without a change of the map.
+constexpr uint32_t kMaxSkipCount = 8;
 // Each takes about 15 microseconds of the leader's loop.
 constexpr uint32_t kMaxSetsPerStep = 256;
 // With 6+3, a range has the bytes of almost three replicas.
@@ -33,6 +35,33 @@ bool has_reported_rows(const ClusterView& view, SetId set) {
   return std::ranges::any_of(list_set_groups(view.get_map(), set), [&](GroupId group) {
     return count_rows(get_last_coding(view, group)) != 0;
   });
+}
+
+// Whether the holder of `index` lacks fragments, and has no space for them.
+bool is_too_full(const ClusterView& view, SetId set, uint32_t index, const FragmentNode& node) {
+  const ClusterMap& map = view.get_map();
+  if (node.free_bytes > 0) return false;
+  const RangeObservation* range = view.get_fragments().find_range(
+      map, map.get_set(set).holders[index].node, set, {map.erasure_code, index});
+  return (range == nullptr || range->missing_count != 0) &&
+         std::ranges::any_of(list_set_groups(map, set), [&](GroupId group) {
+           const proto::CodingReport* report = find_current_coding(view, group);
+           return report != nullptr && report->lacks_space() && count_rows(*report) != 0 &&
+                  Epoch{report->set_epoch()} == map.get_set(set).epoch &&
+                  !get_complete_indexes(view, group)[index];
+         });
+}
+
+// Whether `former` has the space for the fragments of `set` that it lacks.
+bool can_complete_range(const ClusterView& view, SetId set, const FormerHolder& former,
+                        double range_bytes, const FragmentNode& node) {
+  constexpr double kEstimateTolerance = 0.9;
+  const RangeObservation* range =
+      view.get_fragments().find_range(view.get_map(), former.member.node, set, former.table);
+  const bool is_incomplete = range == nullptr || range->missing_count != 0;
+  const double stored_bytes = range == nullptr ? 0 : static_cast<double>(range->stored_bytes);
+  return stored_bytes + node.free_bytes >= range_bytes * (is_incomplete ? 1 : kEstimateTolerance) &&
+         (node.free_bytes > 0 || !is_incomplete);
 }
 
 void store_holders(ClusterView& view, SetId set, std::span<const FragmentNode> nodes,
@@ -58,14 +87,19 @@ void SetPolicy::create_job() {
     doubts_code_ = true;
     settled_epoch_.reset();
   }
-  // A node that has yet to report may have the fragments of a vacancy.
-  if (settled_epoch_ == view_.get_draft().get_latest_epoch() || !have_all_listed_ranges(view_)) {
+  if (settled_epoch_ == view_.get_draft().get_latest_epoch() && ++skip_count_ < kMaxSkipCount)
     return;
-  }
+  skip_count_ = 0;
+  // A node that has yet to report may have the fragments of a vacancy.
+  if (!have_all_listed_ranges(view_)) return;
   if (std::exchange(doubts_code_, false)) adopt_reported_code();
   job_ = std::make_shared<Job>();
   job_->code = view_.get_map().erasure_code;
   job_->nodes = FragmentDomains(view_).nodes;
+  const ReceiveSpace space(view_);
+  for (const NodeId id : view_.get_node_ids()) {
+    job_->nodes[to_number(id)].free_bytes = std::max(space.get_free_bytes(id), 0.0);
+  }
   job_->start_epoch = view_.get_map().epoch;
 }
 
@@ -127,13 +161,18 @@ SetPlacement SetPolicy::describe_set(SetId set, std::vector<FragmentNode>& nodes
   for (uint32_t index = 0; index < record.holders.size(); ++index) {
     const NodeId id = record.holders[index].node;
     const bool is_lost = nodes[to_number(id)].weight == 0 || is_declared_lost(view_, id);
-    if (is_lost && !map.get_node(id).up) placement.lost_indexes |= 1U << index;
+    if (map.get_node(id).up ? is_too_full(view_, set, index, nodes[to_number(id)]) : is_lost) {
+      placement.lost_indexes |= 1U << index;
+    }
   }
   for (const FormerHolder& former : record.former_holders) {
     if (former.table.code != map.erasure_code || !is_source(view_, set, former)) continue;
     placement.mobility = SetMobility::kMoving;
     placement.reusable_nodes.resize(map.erasure_code.count_fragments(), kNoNode);
-    placement.reusable_nodes[former.table.index] = former.member.node;
+    if (can_complete_range(view_, set, former, placement.range_bytes,
+                           nodes[to_number(former.member.node)])) {
+      placement.reusable_nodes[former.table.index] = former.member.node;
+    }
     if (record.holders.empty()) continue;
     ++nodes[to_number(former.member.node)].move_count;
     ++nodes[to_number(placement.holders[former.table.index])].move_count;
@@ -171,12 +210,9 @@ void SetPolicy::start_job() {
     if (!view_.get_map().is_live(job->ids[position]))
       job->sets[position] = {.needs_holders = false};
   }
-  const ReceiveSpace space(view_);
   const double max_range_bytes =
       std::ranges::max(job->sets | std::views::transform(&SetPlacement::range_bytes));
-  for (const NodeId id : view_.get_node_ids()) {
-    FragmentNode& node = job->nodes[to_number(id)];
-    node.free_bytes = std::max(space.get_free_bytes(id), 0.0);
+  for (const FragmentNode& node : job->nodes) {
     job->is_settled &= node.weight == 0 || (node.can_receive && node.free_bytes >= max_range_bytes);
   }
   settled_epoch_ = job->is_settled ? std::optional(job->start_epoch) : std::nullopt;

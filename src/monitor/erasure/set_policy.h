@@ -27,7 +27,7 @@ class SetPolicy {
     std::vector<SetPlacement> sets;
     Epoch start_epoch{};
     uint32_t next_id = 0;    // The sets below it are in the input.
-    bool is_settled = true;  // Only a change of the map can give those sets work.
+    bool is_settled = true;  // Those sets are complete, and every node has space.
     bool is_running = false;
     bool is_done = false;
   };
@@ -45,8 +45,9 @@ class SetPolicy {
   std::shared_ptr<Job> job_;
   TimePoint next_time_;
   bool doubts_code_ = false;
-  // Set if the last job began at this epoch, and only a change of the map can give it work.
+  // Set if the last job began at this epoch, and found every set complete.
   std::optional<Epoch> settled_epoch_;
+  uint32_t skip_count_ = 0;  // Of the jobs that were skipped for that reason.
 };
 
 }  // namespace picket

@@ -77,7 +77,8 @@ class ErasureTest : public Harness {
 
   uint64_t row_count = 0;  // Of each group.
   ErasureCode row_code{6, 3};
-  std::set<uint32_t> incomplete_nodes;         // No round can complete them.
+  std::set<uint32_t> incomplete_nodes;  // No round can complete them.
+  bool lacks_space = false;
   bool completes_rounds = true;                // False: no list is agreed.
   bool reports_holders = true;                 // False: the primaries repeat their last reports.
   std::map<uint32_t, std::set<Range>> ranges;  // On each node's disk.
@@ -90,6 +91,7 @@ class ErasureTest : public Harness {
       coding.Clear();
       coding.set_set_epoch(to_number(set.epoch));
       coding.set_coded_count(row_count);
+      coding.set_lacks_space(lacks_space);
       coding.set_coded_bytes(row_count * 6 * kMebibyte);
       for (const Member& holder : set.holders) {
         const ScriptedNode& node = nodes[to_number(holder.node)];
@@ -133,6 +135,7 @@ class ErasureTest : public Harness {
     for (const auto& [set, table] : own_ranges) {
       proto::FragmentRange& range = *report.mutable_fragments()->add_ranges();
       range.set_set(to_number(set));
+      if (incomplete_nodes.contains(report.node())) range.set_missing_count(row_count);
       if (table.code == row_code) range.set_stored_bytes(row_count * kMebibyte);
       set_fragment_table(*range.mutable_table(), table);
     }
@@ -239,6 +242,23 @@ TEST_F(ErasureTest, AWipedHolderKeepsItsIndexAndALostOneIsReplacedAtOnce) {
   world.run_for(2s);
   ASSERT_TRUE(change_node(id, proto::NODE_DECLARE_LOST).ok());
   EXPECT_TRUE(wait_until([&] { return get_holder(2) != id; }, 2s));
+}
+
+TEST_F(ErasureTest, AHolderThatIsTooFullForItsRepairIsReplacedForGood) {
+  start_coding();
+  const uint32_t id = get_holder(2);
+  incomplete_nodes = {id};
+  lacks_space = true;
+  world.run_for(10s);
+  EXPECT_EQ(get_holder(2), id);
+  completes_rounds = false;
+  nodes[id].report_template.mutable_disk()->set_capacity_bytes(50 * kMebibyte);
+  ASSERT_TRUE(wait_until([&] { return get_holder(2) != id; }, 5s));
+  const Epoch epoch = map.sets[0].epoch;
+  world.run_for(10s);
+  EXPECT_EQ(map.sets[0].epoch, epoch);
+  completes_rounds = true;
+  EXPECT_TRUE(wait_until([&] { return ranges[id].empty(); }, 10s));
 }
 
 TEST_F(ErasureTest, MaintenanceKeepsAHolder) {
