@@ -50,6 +50,16 @@ Range deletions were not tried: a failing key leaves holes, and the checksum nee
   the gap three times.
 - Found by the benchmark: at 25,000 writes a second, puts failed with "the disks are full" on an empty disk. `is_index_space_short()` was true between an index
   write and the extension of its journal. That had always refused a rare delete marker, and would now have given replications gaps. It now needs a failed reservation.
+- Found by a tester: after a restart, a full replication stayed full for 35 minutes with nothing pending, because its held rows counted towards the bound. A backup cannot
+  tell which rows are held, so a node now scales its primaries' undelivered bytes to all of its replicas.
+- Found by a tester: a new primary reported no gap until its first scan. The totals now count gap rows.
+
+## The cost for writes
+
+Two subscriptions raise the p99 of 25,000 writes a second from 4.0 to 6.7 ms without any delivery, and to 9.2 ms with it ([results](../docs/results.md#the-outbox)). The target was 5%.
+The rows alone cost 12 µs of CPU on each replica, twice what `outbox_benchmark` needs to fill an index. The likely cause, not measured: a batch closes at 2,048 operations and writes
+several rows for each group, so events triple the batches. Counting an outbox row as an eighth of an operation was written and dropped, because a batch of long keys would then
+outgrow the journal's headroom on a full file system.
 
 ## A limit that remains
 

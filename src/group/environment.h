@@ -26,6 +26,7 @@ class Gauges {
   // The free space of this node, or what a peer last reported; unlimited if it has not.
   [[nodiscard]] virtual uint64_t get_available_bytes(NodeId node) const = 0;
   [[nodiscard]] virtual bool is_index_space_short() const = 0;  // As in Store.
+  // The bytes on this node that count towards feed_max_bytes.
   [[nodiscard]] virtual uint64_t get_outbox_bytes(SubscriptionId subscription) const = 0;
   // Whether the heartbeats of `node` are missing, so that its available bytes are outdated.
   [[nodiscard]] virtual bool is_suspect(NodeId node) const = 0;

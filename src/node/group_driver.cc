@@ -70,7 +70,7 @@ void GroupDriver::persist_needs_snapshot(GroupId group) {
 
 void GroupDriver::apply_entry(GroupId group, const proto::LogEntry& entry, const Buffer& body) {
   context_.store.apply(group, entry, body);
-  if (entry.has_feed()) groups_.on_feed_entry(group, entry);
+  if (entry.has_feed()) groups_.get_feed_listener().on_entry(group, entry);
 }
 
 void GroupDriver::trim_requests(GroupId group, uint64_t sequence) {
@@ -185,9 +185,7 @@ uint64_t GroupDriver::get_available_bytes(NodeId node) const {
 }
 
 uint64_t GroupDriver::get_outbox_bytes(SubscriptionId subscription) const {
-  const std::map<SubscriptionId, uint64_t>& bytes = context_.store.get_outbox_bytes();
-  const auto found = bytes.find(subscription);
-  return found == bytes.end() ? 0 : found->second;
+  return groups_.get_feed_listener().get_bounded_bytes(subscription);
 }
 
 bool GroupDriver::is_suspect(NodeId node) const { return watcher_.is_suspect(node); }

@@ -41,8 +41,11 @@ class HostedGroups {
   // The group's index is at the scrub point now. It runs within the group's event, likewise.
   std::function<void(GroupId, uint64_t sequence)> on_scrub_point;
 
-  // It runs within a group's event, for each applied entry that changes the outbox.
-  using FeedListener = std::function<void(GroupId, const proto::LogEntry&)>;
+  // Both run within a group's event.
+  struct FeedListener {
+    std::function<void(GroupId, const proto::LogEntry&)> on_entry;  // It has changed the outbox.
+    std::function<uint64_t(SubscriptionId)> get_bounded_bytes;
+  };
   void set_feed_listener(FeedListener listener) { feed_listener_ = std::move(listener); }
 
   void load_groups(std::vector<RecoveredGroup> recovered);
@@ -82,7 +85,7 @@ class HostedGroups {
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
   void update_marker(GroupId id);
   void on_group_active();
-  void on_feed_entry(GroupId id, const proto::LogEntry& entry) { feed_listener_(id, entry); }
+  [[nodiscard]] const FeedListener& get_feed_listener() const { return feed_listener_; }
   void on_report_change() { has_report_change_ = true; }
 
  private:

@@ -181,6 +181,7 @@ struct BucketTotals {
 struct OutboxTotals {
   uint64_t row_count = 0;
   uint64_t size_bytes = 0;
+  uint64_t gap_count = 0;
 
   bool operator==(const OutboxTotals&) const = default;
 };

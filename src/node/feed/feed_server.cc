@@ -34,7 +34,8 @@ struct FeedServer::PendingReply {
 
 FeedServer::FeedServer(NodeContext& context, HostedGroups& groups)
     : context_(context), groups_(groups), streams_(context, groups, [this] { schedule_grants(); }) {
-  groups_.set_feed_listener(std::bind_front(&StreamTable::on_entry, &streams_));
+  groups_.set_feed_listener({std::bind_front(&StreamTable::on_entry, &streams_),
+                             std::bind_front(&StreamTable::get_bounded_bytes, &streams_)});
 }
 
 void FeedServer::on_request(const Endpoint& sender, const proto::FeedRequest& request) {

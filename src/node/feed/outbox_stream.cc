@@ -258,6 +258,12 @@ void OutboxStream::finish_gap_lease(const Lease& lease, proto::FeedOutcome outco
   if (gap.version == lease.version) gap_.reset();
 }
 
+uint64_t OutboxStream::count_delivered_rows() const {
+  const auto is_recheck = [](const auto& item) { return item.second.event.is_recheck(); };
+  return std::ranges::count_if(rows_, is_recheck) + unloaded_recheck_count_ +
+         untrimmed_rows_.size();
+}
+
 bool OutboxStream::is_delivered(Version version) const {
   if (const auto found = rows_.find(version); found != rows_.end()) {
     return found->second.event.is_recheck();
@@ -270,7 +276,7 @@ bool OutboxStream::is_empty() const {
          recheck_cursor_ >= recheck_last_;
 }
 
-void OutboxStream::add_backlog(uint64_t row_count, proto::FeedBacklog& backlog) const {
+void OutboxStream::add_backlog(const OutboxTotals& totals, proto::FeedBacklog& backlog) const {
   uint64_t pending_count = 0;
   int64_t oldest_time_us = INT64_MAX;
   for (const auto& [version, row] : rows_) {
@@ -287,12 +293,13 @@ void OutboxStream::add_backlog(uint64_t row_count, proto::FeedBacklog& backlog) 
     oldest_time_us = std::min(oldest_time_us, key.skip->time_us);
   }
   if (has_unloaded_rows) {
-    pending_count = std::max(
-        pending_count + 1, subtract_saturating(row_count, recheck_count + untrimmed_rows_.size()));
+    pending_count =
+        std::max(pending_count + 1,
+                 subtract_saturating(totals.row_count, recheck_count + untrimmed_rows_.size()));
   }
   backlog.set_pending_count(backlog.pending_count() + pending_count);
   backlog.set_recheck_count(backlog.recheck_count() + recheck_count);
-  if (gap_) backlog.set_has_gap(true);
+  if (gap_ || (!cursor_ && totals.gap_count != 0)) backlog.set_has_gap(true);
   if (oldest_time_us == INT64_MAX) {
     if (pending_count != 0) backlog.set_is_lag_unknown(true);
     return;

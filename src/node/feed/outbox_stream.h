@@ -73,8 +73,10 @@ class OutboxStream {
   void set_last_error(std::string error) { last_error_ = std::move(error); }
   std::vector<Trim> take_trims() { return std::exchange(trims_, {}); }
 
-  // `row_count` is the number of the stream's rows in the index.
-  void add_backlog(uint64_t row_count, proto::FeedBacklog& backlog) const;
+  // `totals` are those of the stream's rows in the index.
+  void add_backlog(const OutboxTotals& totals, proto::FeedBacklog& backlog) const;
+  // Of the rows that are still in the index.
+  [[nodiscard]] uint64_t count_delivered_rows() const;
   [[nodiscard]] bool is_delivered(Version version) const;
   [[nodiscard]] bool is_deep() const { return get_window_count() * 2 >= context_.window_size; }
   // Whether it knows of no row in the index.

@@ -50,9 +50,41 @@ uint64_t StreamTable::get_stored_bytes(SubscriptionId subscription) const {
   return found == bytes.end() ? 0 : found->second;
 }
 
+uint64_t StreamTable::get_bounded_bytes(SubscriptionId subscription) const {
+  const auto exempt = exempt_bytes_.find(subscription);
+  return subtract_saturating(get_stored_bytes(subscription),
+                             exempt == exempt_bytes_.end() ? 0 : exempt->second);
+}
+
+// A replication's held rows (F8) must not keep it full after its backlog is delivered. Only a
+// primary knows which rows those are, so this node's primaries stand for all of its replicas.
+void StreamTable::update_exempt_bytes() {
+  exempt_bytes_.clear();
+  for (const auto& [subscription, stored_bytes] : context_.store.get_outbox_bytes()) {
+    if (stored_bytes < context_.settings.feed_max_bytes / 2 ||
+        get_kind(subscription) != OutboxStream::Kind::kReplication) {
+      continue;
+    }
+    uint64_t primary_count = 0;
+    uint64_t pending_bytes = 0;
+    for (const auto& [id, group] : groups_.get_groups()) {
+      if (group->get_primary() == nullptr) continue;
+      ++primary_count;
+      const OutboxTotals totals = context_.store.get_outbox_totals(id)[subscription];
+      const Slot* slot = find_slot(subscription, id);
+      const uint64_t delivered_count = slot == nullptr ? 0 : slot->stream.count_delivered_rows();
+      if (delivered_count >= totals.row_count) continue;
+      pending_bytes += totals.size_bytes - (totals.size_bytes / totals.row_count * delivered_count);
+    }
+    exempt_bytes_[subscription] =
+        subtract_saturating(stored_bytes, pending_bytes * groups_.get_groups().size() /
+                                              std::max<uint64_t>(primary_count, 1));
+  }
+}
+
 // While events are still dropped, each delivery of the gap would be followed by another.
 bool StreamTable::offers_gap(SubscriptionId subscription) const {
-  return get_stored_bytes(subscription) < context_.settings.feed_max_bytes;
+  return get_bounded_bytes(subscription) < context_.settings.feed_max_bytes;
 }
 
 const StreamTable::Slot* StreamTable::find_slot(SubscriptionId subscription, GroupId group) const {
@@ -106,6 +138,7 @@ void StreamTable::on_tick() {
     survey_time_ = now + kSurveyInterval;
     erase_outdated_slots();
     find_stored_rows();
+    update_exempt_bytes();
   }
   std::erase_if(busy_slots_, [&](SlotKey key) {
     const auto found = slots_.find(key);
@@ -263,15 +296,16 @@ void StreamTable::finish_lease(const std::shared_ptr<Slot>& slot, const OutboxSt
 bool StreamTable::is_backlog_deep(SubscriptionId subscription, GroupId group) const {
   const Slot* slot = find_slot(subscription, group);
   return (slot != nullptr && slot->stream.is_deep()) ||
-         get_stored_bytes(subscription) >= context_.settings.feed_max_bytes / 2;
+         get_bounded_bytes(subscription) >= context_.settings.feed_max_bytes / 2;
 }
 
-void StreamTable::add_group_backlog(SlotKey key, uint64_t row_count,
+void StreamTable::add_group_backlog(SlotKey key, const OutboxTotals& totals,
                                     proto::FeedBacklog& backlog) const {
   if (const Slot* slot = find_slot(key.first, key.second)) {
-    slot->stream.add_backlog(row_count, backlog);
-  } else if (row_count != 0) {
-    backlog.set_pending_count(backlog.pending_count() + row_count);
+    slot->stream.add_backlog(totals, backlog);
+  } else if (totals.row_count != 0) {
+    backlog.set_pending_count(backlog.pending_count() + totals.row_count);
+    if (totals.gap_count != 0) backlog.set_has_gap(true);
     backlog.set_is_lag_unknown(true);
   }
 }
@@ -279,8 +313,8 @@ void StreamTable::add_group_backlog(SlotKey key, uint64_t row_count,
 void StreamTable::fill_backlog(SubscriptionId subscription, std::span<const GroupId> groups,
                                proto::FeedBacklog& backlog) const {
   for (const GroupId group : groups) {
-    add_group_backlog({subscription, group},
-                      context_.store.get_outbox_totals(group)[subscription].row_count, backlog);
+    add_group_backlog({subscription, group}, context_.store.get_outbox_totals(group)[subscription],
+                      backlog);
   }
 }
 
@@ -305,14 +339,14 @@ std::map<SubscriptionId, proto::FeedBacklog> StreamTable::list_backlogs() const 
     proto::FeedBacklog& backlog = backlogs[subscription];
     backlog.set_subscription(to_number(subscription));
     backlog.set_stored_bytes(size_bytes);
-    backlog.set_is_full(size_bytes >= context_.settings.feed_max_bytes);
+    backlog.set_is_full(get_bounded_bytes(subscription) >= context_.settings.feed_max_bytes);
   }
   for (const auto& [id, group] : groups_.get_groups()) {
     if (group->get_primary() == nullptr) continue;
     for (const auto& [subscription, totals] : context_.store.get_outbox_totals(id)) {
       const auto found = backlogs.find(subscription);
       if (found != backlogs.end()) {
-        add_group_backlog({subscription, id}, totals.row_count, found->second);
+        add_group_backlog({subscription, id}, totals, found->second);
       }
     }
   }

@@ -54,6 +54,8 @@ class StreamTable {
   // Null unless the stream's primary serves, and a quorum has answered it recently.
   Primary* find_connected_primary(const Slot& slot);
 
+  // F4: the subscription's bytes on this node that count towards feed_max_bytes.
+  [[nodiscard]] uint64_t get_bounded_bytes(SubscriptionId subscription) const;
   // Whether the group should take no more enqueued keys.
   [[nodiscard]] bool is_backlog_deep(SubscriptionId subscription, GroupId group) const;
   // The index must have all applied entries of `groups`. A backup counts every row as pending.
@@ -73,10 +75,12 @@ class StreamTable {
   [[nodiscard]] uint64_t get_stored_bytes(SubscriptionId subscription) const;
   [[nodiscard]] bool offers_gap(SubscriptionId subscription) const;
   [[nodiscard]] const Slot* find_slot(SubscriptionId subscription, GroupId group) const;
-  void add_group_backlog(SlotKey key, uint64_t row_count, proto::FeedBacklog& backlog) const;
+  void add_group_backlog(SlotKey key, const OutboxTotals& totals,
+                         proto::FeedBacklog& backlog) const;
   const std::shared_ptr<Slot>& get_slot(SlotKey key, Epoch interval_epoch);
   void erase_outdated_slots();
   void find_stored_rows();
+  void update_exempt_bytes();
   void mark_dirty(const std::shared_ptr<Slot>& slot);
   void update_dirty_slots();
   void update_slot(const std::shared_ptr<Slot>& slot);
@@ -96,6 +100,7 @@ class StreamTable {
   std::map<SubscriptionId, std::deque<SlotRef>> ready_queues_;  // None is empty.
   std::set<SlotKey> busy_slots_;                                // Those that need ticks.
   std::map<GroupId, TimePoint> trim_times_;  // When each group must log its queued trims.
+  std::map<SubscriptionId, uint64_t> exempt_bytes_;
   TimePoint survey_time_ = TimePoint::min();
 };
 

@@ -86,7 +86,7 @@ Status load_totals(IndexReader& index, IndexTotals& totals) {
   status = load_rows<disk_format::OutboxRow>(
       index, RowKind::kOutbox, [&](std::string_view row_key, const disk_format::OutboxRow& row) {
         totals.outboxes[{get_row_owner(row_key), SubscriptionId{get_row_number(row_key)}}] = {
-            row.row_count(), row.size_bytes()};
+            row.row_count(), row.size_bytes(), row.gap_count()};
         return true;
       });
   if (!status.ok()) return status;

@@ -200,6 +200,43 @@ TEST_F(ReplicationFeed, FullOutboxStoresAGapAndAcceptsWrites) {
   EXPECT_EQ(count_gaps(), 1);
 }
 
+TEST_F(ReplicationFeed, NewPrimaryReportsAGapBeforeItsFirstScan) {
+  start({.settings = {{"feed_max_bytes", "4096"}}});
+  receiver->concurrency = 0;
+  put_keys("stored", 60);
+  run_for(2s);
+  put_key("dropped");
+  for (const NodeServer* node : {b, c, p}) {
+    move_primary_to(*node);
+    EXPECT_TRUE(get_backlog().has_gap());
+  }
+}
+
+TEST_F(ReplicationFeed, HeldRowsDoNotCountTowardsTheBound) {
+  start({.settings = {{"feed_max_bytes", "4096"}}});
+  receiver->concurrency = 0;
+  put_keys("stored", 60);
+  run_for(2s);
+  put_key("dropped");
+  replace_primary();
+  receiver->concurrency = 8;
+  wait_for_deliveries(61, 2 * kLease);
+  EXPECT_EQ(count_gaps(), 1);
+  run_for(5s);
+  ASSERT_EQ(get_backlog().recheck_count(), 60);
+  EXPECT_FALSE(get_feed_status().backlog().is_full());
+  put_key("new");
+  ASSERT_TRUE(enqueue("synced").ok());
+  wait_for_deliveries(63);
+  EXPECT_FALSE(get_backlog().has_gap());
+  receiver->concurrency = 0;
+  run_for(20s);
+  put_keys("undelivered", 60);
+  run_for(2s);
+  put_key("dropped");
+  EXPECT_TRUE(get_backlog().has_gap());
+}
+
 TEST_F(ReplicationFeed, DropDuringTheDeliveryOfAGapLeavesAnother) {
   start({.settings = {{"feed_trim_delay_ms", "0"}}});
   receiver->choose_outcome = keep_running;
