@@ -62,9 +62,6 @@ Status check_choice(const ClusterView& view, ErasureChoice choice) {
                     kErasureFeatureVersion, map.feature_version)};
   }
   if (choice.mode != ErasureMode::kCoding) return {};
-#ifndef PICKET_TEST_HOOKS
-  return {StatusCode::kInvalidArgument, "this build does not support erasure coding"};
-#endif
   if (map.groups.empty()) return {StatusCode::kConditionFailed, "there are no groups yet"};
   if (Status status = FragmentDomains(view).check_code(choice.code); !status.ok()) return status;
   return map.sets.empty() || choice.code == map.erasure_code ? Status() : check_no_coded_rows(view);
