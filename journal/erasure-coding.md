@@ -32,7 +32,7 @@ A replica with a wrong index, whose row is not pending, therefore keeps its body
   Converting slots are now only for groups with a known backlog. That costs one more scan when bodies come of age.
 - **Rows of another code than the map's were lost**, by a tester on real processes. They were neither repaired nor counted, so while their conversion waited for space,
   `ok-to-stop` approved one disk after another. "They are converted back anyway" was the wrong assumption. Such a group now reports no complete holder, and each such
-  report makes the monitors choose the code again.
+  report makes the monitors choose the code again. They count the bytes of rows: on the disks, unreleased fragments of the old code outweighed the live ones.
 - The same tester found two ways to miss the erase deadline. Regular rounds waited for a clean group, although agreement needs only three scans. And a former
   holder got lists only while its own group's round was incomplete, although any group of the set can delay its release.
 - Repairs have their own slots, and end after 4,096 fragments. Otherwise a new primary's first report, for which `ok-to-stop` waits, would queue behind hours of repair.

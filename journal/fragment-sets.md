@@ -53,8 +53,8 @@ Creating the sets with holders would have kept every reader simpler. Three cases
 A change of the code races with a primary that is just making a row pending, and a rebuild can bring back an old code. Refusing every such case needs a fence
 across all primaries. Instead each former holder names its table, and primaries convert back any row whose code is not the map's. So every choice of the monitors is safe.
 
-After a rebuild they adopt the code with the most bytes on the disks. Counting ranges was a wrong guess: the primaries send lists to the backup's holders at once, which
-gave the old code 27 empty ranges against 18 full ones in the test.
+They adopt the code whose rows have the most bytes. Counting ranges was a wrong guess: the primaries send lists to the backup's holders at once, which
+gave the old code 27 empty ranges against 18 full ones in the test. [So was counting the bytes on the disks](erasure-coding.md).
 
 ## Discarding kept fragments
 

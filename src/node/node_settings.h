@@ -24,6 +24,8 @@ struct NodeSettings {
   Duration scrub_interval = std::chrono::hours(7 * 24);
   Duration erasure_min_age = std::chrono::hours(30 * 24);
   uint64_t erasure_min_body_bytes = uint64_t{512} << 10;
+  // A list of this many fragments takes 36 MB, and must fit in one message. Only tests change it.
+  uint64_t erasure_max_group_bodies = 1'000'000;
 
   void register_settings(SettingRegistry& registry);
 };

@@ -156,11 +156,7 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
 }
 
 CommandResult Leader::run_change(const proto::AdminRequest& request) {
-  if (request.has_rebuild()) {
-    CommandResult result = rebuilder_.rebuild(request.rebuild(), backup_transfers_);
-    if (result.ok()) set_policy_.note_rebuild();
-    return result;
-  }
+  if (request.has_rebuild()) return rebuilder_.rebuild(request.rebuild(), backup_transfers_);
   if (view_.get_draft().get_latest_epoch() == Epoch{}) return make_missing_cluster_error();
   if (Status status = check_state_growth(view_.get_draft(), context_.log, request); !status.ok()) {
     return status;

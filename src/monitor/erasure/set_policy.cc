@@ -83,16 +83,12 @@ void SetPolicy::update_sets() {
 void SetPolicy::create_job() {
   next_time_ = view_.get_time() +
                std::max(kMinJobInterval, kJobIntervalPerNode * std::ssize(view_.get_map().nodes));
-  if (view_.get_fragments().take_other_code_report()) {
-    doubts_code_ = true;
-    settled_epoch_.reset();
-  }
+  if (view_.get_fragments().take_other_code_report()) adopt_reported_code();
   if (settled_epoch_ == view_.get_draft().get_latest_epoch() && ++skip_count_ < kMaxSkipCount)
     return;
   skip_count_ = 0;
   // A node that has yet to report may have the fragments of a vacancy.
   if (!have_all_listed_ranges(view_)) return;
-  if (std::exchange(doubts_code_, false)) adopt_reported_code();
   job_ = std::make_shared<Job>();
   job_->code = view_.get_map().erasure_code;
   job_->nodes = FragmentDomains(view_).nodes;
@@ -106,15 +102,19 @@ void SetPolicy::create_job() {
 // Only the rows of the map's code are repaired. Primaries convert the others back, so those should
 // be the fewer.
 void SetPolicy::adopt_reported_code() {
-  std::map<ErasureCode, uint64_t> stored_bytes;
-  for (const HolderObservation& holder : view_.get_fragments().get_holders() | std::views::values) {
-    for (const auto& [key, range] : holder.ranges) {
-      stored_bytes[key.second.code] += range.is_kept ? 0 : range.stored_bytes;
+  std::map<ErasureCode, uint64_t> coded_bytes;
+  size_t reported_count = 0;
+  for (const GroupId group : view_.get_map().get_group_ids()) {
+    reported_count += find_current_coding(view_, group) != nullptr ? 1 : 0;
+    for (const auto& usage : get_last_coding(view_, group).codes()) {
+      const ErasureCode used{usage.data_count(), usage.parity_count()};
+      if (used.is_valid()) coded_bytes[used] += usage.coded_bytes();
     }
   }
+  if (2 * reported_count < view_.get_map().groups.size()) return;
   ErasureCode code = view_.get_map().erasure_code;
-  uint64_t max_bytes = stored_bytes[code];
-  for (const auto& [other, bytes] : stored_bytes) {
+  uint64_t max_bytes = coded_bytes[code];
+  for (const auto& [other, bytes] : coded_bytes) {
     if (bytes > std::exchange(max_bytes, std::max(max_bytes, bytes))) code = other;
   }
   if (code == view_.get_map().erasure_code || PICKET_WEAKENED("rebuild_keeps_old_code")) return;

@@ -15,8 +15,6 @@ class SetPolicy {
 
   // Call in each step. It does nothing while the map has no sets.
   void update_sets();
-  // The monitors have been rebuilt, so the map's code may not be the one on the disks.
-  void note_rebuild() { doubts_code_ = true; }
 
  private:
   struct Job {
@@ -44,7 +42,6 @@ class SetPolicy {
   ClusterView& view_;
   std::shared_ptr<Job> job_;
   TimePoint next_time_;
-  bool doubts_code_ = false;
   // Set if the last job began at this epoch, and found every set complete.
   std::optional<Epoch> settled_epoch_;
   uint32_t skip_count_ = 0;  // Of the jobs that were skipped for that reason.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/coding_state.h"
+#include "base/log.h"
+#include "base/numbers.h"
 #include "base/storage_key.h"
 #include "erasure/codec.h"
 #include "node/erasure/body_age.h"
@@ -33,6 +35,7 @@ CodingScan::CodingScan(CodingContext& context, GroupId group,
                        std::function<void(Result<CodingScanResult>)> done)
     : node_(context.node),
       settings_(context.settings),
+      group_(group),
       done_(std::move(done)),
       snapshot_(node_.store.open_snapshot(group)) {
   read_page({});
@@ -68,9 +71,9 @@ void CodingScan::add_record(const proto::ObjectRecord& record, int64_t now_us) {
   if (is_coded(record)) {
     totals.set_coded_count(totals.coded_count() + 1);
     totals.set_coded_bytes(totals.coded_bytes() + record.size());
-    if (get_erasure_code(record) != node_.map.erasure_code) {
-      totals.set_other_code_count(totals.other_code_count() + 1);
-    }
+    const ErasureCode code = get_erasure_code(record);
+    coded_bytes_[code] += record.size();
+    if (code != node_.map.erasure_code) totals.set_other_code_count(totals.other_code_count() + 1);
   } else if (record.has_coding()) {
     totals.set_pending_count(totals.pending_count() + 1);
     totals.set_pending_bytes(totals.pending_bytes() + record.size());
@@ -99,7 +102,21 @@ void CodingScan::keep_oldest_candidates() {
 }
 
 void CodingScan::finish_scan() {
+  for (const auto& [code, bytes] : coded_bytes_) {
+    proto::CodingReport::CodeUsage& usage = *result_.totals.add_codes();
+    usage.set_data_count(code.data_count);
+    usage.set_parity_count(code.parity_count);
+    usage.set_coded_bytes(bytes);
+  }
   keep_oldest_candidates();
+  const uint64_t free_count =
+      subtract_saturating(settings_.erasure_max_group_bodies, result_.rows->size());
+  if (free_count < candidates_.size()) candidates_.resize(free_count);
+  if (free_count == 0 && result_.totals.backlog_bytes() != 0) {
+    log(LogLevel::kWarning, "group {} has {} coded bodies, and codes no more until it is split",
+        to_number(group_), result_.rows->size());
+    result_.totals.clear_backlog_bytes();
+  }
   for (Candidate& candidate : candidates_) {
     result_.candidates.push_back(std::move(candidate.record));
   }

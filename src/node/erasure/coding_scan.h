@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -57,10 +58,12 @@ class CodingScan {
 
   NodeContext& node_;
   const NodeSettings& settings_;
+  GroupId group_;
   std::function<void(Result<CodingScanResult>)> done_;
   SnapshotId snapshot_;
   CodingScanResult result_;
   std::vector<Candidate> candidates_;
+  std::map<ErasureCode, uint64_t> coded_bytes_;
   Lifetime lifetime_;
 };
 

@@ -214,7 +214,8 @@ void CodingScheduler::start_rounds() {
       size_t& used_count = used_counts.at(to_number(kind));
       if (used_count >= (has_one_slot ? 1 : kSlotCounts.at(to_number(kind))) ||
           !can_serve(kind, reason) ||
-          (kind == RoundKind::kConverting && !has_conversion(groups_.at(id).state))) {
+          (kind == RoundKind::kConverting && reason != Reason::kFirstList &&
+           !has_conversion(groups_.at(id).state))) {
         continue;
       }
       ++used_count;

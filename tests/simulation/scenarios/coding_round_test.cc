@@ -68,6 +68,16 @@ TEST_F(CodingRounds, RegularRoundsOfManyGroupsDoNotStarveTheCoding) {
   wait_until_settled(30s);
 }
 
+TEST_F(CodingRounds, GroupAtTheLimitOfItsListCodesMoreOnceItIsSplit) {
+  start_with_objects();
+  cluster->get_settings().node.erasure_max_group_bodies = kObjectCount - 2;
+  set_erasure_code("2+2");
+  run_for(30s);
+  EXPECT_EQ(count_rows(CODING_CODED), kObjectCount - 2);
+  ASSERT_TRUE(client->run_command(make_split_command(4, false)).ok());
+  wait_until_settled();
+}
+
 TEST_F(CodingRounds, BodiesAndChunksAreCodedOnceTheyAreOld) {
   options.settings["erasure_min_age_ms"] = "60000";
   start_with_objects();

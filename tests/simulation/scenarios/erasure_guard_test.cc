@@ -125,11 +125,16 @@ TEST_F(FragmentGuards, RowsOfAnotherCodeBlockStopsUntilTheMapHasThatCode) {
   options.node_racks = {0, 1, 2, 3};
   start_with_coded_objects("1+2");
   const std::string backup = get_backup();
+  // The old fragments are never erased, and take more bytes than the new ones.
+  drop_messages({.condition = [](const MessageView& message) {
+    const proto::FragmentRequest& request = message.envelope.fragment_request();
+    return message.envelope.monitor().has_fragment_release() ||
+           (request.has_merge() && request.table().data_count() == 1 && message.bodies.empty());
+  }});
   set_erasure_code("replicas");
-  wait_until_settled();
-  wait_until([&] { return run_command(make_erasure_command("2+2")).ok(); });
+  wait_until([&] { return run_command(make_erasure_command("2+2")).ok(); }, 2min);
   wait_until([&] { return count_rows(proto::CODING_CODED) == kObjectCount; });
-  wait_until_settled();
+  ASSERT_EQ(get_row("key0").coding().data_count(), 2);
   // The rebuild misses the code, and the rows cannot be converted back.
   test_hooks.weakened_rule = "rebuild_keeps_old_code";
   for (NodeServer& node : cluster->get_nodes()) node.get_index().is_space_short = true;
@@ -142,7 +147,8 @@ TEST_F(FragmentGuards, RowsOfAnotherCodeBlockStopsUntilTheMapHasThatCode) {
   test_hooks.weakened_rule.clear();
   wait_until([&] { return cluster->get_map().erasure_code == ErasureCode{2, 2}; });
   for (NodeServer& node : cluster->get_nodes()) node.get_index().is_space_short = false;
-  wait_until_settled();
+  clear_message_rules();
+  wait_until_clean();
   expect_values(values);
 }
 

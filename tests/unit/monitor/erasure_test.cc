@@ -93,6 +93,11 @@ class ErasureTest : public Harness {
       coding.set_coded_count(row_count);
       coding.set_lacks_space(lacks_space);
       coding.set_coded_bytes(row_count * 6 * kMebibyte);
+      coding.set_other_code_count(row_code == node_map.erasure_code ? 0 : row_count);
+      proto::CodingReport::CodeUsage& usage = *coding.add_codes();
+      usage.set_data_count(row_code.data_count);
+      usage.set_parity_count(row_code.parity_count);
+      usage.set_coded_bytes(coding.coded_bytes());
       for (const Member& holder : set.holders) {
         const ScriptedNode& node = nodes[to_number(holder.node)];
         const bool is_complete =
@@ -102,7 +107,7 @@ class ErasureTest : public Harness {
           coding.set_missing_fragment_count(coding.missing_fragment_count() + row_count);
       }
       coding.set_missing_fragment_bytes(coding.missing_fragment_count() * kMebibyte);
-      if (completes_rounds && coding.missing_fragment_count() == 0) {
+      if (completes_rounds && coding.missing_fragment_count() + coding.other_code_count() == 0) {
         coding.set_completed_map_epoch(to_number(node_map.epoch));
       }
     }
