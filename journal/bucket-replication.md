@@ -38,8 +38,8 @@ Garage refuses the signature of a metadata value with two spaces in a row; that 
 ## Loops
 
 A marker on each copy that stops it from being replicated again would allow two directions, but those still overwrite each other's newer
-writes. Refusing replicated writes into any bucket that is a source prevents cycles of every length, and also fences the old site during a return.
-It rules out chains.
+writes. Refusing replicated writes into any bucket that is a source prevents cycles of every length, but a new replication from a destination then
+stopped the one into it. The last edge of any cycle leads into a source, so refusing only its creation is enough, and allows chains.
 
 ## The initial copy
 
@@ -48,3 +48,14 @@ It rules out chains.
   order. The sync enqueues the destination's keys that the source lacks, then all of the source's. The delivery compares digests.
 - **Progress at the monitors.** A row that enqueues its successor would fork at each repeated delivery.
 - **No automatic sync after a gap or a loss.** A sync deletes. After `accept-loss` or a failover, the destination may have the only copy.
+
+## What a tester found
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| After a change of the URL, 164 of 300 keys went to the old site, and the status was complete | A gateway's copy of the destination may lag for 3 s | A delivery needs a state from the monitors that is as new as its map |
+| Two sources for one bucket | URLs were compared as text | Each other destination is asked for the check's upload |
+| `sync` compared nothing | It joined a sync whose scans had ended | It always starts again |
+| The return undid an unsent delete, and destroyed unsent tags | The second site still had the object; tags were changed in place | `apply-deletes`; a sync writes a new version |
+| 1,000 keys with 403 delayed others by 90 s | The status code decided whether the destination was down | A listing decides |
+| MinIO hid `a/b` beside `a`, and `e__XLDIR__` replaced `e/` | Unknown limits of its keys | Two more probes. Such a store costs one listing for each put. |

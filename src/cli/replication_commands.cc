@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "client/feed/feed_calls.h"
@@ -19,6 +20,8 @@ constexpr std::chrono::milliseconds kPollInterval{250};
 struct ReplicationArguments {
   std::string bucket;
   std::string target;
+  std::string remote_config_path;
+  std::string failover_time;
   bool overwrite = false;
   bool wait = false;
   double timeout_s = 0;
@@ -82,12 +85,12 @@ Result<proto::FeedBacklog> fetch_backlog(Session& session, SubscriptionId id) {
       session, [&](ClientCore& core, auto done) { read_backlog(core, id, done); });
 }
 
-// Joins a sync that is running. Every primary must already have the subscription.
+// A running sync may have compared a key before its copy was damaged, so it starts again. Every
+// primary must already have the subscription.
 void start_sync(Session& session, SubscriptionId id, bool overwrite) {
   while (true) {
     const Epoch epoch = session.fetch_map().epoch;
     const proto::ReplicationState old = session.run_command(make_state_query(id)).replication();
-    if (!old.needs_sync() && old.phase() != proto::SYNC_FINISHED) return;
     if (old.has_source_loss() && !overwrite) {
       throw StatusError({StatusCode::kConditionFailed, old.incomplete_reason()});
     }
@@ -96,6 +99,7 @@ void start_sync(Session& session, SubscriptionId id, bool overwrite) {
     state.set_subscription(old.subscription());
     state.set_revision(old.revision());
     state.set_checked_url(old.checked_url());
+    state.set_key_limits(old.key_limits());
     state.set_phase(proto::SYNC_CHECK);
     state.set_start_epoch(to_number(epoch));
     state.set_may_overwrite(overwrite);
@@ -106,6 +110,13 @@ void start_sync(Session& session, SubscriptionId id, bool overwrite) {
 
 struct ReplicationStatus {
   [[nodiscard]] std::string get_incomplete_reason() const {
+    std::string reason = get_gap_reason();
+    if (!reason.empty() || backlog->last_error().empty()) return reason;
+    return "the destination has not accepted every event";
+  }
+
+  // Empty if the pending events cover every difference.
+  [[nodiscard]] std::string get_gap_reason() const {
     if (!state.incomplete_reason().empty()) return state.incomplete_reason();
     if (!backlog.ok()) return "a group cannot be read: " + backlog.status().message();
     return backlog->has_gap() ? "its backlog reached feed_max_bytes, and events were dropped" : "";
@@ -220,11 +231,9 @@ void show_status(Session& session, const ReplicationArguments& arguments) {
   print_status(session, arguments, wait_for_status(session, id, arguments.timeout_s, is_done));
 }
 
-// A backlog may not fit in memory, so each page is printed as it arrives.
-void list_pending_keys(Session& session, const ReplicationArguments& arguments) {
-  const SubscriptionId id = find_replication(session, arguments);
-  const char* separator = "";
-  if (session.is_json()) fmt::print(R"({{"keys": [)");
+// A backlog may not fit in memory, so a key may repeat in later pages.
+void visit_pending_keys(Session& session, SubscriptionId id,
+                        const std::function<void(const std::string&)>& visit_key) {
   for (std::optional<std::string> cursor = ""; cursor;) {
     const PendingPage page =
         get_or_throw(call_client<Result<PendingPage>>(session, [&](ClientCore& core, auto done) {
@@ -235,16 +244,54 @@ void list_pending_keys(Session& session, const ReplicationArguments& arguments) 
       const proto::FeedEvent& event = pending.event;
       if (!event.is_recheck() && event.type() != proto::FEED_GAP) keys.insert(event.key());
     }
-    for (const std::string& key : keys) {
-      if (session.is_json()) {
-        fmt::print("{}{}", std::exchange(separator, ", "), Json(key).dump());
-      } else {
-        fmt::print("{}\n", escape_text(key));
-      }
-    }
+    std::ranges::for_each(keys, visit_key);
     cursor = page.next_cursor;
   }
-  const std::string reason = fetch_status(session, id).get_incomplete_reason();
+}
+
+std::optional<ObjectInfo> find_object(BlockingClient client, const std::string& bucket,
+                                      const std::string& key) {
+  Result<ObjectInfo> info = client.stat(bucket, key);
+  if (info.status().code() == StatusCode::kNotFound) return std::nullopt;
+  return get_or_throw(std::move(info));
+}
+
+// F10: a replication in the other direction would otherwise bring these objects back.
+void apply_deletes(Session& session, const ReplicationArguments& arguments) {
+  const auto failover_time = parse_time("--failover-time", arguments.failover_time);
+  const SubscriptionId id = find_replication(session, arguments);
+  const ReplicationStatus status = fetch_status(session, id);
+  // An absent object may be a lost one.
+  if (status.state.has_source_loss()) require_running_sync(status.state);
+  BlockingClient remote = get_or_throw(BlockingClient::connect({arguments.remote_config_path}));
+  const std::string remote_bucket = parse_target(arguments.target).remote_bucket();
+  uint64_t delete_count = 0;
+  visit_pending_keys(session, id, [&](const std::string& key) {
+    if (find_object(session.get_client(), arguments.bucket, key)) return;
+    const std::optional<ObjectInfo> copy = find_object(remote, remote_bucket, key);
+    if (!copy || copy->modified_time >= failover_time) return;
+    const Status outcome = remote.remove(remote_bucket, key, {.if_version = copy->version});
+    if (outcome.code() != StatusCode::kConditionFailed) throw_if_failed(outcome);
+    delete_count += outcome.ok() ? 1 : 0;
+  });
+  if (const std::string reason = fetch_status(session, id).get_gap_reason(); !reason.empty()) {
+    throw_error(StatusCode::kIoError,
+                "deleted {} objects, but other keys may differ too, because {}", delete_count,
+                reason);
+  }
+  if (session.is_json()) return print_json({{"delete_count", delete_count}});
+  fmt::print("Deleted {} objects at the destination.\n", delete_count);
+}
+
+void list_pending_keys(Session& session, const ReplicationArguments& arguments) {
+  const SubscriptionId id = find_replication(session, arguments);
+  const char* separator = "";
+  if (session.is_json()) fmt::print(R"({{"keys": [)");
+  visit_pending_keys(session, id, [&](const std::string& key) {
+    if (!session.is_json()) return fmt::print("{}\n", escape_text(key));
+    fmt::print("{}{}", std::exchange(separator, ", "), Json(key).dump());
+  });
+  const std::string reason = fetch_status(session, id).get_gap_reason();
   if (session.is_json()) fmt::print("], \"is_complete\": {}}}\n", reason.empty());
   if (reason.empty()) return;
   fmt::print(stderr, "warning: other keys may differ too, because {}\n", escape_text(reason));
@@ -278,7 +325,7 @@ void add_replication_commands(Command& program, Session& session) {
       .add(
           "--overwrite", arguments->overwrite,
           "Accept a destination that has objects: REPLACE them, and DELETE those the source lacks");
-  add_command("sync", "Compare every key, or join the sync that is running, and wait for its end",
+  add_command("sync", "Compare every key, make the destination equal, and wait for the end",
               sync_replication)
       .add("--overwrite", arguments->overwrite,
            "Also after a loss at the source, or with a new URL of the destination")
@@ -287,6 +334,13 @@ void add_replication_commands(Command& program, Session& session) {
       .add("--wait", arguments->wait, "Wait until it is complete, and no event is pending")
       .add("--timeout", arguments->timeout_s, kTimeoutHelp);
   add_command("pending", "List the keys whose changes the destination may lack", list_pending_keys);
+  add_command("apply-deletes", "After a failover, apply the deletes that were never sent",
+              apply_deletes)
+      .add("--remote-config", arguments->remote_config_path,
+           "The destination cluster's client.toml")
+      .require_option()
+      .add("--failover-time", arguments->failover_time, "Objects written there since then are kept")
+      .require_option();
   add_command("remove", "Stop replicating, and discard the pending events", remove_replication);
 }
 

@@ -10,8 +10,8 @@ from dataclasses import replace
 
 import pytest
 
-from harness import (EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, IS_SANITIZED, PICKET, REPOSITORY,
-                     TIMEOUT_S, Cluster, find_free_ports, wait_until)
+from harness import (EXIT_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, IS_SANITIZED,
+                     PICKET, REPOSITORY, TIMEOUT_S, Cluster, find_free_ports, wait_until)
 from replication_harness import (CONTENT_FIELDS, SOURCE_SETTINGS, MinioServer, Replication,
                                  list_keys, read_objects)
 from s3_harness import (AWKWARD_KEYS, MIB, Gateway, create_key, make_bytes, read_peak_rss_mib,
@@ -150,6 +150,30 @@ def test_key_that_the_store_would_rename_leaves_the_other_key_alone(clusters, mi
         replication.delete_object(key)
     replication.wait_until_delivered()
     assert list(replication.check_equality()) == ["later", "lead"]
+
+
+@pytest.mark.parametrize("store", ["minio"])
+@pytest.mark.parametrize("keys", [("a", "a/b"), ("a/b/c", "a"), ("e/", "e__XLDIR__")], ids=str)
+def test_key_that_the_store_cannot_hold_beside_another_is_reported(replication, keys):
+    replication.put_object(keys[0], b"first")
+    replication.run("create")
+    replication.wait_until_delivered()
+    replication.put_object(keys[1], b"second")
+    wait_until(lambda: not replication.run_json("status")["is_complete"], "the key is refused")
+    assert replication.run_json("pending")["keys"] == [keys[1]]
+    replication.delete_object(keys[1])
+    replication.wait_until_delivered()
+    assert list(replication.check_equality()) == [keys[0]]
+
+
+def test_destination_can_be_replicated_onward(replication, clusters, minio):
+    replication.run("create")
+    onward = Replication(clusters[1], minio.gateway, replication.bucket)
+    onward.run("create")
+    replication.put_object("photo")
+    for step in (replication, onward):
+        step.wait_until_delivered()
+    assert onward.list_remote_keys() == ["photo"]
 
 
 def test_large_object_needs_bounded_memory(start_cluster, minio):
@@ -369,8 +393,10 @@ def test_initial_copy_survives_its_gateway_and_never_ends_early(start_cluster, c
         wait_until(lambda: set(replication.run_json("pending")["keys"]) == {"0001", "1099"},
                    "only the refused keys are pending")
         assert not replication.run_json("status")["is_complete"]
+        replication.remote.delete_object(Bucket="resumed", Key="0002")
+        replication.run("sync", "--timeout", 0.1, expected_code=EXIT_UNAVAILABLE)
         refused_paths.clear()
-        replication.sync()
+        replication.wait_until_delivered()
     assert replication.list_remote_keys() == list_keys(replication.s3, "resumed")
 
 
@@ -390,7 +416,7 @@ def test_full_backlog_stops_no_upload_and_needs_a_sync(start_cluster, clusters):
         def fill_backlog():
             for index in itertools.islice(indexes, 50):
                 replication.put_object(f"{index}-{'k' * 500}")
-            return not replication.run_json("status")["is_complete"]
+            return "dropped" in replication.run_json("status")["incomplete_reason"]
 
         wait_until(fill_backlog, "events are dropped")
         replication.delete_object("deleted")
@@ -431,30 +457,38 @@ def test_manual_fails_over_and_returns(clients, start_cluster, tmp_path):
     for cluster in (east, west):
         cluster.run("settings", "set", "feed_lease_ms=10000")  # `remove` waits this long.
     east.run("bucket", "create", "photos")
-    for key in ("kept", "deleted", "replaced", "conflict"):
+    for key in ("kept", "deleted", "replaced", "conflict", "tagged", "removed", "rewritten"):
         east.put(f"photos/{key}", b"1")
     run_block("Set it up", 0)
     run_block("Watch it", 0)
     run_block("Repair it", 0)
     run_block("Fail over", 0)
 
-    east.inject_fault("kill", "gateway:0")
+    west.inject_fault("kill", "gateway:0")
     east.put("photos/unsent", b"east")
     east.put("photos/conflict", b"east")
+    for key in ("removed", "rewritten"):
+        east.run("delete", f"photos/{key}")
+    tags = [{"Key": "retain", "Value": "yes"}]
+    east_s3.put_object_tagging(Bucket="photos", Key="tagged", Tagging={"TagSet": tags})
     east.inject_fault("kill", "all")
+    west.start()
     run_block("Fail over", 1)
-    for key in ("replaced", "conflict", "new"):
+    for key in ("replaced", "conflict", "new", "rewritten"):
         west.put(f"photos/{key}", b"2")
     west.run("delete", "photos/deleted")
 
     east.start()
     run_block("Return", 0)
     assert set((tmp_path / "pending.txt").read_text().split()) >= {"conflict", "unsent"}
-    expected = {"kept": b"1", "replaced": b"2", "conflict": b"2", "new": b"2"}
+    expected = {"kept": b"1", "replaced": b"2", "conflict": b"2", "new": b"2", "tagged": b"1",
+                "rewritten": b"2"}
     check_bodies(expected)
     versions = east_s3.list_object_versions(Bucket="photos")["Versions"]
     assert sorted(item["Key"] for item in versions if not item["IsLatest"]) == [
-        "conflict", "deleted", "replaced", "unsent"]
+        "conflict", "deleted", "replaced", "tagged", "unsent"]
+    assert east_s3.get_object_tagging(Bucket="photos", Key="tagged",
+                                      VersionId="null")["TagSet"] == tags
 
     run_block("Return", 1)
     east.put("photos/back", b"3")

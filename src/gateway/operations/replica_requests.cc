@@ -16,20 +16,19 @@ Task<> admit_replica_request(Exchange& exchange) {
     exchange.last_commit_time = WallSeconds(std::chrono::seconds(last_second));
   }
   exchange.add_common_header(kReplicationHeader, "1");
+  if (request.key != kReplicationCheckKey || request.method != "POST") co_return;
   // Of two opposite replications that are created at once, the later check must see the other.
-  if (request.key == kReplicationCheckKey) {
-    proto::AdminRequest query;
-    query.mutable_sync_map();
-    Completion<Result<proto::AdminResult>> sync;
-    exchange.client.run_command(query, sync.get_callback());
-    const Result<proto::AdminResult> result = co_await sync;
-    check_status(result.status());
-  }
+  proto::AdminRequest query;
+  query.mutable_sync_map();
+  Completion<Result<proto::AdminResult>> sync;
+  exchange.client.run_command(query, sync.get_callback());
+  const Result<proto::AdminResult> result = co_await sync;
+  check_status(result.status());
   const std::optional<BucketId> bucket = find_bucket_id(exchange.client, request.bucket);
   if (bucket && std::ranges::any_of(exchange.client.get_map().buckets.at(*bucket).subscriptions,
                                     &Subscription::is_replication)) {
     throw_s3_error(kAccessDenied,
-                   "bucket {:?} is the source of a replication, so it cannot be a destination",
+                   "bucket {:?} is the source of a replication, so it cannot become a destination",
                    request.bucket);
   }
 }

@@ -83,6 +83,8 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
       co_await sync_.record_gap();
     } else {
       co_await wait_for_check();
+      copy.is_from_sync = is_sync_event(delivery.event);
+      copy.limits = sync_.get_state().key_limits();
       const bool is_skipped = co_await may_destroy_last_copy(delivery);
       if (!is_skipped) co_await copier_.copy_key(copy);
     }

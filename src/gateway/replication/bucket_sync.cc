@@ -6,6 +6,7 @@
 #include "base/utf8.h"
 #include "client/feed/feed_calls.h"
 #include "config/status_error.h"
+#include "gateway/replication/key_probe.h"
 #include "gateway/replication/source_object.h"
 #include "proto/admin.pb.h"
 
@@ -165,6 +166,10 @@ Task<> BucketSync::check_destination(proto::ReplicationState& state) {
                   "the destination has objects; --overwrite replaces them with the source's, and "
                   "deletes all others");
     }
+  }
+  if (state.checked_url() != url_) {
+    const KeyLimits limits = co_await probe_key_limits(runtime_, remote_);
+    state.set_key_limits(limits);
   }
   state.set_checked_url(url_);
   state.set_was_empty(is_empty);

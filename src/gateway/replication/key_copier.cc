@@ -21,6 +21,11 @@ constexpr Duration kPutLimitLifetime = std::chrono::minutes(10);
 // With a key and the signature, this still fits in a gateway's limit for a request's header.
 constexpr size_t kMaxAttributeHeaderBytes = size_t{8} << 10;
 
+[[noreturn]] void throw_nesting_error(const std::string& other_key) {
+  throw_error(StatusCode::kInvalidArgument, "the destination cannot hold both this key and {:?}",
+              other_key);
+}
+
 void set_body(HttpRequest& request, SourceRange range) {
   request.head.headers.add_field("content-md5", encode_base64(range.md5));
   request.body = std::move(range.pieces);
@@ -62,7 +67,7 @@ Task<> KeyCopier::copy_key(KeyCopy& copy) {
 Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   std::optional<SourceObject> source =
       co_await SourceObject::find(runtime_, client_, bucket_, copy.key);
-  const bool is_preserved = co_await probe_.is_key_preserved(copy.key);
+  const bool is_preserved = !is_key_renamed(copy.key, copy.limits);
   if (!source) {
     if (is_preserved) co_await delete_copy(copy);
     co_return;
@@ -70,15 +75,41 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   if (!is_preserved) {
     throw_error(StatusCode::kInvalidArgument, "the destination refuses or renames this key");
   }
+  if ((copy.limits & kNestedKeyLimit) == 0) co_return co_await write_copy(copy, *source);
+  co_await require_no_parent(copy.key);
+  co_await require_no_child(copy.key);
+  co_await write_copy(copy, *source);
+  // A parent that was created meanwhile may not have seen this copy.
+  co_await require_no_parent(copy.key);
+}
+
+Task<> KeyCopier::require_no_parent(const std::string& key) {
+  for (size_t end = key.find('/', 1); end != std::string::npos; end = key.find('/', end + 1)) {
+    const std::string parent_key = key.substr(0, end);
+    const auto parent = co_await SourceObject::find(runtime_, client_, bucket_, parent_key);
+    if (parent) throw_nesting_error(parent_key);
+  }
+}
+
+// A listing of the source would ask every node.
+Task<> KeyCopier::require_no_child(const std::string& key) {
+  if (key.ends_with('/')) co_return;
+  const std::string no_token;
+  const std::string prefix = key + "/";
+  const RemotePage page = co_await remote_.list_keys(no_token, 1, prefix);
+  if (!page.keys.empty()) throw_nesting_error(page.keys.front());
+}
+
+Task<> KeyCopier::write_copy(KeyCopy& copy, SourceObject& source) {
   CopyState state = CopyState::kDifferent;
-  if (copy.may_be_equal) state = co_await compare_copy(*source, remote_);
+  if (copy.may_be_equal) state = co_await compare_copy(source, remote_);
   if (state == CopyState::kEqual) co_return;
-  const ObjectInfo& info = source->get_info();
-  if (state == CopyState::kDifferent) {
+  const ObjectInfo& info = source.get_info();
+  if (state == CopyState::kDifferent || (copy.is_from_sync && remote_.is_picket())) {
     const uint64_t limit_bytes =
         runtime_.get_time() < limit_end_time_ ? put_limit_bytes_ : kMaxRequestBytes;
     const bool is_multipart = info.size > limit_bytes || (info.part_count > 0 && info.size > 0);
-    Task<bool> write = is_multipart ? upload_copy(copy, *source) : put_copy(copy, *source);
+    Task<bool> write = is_multipart ? upload_copy(copy, source) : put_copy(copy, source);
     const bool has_sent_tags = co_await write;
     // A store that maps keys to paths may create only a directory.
     if (copy.key.ends_with('/') && !remote_.is_picket()) co_await require_attributes(info, remote_);

@@ -11,6 +11,9 @@ struct KeyCopy {
   std::string key;
   // The destination may have the object already, so comparing first may save its upload.
   bool may_be_equal = false;
+  // A sync gives a Picket cluster other tags with a new version, so that versioning keeps the old.
+  bool is_from_sync = false;
+  KeyLimits limits = 0;
   WriteLease lease;
 };
 
@@ -24,6 +27,9 @@ class KeyCopier {
 
  private:
   Task<> copy_present_state(KeyCopy& copy);
+  Task<> write_copy(KeyCopy& copy, SourceObject& source);
+  Task<> require_no_parent(const std::string& key);
+  Task<> require_no_child(const std::string& key);
   Task<> delete_copy(KeyCopy& copy);
   // These two return whether the request also carried the tags.
   Task<bool> put_copy(KeyCopy& copy, SourceObject& source);
@@ -41,7 +47,6 @@ class KeyCopier {
   ClientCore& client_;
   std::string bucket_;
   RemoteBucket& remote_;
-  KeyProbe probe_{runtime_, remote_};
   std::shared_ptr<UploadWindow> window_ = std::make_shared<UploadWindow>(runtime_);
   // Until `limit_end_time_`, a larger object is sent as parts, which have no deadline.
   uint64_t put_limit_bytes_ = 0;

@@ -7,13 +7,53 @@
 namespace picket::gateway {
 namespace {
 
-constexpr std::string_view kLeadingSlash = "/";
-constexpr auto kPatterns =
-    std::to_array<std::string_view>({kLeadingSlash, "//", "/./", "/../", "\\"});
+struct KeyPattern {
+  KeyLimits limit;
+  std::string_view text;     // It is searched in the key between two '/'.
+  std::string_view example;  // Follows the probe's prefix.
+};
 
-bool has_pattern(const std::string& key, std::string_view pattern) {
-  if (pattern == kLeadingSlash) return key.starts_with(pattern);
-  return (pattern == "//" ? key : "/" + key + "/").find(pattern) != std::string::npos;
+constexpr KeyLimits kLeadingSlashLimit = 2;
+constexpr KeyLimits kEmptySegmentLimit = 4;
+constexpr auto kPatterns = std::to_array<KeyPattern>({{kEmptySegmentLimit, "//", "/a//b"},
+                                                      {8, "/./", "/a/./b"},
+                                                      {16, "/../", "/a/../b"},
+                                                      {32, "\\", "/a\\b"},
+                                                      // MinIO's name for the key "a/".
+                                                      {64, "__XLDIR__/", "/a__XLDIR__"}});
+
+// Leaves no version behind, if the key may destroy versions.
+Task<> delete_probe(RemoteBucket& remote, const std::string& key, const std::string& version_id) {
+  if (!version_id.empty()) {
+    HttpRequest request = remote.make_request("DELETE", key);
+    request.head.query.add_field("versionId", version_id);
+    const HttpResponse response = co_await remote.send_request(request);
+    if (response.is_success()) co_return;
+  }
+  HttpRequest request = remote.make_request("DELETE", key);
+  const HttpResponse response = co_await remote.send_request(request);
+  remote.require_success(request, response);
+}
+
+// Writes `keys`, and returns whether the listing of `prefix` shows exactly those that have it.
+Task<bool> holds_keys(RemoteBucket& remote, const std::string& prefix,
+                      const std::vector<std::string>& keys) {
+  std::vector<std::string> version_ids;
+  for (const std::string& key : keys) {
+    HttpRequest request = remote.make_request("PUT", key);
+    request.body = {Buffer::from_string("probe")};
+    const HttpResponse response = co_await remote.send_request(request);
+    if (is_invalid_key_error(response) || (!response.is_success() && !version_ids.empty())) break;
+    remote.require_success(request, response);
+    version_ids.emplace_back(response.headers.get_value("x-amz-version-id"));
+  }
+  const std::string no_token;
+  const RemotePage page = co_await remote.list_keys(no_token, keys.size() + 1, prefix);
+  for (size_t index = version_ids.size(); index-- > 0;) {
+    co_await delete_probe(remote, keys[index], version_ids[index]);
+  }
+  co_return version_ids.size() == keys.size() &&
+      (keys.front().starts_with(prefix) ? page.keys == keys : page.keys.empty());
 }
 
 }  // namespace
@@ -24,43 +64,32 @@ bool is_invalid_key_error(const HttpResponse& response) {
          code.ends_with("InvalidResourceName");
 }
 
-Task<bool> KeyProbe::is_key_preserved(const std::string& key) {
-  if (remote_.is_picket() || PICKET_WEAKENED("replica_key_renamed")) co_return true;
-  for (const std::string_view pattern : kPatterns) {
-    if (!has_pattern(key, pattern)) continue;
-    if (!results_.contains(pattern)) {
-      const bool is_preserved = co_await probe_pattern(pattern);
-      results_[pattern] = is_preserved;
-    }
-    if (!results_[pattern]) co_return false;
+Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote) {
+  if (remote.is_picket() || PICKET_WEAKENED("replica_key_renamed")) co_return 0;
+  const std::string name = fmt::format("{}-{:016x}", kReplicationCheckKey, runtime.get_random());
+  std::map<KeyLimits, std::vector<std::string>> probes{
+      {kNestedKeyLimit, {fmt::format("{}-1-/a", name), fmt::format("{}-1-/a/b", name)}},
+      {kLeadingSlashLimit, {fmt::format("/{}-2-", name)}}};
+  for (const KeyPattern& pattern : kPatterns) {
+    probes[pattern.limit] = {fmt::format("{}-{}-{}", name, pattern.limit, pattern.example)};
   }
-  co_return true;
+  KeyLimits limits = 0;
+  for (const auto& probe : probes) {
+    const std::string prefix = fmt::format("{}-{}-", name, probe.first);
+    const bool is_held = co_await holds_keys(remote, prefix, probe.second);
+    if (!is_held) limits |= probe.first;
+  }
+  co_return limits;
 }
 
-Task<bool> KeyProbe::probe_pattern(std::string_view pattern) {
-  const std::string prefix = fmt::format("{}-{:016x}", kReplicationCheckKey, runtime_.get_random());
-  const std::string key =
-      pattern == kLeadingSlash ? "/" + prefix : fmt::format("{}/a{}b", prefix, pattern);
-  HttpRequest put = remote_.make_request("PUT", key);
-  const HttpResponse response = co_await remote_.send_request(put);
-  if (is_invalid_key_error(response)) co_return false;
-  remote_.require_success(put, response);
-  const bool is_preserved = co_await find_under_own_name(prefix, key);
-  HttpRequest removal = remote_.make_request("DELETE", key);
-  co_await remote_.send_request(removal);
-  co_return is_preserved;
-}
-
-// A sync may delete the temporary object, so its absence proves nothing.
-Task<bool> KeyProbe::find_under_own_name(const std::string& prefix, const std::string& key) {
-  const std::string no_token;
-  const RemotePage page = co_await remote_.list_keys(no_token, 1, prefix);
-  if (!page.keys.empty()) co_return page.keys.front() == key;
-  HttpRequest request = remote_.make_request("HEAD", key);
-  const HttpResponse response = co_await remote_.send_request(request);
-  remote_.require_success(request, response);
-  // Only a key with a leading slash is outside the listing.
-  co_return key.starts_with(kLeadingSlash);
+bool is_key_renamed(const std::string& key, KeyLimits limits) {
+  const std::string path = "/" + key + "/";
+  return ((limits & kLeadingSlashLimit) != 0 && key.starts_with('/')) ||
+         std::ranges::any_of(kPatterns, [&](const KeyPattern& pattern) {
+           return (limits & pattern.limit) != 0 &&
+                  (pattern.limit == kEmptySegmentLimit ? key : path).find(pattern.text) !=
+                      std::string::npos;
+         });
 }
 
 }  // namespace picket::gateway

@@ -1,32 +1,23 @@
-// Finds out whether the destination stores a key under its own name.
+// Finds the keys that another store cannot hold.
 //
-// Stores that map keys to paths write "/a", "./a" and "b/../a" as "a" without an error, and so
-// would overwrite or delete another key's copy. Before the first key with such a pattern, a gateway
-// writes a temporary object with that pattern, and looks for it under other names.
+// Stores that map keys to paths write "/a", "./a" and "b/../a" as "a", or hide "a/b" while "a"
+// exists, without an error. So the check of a new destination writes temporary objects with each
+// such pattern, and lists them.
 #pragma once
-
-#include <map>
 
 #include "gateway/replication/remote_bucket.h"
 
 namespace picket::gateway {
 
-class KeyProbe {
- public:
-  KeyProbe(Runtime& runtime, RemoteBucket& remote) : runtime_(runtime), remote_(remote) {}
+// Each bit stands for a pattern that the store cannot hold. The monitors store the value.
+using KeyLimits = uint32_t;
+// The store cannot hold both "a" and "a/b".
+inline constexpr KeyLimits kNestedKeyLimit = 1;
 
-  // Throws StatusError.
-  Task<bool> is_key_preserved(const std::string& key);
-
- private:
-  Task<bool> probe_pattern(std::string_view pattern);
-  Task<bool> find_under_own_name(const std::string& prefix, const std::string& key);
-
-  Runtime& runtime_;
-  RemoteBucket& remote_;
-  std::map<std::string_view, bool> results_;  // By pattern.
-};
-
+// Throws StatusError.
+Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote);
+// Whether the store refuses `key`, or would store it as another key.
+bool is_key_renamed(const std::string& key, KeyLimits limits);
 // Whether the destination has answered that no object can have the request's key.
 bool is_invalid_key_error(const HttpResponse& response);
 

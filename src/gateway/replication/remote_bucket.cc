@@ -16,6 +16,7 @@ constexpr seconds kSignatureLifetime{300};
 // It covers the offsets among the clocks of the destination's servers.
 constexpr Duration kMaxExpiryMargin = seconds(5);
 constexpr Duration kIdentificationLifetime = seconds(60);
+constexpr Duration kFailureCheckInterval = seconds(1);
 constexpr size_t kMaxListingBytes = size_t{8} << 20;
 constexpr size_t kMaxErrorMessageBytes = 300;
 
@@ -88,6 +89,10 @@ void RemoteBucket::presign_request(HttpRequest& request, WallSeconds last_second
 Task<Result<HttpResponse>> RemoteBucket::exchange_messages(const HttpRequest& request) {
   Result<HttpResponse> response = co_await client_.send_request(request);
   if (!response.ok()) co_return response;
+  if (!response->is_success() && identification_time_ &&
+      runtime_.get_time() - *identification_time_ > kFailureCheckInterval) {
+    identification_time_.reset();
+  }
   if (const auto time = parse_http_time(response->headers.get_value("date"))) {
     clock_ = {*time, runtime_.get_time()};
     if (response->is_success()) {
@@ -123,21 +128,21 @@ Task<HttpResponse> RemoteBucket::send_write(HttpRequest& request, WriteLease& le
   }
   PICKET_COVER("replica_write_outcome_unknown");
   lease.has_unknown_outcome = !PICKET_WEAKENED("replica_write_retried_before_expiry");
-  const Status failure = response.ok() ? describe_failure(request, *response) : response.status();
-  throw StatusError({StatusCode::kOutcomeUnknown, failure.message()});
+  throw StatusError(response.ok() ? describe_failure(request, *response) : response.status());
 }
 
 Status RemoteBucket::describe_failure(const HttpRequest& request,
                                       const HttpResponse& response) const {
   std::string text = fmt::format("{} in bucket {:?} at {} got {}", request.head.method, bucket_,
                                  client_.get_url().format_origin(), response.status);
-  if (const std::optional<std::string> code = find_response_text(response, "Code")) {
+  const std::optional<std::string> code = find_response_text(response, "Code");
+  if (code) {
     const std::string detail = *code + ": " + find_response_text(response, "Message").value_or("");
     text += fmt::format(" {:?}", detail.substr(0, kMaxErrorMessageBytes));
   }
-  // Only kInvalidArgument may depend on the key.
-  const bool is_refusal = response.status == 400 || response.status == 501;
-  return {is_refusal ? StatusCode::kInvalidArgument : StatusCode::kUnavailable, text};
+  // kInvalidArgument may concern only the key. If not, the next identify_server() fails.
+  const bool is_overload = response.status == 429 || code.value_or("").starts_with("SlowDown");
+  return {is_overload ? StatusCode::kOverloaded : StatusCode::kInvalidArgument, text};
 }
 
 void RemoteBucket::require_success(const HttpRequest& request, const HttpResponse& response) const {
@@ -148,7 +153,11 @@ Task<> RemoteBucket::identify_server() {
   if (identification_time_ && runtime_.get_time() - *identification_time_ < kIdentificationLifetime)
     co_return;
   const std::string no_token;
-  co_await list_keys(no_token, 0);
+  try {
+    co_await list_keys(no_token, 0);
+  } catch (const StatusError& error) {
+    throw StatusError({StatusCode::kUnavailable, error.what()});
+  }
   if (!identification_time_) {
     throw_error(StatusCode::kUnavailable, "the responses of {} have no Date header",
                 client_.get_url().format_origin());

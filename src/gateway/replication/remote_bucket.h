@@ -46,8 +46,8 @@ class RemoteBucket {
 
   // For a request that changes no object. Returns a response with any status.
   Task<HttpResponse> send_request(HttpRequest& request);
-  // Returns a response with any status that is a definite outcome. Otherwise it fails with
-  // kOutcomeUnknown, and nothing more may be written under `lease`.
+  // Returns a response with any status that is a definite outcome. Otherwise it fails and marks
+  // `lease`, under which nothing more may be written.
   Task<HttpResponse> send_write(HttpRequest& request, WriteLease& lease);
   void require_success(const HttpRequest& request, const HttpResponse& response) const;
 

@@ -33,6 +33,7 @@ struct ReplicatingGateway {
 
   Task<> deliver_event(FeedDelivery delivery) {
     const DeliveryResult result = co_await replication.deliver_event(delivery);
+    results.push_back(result);
     consumer->finish_delivery(delivery.id, result.outcome, 500ms);
   }
 
@@ -40,6 +41,7 @@ struct ReplicatingGateway {
   uint64_t owner_id = client.get_process().get_random() | 1;
   std::unique_ptr<FeedConsumer> consumer;
   BucketReplication replication;
+  std::deque<DeliveryResult> results;
   std::deque<Task<>> tasks;
 };
 
@@ -346,7 +348,8 @@ INSTANTIATE_TEST_SUITE_P(
 TEST(Replication, ObjectCrossesALinkThatIsTooNarrowForOnePut) {
   Sites sites;
   sites.store.get_latency = [](const HttpRequest& request) -> Duration {
-    return request.head.method == "PUT" ? 2min : 20ms;
+    return request.head.method == "PUT" && request.head.encoded_path.ends_with("/photo") ? 2min
+                                                                                         : 20ms;
   };
   sites.put("photo", std::string(kMebibyte, 'a'));
   sites.create_replication();
@@ -390,6 +393,23 @@ TEST(Replication, GatewayWithAnOldDestinationDeliversNothing) {
   sites.put("key", "body");
   sites.world.run_for(1min);
   EXPECT_TRUE(sites.store.bodies.empty());
+}
+
+TEST(Replication, DestinationIsDownOnlyIfItRefusesItsListingToo) {
+  Sites sites;
+  sites.create_replication();
+  ASSERT_TRUE(sites.wait_until_delivered());
+  const std::deque<DeliveryResult>& results = sites.gateways.front().results;
+  sites.store.choose_fate = [](const HttpRequest& request) {
+    return request.head.encoded_path.ends_with("/key") ? Fate::kForbidden : Fate::kServed;
+  };
+  sites.put("key", "body");
+  sites.world.run_for(10s);
+  ASSERT_GT(results.size(), 5);
+  EXPECT_TRUE(std::ranges::none_of(results, &DeliveryResult::is_destination_down));
+  sites.store.choose_fate = [](const auto&) { return Fate::kForbidden; };
+  sites.world.run_for(5s);
+  EXPECT_TRUE(results.back().is_destination_down);
 }
 
 TEST(Replication, AnotherGatewayContinuesTheSync) {

@@ -19,6 +19,7 @@ class StoreClient final : public HttpClient {
     if (wait_time < latency) co_return Status(StatusCode::kOutcomeUnknown, "timed out");
     const SimulatedStore::Fate fate = store_.choose_fate(request);
     if (fate == SimulatedStore::Fate::kServed) co_return store_.serve_request(request);
+    if (fate == SimulatedStore::Fate::kForbidden) co_return HttpResponse{.status = 403};
     if (fate == SimulatedStore::Fate::kRefused) co_return Status(StatusCode::kUnavailable, "down");
     store_.delayed_requests.push_back(request);
     co_return Status(StatusCode::kOutcomeUnknown, "the connection was reset");

@@ -14,6 +14,7 @@ class SimulatedStore {
  public:
   enum class Fate : uint8_t {
     kServed,
+    kForbidden,
     kRefused,  // Nothing is sent.
     kDelayed,  // The sender gets no response, and the request joins `delayed_requests`.
   };
