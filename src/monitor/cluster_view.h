@@ -73,6 +73,8 @@ struct NodeObservation {
   Epoch idle_replicas_epoch{};           // Of the map under which they were listed.
   bool is_returning = false;  // It has not listed them since its mark-out or change of disk.
   std::map<GroupId, NodeId> replacements;  // The node that took each of its replicas in this term.
+  uint32_t next_orphan_check_group = 0;    // S32: the lower ids can spare its orphans.
+  std::optional<TimePoint> orphan_check_failure_time;  // Since when that check has failed.
   // When a process whose boot must wait first asked for it, and its nonce.
   std::optional<std::pair<TimePoint, uint64_t>> contest;
 

@@ -7,6 +7,7 @@
 #include "monitor/erasure/former_holders.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/node_lifecycle.h"
+#include "monitor/placement/orphan_files.h"
 #include "monitor/placement/stray_replicas.h"
 
 namespace picket {
@@ -270,7 +271,9 @@ void Leader::release_strays(NodeId node) {
     send_monitor_message(runtime_, make_endpoint(node), reply);
   }
   *reply.mutable_replica_release() = resolve_stray_replicas(view_, planner_, node);
-  if (!reply.replica_release().groups().empty()) {
+  reply.mutable_replica_release()->set_orphans(resolve_orphans(view_, node));
+  if (!reply.replica_release().groups().empty() ||
+      reply.replica_release().orphans() != proto::ORPHANS_UNCHANGED) {
     send_monitor_message(runtime_, make_endpoint(node), std::move(reply));
   }
 }

@@ -212,6 +212,7 @@ bool HostedGroups::can_erase_group(GroupId id, Epoch released_interval_epoch) co
 // A group that stays is reported again, and so released again.
 void HostedGroups::erase_stray_groups(const proto::ReplicaRelease& release) {
   if (BootId{release.boot_id()} != context_.boot_id) return;
+  context_.store.set_orphan_release(release.orphans());
   for (const proto::ReplicaRelease::Group& released : release.groups()) {
     const GroupId id{released.group()};
     if (!can_erase_group(id, Epoch{released.interval_epoch()})) continue;

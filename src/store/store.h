@@ -403,6 +403,8 @@ class Store {
   virtual void set_map_epoch(Epoch epoch, bool may_have_kept_copy) = 0;
   // Calls `done` once that epoch is durable, or never if the disk has no space for it.
   virtual void sync_map_epoch(std::function<void()> done) = 0;
+  // S32: passes on the monitors' decision. Each start begins with ORPHANS_KEEP.
+  virtual void set_orphan_release(proto::OrphanRelease release) = 0;
 
   // The fragments of erasure-coded bodies (fragment_store.h). RecoveredState omits their tables.
   virtual FragmentStore& get_fragments() = 0;

@@ -157,18 +157,30 @@ bool StoreParts::has_every_body() const {
   });
 }
 
-// S17: until every group is whole again, an orphan may hold the last copy of a body. Their
-// space serves the refill only once every group has caught up with its peers.
+void StoreParts::set_orphan_release(proto::OrphanRelease release) {
+  if (std::exchange(orphan_release_, release) != release) update_orphan_protection();
+}
+
+// S17: an orphan may hold the last copy of a body, so its space serves the refill only once every
+// group has caught up with its peers. S32: a body directory outlives its data directory, whose
+// groups only the monitors know.
+void StoreParts::update_orphan_protection() {
+  const bool is_rolled_back = has_rolled_back_group();
+  files.set_orphan_protection(is_rolled_back);
+  if (!body_directory) return;
+  body_directory->get_files().set_orphan_protection(is_rolled_back ||
+                                                    orphan_release_ == proto::ORPHANS_KEEP);
+}
+
 void StoreParts::erase_orphans(uint64_t elapsed_ms) {
   disk_format::State& state = state_file.get_state();
   SegmentFiles& body_files = body_directory ? body_directory->get_files() : files;
   if (!files.has_orphans() && !body_files.has_orphans()) return state.clear_repaired_age_ms();
-  const bool is_rolled_back = has_rolled_back_group();
-  files.set_orphan_protection(is_rolled_back);
-  body_files.set_orphan_protection(is_rolled_back);
-  // An empty data directory may be a mount point without its disk, on every host of a group.
-  if (body_directory && groups.get_table_groups().empty()) return;
-  if (is_erasing_orphan_ || context.has_failed || is_rolled_back || !has_every_body()) return;
+  update_orphan_protection();
+  if (body_directory && body_files.has_orphans() && orphan_release_ != proto::ORPHANS_ERASE) return;
+  if (is_erasing_orphan_ || context.has_failed || has_rolled_back_group() || !has_every_body()) {
+    return;
+  }
   state.set_repaired_age_ms(state.repaired_age_ms() + elapsed_ms);
   if (state.repaired_age_ms() < count_milliseconds(context.settings.erase_time) / kOrphanDivisor) {
     return;

@@ -30,6 +30,7 @@ struct StoreParts {
   StateFile& update_state_file();
   // The log soon records that `object` is committed, if its body is in the body directory.
   void note_commit(GroupId group, const proto::ObjectRecord& object);
+  void set_orphan_release(proto::OrphanRelease release);
 
   Store::Listener listener;
   StoreContext context;
@@ -60,6 +61,7 @@ struct StoreParts {
   void resume_writes();
   [[nodiscard]] bool has_rolled_back_group() const;
   [[nodiscard]] bool has_every_body() const;
+  void update_orphan_protection();
   void erase_orphans(uint64_t elapsed_ms);
   void on_frame_durable(LocatedFrame& located);
   void on_batch_written();
@@ -73,6 +75,7 @@ struct StoreParts {
   std::optional<TimePoint> first_index_error_time_;
   TimePoint last_index_error_time_;
   bool is_erasing_orphan_ = false;
+  proto::OrphanRelease orphan_release_ = proto::ORPHANS_KEEP;  // Of the body directory.
 };
 
 // Frame numbers and positions jump by this much when the index is lost, beyond all earlier ones.

@@ -186,7 +186,7 @@ void ExtentAllocator::create_body_segment() {
   const uint64_t size = std::max(
       std::min(get_segment_size(), round_down_to_block(free_bytes / kUnallocatedSpaceDivisor)),
       awaited_bytes_);
-  if (files_.get_unallocated_bytes(0) >= size ||
+  if (files_.get_unallocated_bytes(0) >= size || files_.get_reclaimable_bytes() == 0 ||
       !files_.remove_orphan([this] { finish_operation({}); })) {
     files_.create_file(&Disk::create_append_file, pool_.allocate_extent_segment_id(), size,
                        std::bind_front(&ExtentAllocator::finish_operation, this));

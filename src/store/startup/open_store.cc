@@ -282,6 +282,10 @@ class SegmentStore final : public Store {
     });
   }
 
+  void set_orphan_release(proto::OrphanRelease release) override {
+    if (release != proto::ORPHANS_UNCHANGED) parts_->set_orphan_release(release);
+  }
+
   FragmentStore& get_fragments() override { return parts_->fragments; }
 
   [[nodiscard]] bool has_body_directory() const override {
@@ -385,6 +389,7 @@ class SegmentStore final : public Store {
     proto::BodyDiskReport& body = *report.mutable_body();
     parts_->context.body_queue->fill_report(body);
     body.set_data_capacity_bytes(report.capacity_bytes());
+    body.set_has_orphans(parts_->body_directory->get_files().has_orphans());
     body.set_data_free_bytes(parts_->pool.get_available_bytes());
     report.set_capacity_bytes(parts_->body_directory->get_files().get_capacity_bytes());
     report.set_index_bytes(0);

@@ -192,6 +192,9 @@ TEST_F(BodyDirectoryTest, TheBodiesOfALostDataDirectoryGiveWayToTheRefill) {
   index_state = {};
   restart();
   world.run_for(1s);
+  EXPECT_TRUE(store->get_disk_report().body().has_orphans());
+  EXPECT_LT(store->get_available_bytes(), 1 << 20);
+  store->set_orphan_release(proto::ORPHANS_REUSE_SPACE);
   for (int index = 0; index < count * 9 / 10; ++index) {
     wait_until([&] { return store->get_available_bytes() > kPhotoBytes; });
     const auto entry = put_object(kOtherGroup, std::to_string(index), kPhotoBytes);

@@ -1,0 +1,130 @@
+// S32: nodes that start with an empty data directory beside an intact body directory.
+#include "map/members.h"
+#include "simulation/scenarios/erasure_scenario.h"
+
+namespace picket::sim {
+namespace {
+
+constexpr size_t kPhotoBytes = 140'000;
+constexpr Duration kEraseTime = 40s;
+
+enum class Pressure : uint8_t { kDeadline, kSpace };
+
+class EmptyDataDirectories : public ErasureScenario, public testing::WithParamInterface<Pressure> {
+ protected:
+  void start_with_photos(std::vector<uint32_t> node_racks, uint64_t group_count, size_t count) {
+    options.node_racks = std::move(node_racks);
+    options.group_count = group_count;
+    options.body_directory_mask = UINT64_MAX;
+    options.settings["client_cache_bytes"] = "0";
+    options.settings["store_max_segment_bytes"] = "524288";
+    options.settings["store_reserve_bytes"] = "0";
+    if (GetParam() == Pressure::kDeadline) {
+      options.settings["store_erase_time_ms"] = std::to_string(kEraseTime / 1ms);
+    }
+    start_cluster(options);
+    values = put_objects("photo", count, kPhotoBytes);
+    run_for(2s);
+  }
+
+  // Stops `node`, and returns its previous image.
+  static ServerImage empty_data_directory(NodeServer& node) {
+    node.kill();
+    ServerImage image = node.save_image();
+    node.restore_image({.body_files = image.body_files});
+    SimulatedDisk& disk = node.get_body_disk();
+    if (GetParam() == Pressure::kSpace) disk.conditions.capacity_bytes = disk.get_used_bytes();
+    return image;
+  }
+
+  // Counts the files of `image` that have bodies, and are still in the body directory of `node`.
+  static size_t count_old_files(const NodeServer& node, const ServerImage& image) {
+    const DiskImage files = node.get_body_disk().get_image();
+    return std::ranges::count_if(image.body_files, [&](const auto& file) {
+      return file.first.starts_with("extents-") && file.second.size != 0 &&
+             files.contains(file.first);
+    });
+  }
+
+  void run_without_data_directories(const std::vector<NodeServer*>& nodes) {
+    std::map<NodeServer*, ServerImage> images;
+    for (NodeServer* node : nodes) images[node] = empty_data_directory(*node);
+    for (NodeServer* node : nodes) node->start();
+    run_for(kEraseTime);
+    for (NodeServer* node : nodes) {
+      node->kill();
+      images[node].body_files = node->get_body_disk().get_image();
+      node->restore_image(images[node]);
+      node->get_body_disk().conditions = {};
+    }
+    for (NodeServer* node : nodes) node->start();
+    wait_until_clean();
+  }
+
+  // Requires a refill without a command, and then the erasure of the old files.
+  void expect_refill(const std::map<NodeServer*, ServerImage>& images) {
+    for (const auto& [node, image] : images) {
+      ASSERT_NE(count_old_files(*node, image), 0);
+      node->get_body_disk().conditions.capacity_bytes = node->get_body_disk().get_used_bytes() * 3 / 2;
+      node->start();
+      wait_until_booted(*node);
+    }
+    wait_until_settled();
+    expect_values(values);
+    if (GetParam() != Pressure::kDeadline) return;
+    run_for(kEraseTime / 2);
+    for (const auto& [node, image] : images) EXPECT_EQ(count_old_files(*node, image), 0);
+  }
+};
+
+// The three nodes also receive other groups, which are complete and need space.
+TEST_P(EmptyDataDirectories, KeepTheLastReplicas) {
+  start_with_photos({0, 1, 2, 0, 1, 2, 0, 1, 2}, 32, 200);
+  run_without_data_directories({p, b, c});
+  expect_values(values);
+}
+
+// The group stays active and complete, because two of its members keep their data directories.
+TEST_P(EmptyDataDirectories, KeepTheLastFragments) {
+  start_with_photos({0, 1, 2, 3, 4, 5, 6, 7}, 1, 30);
+  set_erasure_code("2+2");
+  wait_until([&] { return count_rows(proto::CODING_CODED) == values.size(); });
+  wait_until_settled();
+  run_for(kEraseTime);
+  std::vector<NodeServer*> nodes;
+  for (const Member holder : get_set().holders) {
+    if (!contains_node(get_record().members, holder.node)) {
+      nodes.push_back(&cluster->get_node(holder.node));
+    }
+  }
+  ASSERT_GE(nodes.size(), 3);
+  run_without_data_directories(nodes);
+  wait_until_settled();
+  expect_values(values);
+}
+
+TEST_P(EmptyDataDirectories, OneReplicaIsRefilled) {
+  start_with_photos({0, 1, 2}, 2, 150);
+  expect_refill({{c, empty_data_directory(*c)}});
+}
+
+TEST_P(EmptyDataDirectories, TwoHoldersAreRefilled) {
+  start_with_photos({0, 1, 2, 3, 4, 5, 6, 7}, 1, 150);
+  set_erasure_code("2+2");
+  wait_until([&] { return count_rows(proto::CODING_CODED) == values.size(); }, 2min);
+  wait_until_settled();
+  std::map<NodeServer*, ServerImage> images;
+  for (const Member holder : get_set().holders) {
+    if (images.size() == 2 || contains_node(get_record().members, holder.node)) continue;
+    NodeServer& node = cluster->get_node(holder.node);
+    images[&node] = empty_data_directory(node);
+  }
+  ASSERT_EQ(images.size(), 2);
+  expect_refill(images);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pressures, EmptyDataDirectories,
+                         testing::Values(Pressure::kDeadline, Pressure::kSpace));
+
+}  // namespace
+}  // namespace picket::sim
