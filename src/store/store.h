@@ -399,7 +399,7 @@ class Store {
   // Is durable after the next probe of the disk, or write_checkpoint().
   virtual void set_scrub_schedule(ScrubSchedule schedule) = 0;
   // Records the node's map, and whether a replica may be a kept copy in it (S17). Is durable
-  // likewise.
+  // likewise. The first call follows the boot's set_rolled_back() calls.
   virtual void set_map_epoch(Epoch epoch, bool may_have_kept_copy) = 0;
   // Calls `done` once that epoch is durable, or never if the disk has no space for it.
   virtual void sync_map_epoch(std::function<void()> done) = 0;

@@ -55,9 +55,17 @@ void SegmentPool::finish_recovery(uint64_t head_id) {
   for (const SegmentMap* map : {&segments_, &extents_}) {
     for (const auto& [id, segment] : *map) {
       if (segment.size < segment.name.size && !is_in_body_directory(id)) lost_ids_.insert(id);
+      if (is_in_body_directory(id) && segment.size > segment.end_offset &&
+          !PICKET_WEAKENED("store_erase_unknown_tail")) {
+        longer_ids_.insert(id);
+      }
       update_liveness(segment);
     }
   }
+}
+
+void SegmentPool::close_longer_files() {
+  for (const uint64_t id : std::exchange(longer_ids_, {})) update_liveness(get_segment(id));
 }
 
 void SegmentPool::on_tick() {
@@ -116,7 +124,9 @@ uint64_t SegmentPool::get_age(uint64_t id) const {
 }
 
 bool SegmentPool::is_closed(uint64_t id) const {
-  if (is_extent_segment(id)) return first_open_id_ != 0 && !open_extent_space_.contains(id);
+  if (is_extent_segment(id)) {
+    return first_open_id_ != 0 && !open_extent_space_.contains(id) && !longer_ids_.contains(id);
+  }
   return id < first_open_id_ && id != copy_id_;
 }
 

@@ -41,6 +41,10 @@ class SegmentPool {
             const std::map<uint64_t, disk_format::FileRow>& file_rows);
   // Until then no segment is closed, because the replay may still refer to it.
   void finish_recovery(uint64_t head_id);
+  // S32: a file in the body directory that is longer than the index knows may hold the bodies of a
+  // newer data directory. It counts as open, and so loses nothing, until close_longer_files().
+  [[nodiscard]] bool has_longer_files() const { return !longer_ids_.empty(); }
+  void close_longer_files();
   void on_tick();
   // Adds the file rows that have changed.
   void collect_changes(std::vector<IndexChange>& changes);
@@ -170,6 +174,7 @@ class SegmentPool {
   std::map<uint64_t, uint64_t> open_extent_space_;  // By segment: the bytes not yet counted.
   std::set<uint64_t> dead_ids_;
   std::set<uint64_t> lost_ids_;
+  std::set<uint64_t> longer_ids_;
   std::set<uint64_t> changed_ids_;  // Their file rows are out of date.
   std::deque<Segment> released_files_;
   uint64_t head_id_ = 1;

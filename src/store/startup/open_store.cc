@@ -272,6 +272,7 @@ class SegmentStore final : public Store {
 
   void set_map_epoch(Epoch epoch, bool may_have_kept_copy) override {
     disk_format::State& state = parts_->state_file.get_state();
+    parts_->has_booted = true;
     state.set_map_epoch(to_number(epoch));
     if (!may_have_kept_copy) state.set_checked_loss_epoch(to_number(epoch));
   }

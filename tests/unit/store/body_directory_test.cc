@@ -24,6 +24,24 @@ class BodyDirectoryTest : public BodyStoreTest {
     return restart_with(body_disk.get_image());
   }
 
+  // Runs an old data directory that knows only the start of a file, with a dead body in it. Returns
+  // a later body of that file.
+  proto::LogEntry run_old_data_directory() {
+    settings.erase_time = 20s;
+    put_photos(2);
+    delete_object("0");
+    write_checkpoint();
+    const sim::DiskImage old_files = disk.get_image();
+    const MemoryIndexState old_index = index_state;
+    const proto::LogEntry later = put_object(kGroup, "later", kPhotoBytes);
+    stop_process();
+    disk.restore_image(old_files);
+    index_state = old_index;
+    restart();
+    world.run_for(settings.erase_time);
+    return later;
+  }
+
   // Returns the missing count of a copy that lacks the last three bodies of its only file.
   uint64_t restore_shorter_file(bool has_checkpoint) {
     put_photos(4, "old");
@@ -181,6 +199,23 @@ TEST_F(BodyDirectoryTest, AnEmptyDataDirectoryErasesNoBodyAndTheRightOneMayRetur
   index_state = right_index;
   restart();
   for (const proto::LogEntry& photo : photos) expect_body(photo);
+}
+
+TEST_F(BodyDirectoryTest, AnOldDataDirectoryErasesLaterBodiesOnlyOnceItHasCaughtUp) {
+  const proto::LogEntry later = run_old_data_directory();
+  EXPECT_TRUE(is_on_body_disk(later));
+  wait_for_position(store->set_rolled_back(kGroup, true));
+  store->set_map_epoch(Epoch{9}, false);
+  world.run_for(settings.erase_time);
+  EXPECT_TRUE(is_on_body_disk(later));
+  store->set_rolled_back(kGroup, false);
+  world.run_for(settings.erase_time);
+  EXPECT_FALSE(is_on_body_disk(later));
+}
+
+TEST_F(BodyDirectoryTest, WithoutTheLengthCheckAnOldDataDirectoryErasesLaterBodies) {
+  test_hooks.weakened_rule = "store_erase_unknown_tail";
+  EXPECT_FALSE(is_on_body_disk(run_old_data_directory()));
 }
 
 TEST_F(BodyDirectoryTest, TheBodiesOfALostDataDirectoryGiveWayToTheRefill) {
