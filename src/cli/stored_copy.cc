@@ -19,7 +19,7 @@ namespace {
 
 // Opening a store would create one in any directory, and writes files that the node must own.
 void check_data_directory(const std::string& path) {
-  struct stat attributes{};
+  struct stat attributes {};
   if (stat((path + "/" + kIndexLockFileName).c_str(), &attributes) != 0) {
     throw_error(StatusCode::kNotFound, "{} is not a node's data directory: cannot access {} in it",
                 path, kIndexLockFileName);
@@ -53,7 +53,7 @@ StoredCopy::StoredCopy(const std::string& data_directory, const std::string& bod
   }
   store_ =
       get_or_throw(open_store(*loop_, *disk_, create_rocksdb_index(data_directory, store_settings_),
-                              store_settings_, {body_disk_.get()}));
+                              store_settings_, {body_disk_.get(), std::nullopt, "--body-dir"}));
   state_ = store_->start({.on_durable = [] {}, .on_missing_bodies_change = [](GroupId) {}});
   const std::vector<GroupId> aliases = list_aliases(group);
   const bool has_copy = retained_number != 0

@@ -33,6 +33,8 @@ struct DeploymentState {
   std::map<std::string, std::vector<std::string>> servers;  // By role.
   // By host. The index of a directory selects the node's port and the name of its file.
   std::map<std::string, std::vector<std::string>> data_dirs;
+  // By host, then by `body_dir`: the index in `data_dirs` of the node that last had it.
+  std::map<std::string, std::map<std::string, size_t>> body_dirs;
   DomainNumbers rack_numbers;  // Of the named racks.
   DomainNumbers host_racks;    // Of each host that has had a node.
   DomainNumbers zone_numbers;
@@ -41,8 +43,9 @@ struct DeploymentState {
   std::map<std::string, std::vector<std::string>> certificate_domains;
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(DeploymentState, format_version, initial_node_count,
-                                              servers, data_dirs, rack_numbers, host_racks,
-                                              zone_numbers, host_zones, certificate_domains)
+                                              servers, data_dirs, body_dirs, rack_numbers,
+                                              host_racks, zone_numbers, host_zones,
+                                              certificate_domains)
 };
 
 struct PlannedServer {
@@ -102,17 +105,29 @@ void check_host_spellings(const DeploymentState& state, const Inventory& invento
   }
 }
 
-// `known_dirs` may have two spellings of `data_dir` from release 0.3.0, so the exact one is first.
-// A node keeps its index when its data directory becomes its `body_dir`.
-size_t assign_data_dir_index(std::vector<std::string>& known_dirs, const std::string& data_dir,
-                             const std::string& body_dir) {
+std::string normalize_directory(const fs::path& directory) {
+  return (directory / "").lexically_normal();
+}
+
+// The state may have two spellings of `data_dir` from release 0.3.0, so the exact one is first.
+// A node keeps its index when its data directory becomes its `body_dir`, and the reverse.
+size_t assign_data_dir_index(DeploymentState& state, const InventoryHost& host,
+                             const std::string& data_dir, const std::string& body_dir) {
+  std::vector<std::string>& known_dirs = state.data_dirs[host.name];
   const auto find_directory = [&](const fs::path& directory) {
-    return std::ranges::find_if(known_dirs, [&](const fs::path& known_dir) {
-      return (known_dir / "").lexically_normal() == (directory / "").lexically_normal();
-    });
+    return std::ranges::find(known_dirs, normalize_directory(directory), normalize_directory);
   };
-  if (!body_dir.empty() && find_directory(data_dir) == known_dirs.end()) {
-    if (const auto moved = find_directory(body_dir); moved != known_dirs.end()) *moved = data_dir;
+  if (find_directory(data_dir) == known_dirs.end()) {
+    const auto& body_dirs = state.body_dirs[host.name];
+    const auto former = body_dirs.find(normalize_directory(data_dir));
+    if (!body_dir.empty()) {
+      if (const auto moved = find_directory(body_dir); moved != known_dirs.end()) *moved = data_dir;
+    } else if (former != body_dirs.end() && former->second < known_dirs.size() &&
+               std::ranges::count(host.node_data_dirs,
+                                  normalize_directory(known_dirs[former->second]),
+                                  normalize_directory) == 0) {
+      known_dirs[former->second] = data_dir;
+    }
   }
   const auto equivalent = find_directory(data_dir);
   if (equivalent == known_dirs.end() || std::ranges::count(known_dirs, data_dir) > 0) {
@@ -159,7 +174,7 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
     const std::optional<uint64_t> rack = find_domain_number(state.rack_numbers, host.rack);
     PICKET_CHECK(rack.has_value());
     const std::string body_dir = host.node_body_dirs.empty() ? "" : host.node_body_dirs[disk];
-    const size_t index = assign_data_dir_index(state.data_dirs[host.name], data_dir, body_dir);
+    const size_t index = assign_data_dir_index(state, host, data_dir, body_dir);
     if (index >= kMaxDataDirCount) {
       throw_error(StatusCode::kInvalidArgument, "host {} has had more than {} data directories",
                   host.name, kMaxDataDirCount);
@@ -170,7 +185,10 @@ void plan_host(DeploymentState& state, const InventoryHost& host,
                         {"data_dir", data_dir},
                         {"host", host.name},
                         {"rack", fmt::to_string(*rack)}});
-    if (!body_dir.empty()) node.values["body_dir"] = body_dir;
+    if (!body_dir.empty()) {
+      node.values["body_dir"] = body_dir;
+      state.body_dirs[host.name][normalize_directory(body_dir)] = index;
+    }
     if (!host.node_weights.empty()) node.values["weight"] = fmt::to_string(host.node_weights[disk]);
     node.server.rack = rack;
     if (const auto zone = find_domain_number(state.zone_numbers, host.zone)) {

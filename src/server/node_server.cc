@@ -15,6 +15,7 @@
 #include "server/reclaimer_supervisor.h"
 #include "server/server_process.h"
 #include "server/servers.h"
+#include "store/body_device/body_directory.h"
 #include "store/index/rocksdb_index.h"
 #include "store/startup/open_store.h"
 
@@ -29,7 +30,7 @@ std::string get_host_name() {
 
 // This uses the system's host name, because `host` may be set to anything.
 uint64_t get_file_system_id(const std::string& directory) {
-  struct stat info{};
+  struct stat info {};
   if (stat(directory.c_str(), &info) != 0) {
     throw std::system_error(errno, std::generic_category(), directory);
   }
@@ -65,6 +66,10 @@ std::unique_ptr<FileDisk> open_body_disk(IoLoop& loop, const ServerConfig& confi
   if (std::error_code error; std::filesystem::equivalent(config.body_dir, config.data_dir, error)) {
     throw_error(StatusCode::kInvalidArgument, "{}: body_dir and data_dir are both {}", config.path,
                 config.data_dir);
+  }
+  // The store sees only regular files.
+  if (std::error_code error; std::filesystem::exists(config.body_dir + "/index", error)) {
+    throw_if_failed(make_unfinished_move_error("index/"));
   }
   return get_or_throw(FileDisk::open(loop, config.body_dir, settings));
 }

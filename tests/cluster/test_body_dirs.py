@@ -1,6 +1,7 @@
 """Nodes with a body_dir, of which either device is lost, old, swapped, full or failing."""
 
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -179,8 +180,7 @@ def test_nodes_of_the_previous_release_move_to_body_dirs(start_cluster, previous
         assert "move everything but the extents-* files to data_dir" in refusal
         shutil.rmtree(new)
         new.mkdir()
-        subprocess.run(f"mv {old}/index* {old}/segment-* {old}/store-* {new}/", shell=True,
-                       check=True)
+        subprocess.run(get_move_command(old, new), shell=True, check=True)
         restart_and_repair(cluster, node_id)
         photos |= put_photos(cluster, f"after-{node_id}-", count=3)
     status = cluster.get_status()
@@ -200,3 +200,67 @@ def test_local_up_moves_the_extents_of_an_existing_cluster(start_cluster):
     cluster.start(body_dirs=True)
     assert holds_body(get_directory(cluster, 0), photos["photos/0"])
     check_photos(cluster, photos)
+
+
+def get_refusal(config):
+    """Returns the error of a node that must not start."""
+    return run_picket("node", "--config", config, expected_code=EXIT_USAGE).stderr
+
+
+def get_move_command(old, new):
+    manual = (Path(__file__).parents[2] / "docs/hardware.md").read_text()
+    command = re.search(r"cd /srv/hdd0/picket .*?\n\n", manual, re.DOTALL)[0]
+    return command.replace("/srv/hdd0/picket", str(old)).replace("/srv/ssd/picket-0", str(new))
+
+
+def test_an_interrupted_move_is_refused_and_can_be_repeated(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, groups=8, gateways=0, settings=SETTINGS)
+    photos = put_photos(cluster, "")
+    stop_node(cluster, 0, graceful=True)
+    old, new = get_directory(cluster, 0, "data_dir"), tmp_path / "ssd"
+    new.mkdir()
+    config = Path(cluster.get_process("node", 0)["config"])
+    old_config = shutil.copy(config, config.with_name("old.toml"))
+    config.write_text(config.read_text().replace(f"{old}", f"{new}") + f'body_dir = "{old}"\n')
+    command = get_move_command(old, new)
+    # SIGXFSZ ends the copy within its first large file.
+    assert subprocess.run(["bash", "-c", "ulimit -c 0 -f 64; " + command], check=False).returncode
+    assert "data_dir holds body-state" in get_refusal(old_config)
+    # The removal is interrupted too, and leaves only the index.
+    subprocess.run(command.replace("rm -r $files", "rm segment-* store-*"), shell=True, check=True)
+    assert "body_dir holds index/" in get_refusal(config)
+    subprocess.run(command, shell=True, check=True)
+    (old / "body-state").unlink()
+    assert "data_dir holds only extents-* files" in get_refusal(old_config)
+    (old / "body-state").touch()
+    restart_and_repair(cluster, 0)
+    log = (cluster.directory / "logs/node-0.log").read_text()
+    assert "the index is lost" not in log and "more bodies are missing" not in log
+    assert cluster.get_status()["nodes"][0]["incarnation"] == 1
+    check_photos(cluster, photos)
+
+
+def test_the_first_start_after_a_move_refuses_foreign_extents(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, groups=8, gateways=0, settings=SETTINGS)
+    put_photos(cluster, "")
+    for node_id in (0, 1):
+        stop_node(cluster, node_id, graceful=True)
+        (tmp_path / f"hdd{node_id}").mkdir()
+        for path in get_directory(cluster, node_id, "data_dir").glob("extents-*"):
+            shutil.move(path, tmp_path / f"hdd{node_id}")
+    config = Path(cluster.get_process("node", 0)["config"])
+    config.write_text(config.read_text() + f'body_dir = "{tmp_path}/hdd1"\n')
+    assert "data_dir knows none of its files" in get_refusal(config)
+    assert not (tmp_path / "hdd1/body-state").exists()
+    config.write_text(config.read_text().replace("/hdd1", "/hdd0"))
+    cluster.inject_fault("restart", "node:0")
+    cluster.wait_for_status(lambda status: status["nodes"][0]["up"], "the node is up")
+
+
+def test_read_copy_names_its_option_for_the_body_dir(cluster):
+    put_photos(cluster, "", count=1)
+    group = cluster.run_json("locate", "photos/0")["group"]
+    stop_node(cluster, 0, graceful=True)
+    arguments = ("read-copy", get_directory(cluster, 0, "data_dir"), group)
+    assert "--body-dir is not set" in cluster.run(*arguments, expected_code=EXIT_USAGE).stderr
+    assert b"photos/0" in cluster.run(*arguments, "--body-dir", get_directory(cluster, 0)).stdout

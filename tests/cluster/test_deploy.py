@@ -57,6 +57,11 @@ def test_nodes_keep_their_ids_when_their_directories_become_body_dirs(tmp_path):
                              ('["/hdd0", "/hdd0"]', "its own directory"),
                              ('["/hdd0", "/ssd"]', "its own directory")):
         assert error in deploy_nodes(moved + body_dirs, expected_code=EXIT_USAGE).stderr
+    assert list_nodes(deploy_nodes('data_dirs = ["/hdd0", "/hdd1"]')) == nodes
+    # The former body_dir is a further node if the data_dir stays in use.
+    deploy_nodes(moved + '["/hdd0", "/hdd1"]')
+    extended = list_nodes(deploy_nodes('data_dirs = ["/ssd/0", "/ssd/1", "/hdd0"]'))
+    assert set(nodes) < set(extended) and len(set(extended)) == len(nodes) * 3 // 2
 
 
 def test_later_runs_keep_ids_and_secrets(tmp_path):

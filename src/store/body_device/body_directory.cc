@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "store/segments/extent_format.h"
 
 namespace picket {
 namespace {
@@ -40,6 +41,13 @@ std::map<uint64_t, KnownFile> list_known_files(const BodyDirectory::FileRows& ro
 
 }  // namespace
 
+Status make_unfinished_move_error(std::string_view name) {
+  return {StatusCode::kInvalidArgument,
+          fmt::format("body_dir holds {}, which is part of a data directory: move everything but "
+                      "the extents-* files to data_dir, as in docs/hardware.md",
+                      name)};
+}
+
 Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& boot,
                            FoundSegments& segments) {
   if (!segments.extents.empty()) {
@@ -71,12 +79,10 @@ Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& 
                         state.boot().node(), is_other_cluster ? " of another cluster" : "",
                         to_number(node_))};
   }
-  if (std::ranges::count(*files, kStateFileName, &FileInfo::name) != 0) {
-    return {StatusCode::kInvalidArgument,
-            fmt::format("body_dir holds {}, so it is a data directory: move everything but the "
-                        "extents-* files to data_dir",
-                        kStateFileName)};
-  }
+  const auto data_file = std::ranges::find_if(*files, [](const FileInfo& file) {
+    return file.name.starts_with("segment-") || file.name.starts_with("store-");
+  });
+  if (data_file != files->end()) return make_unfinished_move_error(data_file->name);
   // One by one, because a restore may have left several files with one id.
   for (const FileInfo& file : *files) {
     Result<FoundSegments> found = find_segments({file});
@@ -85,6 +91,31 @@ Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& 
     duplicate_files_.merge(found->extents);
   }
   return {};
+}
+
+Status BodyDirectory::check_moved_files(const disk_format::Checkpoint& checkpoint,
+                                        const FileRows& rows, const std::vector<ScannedItem>& log,
+                                        const FoundSegments& segments) {
+  // With a previous token, the node may have written extents before its first state file.
+  if (state_file_.get_state().sequence() != 0 || checkpoint.has_previous_body_token()) return {};
+  const std::map<uint64_t, KnownFile> known = list_known_files(rows, log);
+  Disk& disk = context_.body_queue->get_disk();
+  const Segment* foreign = nullptr;
+  for (const auto& [id, segment] : segments.extents) {
+    const auto file = known.find(id);
+    if (file != known.end() && (file->second.salt == 0 || file->second.salt == segment.name.salt)) {
+      return {};
+    }
+    if (foreign != nullptr) continue;
+    // The index does not know the spares, which hold no body.
+    const Result<Buffer> header = disk.read_blocking(segment.file_name, 0, kExtentHeaderBytes);
+    if (header.ok() && decode_frame(header->view(), segment.name, 0).ok()) foreign = &segment;
+  }
+  if (foreign == nullptr) return {};
+  return {StatusCode::kInvalidArgument,
+          fmt::format("body_dir has no owner yet, and data_dir knows none of its files, such as "
+                      "{}: set both to the directories of one node, or empty body_dir",
+                      foreign->file_name)};
 }
 
 void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileRows& rows,

@@ -17,6 +17,9 @@
 
 namespace picket {
 
+// The error for a body directory that still holds `name`, which belongs in the data directory.
+Status make_unfinished_move_error(std::string_view name);
+
 class BodyDirectory {
  public:
   using FileRows = std::map<uint64_t, disk_format::FileRow>;
@@ -24,11 +27,15 @@ class BodyDirectory {
   BodyDirectory(StoreContext& context, SegmentPool& pool, IndexWriter& writer, GroupTable& groups)
       : context_(context), pool_(pool), writer_(writer), groups_(groups) {}
 
-  // These three block, and are called in this order.
+  // These four block, and are called in this order.
 
   // Adds its files to `segments`, which are those of the data directory with `boot`. Fails if it
   // belongs to another cluster, or to another than `node`, which defaults to that of `boot`.
   Status load(std::optional<NodeId> node, const disk_format::Boot& boot, FoundSegments& segments);
+  // A directory has no recorded owner directly after a move. Fails if it then holds bodies, and
+  // neither `rows` nor `log` name any of its files.
+  Status check_moved_files(const disk_format::Checkpoint& checkpoint, const FileRows& rows,
+                           const std::vector<ScannedItem>& log, const FoundSegments& segments);
   // Keeps the extent segments that `rows` or `log` name, and adds those that are absent.
   void match_files(const disk_format::Checkpoint& checkpoint, FileRows& rows,
                    const std::vector<ScannedItem>& log, FoundSegments& segments);

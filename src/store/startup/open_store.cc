@@ -449,11 +449,11 @@ Result<std::unique_ptr<Store>> open_store(Runtime& runtime, Disk& disk,
                                           const StoreSettings& settings, BodyDisk body_disk) {
   const std::shared_ptr<KeyValueIndex> shared_index = std::move(index);
   auto parts = std::make_unique<StoreParts>(runtime, disk, body_disk.disk, shared_index, settings);
-  Result<RecoveredState> recovered = recover_store(*parts, false, body_disk.node);
+  Result<RecoveredState> recovered = recover_store(*parts, false, body_disk);
   if (recovered.status().code() == StatusCode::kCorruption) {
     log(LogLevel::kError, "the index cannot be used: {}", recovered.status().message());
     parts = std::make_unique<StoreParts>(runtime, disk, body_disk.disk, shared_index, settings);
-    recovered = recover_store(*parts, true, body_disk.node);
+    recovered = recover_store(*parts, true, body_disk);
   }
   if (!recovered.ok()) {
     return Status(recovered.status().code(),

@@ -14,8 +14,9 @@
 namespace picket {
 
 struct BodyDisk {
-  Disk* disk = nullptr;        // Null: the data directory holds the large bodies too.
-  std::optional<NodeId> node;  // Its owner. If empty, that of the data directory.
+  Disk* disk = nullptr;                  // Null: the data directory holds the large bodies too.
+  std::optional<NodeId> node;            // Its owner. If empty, that of the data directory.
+  const char* option_name = "body_dir";  // How the user names the directory, for errors.
 };
 
 // Recovers the store, and blocks while it does. `index` is not yet open. It fails only for an I/O

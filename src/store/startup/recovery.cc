@@ -230,11 +230,28 @@ void load_parts(StoreParts& parts, FoundSegments segments, const ScannedLog& sca
   parts.writer.load(std::move(image.totals), std::move(image.checksum));
 }
 
+// Fails for what a move to two directories leaves behind, which would count as an empty disk.
+Status check_data_directory(const std::vector<FileInfo>& files, const FoundSegments& segments) {
+  const auto has_file = [&](const char* name) {
+    return std::ranges::count(files, name, &FileInfo::name) != 0;
+  };
+  if (!has_file(kBodyStateFileName) &&
+      (segments.extents.empty() || !segments.log.empty() || has_file(kStateFileName))) {
+    return {};
+  }
+  return {StatusCode::kInvalidArgument,
+          fmt::format("data_dir holds {}, so it is a body directory: finish the move in "
+                      "docs/hardware.md and set it as body_dir, or empty it",
+                      has_file(kBodyStateFileName) ? kBodyStateFileName : "only extents-* files")};
+}
+
 // Lists the segments of both directories, unless those do not belong together.
 Result<FoundSegments> list_segments(StoreParts& parts, const std::vector<FileInfo>& files,
                                     std::optional<NodeId> node) {
   Result<FoundSegments> found = find_segments(files);
-  if (!found.ok() || !parts.body_directory) return found;
+  if (!found.ok()) return found;
+  if (Status status = check_data_directory(files, *found); !status.ok()) return status;
+  if (!parts.body_directory) return found;
   const disk_format::Boot& boot = parts.state_file.get_state().boot();
   const Status status = parts.body_directory->load(node, boot, *found);
   if (!status.ok()) return status;
@@ -261,7 +278,7 @@ Status write_index(StoreParts& parts, bool is_open, bool has_damage,
 }  // namespace
 
 Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index,
-                                     std::optional<NodeId> node) {
+                                     const BodyDisk& body_disk) {
   const StoreContext& context = parts.context;
   const Result<std::vector<FileInfo>> files = context.disk.list_files();
   if (!files.ok()) return files.status();
@@ -269,7 +286,7 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index,
   Status status = parts.state_file.load(reader, *files);
   if (!status.ok()) return status;
   const disk_format::State& state = parts.state_file.get_state();
-  Result<FoundSegments> found = list_segments(parts, *files, node);
+  Result<FoundSegments> found = list_segments(parts, *files, body_disk.node);
   if (!found.ok()) return found.status();
   FoundSegments segments = std::move(*found);
   const bool needs_checkpoint = !is_log_complete(segments.log, state, context.settings);
@@ -289,12 +306,18 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index,
       image->checkpoint ? *image->checkpoint
                         : make_first_checkpoint(segments, state, is_index_lost);
   if (checkpoint.body_token() != 0 && !parts.body_directory) {
-    return Status(
-        StatusCode::kInvalidArgument,
-        "the data directory keeps its large bodies in a body directory, and body_dir is not set");
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("the data directory keeps its large bodies in a body directory, and "
+                              "{} is not set",
+                              body_disk.option_name));
   }
   Result<ScannedLog> scanned = scan_log(reader, segments.log, checkpoint.tail(), state);
   if (!scanned.ok()) return scanned.status();
+  if (parts.body_directory && !is_index_lost) {
+    status = parts.body_directory->check_moved_files(checkpoint, image->file_rows, scanned->items,
+                                                     segments);
+    if (!status.ok()) return status;
+  }
   if (is_index_lost) scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
   if (is_index_lost || checkpoint.damaged()) parts.state_file.get_state().clear_repaired_age_ms();
   if (checkpoint.tail().frame_number() < state.min_index_number()) {

@@ -65,7 +65,8 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
   void expect_refill(const std::map<NodeServer*, ServerImage>& images) {
     for (const auto& [node, image] : images) {
       ASSERT_NE(count_old_files(*node, image), 0);
-      node->get_body_disk().conditions.capacity_bytes = node->get_body_disk().get_used_bytes() * 3 / 2;
+      node->get_body_disk().conditions.capacity_bytes =
+          node->get_body_disk().get_used_bytes() * 3 / 2;
       node->start();
       wait_until_booted(*node);
     }
