@@ -24,6 +24,23 @@ Recovery therefore reads the location again before it asks a peer.
 The log learned of a commit only with the group's next entry. After a lost body device, every idle group thus ended with an uncommitted entry without a body, and was
 rolled back. `RECORD_COMMIT` narrows that to the last tick.
 
+## The files of another data directory
+
+A node with an empty `data_dir` cannot tell a dead SSD from one that is not mounted. The first rule kept the unknown files while the node had no table, or a rolled-back one.
+A test with nine nodes refuted it: an inactive group has no table, so three such nodes filled their other groups, and erased the last copies of their common one.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the files until an operator empties the directory | Rejected: a disk that is 75% full cannot be refilled, and the erasure deadline passes. |
+| Keep them while the map names a retired incarnation of the node | Rejected: the map drops retired holders at once, and never names strays. |
+| Wait for three complete members, as for a stray | Rejected for space: with three nodes, the third needs that space. |
+| The monitors check every group, and answer each report | Chosen (S32) |
+
+The check covers 4,096 groups for each report of a node that has such files. Its cost is that one unavailable body anywhere stops a refill that needs the space.
+A release is revoked only after 3 s of failed checks, because a node without space refuses puts. That is safe: each boot starts without a release, so the last members to lose their SSDs get none.
+
+An old copy of `data_dir` had the same fault within one file: a sweep took the bodies beyond the known end for dead.
+
 ## One operation for a photo
 
 The header with the block checksums precedes the body, so a range read took two seeks.

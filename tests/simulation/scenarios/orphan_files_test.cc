@@ -23,6 +23,9 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
       options.settings["store_erase_time_ms"] = std::to_string(kEraseTime / 1ms);
     }
     start_cluster(options);
+    // Otherwise a lower capacity would lower a node's share.
+    for (const NodeServer& node : cluster->get_nodes())
+      change_node(node, proto::NODE_SET_WEIGHT, 1);
     values = put_objects("photo", count, kPhotoBytes);
     run_for(2s);
   }
@@ -46,13 +49,21 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
     });
   }
 
-  void run_without_data_directories(const std::vector<NodeServer*>& nodes) {
+  void run_without_data_directories(
+      const std::vector<NodeServer*>& nodes, const std::function<void()>& on_booted = [] {}) {
     std::map<NodeServer*, ServerImage> images;
-    for (NodeServer* node : nodes) images[node] = empty_data_directory(*node);
+    std::map<NodeServer*, size_t> file_counts;
+    for (NodeServer* node : nodes) {
+      images[node] = empty_data_directory(*node);
+      file_counts[node] = count_old_files(*node, images[node]);
+    }
     for (NodeServer* node : nodes) node->start();
+    for (NodeServer* node : nodes) wait_until_booted(*node);
+    on_booted();
     run_for(kEraseTime);
     for (NodeServer* node : nodes) {
       node->kill();
+      EXPECT_EQ(count_old_files(*node, images[node]), file_counts[node]);
       images[node].body_files = node->get_body_disk().get_image();
       node->restore_image(images[node]);
       node->get_body_disk().conditions = {};
@@ -85,7 +96,7 @@ TEST_P(EmptyDataDirectories, KeepTheLastReplicas) {
   expect_values(values);
 }
 
-// The group stays active and complete, because two of its members keep their data directories.
+// The group stays active and complete, because its members keep their data directories.
 TEST_P(EmptyDataDirectories, KeepTheLastFragments) {
   start_with_photos({0, 1, 2, 3, 4, 5, 6, 7}, 1, 30);
   set_erasure_code("2+2");
@@ -99,7 +110,10 @@ TEST_P(EmptyDataDirectories, KeepTheLastFragments) {
     }
   }
   ASSERT_GE(nodes.size(), 3);
-  run_without_data_directories(nodes);
+  // Without a role, they have no table that lacks a fragment.
+  run_without_data_directories(nodes, [&] {
+    for (NodeServer* node : nodes) change_node(*node, proto::NODE_MARK_OUT);
+  });
   wait_until_settled();
   expect_values(values);
 }
