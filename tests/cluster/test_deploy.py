@@ -61,7 +61,7 @@ def test_nodes_keep_their_ids_when_their_directories_become_body_dirs(tmp_path):
     # The former body_dir is a further node if the data_dir stays in use.
     deploy_nodes(moved + '["/hdd0", "/hdd1"]')
     extended = list_nodes(deploy_nodes('data_dirs = ["/ssd/0", "/ssd/1", "/hdd0"]'))
-    assert set(nodes) < set(extended) and len(set(extended)) == len(nodes) * 3 // 2
+    assert set(nodes) < set(extended) and len(set(extended)) == len(nodes) + 3
 
 
 def test_later_runs_keep_ids_and_secrets(tmp_path):
