@@ -19,7 +19,7 @@ namespace {
 
 // Opening a store would create one in any directory, and writes files that the node must own.
 void check_data_directory(const std::string& path) {
-  struct stat attributes {};
+  struct stat attributes{};
   if (stat((path + "/" + kIndexLockFileName).c_str(), &attributes) != 0) {
     throw_error(StatusCode::kNotFound, "{} is not a node's data directory: cannot access {} in it",
                 path, kIndexLockFileName);

@@ -268,8 +268,8 @@ class ClusterView {
   void grow_nodes();
   // One of a node's lists of peers, with the inverse list that each of those peers has.
   struct Relation {
-    std::vector<NodeId> NodeObservation::*peers;
-    std::vector<NodeId> NodeObservation::*reporters;
+    std::vector<NodeId> NodeObservation::* peers;
+    std::vector<NodeId> NodeObservation::* reporters;
   };
   static constexpr Relation kSuspicion{&NodeObservation::suspects, &NodeObservation::accusers};
   static constexpr Relation kStall{&NodeObservation::stalled_peers,

@@ -30,7 +30,7 @@ std::string get_host_name() {
 
 // This uses the system's host name, because `host` may be set to anything.
 uint64_t get_file_system_id(const std::string& directory) {
-  struct stat info {};
+  struct stat info{};
   if (stat(directory.c_str(), &info) != 0) {
     throw std::system_error(errno, std::generic_category(), directory);
   }
