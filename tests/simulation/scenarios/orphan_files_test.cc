@@ -72,8 +72,10 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
     wait_until_clean();
   }
 
-  // Requires a refill without a command, and then the erasure of the old files.
-  void expect_refill(const std::map<NodeServer*, ServerImage>& images) {
+  // Requires a refill, and then the erasure of the old files.
+  void expect_refill(
+      const std::map<NodeServer*, ServerImage>& images,
+      const std::function<void()>& on_booted = [] {}) {
     for (const auto& [node, image] : images) {
       ASSERT_NE(count_old_files(*node, image), 0);
       node->get_body_disk().conditions.capacity_bytes =
@@ -81,6 +83,7 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
       node->start();
       wait_until_booted(*node);
     }
+    on_booted();
     wait_until_settled();
     expect_values(values);
     if (GetParam() != Pressure::kDeadline) return;
@@ -121,6 +124,16 @@ TEST_P(EmptyDataDirectories, KeepTheLastFragments) {
 TEST_P(EmptyDataDirectories, OneReplicaIsRefilled) {
   start_with_photos({0, 1, 2}, 2, 150);
   expect_refill({{c, empty_data_directory(*c)}});
+}
+
+TEST_P(EmptyDataDirectories, TwoReplicasAreRefilledAfterAnAcceptedLoss) {
+  start_with_photos({0, 1, 2}, 2, 150);
+  expect_refill({{b, empty_data_directory(*b)}, {c, empty_data_directory(*c)}}, [&] {
+    run_for(5s);
+    proto::AdminRequest request;
+    request.mutable_accept_loss()->set_all(true);
+    ASSERT_TRUE(client->run_command(request).ok());
+  });
 }
 
 TEST_P(EmptyDataDirectories, TwoHoldersAreRefilled) {
