@@ -106,8 +106,10 @@ bool HotKeyDetector::has_surge(const Slot& slot, TimePoint now) const {
   if (age < kSurgeWindow / 4 || !has_many_clients(slot)) return false;
   const Duration duration =
       std::max(age, slot.relay_count == 0 || slot.follows_surge ? kSurgeWindow : kWindow);
+  const double threshold = compute_threshold(slot, age);
   const double capacity =
-      compute_threshold(slot, age) * std::max(slot.relay_count, 1U) * to_seconds(duration);
+      std::max(threshold, compute_relay_rate(context_.map, threshold) * slot.relay_count) *
+      to_seconds(duration);
   return static_cast<double>(slot.read_count) > kSurgeFactor * capacity;
 }
 
@@ -127,15 +129,17 @@ void HotKeyDetector::end_window(Slot& slot, std::string_view key, TimePoint now,
           .follows_surge = is_surge || old_count == 0};
   if (!is_hot) return;
   // A saturated node sees only the part of a surge that it can receive.
+  const double relay_rate = compute_relay_rate(context_.map, threshold);
+  const double relays_per_load = threshold / relay_rate;
   const double count =
-      std::clamp(std::ceil(is_surge ? 2 * load : load),
+      std::clamp(std::ceil((is_surge ? 2 * load : load) * relays_per_load),
                  std::max(std::floor(kMinStepFactor * old_count), 1.0 * kMinRelayCount),
-                 kMaxStepFactor * std::max(old_count, kMinRelayCount));
+                 kMaxStepFactor * std::max<double>(old_count, kMinRelayCount * relays_per_load));
   slot.relay_count =
       static_cast<uint32_t>(std::min(count, 1.0 * get_max_relay_count(context_.map, key)));
   if (slot.relay_count == 0) return;
   PICKET_COVER("hot_key_published");
-  hot_keys_.publish_hint(slot.key_hash, {slot.relay_count, static_cast<uint32_t>(threshold)}, now);
+  hot_keys_.publish_hint(slot.key_hash, {slot.relay_count, static_cast<uint32_t>(relay_rate)}, now);
 }
 
 }  // namespace picket

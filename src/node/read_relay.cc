@@ -80,7 +80,8 @@ ReadRelay::~ReadRelay() = default;
 void ReadRelay::read_object(const ClientCall& call, const proto::ReadRequest& request) {
   if (!reader_) reader_ = std::make_unique<Reader>(context_.runtime, monitors_);
   ++read_count_;
-  const RelayTier tier = RelayTier::decode(request.tier());
+  RelayTier tier = RelayTier::decode(request.tier());
+  tier.is_in_large_cluster = is_large_cluster(context_.map);
   if (tier.get_parent().relay_count != 0) PICKET_COVER("relay_reads_from_relay");
   const ReadCall read = make_read_call(call, request, {});
   uint32_t relayed_count = request.relayed_count();

@@ -3,8 +3,8 @@
 //
 // The key's hash orders the healthy nodes outside its group. The first ones, six at most, are
 // the top tier, which reads from the members. Each further tier has up to six times as many
-// relays, and reads from the tier above. Any relay of a tier can take any request, so senders with
-// different maps or hints need not agree.
+// relays, or four times in a large cluster, and reads from the tier above. Any relay of a
+// tier can take any request, so senders with different maps or hints need not agree.
 #pragma once
 
 #include <cstdint>
@@ -24,8 +24,9 @@ class RelayTier;
 inline constexpr uint32_t kMinRelayCount = 3;
 
 struct RelayTier {
-  uint32_t relay_count = 0;  // 0 stands for the group's members.
-  uint32_t reads_per_s = 1;  // The requests that each relay should get.
+  uint32_t relay_count = 0;          // 0 stands for the group's members.
+  uint32_t reads_per_s = 1;          // The requests that each relay should get.
+  bool is_in_large_cluster = false;  // It is not encoded. Whoever uses the tier sets it.
 
   // Accepts any values.
   static RelayTier decode(const proto::RelayTier& tier);
@@ -42,6 +43,12 @@ struct RelayTier {
 
   bool operator==(const RelayTier&) const = default;
 };
+
+// A large cluster's nodes have less spare capacity, because few messages share a packet, and there
+// are more of them to use. So its relays get a lower rate each, and wait longer to share a request.
+bool is_large_cluster(const ClusterMap& map);
+// Returns the rate of one relay, for a key that is hot above `threshold` reads a second.
+double compute_relay_rate(const ClusterMap& map, double threshold);
 
 // Returns the most relays that the lowest tier of `key` can have, or 0 if it cannot have two.
 uint32_t get_max_relay_count(const ClusterMap& map, std::string_view key);

@@ -34,6 +34,33 @@ TEST(PopularKey, IsNotLimitedByItsThreeMembers) {
   EXPECT_LE(get_p99(later, CallKind::kHotRead), 50ms);
 }
 
+// The hosts are as busy as those of a large cluster, where few messages share a packet. They have
+// no capacity for 500 more requests a second.
+TEST(LargeClusterRelays, SaturateNoHost) {
+  CapacityCluster cluster({.rack_count = 13,
+                           .nodes_per_rack = 10,
+                           .groups_per_node = 10,
+                           .client_count = 200,
+                           .warms_connections = false,
+                           .hot_key_count = 1,
+                           .cold_keys_per_node = 50,
+                           .capacity = {.packet_cost = 330us, .stall_probability = 0}});
+  ASSERT_TRUE(cluster.start().ok());
+  for (const double reads_per_s : {800, 1600, 3200, 3200, 3200}) {
+    cluster.set_load({.factor = 0.02, .hot_writes_per_s = 5, .extra_hot_reads_per_s = reads_per_s});
+    cluster.run_for(1s);
+  }
+  cluster.set_load({.hot_writes_per_s = 5, .extra_hot_reads_per_s = 3200});
+  cluster.run_for(500ms);
+  const DurationRange period = cluster.run_for(1500ms);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_EQ(summary.all_calls.error_count, 0);
+  EXPECT_LE(summary.max_utilization, 0.95);
+  EXPECT_LE(get_p99(summary, CallKind::kHotRead), 100ms);
+}
+
 // The parameter is the number of clients. Each of 500 sends as few reads as one of 10,000 does in a
 // cluster of 600 nodes.
 using ViralObject = testing::TestWithParam<uint32_t>;
