@@ -7,6 +7,7 @@
 #include <ranges>
 #include <span>
 
+#include "map/members.h"
 #include "map/set_codec.h"
 #include "proto/map.pb.h"
 
@@ -260,6 +261,64 @@ Status visit_groups(const proto::MapDelta& delta, const Visitor& visit) {
   return {};
 }
 
+struct PrimaryChange {
+  GroupId group{};
+  NodeId primary{};
+  Epoch interval_epoch{};
+};
+
+void pack_primaries(const ClusterMap& map, std::span<const GroupId> groups,
+                    proto::MapDelta& delta) {
+  uint64_t next_group = map.split_count;
+  for (const GroupId group : groups) {
+    if (!map.is_live(group)) continue;
+    const GroupRecord& record = map.get_group(group);
+    const auto primary = std::ranges::find(record.members, record.primary, &Member::node);
+    delta.set_format_version(kSplitFormatVersion);
+    delta.add_packed_primaries((to_number(group) - next_group) * kReplicaCount +
+                               (primary - record.members.begin()));
+    delta.add_packed_primaries(to_number(map.epoch) - to_number(record.interval_epoch));
+    next_group = to_number(group) + 1;
+  }
+}
+
+// Returns the changes in the order of their groups, each of which is live before and after `delta`.
+Result<std::vector<PrimaryChange>> unpack_primaries(const proto::MapDelta& delta,
+                                                    const ClusterMap& map) {
+  const PackedWords& words = delta.packed_primaries();
+  if (words.size() % 2 != 0 || (!words.empty() && (delta.base_epoch() == 0 ||
+                                                   delta.format_version() < kSplitFormatVersion))) {
+    return make_malformed_error("packed_primaries is truncated, or not allowed in this delta");
+  }
+  std::vector<PrimaryChange> changes;
+  changes.reserve(words.size() / 2);
+  const GroupLayout layout = get_layout(delta);
+  uint64_t next_group = layout.split_count;
+  for (int index = 0; index < words.size(); index += 2) {
+    const uint64_t number = next_group + words[index] / kReplicaCount;
+    const GroupId group{static_cast<uint32_t>(number)};
+    const size_t member_index = words[index] % kReplicaCount;
+    if (number >= layout.get_end_id() || !map.is_live(group) || words[index + 1] >= delta.epoch() ||
+        member_index >= map.get_group(group).members.size()) {
+      return make_malformed_error(fmt::format("the primary of group {} is out of range", number));
+    }
+    const GroupRecord& record = map.get_group(group);
+    const NodeId primary = record.members[member_index].node;
+    if (!record.next_members.empty() && !contains_node(record.next_members, primary)) {
+      return make_malformed_error(fmt::format("the primary of group {} is leaving it", number));
+    }
+    changes.push_back({group, primary, Epoch{delta.epoch() - words[index + 1]}});
+    next_group = number + 1;
+  }
+  return changes;
+}
+
+bool differs_only_in_primary(GroupRecord old_record, const GroupRecord& record) {
+  old_record.primary = record.primary;
+  old_record.interval_epoch = record.interval_epoch;
+  return old_record == record;
+}
+
 Status validate_header(const proto::MapDelta& delta, const ClusterMap& map) {
   if (delta.format_version() < kFormatVersion || delta.format_version() > kSplitFormatVersion ||
       (has_changed_buckets(delta) && delta.base_epoch() == 0)) {
@@ -296,7 +355,8 @@ Status validate_header(const proto::MapDelta& delta, const ClusterMap& map) {
   return {};
 }
 
-Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
+Status validate_records(const proto::MapDelta& delta, const ClusterMap& map,
+                        std::span<const PrimaryChange> primaries) {
   uint32_t next_node = 0;
   for (const proto::NodeRecord& node : delta.nodes()) {
     const bool has_valid_weight = node.weight() >= 0 && node.weight() <= kMaxNodeWeight;
@@ -310,8 +370,12 @@ Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
   if (!has_valid_sets(delta, map)) return make_malformed_error("a set is invalid or missing");
   const auto is_new = [&](GroupId group) { return !map.is_live(group); };
   ptrdiff_t new_group_count = 0;
-  Status status = visit_groups(
-      delta, [&](GroupId group, const GroupRecord&) { new_group_count += is_new(group) ? 1 : 0; });
+  bool has_duplicate = false;
+  Status status = visit_groups(delta, [&](GroupId group, const GroupRecord&) {
+    new_group_count += is_new(group) ? 1 : 0;
+    has_duplicate |= std::ranges::binary_search(primaries, group, {}, &PrimaryChange::group);
+  });
+  if (has_duplicate) return make_malformed_error("a group is also in packed_primaries");
   if (status.ok() && get_layout(delta) != map.get_layout() &&
       new_group_count != std::ranges::count_if(get_layout(delta).get_live_ids(), is_new)) {
     return make_malformed_error("the delta omits some of the groups that it creates");
@@ -319,9 +383,37 @@ Status validate_records(const proto::MapDelta& delta, const ClusterMap& map) {
   return status;
 }
 
+// `map` already has the new layout. Equal records at the ends of several epochs do not show that
+// they were equal in between, so records are compared only if `is_single_epoch`.
+void apply_groups(const proto::MapDelta& delta, std::span<const PrimaryChange> primaries,
+                  const GroupLayout& old_layout, bool is_single_epoch, ClusterMap& map,
+                  AppliedMapDelta& applied) {
+  const GroupLayout layout = get_layout(delta);
+  std::vector<GroupId>& groups = applied.change.groups;
+  static_cast<void>(visit_groups(delta, [&](GroupId group, GroupRecord& record) {
+    GroupRecord& stored = map.groups[layout.get_index(group)];
+    const bool was_live = old_layout.is_live(group);
+    // A reader needs to hear of unchanged records only to pass a delta on, not a snapshot.
+    if (applied.is_snapshot && was_live && record == stored) return;
+    if (!is_single_epoch || !was_live || !differs_only_in_primary(stored, record)) {
+      applied.rewritten_groups.push_back(group);
+    }
+    stored = std::move(record);
+    groups.push_back(group);
+  }));
+  for (const PrimaryChange& change : primaries) {
+    GroupRecord& stored = map.groups[layout.get_index(change.group)];
+    stored.primary = change.primary;
+    stored.interval_epoch = change.interval_epoch;
+    groups.push_back(change.group);
+  }
+  std::ranges::inplace_merge(groups, groups.end() - std::ssize(primaries));
+}
+
 }  // namespace
 
-std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapChange& change) {
+std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapChange& change,
+                             std::span<const GroupId> primary_only_groups) {
   proto::MapDelta delta;
   delta.set_format_version(map.split_count == 0 ? kFormatVersion : kSplitFormatVersion);
   delta.set_cluster_id(map.cluster_id);
@@ -332,8 +424,12 @@ std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapC
   delta.set_split_count(map.split_count);
   delta.set_split_target(map.split_target);
   for (const NodeId node : change.nodes) encode_node(node, map.get_node(node), *delta.add_nodes());
+  pack_primaries(map, primary_only_groups, delta);
+  std::vector<GroupId> rewritten_groups;
+  std::ranges::set_difference(change.groups, primary_only_groups,
+                              std::back_inserter(rewritten_groups));
   uint32_t next_group = map.split_count;
-  for (const GroupId group : change.groups) {
+  for (const GroupId group : rewritten_groups) {
     if (!map.is_live(group)) continue;
     delta.add_packed_groups(to_number(group) - next_group);
     pack_group(map.get_group(group), map.epoch, *delta.mutable_packed_groups());
@@ -370,7 +466,10 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
     return make_malformed_error("not a MapDelta");
   }
   if (Status status = validate_header(delta, map); !status.ok()) return status;
-  if (Status status = validate_records(delta, map); !status.ok()) return status;
+  const Result<std::vector<PrimaryChange>> primaries = unpack_primaries(delta, map);
+  if (!primaries.ok()) return primaries.status();
+  if (Status status = validate_records(delta, map, *primaries); !status.ok()) return status;
+  const bool is_single_epoch = delta.epoch() == to_number(map.epoch) + 1;
   const GroupLayout old_layout = map.get_layout();
   const GroupLayout layout = get_layout(delta);
   AppliedMapDelta applied;
@@ -406,12 +505,7 @@ Result<AppliedMapDelta> apply_map_delta(std::string_view bytes, ClusterMap& map)
     map.nodes[node] = {};
     applied.change.nodes.push_back(NodeId{node});
   }
-  static_cast<void>(visit_groups(delta, [&](GroupId group, GroupRecord& record) {
-    // A reader needs to hear of unchanged records only to pass a delta on, not a snapshot.
-    if (applied.is_snapshot && old_layout.is_live(group) && record == map.get_group(group)) return;
-    map.groups[layout.get_index(group)] = std::move(record);
-    applied.change.groups.push_back(group);
-  }));
+  apply_groups(delta, *primaries, old_layout, is_single_epoch, map, applied);
   return applied;
 }
 

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxHistoryStepCount = 512;
 constexpr size_t kMaxHistoryIdCount = size_t{1} << 16;
 constexpr size_t kMaxEncodedDeltaCount = 8;
+constexpr uint32_t kPackedPrimariesFeatureVersion = 5;
 
 size_t count_ids(const MapChange& change) {
   return change.nodes.size() + change.groups.size() + change.sets.size() +
@@ -36,7 +37,7 @@ Result<MapChange> MapStore::apply_delta(std::string_view delta) {
     history_.clear();
     history_id_count_ = 0;
   } else {
-    history_.push_back({base_epoch, applied->change});
+    history_.push_back({base_epoch, applied->change, std::move(applied->rewritten_groups)});
     history_id_count_ += count_ids(applied->change);
   }
   while (history_.size() > kMaxHistoryStepCount || history_id_count_ > kMaxHistoryIdCount) {
@@ -50,23 +51,28 @@ Result<MapChange> MapStore::apply_update(std::span<const Buffer> bodies) {
   return apply_delta(join_bodies(bodies));
 }
 
-Buffer MapStore::encode_delta(Epoch known_epoch) {
+Buffer MapStore::encode_delta(Epoch known_epoch, uint32_t feature_version) {
   auto step = std::ranges::upper_bound(history_, known_epoch, {}, &Step::base_epoch);
   const Epoch base_epoch = step == history_.begin() ? Epoch{} : (--step)->base_epoch;
-  if (const auto found = encoded_deltas_.find(base_epoch); found != encoded_deltas_.end()) {
+  const bool packs_primaries =
+      base_epoch != Epoch{} && feature_version >= kPackedPrimariesFeatureVersion;
+  const std::pair key(base_epoch, packs_primaries);
+  if (const auto found = encoded_deltas_.find(key); found != encoded_deltas_.end()) {
     return found->second;
   }
   if (encoded_deltas_.size() >= kMaxEncodedDeltaCount) encoded_deltas_.clear();
   if (base_epoch == Epoch{}) {
-    return encoded_deltas_[base_epoch] = Buffer::from_string(encode_map_snapshot(map_));
+    return encoded_deltas_[key] = Buffer::from_string(encode_map_snapshot(map_));
   }
   MapChange merged;
   merged.buckets.emplace();
+  std::vector<GroupId> rewritten_groups;
   for (; step != history_.end(); ++step) {
     const MapChange& change = step->change;
     merged.nodes.insert(merged.nodes.end(), change.nodes.begin(), change.nodes.end());
     merged.groups.insert(merged.groups.end(), change.groups.begin(), change.groups.end());
     merged.sets.insert(merged.sets.end(), change.sets.begin(), change.sets.end());
+    std::ranges::copy(step->rewritten_groups, std::back_inserter(rewritten_groups));
     merged.has_globals |= change.has_globals;
     if (merged.buckets && change.buckets) {
       merged.buckets->insert(merged.buckets->end(), change.buckets->begin(), change.buckets->end());
@@ -78,15 +84,23 @@ Buffer MapStore::encode_delta(Epoch known_epoch) {
   sort_and_deduplicate(merged.nodes);
   sort_and_deduplicate(merged.groups);
   sort_and_deduplicate(merged.sets);
-  return encoded_deltas_[base_epoch] =
-             Buffer::from_string(encode_map_delta(map_, base_epoch, merged));
+  std::vector<GroupId> primary_only_groups;
+  if (packs_primaries) {
+    sort_and_deduplicate(rewritten_groups);
+    std::ranges::set_difference(merged.groups, rewritten_groups,
+                                std::back_inserter(primary_only_groups));
+  }
+  return encoded_deltas_[key] =
+             Buffer::from_string(encode_map_delta(map_, base_epoch, merged, primary_only_groups));
 }
 
-void MapStore::send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch) {
+void MapStore::send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch,
+                           uint32_t feature_version) {
   if (known_epoch >= map_.epoch) return;
   proto::Envelope envelope;
   envelope.mutable_monitor()->mutable_map_update()->set_epoch(to_number(map_.epoch));
-  runtime.send(reader, Lane::kControl, envelope, split_into_bodies(encode_delta(known_epoch)));
+  runtime.send(reader, Lane::kControl, envelope,
+               split_into_bodies(encode_delta(known_epoch, feature_version)));
 }
 
 std::vector<Buffer> split_into_bodies(const Buffer& bytes) {

@@ -27,20 +27,24 @@ class MapStore {
   Result<MapChange> apply_update(std::span<const Buffer> bodies);
 
   // Returns the delta for a reader at `known_epoch`, which must be below the map's epoch.
-  Buffer encode_delta(Epoch known_epoch);
+  // `feature_version` is that of the reader's build, or 0 if it is unknown.
+  Buffer encode_delta(Epoch known_epoch, uint32_t feature_version = 0);
   // Sends that delta as a proto::MapUpdate, unless the reader is up to date.
-  void send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch);
+  void send_update(Runtime& runtime, const Endpoint& reader, Epoch known_epoch,
+                   uint32_t feature_version = 0);
 
  private:
   struct Step {
     Epoch base_epoch{};
     MapChange change;
+    std::vector<GroupId> rewritten_groups;  // As in AppliedMapDelta.
   };
 
   ClusterMap map_;
   std::deque<Step> history_;  // Each step ends at the base of the next, and the last at map_.epoch.
   size_t history_id_count_ = 0;
-  std::map<Epoch, Buffer> encoded_deltas_;  // To map_.epoch, by base epoch.
+  // To map_.epoch, by base epoch and by whether they may have packed primaries.
+  std::map<std::pair<Epoch, bool>, Buffer> encoded_deltas_;
 };
 
 // Carry bytes of any length as the bodies of one message.

@@ -70,6 +70,8 @@ void Leader::add_periodic_tasks() {
   const FailoverTimings& timings = context_.settings;
   periodic_tasks_.push_back({[&timings] { return timings.heartbeat_interval; },
                              [this] { probe_silent_nodes(); }, view_.get_time()});
+  periodic_tasks_.push_back({[&timings] { return timings.heartbeat_interval; },
+                             [this] { context_.publisher.announce_map(); }, view_.get_time()});
   periodic_tasks_.push_back({[&timings] { return timings.get_leader_step_interval(); },
                              [this] { health_evaluator_.update_nodes(); }, view_.get_time()});
   add_task(MembershipPolicy::kMoveInterval, [this] { membership_policy_.start_moves(); });

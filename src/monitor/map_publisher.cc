@@ -16,6 +16,8 @@ constexpr uint32_t kForwardingFeatureVersion = 5;
 constexpr Duration kUpdateTimeout = 900ms;
 // Further readers get answers to their pings, but nothing in between.
 constexpr size_t kMaxReaderCount = size_t{1} << 16;
+// With up to this many readers, the leader announces every map to all of them.
+constexpr size_t kMaxBroadcastReaderCount = 256;
 
 }  // namespace
 
@@ -50,6 +52,9 @@ void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& pin
     const Epoch known_epoch{ping.known_epoch()};
     reader.ping_time = runtime_.get_time();
     reader.is_subscribed = ping.subscribe();
+    reader.announced_epoch = maps_.get_map().epoch;
+    reader.map_source = ping.has_map_source() ? std::optional(ping.map_source()) : std::nullopt;
+    reader.feature_version = ping.feature_version();
     if (known_epoch > reader.sent_epoch || reader.ping_time - reader.send_time >= kUpdateTimeout) {
       reader.sent_epoch = known_epoch;
     }
@@ -81,8 +86,10 @@ void MapPublisher::on_connection_lost(const Endpoint& peer) {
 
 void MapPublisher::send_update(const Endpoint& receiver, Epoch known_epoch) {
   if (known_epoch >= maps_.get_map().epoch || !log_.is_cluster_confirmed()) return;
-  maps_.send_update(runtime_, receiver, known_epoch);
-  if (const auto found = readers_.find(receiver); found != readers_.end()) {
+  const auto found = readers_.find(receiver);
+  maps_.send_update(runtime_, receiver, known_epoch,
+                    found == readers_.end() ? 0 : found->second.feature_version);
+  if (found != readers_.end()) {
     found->second.sent_epoch = maps_.get_map().epoch;
     found->second.send_time = runtime_.get_time();
   }
@@ -92,10 +99,32 @@ void MapPublisher::publish_map() {
   for (const auto& [endpoint, reader] : readers_) {
     if (reader.is_subscribed) send_update(endpoint, reader.sent_epoch);
   }
+  announce_map();
+}
+
+void MapPublisher::announce_map() {
   if (!log_.is_leader()) return;
+  const bool is_broadcast =
+      readers_.size() <= kMaxBroadcastReaderCount || PICKET_WEAKENED("announce_map_to_all");
   for (const auto& [endpoint, reader] : readers_) {
-    if (!reader.is_subscribed) send_notice(endpoint);
+    if (!reader.is_subscribed && reader.announced_epoch < maps_.get_map().epoch &&
+        (is_broadcast || !has_live_source(reader))) {
+      send_notice(endpoint);
+    }
   }
+}
+
+// Silence counts only while another monitor is heard, so a delay of this one is not mistaken for
+// it.
+bool MapPublisher::has_live_source(const Reader& reader) const {
+  if (!reader.map_source) return false;
+  const auto found = raft_message_times_.find(*reader.map_source);
+  return found != raft_message_times_.end() &&
+         last_raft_message_time_ - found->second < settings_.heartbeat_interval * 3 / 2;
+}
+
+void MapPublisher::record_raft_message(uint32_t monitor) {
+  last_raft_message_time_ = raft_message_times_[monitor] = runtime_.get_time();
 }
 
 void MapPublisher::announce_leader() {
@@ -106,6 +135,9 @@ void MapPublisher::announce_leader() {
 }
 
 void MapPublisher::send_notice(const Endpoint& receiver) {
+  if (const auto found = readers_.find(receiver); found != readers_.end()) {
+    found->second.announced_epoch = maps_.get_map().epoch;
+  }
   send_monitor_message(runtime_, receiver, make_notice());
 }
 

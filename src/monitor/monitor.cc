@@ -38,7 +38,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
         {options_.id, options_.monitor_addresses, options_.bootstrap, kReservedGrowthBytes}, *this);
     if (!opened.ok()) return opened.status();
     log_ = std::move(*opened);
-    publisher_.emplace(options_.id, runtime_, state_.get_map_store(), *log_);
+    publisher_.emplace(options_.id, runtime_, state_.get_map_store(), *log_, settings_.raft);
     runtime_.set_handler(this);
     health_judge_.emplace(*log_, servers_);
     runtime_.start_timer(kStatusInterval, [this] { run_housekeeping(); });
@@ -88,6 +88,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override {
     if (envelope.has_raft() && sender.role == Role::kMonitor) {
+      publisher_->record_raft_message(static_cast<uint32_t>(sender.id));
       log_->on_message(sender, envelope.raft(), bodies);
     } else if (envelope.has_integrity_query() && sender.role == Role::kMonitor &&
                !log_->is_damaged()) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/feature_version.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "map/map_store.h"
@@ -57,6 +58,7 @@ class MonitorClientImpl final : public MonitorClient {
     if (epoch <= get_map().epoch) return;
     missing_epoch_ = std::max(missing_epoch_, epoch);
     if (source.role != Role::kClient) fetch_source_ = source;
+    if (source.role == Role::kMonitor) announced_epoch_ = epoch;
     if (fetch_timer_ == TimerId{}) schedule_fetch(0);
   }
 
@@ -103,7 +105,8 @@ class MonitorClientImpl final : public MonitorClient {
   void on_message(const Endpoint& sender, const proto::MonitorMessage& message,
                   std::span<const Buffer> bodies) override {
     if (message.has_map_request() && options_.role == Role::kNode) {
-      store_.send_update(runtime_, sender, Epoch{message.map_request().known_epoch()});
+      store_.send_update(runtime_, sender, Epoch{message.map_request().known_epoch()},
+                         message.map_request().feature_version());
     } else if (message.has_map_update() && sender.role != Role::kClient) {
       on_map_update(sender, Epoch{message.map_update().epoch()}, bodies);
     } else if (sender.role != Role::kMonitor) {
@@ -200,14 +203,21 @@ class MonitorClientImpl final : public MonitorClient {
     });
   }
 
-  // Alternates between a server that is known to hold the map and a monitor.
+  // Alternates between a server that is known to hold the map and a monitor. The leader announces a
+  // map that the map source may not push. Any other is probably on its way, and if every reader
+  // that waits for a large one asked the leader, the copies would delay its heartbeats.
   void fetch_map(unsigned attempt) {
     const Endpoint monitor =
         make_monitor_endpoint(tracker_.get_route().value_or(tracker_.get_map_source()));
     proto::Envelope envelope;
     envelope.mutable_monitor()->mutable_map_request()->set_known_epoch(to_number(get_map().epoch));
-    runtime_.send(attempt % 2 == 0 ? fetch_source_.value_or(monitor) : monitor, Lane::kControl,
-                  envelope, {});
+    envelope.mutable_monitor()->mutable_map_request()->set_feature_version(kFeatureVersion);
+    const bool awaits_push =
+        attempt == 1 && get_map().epoch != Epoch{} && announced_epoch_ <= get_map().epoch;
+    if (!awaits_push) {
+      runtime_.send(attempt % 2 == 0 ? fetch_source_.value_or(monitor) : monitor, Lane::kControl,
+                    envelope, {});
+    }
     if (attempt + 1 < kMaxFetchAttempts) {
       schedule_fetch(attempt + 1);
     } else {
@@ -300,6 +310,7 @@ class MonitorClientImpl final : public MonitorClient {
   MonitorTracker tracker_;
 
   Epoch missing_epoch_{};
+  Epoch announced_epoch_{};  // The latest that a monitor reported before its map had arrived.
   std::optional<Endpoint> fetch_source_;
   TimerId fetch_timer_{};
 

@@ -196,6 +196,7 @@ void MonitorTracker::send_due_pings() {
       ping.set_stored_epoch(stored_epoch_);
       ping.set_monitor_count(links_.size());
       ping.set_subscribe(id == map_source_);
+      ping.set_map_source(map_source_);
       ping.set_forwards_report(id == forwarder_);
       ping.set_address(own_address_);
       ping.set_feature_version(kFeatureVersion);

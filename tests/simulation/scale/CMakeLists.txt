@@ -6,3 +6,7 @@ add_test(NAME weakened_surge_excuses_stalls COMMAND scale_test --gtest_filter=St
 set_tests_properties(weakened_surge_excuses_stalls PROPERTIES
                      ENVIRONMENT PICKET_SIMULATION_WEAKEN=surge_excuses_stalls
                      PASS_REGULAR_EXPRESSION "1 FAILED TEST")
+add_test(NAME weakened_announce_map_to_all COMMAND scale_test --gtest_filter=MapDistribution.Rack*)
+set_tests_properties(weakened_announce_map_to_all PROPERTIES
+                     ENVIRONMENT PICKET_SIMULATION_WEAKEN=announce_map_to_all
+                     PASS_REGULAR_EXPRESSION "1 FAILED TEST")

@@ -67,7 +67,9 @@ TEST(MapCodecTest, RejectsMapsThatBreakAnInvariantAndKeepsTheOldOne) {
       [](ClusterMap& map) { map.groups[0].members[0].incarnation = 0; },
       [](ClusterMap& map) { map.groups[0].members.clear(); },
       [](ClusterMap& map) { map.groups[0].interval_epoch = Epoch{7}; },
-      [](ClusterMap& map) { map.groups[1].next_members.push_back({NodeId{4}, 1}); },
+      [](ClusterMap& map) {
+        map.groups[1].next_members.push_back({NodeId{4}, 1});
+      },
       [](ClusterMap& map) { map.groups.pop_back(); },
       [](ClusterMap& map) { map.nodes.pop_back(); },
       [](ClusterMap& map) { map.nodes[0].weight = std::nan(""); },
@@ -138,6 +140,83 @@ TEST(MapStoreTest, MergesEpochsIntoOneDeltaThatTheReaderCanPassOn) {
   EXPECT_THAT(change->groups, ElementsAre(GroupId{0}, GroupId{2}));
   ASSERT_TRUE(stores[2].apply_delta(stores[1].encode_delta(Epoch{6}).view()).ok());
   EXPECT_TRUE(stores[2].get_map().groups == map.groups);
+}
+
+TEST(MapStoreTest, SendsAChangeOfPrimaryInTwoBytesExceptToRelease040) {
+  ClusterMap map = make_map(40000);
+  MapStore source;
+  ASSERT_TRUE(source.apply_delta(encode_map_snapshot(map)).ok());
+  const MapStore old_reader = source;
+  MapChange change;
+  map.epoch = Epoch{6};
+  for (uint32_t group = 0; group < map.groups.size(); group += 3) {
+    map.groups[group].primary = NodeId{2};
+    map.groups[group].interval_epoch = map.epoch;
+    change.groups.push_back(GroupId{group});
+  }
+  ASSERT_TRUE(source.apply_delta(encode_map_delta(map, Epoch{5}, change)).ok());
+  for (const uint32_t feature_version : {5, 0, 4, 5}) {
+    const Buffer delta = source.encode_delta(Epoch{5}, feature_version);
+    MapStore reader = old_reader;
+    EXPECT_EQ(reader.apply_delta(delta.view())->groups, change.groups);
+    EXPECT_TRUE(reader.get_map().groups == map.groups);
+    EXPECT_LE(reader.encode_delta(Epoch{5}, 5).size(), 2 * change.groups.size() + 40);
+    if (feature_version == 5) {
+      EXPECT_LE(delta.size(), 2 * change.groups.size() + 40);
+    } else {
+      EXPECT_EQ(delta.view(), encode_map_delta(map, Epoch{5}, change));
+    }
+  }
+}
+
+// Members change and change back, so a reader between two equal records has a different one.
+TEST(MapStoreTest, ReadersThatPassMapsOnInAnyOrderHaveTheSourcesRecords) {
+  ClusterMap map = make_map(8);
+  std::array<MapStore, 6> stores;
+  for (MapStore& store : stores) ASSERT_TRUE(store.apply_delta(encode_map_snapshot(map)).ok());
+  std::map<Epoch, std::string> snapshots;
+  std::mt19937 random(1);
+  for (int round = 0; round < 5000; ++round) {
+    const uint32_t group = 4 + random() % 4;
+    GroupRecord& record = map.groups[group];
+    if (random() % 2 == 0) record.members[0].node = NodeId{random() % 2 == 0 ? 0U : 3U};
+    record.primary = record.members[random() % kReplicaCount].node;
+    ASSERT_TRUE(stores[0].apply_delta(advance_map(map, group)).ok());
+    snapshots[map.epoch] = encode_map_snapshot(map);
+    for (int step = 0; step < 3; ++step) {
+      MapStore& sender = stores[random() % stores.size()];
+      MapStore& reader = stores[random() % stores.size()];
+      const Epoch known_epoch = reader.get_map().epoch;
+      if (known_epoch >= sender.get_map().epoch) continue;
+      ASSERT_TRUE(
+          reader.apply_delta(sender.encode_delta(known_epoch, 4 + random() % 2).view()).ok());
+      ASSERT_EQ(encode_map_snapshot(reader.get_map()), snapshots.at(reader.get_map().epoch));
+    }
+  }
+}
+
+TEST(MapCodecTest, RejectsInvalidPackedPrimariesAndKeepsTheOldMap) {
+  ClusterMap old_map = make_map();
+  old_map.groups[0].members.pop_back();
+  ClusterMap next = old_map;
+  proto::MapDelta delta;
+  ASSERT_TRUE(delta.ParseFromString(advance_map(next, 2)));
+  delta.set_format_version(3);
+  const auto apply_words = [&](const std::vector<uint64_t>& words) {
+    delta.mutable_packed_primaries()->Assign(words.begin(), words.end());
+    ClusterMap map = old_map;
+    const StatusCode code = apply_map_delta(delta.SerializeAsString(), map).status().code();
+    EXPECT_EQ(encode_map_snapshot(map) != encode_map_snapshot(old_map), code == StatusCode::kOk);
+    return code;
+  };
+  EXPECT_EQ(apply_words({0, 0}), StatusCode::kOk);
+  EXPECT_EQ(apply_words({0}), StatusCode::kCorruption) << "truncated";
+  EXPECT_EQ(apply_words({0, 6}), StatusCode::kCorruption) << "interval_epoch is 0";
+  EXPECT_EQ(apply_words({2, 0}), StatusCode::kCorruption) << "no third member";
+  EXPECT_EQ(apply_words({3, 0}), StatusCode::kCorruption) << "not in next_members";
+  EXPECT_EQ(apply_words({6, 0}), StatusCode::kCorruption) << "also in packed_groups";
+  EXPECT_EQ(apply_words({12, 0}), StatusCode::kCorruption) << "no such group";
+  EXPECT_EQ(apply_words({uint64_t{3} << 32, 0}), StatusCode::kCorruption) << "beyond 32 bits";
 }
 
 TEST(MapStoreTest, SendsOneCompactSnapshotToAReaderFarBehind) {

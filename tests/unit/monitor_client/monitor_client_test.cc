@@ -233,6 +233,25 @@ TEST_F(MonitorClientTest, GetsAMapFromANodeWhileTheMonitorsAreAway) {
   EXPECT_EQ(client.client->get_map().epoch, Epoch{1});
 }
 
+TEST_F(MonitorClientTest, AsksTheLeaderEarlyOnlyForAMapThatAMonitorAnnounced) {
+  Reader& client = add_reader(Role::kClient);
+  world.run_for(1100ms);
+  const Endpoint silent_node{Role::kNode, 7};
+  const int request_count = monitors[0].map_request_count;
+  advance_map(monitors[0].maps);
+  client.client->note_epoch(Epoch{2}, silent_node);
+  world.run_for(250ms);
+  EXPECT_EQ(monitors[0].map_request_count, request_count);
+  world.run_for(100ms);
+  EXPECT_EQ(client.client->get_map().epoch, Epoch{2});
+
+  advance_map(monitors[0].maps);
+  client.client->note_epoch(Epoch{3}, monitors[0].runtime.get_identity());
+  client.client->note_epoch(Epoch{3}, silent_node);
+  world.run_for(100ms);
+  EXPECT_EQ(client.client->get_map().epoch, Epoch{3});
+}
+
 TEST_F(MonitorClientTest, BelievesNeitherTheMapNorTheEpochOfAClient) {
   Reader& node = add_reader(Role::kNode);
   for (FakeMonitor& monitor : monitors) monitor.runtime.set_address({Role::kNode, 0}, "reader0");
