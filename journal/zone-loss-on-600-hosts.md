@@ -42,14 +42,49 @@ smaller case fell from 514 to 381 ms, and its next second from 758 to 98. But 8%
 `BusyRelays` stayed saturated after a stall of 200 ms in two of nine seeds. Each of its 2,000 clients began with 64 hedge tokens and gained one a second, and hedges were a third of the nodes' messages.
 A client now begins with 4 and gains one in 10 s; its reads earn the rest. Twelve of twelve seeds recover.
 
+## The relays were saturated
+
+In the first 30 s, the six busiest relays took 436 to 666 requests a second. Their hosts were 6 to 27% idle, and the median host 32%. Relays with 130 to 200 requests were mostly 15 to 42% idle.
+
+A relay combines at most its rate times its interval, so a lower rate needs a longer interval or more tiers. `LargeClusterRelays` has 130 nodes, 200 clients and 3,200 reads a second.
+One run each. A cell has the key's median and p99, and the other keys' PUT p99, in ms, then the busiest host's utilization.
+
+| Rate of a relay, fan-in, longest interval | 200 µs a packet (median host 36%) | 330 µs (65%) |
+| --- | --- | --- |
+| 600, 6, 12 ms (before) | 10, 16, 6; 68% | 262, 419, 222; 100% |
+| 300, 4, 14 ms | 18, 33, 6; 56% | 31, 64, 24; 93% |
+| 250, 4, 16 ms | 22, 37, 6; 51% | 32, 85, 23; 89% |
+| 200, 3, 12 ms | 19, 33, 6; 54% | 33, 62, 21; 91% |
+| 200, 4, 20 ms, and a top tier of at most four | 28, 46, 6; 50% | 39, 61, 19; 84% |
+| **200, 4, 20 ms** (chosen from 128 nodes on) | 26, 44, 6; 48% | 34, 59, 18; 83% |
+| 36,000 reads a second on 360 nodes: before | 22, 33, 7; 72% | 95, 166, 166; 100% |
+| The same, chosen | 42, 62, 8; 55% | 56, 90, 23; 89% |
+
+The chosen row leaves the most capacity, also on the members. **It is a trade-off:** on hosts with spare capacity, the key's latency doubles or more, and misses T7's limit in the left column, which 3,200 reads a second met before.
+Choosing by the relays' load would get both. But the backlog is outside the process, and a control loop was too risky before the only repeat.
+
+## An epoch cost the leader a packet for every reader
+
+The loop of the leader that lost its term at the rack's return had no iteration above 128 ms, so the process had not stalled. Its host spent about 240 µs of CPU on each message, and lost 17% to steal time.
+Three epochs began within 170 ms, each with about 600 notices. Readers then ask the notice's sender for the map after 20 ms, and the leader again after 60 ms.
+At the zone's failure, the leader sent 197 MB in 5 s, and its followers 9 to 66. We infer that heartbeats waited behind those packets. Nothing recorded that queue, so a stall of the host's network is not excluded.
+
+| Change | Test | Before | After |
+| --- | --- | --- | --- |
+| A ping names the reader's map source. With more than 256 readers, only those of a silent monitor get a notice. | `MapDistribution`: 800 readers, 200 µs a packet, a rack fails and returns. Seeds 1 to 5. | An election in all five. The first leader sent 4,200 to 11,000 messages. | None. 3,100 to 3,400 messages. |
+| A reader asks the leader after 60 ms only if a monitor announced the epoch, and otherwise after 300 ms. | `AsksTheLeaderEarlyOnlyForAMapThatAMonitorAnnounced` | One copy from the leader for each reader that waits 60 ms | None. The effect on a cluster was not measured separately. |
+| `packed_primaries`, for readers whose build has feature version 5 | 13,430 changes in 40,000 groups, applied to a `MapStore` three times | 189 KB, 1.2 to 1.6 ms | 27 KB, 0.12 to 0.25 ms |
+
+A delta applies to any map from its base on. So a group is packed only if no epoch in between changed its members, which equal records at both ends do not show.
+
 ## Open
 
 | Observation | Evidence | Not tried |
 | --- | --- | --- |
-| The top key's median was 70 to 140 ms without a fault. It has 1.8% of the reads, and so sets the p99: 168 ms, against 90 without it. | Its six relays got 450 to 540 requests a second each, on hosts that had room for about 200. | More relays with less load each, in a large cluster. Today more than six need a second tier. |
+| The top key's median was 70 to 140 ms without a fault. It has 1.8% of the reads, and so sets the p99: 168 ms, against 90 without it. | Its relays were saturated. The model now has 34 ms, which still misses T7's limit. | Fewer relays while their hosts have spare capacity. |
 | The zone's failover took 1.3 s at the median group. | The election ended after 0.48 s. The map left 0.39 s later. It reached the median node 0.16 s after that, and took 26 ms to apply. | |
-| The election was slow. | A rack's return had caused one 27 s earlier, which probably raised the timeout. The zone's return caused another. | Sending maps to returning nodes from their peers only. |
-| The map of 167 KB was sent 2.4 times to each reader. | A reader asks a peer after 20 ms, while the monitor's copy is still queued. Peers delivered 44% of the first copies. | A change of primary needs 2 bytes, and takes 14. |
+| The election was slow. | The needless election 27 s earlier probably raised the timeout. That one's likely cause is removed, but only in the model. | |
+| The map was sent 2.4 times to each reader, and took 16 to 26 ms to apply. | It is a seventh of the size now. A reader still asks a peer after 20 ms. The time of the nodes' and clients' handlers for a map was not profiled. | Packing the monitors' own log entry. |
 | PUT p99.9 was 0.9 s without a fault, twice its floor, and up to 5 s in single seconds after the zone's return. | Not traced. GET p99.9 was 0.3 s then. | |
 | 8 to 10% of the nodes were demoted, and the run had about 1,500 epochs. | The reasons that were read named stalls or queues. | |
 | A rack's re-copy took 94 s. | With zones, only the other 160 nodes of its zone receive. Each group had 1.5 MiB, and a snapshot is charged 4. | Charging a snapshot by its rows. |

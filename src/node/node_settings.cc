@@ -13,8 +13,8 @@ void NodeSettings::register_settings(SettingRegistry& registry) {
   registry.add(
       "hot_object_reads_per_s", hot_object_reads_per_s, 0, 10'000'000,
       "Reads of one object above which other nodes relay them, and the rate that each "
-      "relay gets. A primary uses the rate of its other objects' reads if that is higher. 0 "
-      "turns relays off.");
+      "relay gets, or a third of it from 128 nodes on. A primary uses the rate of its other "
+      "objects' reads if that is higher. 0 turns relays off.");
   registry.add("hot_object_min_clients", hot_object_min_clients, 1, 48,
                "An object that fewer clients read, by estimate, gets no relays.");
   registry.add("scrub_interval_ms", scrub_interval, 1000, uint64_t{366} * 24 * 3'600'000,
