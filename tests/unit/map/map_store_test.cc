@@ -67,9 +67,7 @@ TEST(MapCodecTest, RejectsMapsThatBreakAnInvariantAndKeepsTheOldOne) {
       [](ClusterMap& map) { map.groups[0].members[0].incarnation = 0; },
       [](ClusterMap& map) { map.groups[0].members.clear(); },
       [](ClusterMap& map) { map.groups[0].interval_epoch = Epoch{7}; },
-      [](ClusterMap& map) {
-        map.groups[1].next_members.push_back({NodeId{4}, 1});
-      },
+      [](ClusterMap& map) { map.groups[1].next_members.push_back({NodeId{4}, 1}); },
       [](ClusterMap& map) { map.groups.pop_back(); },
       [](ClusterMap& map) { map.nodes.pop_back(); },
       [](ClusterMap& map) { map.nodes[0].weight = std::nan(""); },
