@@ -29,7 +29,8 @@ UndecodableBodies list_undecodable_bodies(Session& session, const ClusterMap& ma
   const proto::AdminResult result = session.wait_until(
       request, kReportTimeoutS, "every group has checked its fragments",
       [](const auto& answer) { return answer.status().erasure().unreported_group_count() == 0; });
-  if (result.status().erasure().undecodable_count() == 0) return bodies;
+  const proto::ErasureStatus& status = result.status().erasure();
+  if (status.endangered_group_count() == 0 && status.undecodable_count() == 0) return bodies;
   CodedBodyReader reader(session.get_client_options());
   for (const GroupId group : map.get_group_ids()) {
     const Result<std::vector<FragmentId>> fragments = reader.list_undecodable(group);

@@ -251,7 +251,16 @@ def test_check_chunks_names_the_objects_that_four_wiped_holders_have_lost(start_
                    if node_id not in get_member_nodes(group)][:4]
     assert cluster.run_json("check-chunks")["unreadable_objects"] == []
     inject_faults(cluster, "wipe_disk", wiped_nodes)
+    cluster.wait_until_down(*wiped_nodes)
+    cluster.wait_for_status(lambda status: status["erasure"]["endangered_group_count"],
+                            "the group is endangered")
+    assert "do not answer" in cluster.run("check-chunks", expected_code=EXIT_UNAVAILABLE).stderr
+    cluster.run("recovery", "pause")
     inject_faults(cluster, "restart", wiped_nodes)
+    cluster.wait_for_status(lambda status: all(node["up"] for node in status["nodes"]),
+                            "the holders are up")
+    cluster.run("check-chunks", expected_code=EXIT_UNAVAILABLE)
+    cluster.run("recovery", "resume")
     status = cluster.wait_for_status(
         lambda status: status["erasure"]["undecodable_count"] == status["erasure"]["coded_count"],
         "every coded body is undecodable")

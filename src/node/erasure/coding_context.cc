@@ -1,5 +1,7 @@
 #include "node/erasure/coding_context.h"
 
+#include <fmt/format.h>
+
 #include "base/test_hooks.h"
 #include "map/fragment_sets.h"
 
@@ -41,6 +43,47 @@ void GroupCoding::update_set(const SetRecord& set, ErasureCode code) {
       holders[index] = {.address = {member.node, table}, .member = member};
     }
   }
+}
+
+std::vector<std::pair<BootId, uint64_t>> GroupCoding::get_answers() const {
+  std::vector<std::pair<BootId, uint64_t>> answers;
+  answers.reserve(holders.size());
+  for (const HolderState& holder : holders) {
+    answers.emplace_back(holder.has_list ? holder.boot_id : BootId{}, holder.missing_count);
+  }
+  return answers;
+}
+
+Result<Buffer> GroupCoding::get_undecodable_list(const ClusterMap& map) const {
+  if (totals.coded_count() + totals.pending_count() == 0) return Buffer();
+  if (holders.empty() || totals.other_code_count() != 0) {
+    return Status(StatusCode::kUnavailable, "some of its bodies have no known holders yet");
+  }
+  const auto is_complete = [&](const HolderState& holder) { return holder.is_complete(map); };
+  if (std::cmp_greater_equal(std::ranges::count_if(holders, is_complete),
+                             map.erasure_code.data_count)) {
+    return Buffer();
+  }
+  std::vector<uint32_t> silent_nodes;
+  for (const HolderState& holder : holders) {
+    if (!holder.has_current_answer(map)) silent_nodes.push_back(to_number(holder.member.node));
+  }
+  for (const FormerHolder& former : find_set(map, group)->former_holders) {
+    if (!is_member_up(map, former.member) && !map.is_retired(former.member)) {
+      silent_nodes.push_back(to_number(former.member.node));
+    }
+  }
+  if (!silent_nodes.empty()) {
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("the holders on nodes {} do not answer its primary: start them, or "
+                              "declare them lost and let other nodes replace them",
+                              fmt::join(silent_nodes, ", ")));
+  }
+  if (get_answers() != undecodable_answers) {
+    return Status(StatusCode::kUnavailable,
+                  "its repair has not ended: try again later, and resume a paused recovery");
+  }
+  return undecodable_list;
 }
 
 proto::CodingReport GroupCoding::make_report(const ClusterMap& map) const {

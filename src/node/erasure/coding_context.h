@@ -69,7 +69,10 @@ struct GroupCoding {
   proto::CodingReport totals;        // Without the fields that describe holders.
   bool has_report = false;           // The holders have been asked in this interval.
 
-  Buffer undecodable_list;  // One fragment of each body of `totals.unavailable_count`.
+  // One fragment of each body that over m holders have said they lack, and that a repair found
+  // nowhere else. It is exact while get_answers() equals `undecodable_answers`.
+  Buffer undecodable_list;
+  std::vector<std::pair<BootId, uint64_t>> undecodable_answers;
 
   // The results of the last scan.
   uint64_t row_count = 0;
@@ -94,6 +97,10 @@ struct GroupCoding {
   // Takes the holders of `set`, and keeps what is known about those that have stayed.
   void update_set(const SetRecord& set, ErasureCode code);
   [[nodiscard]] proto::CodingReport make_report(const ClusterMap& map) const;
+  // Each holder's boot id and missing count.
+  [[nodiscard]] std::vector<std::pair<BootId, uint64_t>> get_answers() const;
+  // Fails unless the list is exact, because an operator deletes the objects that it names.
+  [[nodiscard]] Result<Buffer> get_undecodable_list(const ClusterMap& map) const;
 };
 
 }  // namespace picket

@@ -116,6 +116,7 @@ void CodingRound::send_lists(const std::vector<Buffer>& lists) {
 
 void CodingRound::on_merge(uint32_t index, const Result<HolderAnswer>& answer) {
   state_.holders[index].record_answer(answer, base_);
+  has_every_answer_ &= answer.ok();
   if (answer.ok()) {
     for (const FragmentId& fragment : answer->missing_fragments) {
       const std::optional<size_t> row_index = find_listed_row(*scanned_.rows, fragment);
@@ -167,14 +168,31 @@ void CodingRound::send_former_lists() {
   }
 }
 
+// A repair that failed may only have timed out, so the holders' answers decide.
+void CodingRound::list_undecodable_bodies() {
+  state_.undecodable_answers.clear();
+  if (!has_every_answer_) return;
+  std::vector<FragmentId> fragments;
+  for (const auto& [row_index, fragment_indexes] : missing_) {
+    const proto::ObjectRecord& record = (*scanned_.rows)[row_index].record;
+    if (fragment_indexes.size() <= map_.erasure_code.parity_count) continue;
+    if (repair_ && repair_->get_unavailable_rows().contains(row_index)) {
+      fragments.push_back(get_fragment_id(record, 0));
+    } else if (is_coded(record)) {
+      return;
+    }
+  }
+  state_.undecodable_list =
+      fragments.empty() ? Buffer() : encode_fragment_list(std::move(fragments));
+  state_.undecodable_answers = state_.get_answers();
+}
+
 void CodingRound::finish_listing() {
   enter_phase(Phase::kEncoding);
   const size_t unavailable_count = repair_ ? repair_->get_unavailable_rows().size() : 0;
   has_repaired_ = repair_ && repair_->get_stored_count() != 0;
-  if (repair_ || missing_.empty()) {
-    state_.totals.set_unavailable_count(unavailable_count);
-    state_.undecodable_list = unavailable_count == 0 ? Buffer() : repair_->list_unavailable_rows();
-  }
+  if (repair_ || missing_.empty()) state_.totals.set_unavailable_count(unavailable_count);
+  list_undecodable_bodies();
   if (unavailable_count != 0 && PICKET_WEAKENED("ignore_undecodable_body")) {
     for (HolderState& holder : state_.holders) holder.missing_count = 0;
     state_.totals.clear_unavailable_count();

@@ -67,6 +67,7 @@ class CodingRound {
   void repair_fragments();
   void query_holders();
   void send_former_lists();
+  void list_undecodable_bodies();
   void finish_listing();
   void end_pending_states(const CodingLog& log);
   void encode_bodies();
@@ -93,6 +94,7 @@ class CodingRound {
   bool is_agreed_ = false;
   size_t pending_request_count_ = 0;
   MissingFragments missing_;
+  bool has_every_answer_ = true;  // No holder has failed to list its missing fragments.
   bool has_repaired_ = false;
   std::vector<size_t> fetched_rows_;  // This round has made them pending, from coded.
   ChangeLogger changes_{context_, state_};

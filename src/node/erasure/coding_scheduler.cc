@@ -262,7 +262,7 @@ void CodingScheduler::end_round(ScheduledGroup& group) {
 Result<Buffer> CodingScheduler::get_undecodable_list(GroupId group) const {
   const auto found = groups_.find(group);
   if (found != groups_.end() && found->second.state.has_report) {
-    return found->second.state.undecodable_list;
+    return found->second.state.get_undecodable_list(context_.node.map);
   }
   return Status(StatusCode::kUnavailable, "its primary has not checked its fragments yet");
 }

@@ -181,13 +181,4 @@ void FragmentRepair::finish_step(const JobPointer& job) {
   if (--job->step_count == 0) job->done();
 }
 
-Buffer FragmentRepair::list_unavailable_rows() const {
-  std::vector<FragmentId> fragments;
-  fragments.reserve(unavailable_rows_.size());
-  for (const size_t index : unavailable_rows_) {
-    fragments.push_back(get_fragment_id((*rows_)[index].record, 0));
-  }
-  return encode_fragment_list(std::move(fragments));
-}
-
 }  // namespace picket

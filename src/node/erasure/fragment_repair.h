@@ -28,8 +28,6 @@ class FragmentRepair {
   [[nodiscard]] uint64_t get_stored_count() const { return stored_count_; }
   // E9: the indexes of the rows whose body no source could supply.
   [[nodiscard]] const std::set<size_t>& get_unavailable_rows() const { return unavailable_rows_; }
-  // The first fragment of each of those, as encode_fragment_list() returns them.
-  [[nodiscard]] Buffer list_unavailable_rows() const;
 
  private:
   struct Task {
