@@ -59,3 +59,12 @@ stopped the one into it. The last edge of any cycle leads into a source, so refu
 | The return undid an unsent delete, and destroyed unsent tags | The second site still had the object; tags were changed in place | `apply-deletes`; a sync writes a new version |
 | 1,000 keys with 403 delayed others by 90 s | The status code decided whether the destination was down | A listing decides |
 | MinIO hid `a/b` beside `a`, and `e__XLDIR__` replaced `e/` | Unknown limits of its keys | Two more probes. Such a store costs one listing for each put. |
+
+## Speed
+
+The first version hashed every body on the feed's loop, which also renews leases and posts webhooks. On a busy machine it drained photos at 362 MiB/s with
+0.9 cores. With the hashes on the worker pool, a quiet machine drained 580 to 819 MiB/s with 1.4 to 2.1 cores. The two figures are not from one machine:
+in the paired run, the first version stopped at a false gap before it reached the photos.
+
+That run did compare thumbnails (medians of three). One HEAD instead of two raised a sync of equal objects from 9,470 to 11,090 a second. Offering the application's
+rows before a sync's lowered the lag's p99 during a sync from 51 to 35 ms. The two changes were not measured apart. The initial copy stayed at about 13,000 a second.

@@ -99,7 +99,7 @@ def measure_lag(sites: Sites, label: str, write_rate: int, duration_s: float) ->
     copy_times = list_times(sites.destination, label)
     lags_s = [copy_times[key] - time for key, time in list_times(sites.source, label).items()]
     print(f"  {label} at {write_rate} writes/s: median {statistics.median(lags_s):.3f} s, p99 "
-          f"{statistics.quantiles(lags_s, n=100)[-1]:.3f} s, maximum {max(lags_s):.3f} s")
+          f"{sorted(lags_s)[len(lags_s) * 99 // 100]:.3f} s, maximum {max(lags_s):.3f} s")
 
 
 def measure_replication(options: argparse.Namespace, workload: Workload) -> None:

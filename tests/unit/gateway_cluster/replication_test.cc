@@ -271,7 +271,6 @@ bool is_incomplete_after_gap() {
   sites.set_store_down(false);
   const bool is_complete = sites.wait_until_delivered(2min);
   EXPECT_LT(sites.store.bodies.size(), kKeyCount);
-  // The backlog holds far fewer keys than the sync enqueues.
   sites.start_sync();
   EXPECT_TRUE(sites.wait_until_delivered(30min));
   EXPECT_EQ(sites.store.bodies.size(), kKeyCount);
@@ -410,6 +409,19 @@ TEST(Replication, DestinationIsDownOnlyIfItRefusesItsListingToo) {
   sites.store.choose_fate = [](const auto&) { return Fate::kForbidden; };
   sites.world.run_for(5s);
   EXPECT_TRUE(results.back().is_destination_down);
+}
+
+TEST(Replication, SyncWaitsForADeepBacklogWithoutAGap) {
+  constexpr size_t kKeyCount = 1500;
+  Sites sites;
+  for (size_t index = 0; index < kKeyCount; ++index) sites.put(std::to_string(index), "body");
+  sites.store.get_latency = [](const auto& request) { return is_object_write(request) ? 1s : 0s; };
+  sites.create_replication(2);
+  sites.world.run_for(30s);
+  EXPECT_EQ(sites.get_state().phase(), proto::SYNC_SOURCE);
+  ASSERT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies.size(), kKeyCount);
+  EXPECT_EQ(sites.get_state().key_count(), kKeyCount);
 }
 
 TEST(Replication, AnotherGatewayContinuesTheSync) {
