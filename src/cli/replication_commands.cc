@@ -256,21 +256,44 @@ std::optional<ObjectInfo> find_object(BlockingClient client, const std::string& 
   return get_or_throw(std::move(info));
 }
 
+// In the source cluster, every copy would seem to be deleted already.
+BlockingClient connect_to_destination(Session& session, const std::string& config_path) {
+  const std::shared_ptr<ThreadedClient> client = get_or_throw(ThreadedClient::start({config_path}));
+  if (client->copy_map().cluster_id == session.fetch_map().cluster_id) {
+    throw_error(StatusCode::kInvalidArgument,
+                "--remote-config {:?} names the source cluster, not the destination", config_path);
+  }
+  return BlockingClient(client);
+}
+
 // F10: a replication in the other direction would otherwise bring these objects back.
 void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   const auto failover_time = parse_time("--failover-time", arguments.failover_time);
+  if (failover_time > std::chrono::system_clock::now()) {
+    throw_error(StatusCode::kInvalidArgument, "--failover-time {:?} is in the future",
+                arguments.failover_time);
+  }
   const SubscriptionId id = find_replication(session, arguments);
   const ReplicationStatus status = fetch_status(session, id);
   // An absent object may be a lost one.
   if (status.state.has_source_loss()) require_running_sync(status.state);
-  BlockingClient remote = get_or_throw(BlockingClient::connect({arguments.remote_config_path}));
   const std::string remote_bucket = parse_target(arguments.target).remote_bucket();
+  BlockingClient remote = connect_to_destination(session, arguments.remote_config_path);
   uint64_t delete_count = 0;
   visit_pending_keys(session, id, [&](const std::string& key) {
     if (find_object(session.get_client(), arguments.bucket, key)) return;
     const std::optional<ObjectInfo> copy = find_object(remote, remote_bucket, key);
     if (!copy || copy->modified_time >= failover_time) return;
-    const Status outcome = remote.remove(remote_bucket, key, {.if_version = copy->version});
+    // A change of tags or a promotion has no timestamp, so it may have followed the failover.
+    if (copy->change_version != copy->version) {
+      fmt::print(stderr,
+                 "warning: kept {:?}: it was tagged or became current again, possibly after the "
+                 "failover\n",
+                 key);
+      return;
+    }
+    const Status outcome =
+        remote.remove(remote_bucket, key, {.if_change_version = copy->change_version});
     if (outcome.code() != StatusCode::kConditionFailed) throw_if_failed(outcome);
     delete_count += outcome.ok() ? 1 : 0;
   });

@@ -7,6 +7,7 @@ import re
 import shutil
 import threading
 from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -313,6 +314,68 @@ def test_new_url_gets_nothing_before_a_sync(replication, minio):
     moved.sync()
     moved.wait_until_delivered()
     assert list(moved.check_equality()) == ["first", "second"]
+
+
+def test_restored_url_needs_a_new_check(replication, minio):
+    cluster, bucket, gateway = replication.cluster, replication.bucket, replication.remote_gateway
+    replication.run("create")
+    replication.wait_until_delivered()
+    Replication(cluster, minio.gateway, bucket)
+    other = Replication(cluster, gateway, f"{bucket}-2")
+    other.put_object("key")
+    other_arguments = (other.bucket, f"{other.bucket}/{bucket}")
+    cluster.run("replication", "create", *other_arguments)
+    cluster.run("replication", "status", *other_arguments, "--wait", "--timeout", TIMEOUT_S)
+
+    replication.add_destination(gateway)
+    assert "URL has changed" in replication.run_json("status")["incomplete_reason"]
+    replication.put_object("key")
+    replication.delete_object("key")
+    replication.run("create")  # A repeated create must not discard the pending events.
+    assert "is the same bucket" in replication.run("sync", "--overwrite", "--timeout", TIMEOUT_S,
+                                                   expected_code=EXIT_FAILED).stderr
+    assert set(replication.run_json("pending")["keys"]) == {"key"}
+    assert replication.list_remote_keys() == ["key"]
+
+
+@pytest.mark.parametrize("trigger", ["tags", "future_time", "source_config", "absent_bucket"])
+def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, trigger):
+    def apply_deletes(cluster, time, expected_code):
+        return replication.run("apply-deletes", "--remote-config", cluster.config,
+                               "--failover-time", time.strftime("%Y-%m-%dT%H:%M:%S.%fZ"),
+                               expected_code=expected_code).stderr
+
+    remote, bucket = replication.remote, replication.bucket
+    keys = ["parts", "plain", "tagged"]
+    replication.put_parts("parts", [b"image"], Tagging="a=1")
+    for key in keys[1:]:
+        replication.put_object(key, Tagging="a=1")
+    is_down = threading.Event()
+    with replication.intercept_requests(
+            lambda _, forward: UNAVAILABLE_RESPONSE if is_down.is_set() else forward()):
+        replication.run("create")
+        replication.wait_until_delivered()
+        is_down.set()
+        for key in keys:
+            replication.delete_object(key)
+        failover_time = datetime.now(timezone.utc)
+        if trigger == "tags":
+            remote.put_object_tagging(Bucket=bucket, Key="tagged",
+                                      Tagging={"TagSet": [{"Key": "retain", "Value": "yes"}]})
+            warnings = apply_deletes(clusters[1], failover_time, 0)
+            assert replication.list_remote_keys() == ["tagged"]
+            assert 'kept "tagged"' in warnings
+        elif trigger == "future_time":
+            assert "in the future" in apply_deletes(clusters[1], failover_time + timedelta(days=1),
+                                                    EXIT_USAGE)
+            assert replication.list_remote_keys() == keys
+        elif trigger == "source_config":
+            assert "the source cluster" in apply_deletes(clusters[0], failover_time, EXIT_USAGE)
+        else:
+            for key in keys:
+                remote.delete_object(Bucket=bucket, Key=key)
+            remote.delete_bucket(Bucket=bucket)
+            assert "does not exist" in apply_deletes(clusters[1], failover_time, EXIT_NOT_FOUND)
 
 
 @pytest.mark.parametrize("store, late_part", [

@@ -16,6 +16,8 @@ constexpr size_t kMaxFieldBytes = 256;
 constexpr size_t kMaxDestinationCount = 200;
 // One reply lists them all.
 constexpr size_t kMaxTotalBytes = size_t{400} << 10;
+// Equals no valid URL. An empty checked_url would mean that `replication create` has not finished.
+constexpr const char* kInvalidatedUrl = "invalidated";
 
 bool is_name(std::string_view text) {
   return !text.empty() && text.size() <= kMaxNameBytes && std::ranges::all_of(text, [](char byte) {
@@ -86,6 +88,20 @@ Status check_subscribers(const ClusterMap& map, const proto::Destination& replac
   return {};
 }
 
+// While a destination has another URL, a second replication can take its remote bucket. So a check
+// must not become valid again when the URL is restored. The new revision fails a running check.
+void invalidate_checks(Draft& draft, const std::string& destination_name) {
+  for (const auto& [id, subscription] : list_subscriptions(draft.get_map())) {
+    const auto& states = draft.get_tables().replications;
+    const auto stored = states.find(id);
+    if (subscription.destination != destination_name || stored == states.end()) continue;
+    proto::ReplicationState state = stored->second;
+    if (!state.checked_url().empty()) state.set_checked_url(kInvalidatedUrl);
+    state.set_revision(state.revision() + 1);
+    draft.put_replication(state);
+  }
+}
+
 }  // namespace
 
 CommandResult put_destination(ClusterView& view, proto::Destination destination) {
@@ -111,6 +127,9 @@ CommandResult put_destination(ClusterView& view, proto::Destination destination)
   if (status.ok()) status = check_capacity(draft.get_tables(), destination);
   if (status.ok()) status = check_subscribers(draft.get_map(), destination);
   if (!status.ok()) return status;
+  if (is_new || stored->second.url() != destination.url()) {
+    invalidate_checks(draft, destination.name());
+  }
   draft.put_destination(destination);
   const std::string text =
       fmt::format("{} destination {} at {}", is_new ? "added" : "replaced", destination.name(),
