@@ -133,7 +133,8 @@ void StoreParts::maintain_body_directory() {
   body_directory->on_tick();
   body_directory->get_files().query_space([this] { resume_writes(); });
   extents.on_tick();
-  if (pool.has_longer_files() && has_booted && !has_rolled_back_group()) pool.close_longer_files();
+  if (pool.has_longer_files() && orphan_release_ != proto::ORPHANS_KEEP && !has_rolled_back_group())
+    pool.close_longer_files();
   body_eraser->on_tick();
   // Otherwise the loss of the directory would roll back each group whose last entry is a photo.
   if (pool.get_available_bytes() == 0 || PICKET_WEAKENED("store_no_commit_record")) return;

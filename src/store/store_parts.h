@@ -33,7 +33,6 @@ struct StoreParts {
   void set_orphan_release(proto::OrphanRelease release);
 
   Store::Listener listener;
-  bool has_booted = false;  // Until then, a rollback of the data directory may be unnoticed.
   StoreContext context;
   StateFile state_file;
   SegmentFiles files;

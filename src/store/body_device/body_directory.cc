@@ -98,6 +98,9 @@ Status BodyDirectory::check_moved_files(const disk_format::Checkpoint& checkpoin
                                         const FoundSegments& segments) {
   // With a previous token, the node may have written extents before its first state file.
   if (state_file_.get_state().sequence() != 0 || checkpoint.has_previous_body_token()) return {};
+  // An empty data directory has not been moved, and may replace such a node's. The files stay
+  // (S32).
+  if (checkpoint.boot().incarnation() == 0) return {};
   const std::map<uint64_t, KnownFile> known = list_known_files(rows, log);
   Disk& disk = context_.body_queue->get_disk();
   const Segment* foreign = nullptr;

@@ -272,7 +272,6 @@ class SegmentStore final : public Store {
 
   void set_map_epoch(Epoch epoch, bool may_have_kept_copy) override {
     disk_format::State& state = parts_->state_file.get_state();
-    parts_->has_booted = true;
     state.set_map_epoch(to_number(epoch));
     if (!may_have_kept_copy) state.set_checked_loss_epoch(to_number(epoch));
   }
@@ -390,7 +389,8 @@ class SegmentStore final : public Store {
     proto::BodyDiskReport& body = *report.mutable_body();
     parts_->context.body_queue->fill_report(body);
     body.set_data_capacity_bytes(report.capacity_bytes());
-    body.set_has_orphans(parts_->body_directory->get_files().has_orphans());
+    body.set_has_orphans(parts_->body_directory->get_files().has_orphans() ||
+                         parts_->pool.has_longer_files());
     body.set_data_free_bytes(parts_->pool.get_available_bytes());
     report.set_capacity_bytes(parts_->body_directory->get_files().get_capacity_bytes());
     report.set_index_bytes(0);

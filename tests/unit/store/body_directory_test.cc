@@ -201,11 +201,29 @@ TEST_F(BodyDirectoryTest, AnEmptyDataDirectoryErasesNoBodyAndTheRightOneMayRetur
   for (const proto::LogEntry& photo : photos) expect_body(photo);
 }
 
-TEST_F(BodyDirectoryTest, AnOldDataDirectoryErasesLaterBodiesOnlyOnceItHasCaughtUp) {
+TEST_F(BodyDirectoryTest, AnEmptyDataDirectoryStartsBesideBodiesWithoutAStateFile) {
+  const std::vector<proto::LogEntry> photos = put_photos(2);
+  stop_process();
+  sim::DiskImage body_files = body_disk.get_image();
+  ASSERT_EQ(body_files.erase("body-state"), 1);
+  body_disk.restore_image(body_files);
+  index_state = {};
+  disk.wipe();
+  ASSERT_TRUE(try_open().ok());
+  restart();
+  world.run_for(60s);
+  for (const proto::LogEntry& photo : photos) EXPECT_TRUE(is_on_body_disk(photo));
+}
+
+TEST_F(BodyDirectoryTest, AnOldDataDirectoryErasesLaterBodiesOnlyOnceTheyAreReleased) {
   const proto::LogEntry later = run_old_data_directory();
   EXPECT_TRUE(is_on_body_disk(later));
-  wait_for_position(store->set_rolled_back(kGroup, true));
   store->set_map_epoch(Epoch{9}, false);
+  world.run_for(settings.erase_time);
+  EXPECT_TRUE(is_on_body_disk(later));
+  EXPECT_TRUE(store->get_disk_report().body().has_orphans());
+  wait_for_position(store->set_rolled_back(kGroup, true));
+  store->set_orphan_release(proto::ORPHANS_REUSE_SPACE);
   world.run_for(settings.erase_time);
   EXPECT_TRUE(is_on_body_disk(later));
   store->set_rolled_back(kGroup, false);
