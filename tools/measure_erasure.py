@@ -3,7 +3,8 @@
 
 Both use the code 6+3 on 12 servers, cache no bodies, and do not throttle their recovery. The load
 generator verifies every answer. Each run starts new clusters. The case `media` codes
-`cinderlane-media` under its own load and the default throttle, and only Picket runs it.
+`cinderlane-media` under its own load and the default throttle. The case `rack` pauses a rack under
+load, before and after the coding. Only Picket runs those two.
 """
 
 import argparse
@@ -36,6 +37,7 @@ RACK_COUNT = 6
 GROUP_COUNT = 128
 OBJECT_BYTES = {"4m": 4 << 20, "600k": 600 << 10}
 MEDIA_MEAN_BYTES = 1_200_000
+RACK_REQUEST_RATE = 1000
 TIMEOUT_S = 240
 UNIFORM_READS = ("--read-fraction", 1, "--zipf", 0)
 OSD_SETTINGS = {
@@ -288,6 +290,30 @@ def measure_media(options: argparse.Namespace) -> Values:
         return values
 
 
+def measure_paused_rack(coded: CodedCluster, trial: Trial, state: str) -> None:
+    load = ("--read-fraction", 0.98, "--zipf", 0, "--rate", RACK_REQUEST_RATE)
+    with trial.run_load(*load) as steady:
+        pass
+    with trial.run_load(*load) as paused:
+        coded.cluster.inject_fault("pause", "rack:0")
+    coded.cluster.inject_fault("resume", "rack:0")
+    wait_until(coded.is_healthy, TIMEOUT_S, "the health is ok")
+    for condition, report in (("steady", steady), ("rack paused", paused)):
+        for kind in ("get", "put"):
+            trial.values[f"{kind} p99.9, {state}, {condition} (ms)"] = report[kind]["p999_ms"]
+
+
+def measure_rack(options: argparse.Namespace) -> Values:
+    object_bytes = OBJECT_BYTES["600k"]
+    object_options = ["--size", object_bytes, "--objects", options.data_mib * MIB // object_bytes]
+    with start_picket(options, object_options, {"store_cache_bytes": 0}) as (coded, trial):
+        measure_paused_rack(coded, trial, "replicated")
+        coded.code_bodies(coded.get_data_bytes())
+        time.sleep(options.duration)  # Compaction removes the full copies.
+        measure_paused_rack(coded, trial, "coded")
+        return trial.values
+
+
 def list_figures(runs: dict[str, list[Values]]) -> list[Figure]:
     def get_median(name: str, figure: str) -> float:
         return statistics.median(run[figure] for run in runs[name])
@@ -320,8 +346,9 @@ def print_case(case: str, runs: dict[str, list[Values]]) -> bool:
 def measure_case(case: str, options: argparse.Namespace) -> dict[str, list[Values]]:
     runs: dict[str, list[Values]] = {}
     for _ in range(options.runs):
-        if case == "media":
-            runs.setdefault("picket", []).append(measure_media(options))
+        if case not in OBJECT_BYTES:
+            measure = measure_media if case == "media" else measure_rack
+            runs.setdefault("picket", []).append(measure(options))
             continue
         objects = (OBJECT_BYTES[case], options.data_mib * MIB // OBJECT_BYTES[case])
         runs.setdefault("picket", []).append(measure_picket(options, *objects))
@@ -331,7 +358,7 @@ def measure_case(case: str, options: argparse.Namespace) -> dict[str, list[Value
 
 
 def parse_options() -> argparse.Namespace:
-    cases = [*OBJECT_BYTES, "media"]
+    cases = [*OBJECT_BYTES, "media", "rack"]
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("cases", nargs="*", metavar="CASE", help=f"of {', '.join(cases)} (default: all)")

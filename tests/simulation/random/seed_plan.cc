@@ -132,7 +132,7 @@ void draw_coding(Random& random, SeedPlan& plan) {
 
 }  // namespace
 
-SeedPlan draw_seed_plan(uint64_t seed) {
+SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding) {
   Random random(seed);
   SeedPlan plan{.cluster = draw_cluster(random),
                 .duration = random.draw_duration({8s, 18s}),
@@ -201,7 +201,9 @@ SeedPlan draw_seed_plan(uint64_t seed) {
     plan.cluster.settings["feed_trim_delay_ms"] = random.draw_choice({"0", "500", "3000"});
     plan.cluster.settings["feed_recheck_delay_ms"] = random.draw_choice({"2000", "8000"});
   }
-  if (seed % 5 < 2) draw_coding(random, plan);
+  if (seed % 5 < 2 || forces_coding) draw_coding(random, plan);
+  // A cluster that stays below feature version 5 refuses every code.
+  if (forces_coding && !plan.upgrade_delay) plan.cluster.settings.erase("max_feature_version");
   if (seed % 5 == 2 || seed % 10 == 1) {
     plan.cluster.body_directory_mask = random.draw_bool(0.6) ? UINT64_MAX : random.draw_bits() | 1;
     plan.cluster.settings["store_body_dir_min_bytes"] = random.draw_choice({"1", "100", "200"});

@@ -50,6 +50,7 @@ struct SeedPlan {
   double new_key_probability = 0;     // That a burst also uploads and reads a key that is new.
 };
 
-SeedPlan draw_seed_plan(uint64_t seed);
+// Without `forces_coding`, two fifths of the seeds code their bodies.
+SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding);
 
 }  // namespace picket::sim

@@ -103,10 +103,7 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   result.fault_count = injector.get_fault_count();
 }
 
-}  // namespace
-
-SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level) {
-  SeedPlan plan = draw_seed_plan(seed);
+SeedResult run_in_new_cluster(SeedPlan plan, TranscriptLevel transcript_level) {
   plan.cluster.transcript_level = transcript_level;
   Cluster cluster(plan.cluster);
   SeedResult result;
@@ -119,6 +116,16 @@ SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level) {
   result.event_count = cluster.get_world().get_event_count();
   result.trace_hash = cluster.get_network().get_trace_hash();
   return result;
+}
+
+}  // namespace
+
+SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level) {
+  return run_in_new_cluster(draw_seed_plan(seed, /*forces_coding=*/false), transcript_level);
+}
+
+SeedResult run_coding_seed(uint64_t seed, TranscriptLevel transcript_level) {
+  return run_in_new_cluster(draw_seed_plan(seed, /*forces_coding=*/true), transcript_level);
 }
 
 SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,

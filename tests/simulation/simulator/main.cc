@@ -133,9 +133,13 @@ int run_program(int argument_count, char** arguments) {
                  "Weaken each of these rules in turn, and succeed if a seed fails for each")
       ->check(is_rule)
       ->excludes(weaken);
-  app.add_flag_callback(
+  auto* coding = app.add_flag_callback(
+      "--coding", [&options] { options.run_function = run_coding_seed; },
+      "Turn erasure coding on in every seed");
+  auto* capacity = app.add_flag_callback(
       "--capacity", [&options] { options.run_function = run_capacity_seed; },
       "Run the seeds of hosts with limited capacity, which must recover from a surge or a fault");
+  capacity->excludes(coding);
   auto* misses_option =
       app.add_option("--known-misses", misses_path,
                      "The seeds must miss exactly the capacity limits in this file")
