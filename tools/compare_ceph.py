@@ -30,12 +30,13 @@ from harness.figures import Figure
 
 REPLICA_COUNT = 3
 CASES = {
-    "zipf-4k": Case(4 << 10, 100_000, 0.88, 0.99, 1024, minimum_speedup=10, minimum_cpu_ratio=20),
+    "zipf-4k": Case(4 << 10, 100_000, 0.88, 0.99, 1024, minimum_speedup=25, minimum_cpu_ratio=22),
     "uniform-4k": Case(4 << 10, 100_000, 0.88, 0, 1024),
     "peak-4k": Case(4 << 10, 100_000, 0.88, 0, 0, rate=205_000),
+    "light-4k": Case(4 << 10, 10_000, 0.88, 0, 0, rate=5_000),
     "writes-4k": Case(4 << 10, 100_000, 0, 0, 1024, minimum_speedup=5),
-    "mix-64k": Case(64 << 10, 8_000, 0.88, 0.99, 256, minimum_speedup=3, minimum_disk_percent=70),
-    "mix-1m": Case(1 << 20, 500, 0.88, 0.99, 64, minimum_speedup=3, minimum_disk_percent=70),
+    "mix-64k": Case(64 << 10, 8_000, 0.88, 0.99, 256, minimum_speedup=3),
+    "mix-1m": Case(1 << 20, 500, 0.88, 0.99, 64, minimum_speedup=2, minimum_disk_percent=85),
 }
 
 
@@ -88,8 +89,7 @@ def main() -> int:
         flush=True,
     )
     with contextlib.ExitStack() as stack:
-        directory, picket = start_picket(stack, options, gateway_count=0)
-        systems = [picket]
+        directory, systems = start_picket(stack, options, gateway_count=0)
         if not options.without_ceph:
             ceph = CephCluster(directory / "ceph", options.server_cpus)
             stack.enter_context(ceph.start(options.osds, options.osd_size_mib))

@@ -26,7 +26,8 @@ from harness.figures import Figure
 from harness.s3_peers import PEERS, S3Peer, install_peers
 
 CASES = {
-    "zipf-4k": Case(4 << 10, 10_000, 0.88, 0.99, 256, minimum_speedup=5),
+    "zipf-4k": Case(4 << 10, 10_000, 0.88, 0.99, 256, minimum_speedup=15),
+    "light-4k": Case(4 << 10, 10_000, 0.88, 0, 0, rate=5_000),
     "mix-1m": Case(1 << 20, 200, 0.88, 0.99, 32),
     "list-1000": Case(4 << 10, 10_000, 1, 0, 0, rate=1, list_rate=20),
 }
@@ -35,7 +36,7 @@ CASES = {
 def list_figures(case: Case, runs: CaseRuns) -> list[Figure]:
     picket = runs["picket"]
     figures = [count_failures(picket)]
-    peers = [peer_runs for name, peer_runs in runs.items() if name != "picket"]
+    peers = [peer_runs for name, peer_runs in runs.items() if name in PEERS]
     if peers and case.list_rate:
         best_ms = min(get_median(peer_runs, "list_p50_ms") for peer_runs in peers)
         ratio = best_ms / get_median(picket, "list_p50_ms")
@@ -84,9 +85,8 @@ def main() -> int:
         flush=True,
     )
     with contextlib.ExitStack() as stack:
-        directory, picket = start_picket(stack, options, gateway_count=1)
-        systems = [picket]
-        systems += start_peers(directory, picket.config_path, options, stack)
+        directory, systems = start_picket(stack, options, gateway_count=1)
+        systems += start_peers(directory, systems[0].config_path, options, stack)
         results = measure_cases(CASES, systems, options)
     return 0 if print_summary(results, CASES, list_figures) else 1
 

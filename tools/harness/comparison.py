@@ -51,17 +51,20 @@ class System:
     command: Sequence[object]
     config_path: Path
     list_pids: Callable[[], list[int]]
+    run_options: Sequence[object] = ("--preloaded",)
 
 
 @dataclass(frozen=True)
 class Run:
     ops_per_s: float
     server_cpu_us_per_op: float
+    get_p50_ms: float
     get_p99_ms: float
     put_p99_ms: float
     list_p50_ms: float
     list_p99_ms: float
     generator_thread_percent: float
+    steal_cores: float
     error_count: int
     wrong_result_count: int
     disk_limit_mib_s: float = 0  # Measured after the round, if the case has a target for it.
@@ -78,7 +81,7 @@ def measure_run(target: System, case: Case, seed: int, options: argparse.Namespa
     command = [*target.command, *case.get_object_options(), "--seed", seed]
     command += ["--read-fraction", case.read_fraction, "--zipf", case.zipf]
     command += ["--duration", options.duration, "--clients", options.clients]
-    command += ["--history-sample", 16, "--preloaded"]
+    command += ["--history-sample", 16, *target.run_options]
     if case.rate:
         command += ["--rate", case.rate, "--list-rate", case.list_rate]
     else:
@@ -86,20 +89,23 @@ def measure_run(target: System, case: Case, seed: int, options: argparse.Namespa
     with start_load(command, target.config_path, options.client_cpus, WARMUP_S, PAUSE_S) as load:
         pids = target.list_pids()
         load.sleep_until(0)
-        start_cpu_s = system.get_cpu_seconds(pids)
+        start_cpu_s, start_steal_s = system.get_cpu_seconds(pids), system.get_steal_seconds()
         load.sleep_until(options.duration)
         cpu_s = system.get_cpu_seconds(pids) - start_cpu_s
+        steal_s = system.get_steal_seconds() - start_steal_s
         report = load.wait_for_report()
     for problem in report["problems"][:3]:
         print(f"    {problem}")
     return Run(
         report["ops_per_s"],
         cpu_s * 1e6 / max(report["completed_count"], 1),
+        report["get"]["p50_ms"],
         report["get"]["p99_ms"],
         report["put"]["p99_ms"],
         report["list"]["p50_ms"] if case.list_rate else 0,
         report["list"]["p99_ms"] if case.list_rate else 0,
         report["generator_thread_percent"],
+        steal_s / options.duration,
         report["error_count"],
         count_wrong_results(report),
     )
@@ -164,15 +170,25 @@ def build_programs(options: argparse.Namespace) -> None:
 
 def start_picket(
     stack: contextlib.ExitStack, options: argparse.Namespace, gateway_count: int
-) -> tuple[Path, System]:
-    """Returns a new work directory, and a cluster in it whose load goes through any gateway."""
+) -> tuple[Path, list[System]]:
+    """Returns a new work directory, and a cluster in it for this build and for each baseline.
+
+    A cluster's load comes from its own program, and goes through any gateway.
+    """
     directory = stack.enter_context(system.create_work_directory(options.work_directory))
-    program = options.program_directory / "picket"
-    cluster = PicketCluster(program, directory / "picket", options.server_cpus)
     shape = {"nodes": options.nodes, "racks": 3, "gateways": gateway_count}
-    stack.enter_context(cluster.start(shape, CLIENT_CACHE_OFF | dict(options.set)))
-    command = [program, "bench", *(["--api", "s3"] if gateway_count else [])]
-    return directory, System("picket", command, cluster.config_path, cluster.list_pids)
+
+    def start_system(name: str, program: Path) -> System:
+        cluster = PicketCluster(program.resolve(), directory / name, options.server_cpus)
+        stack.enter_context(cluster.start(shape, CLIENT_CACHE_OFF | dict(options.set)))
+        command = [cluster.program, "bench", *(["--api", "s3"] if gateway_count else [])]
+        return System(name, command, cluster.config_path, cluster.list_pids)
+
+    systems = [start_system("picket", options.program_directory / "picket")]
+    for name, program in options.baseline:
+        # The first version has no --preloaded.
+        systems.append(replace(start_system(name, Path(program)), run_options=()))
+    return directory, systems
 
 
 def get_median(runs: Sequence[Run], field: str) -> float:
@@ -201,13 +217,13 @@ def print_summary(
     list_figures: Callable[[Case, CaseRuns], list[Figure]],
 ) -> bool:
     """Returns whether every target was met."""
-    print("\nMedian (worst run) of ops/s, server CPU us/op, GET p99 ms, PUT p99 ms")
+    print("\nMedian (worst run) of ops/s, server CPU us/op, GET p50, GET p99 and PUT p99 ms")
     is_met = True
     for name, runs in results.items():
-        columns = ["ops_per_s", "server_cpu_us_per_op", "get_p99_ms", "put_p99_ms"]
+        columns = ["ops_per_s", "server_cpu_us_per_op", "get_p50_ms", "get_p99_ms", "put_p99_ms"]
         if cases[name].list_rate:
             print("For listings, the last two columns are p50 and p99")
-            columns[2:] = ["list_p50_ms", "list_p99_ms"]
+            columns[3:] = ["list_p50_ms", "list_p99_ms"]
         for system_name, system_runs in runs.items():
             line = f"{name:<11}{system_name:<10}"
             for column in columns:
@@ -237,7 +253,7 @@ def parse_common_options(
     add = parser.add_argument
     add("cases", nargs="*", metavar="CASE", help=f"of {', '.join(cases)} (default: all)")
     add("--runs", type=int, default=3, help="of each system in each case (default: 3)")
-    add("--duration", type=float, default=10, help="measured seconds of each run (default: 10)")
+    add("--duration", type=float, default=30, help="measured seconds of each run (default: 30)")
     add("--server-cpus", type=system.parse_cpu_list, help="such as 0-11 (default: the first 12)")
     add("--nodes", type=int, default=6, help="Picket's nodes (default: 6)")
     add("--osds", type=int, default=6, help="Ceph's OSDs (default: 6)")
@@ -245,6 +261,14 @@ def parse_common_options(
     add("--clients", type=int, default=8, help="of the load generator (default: 8)")
     add("--concurrency", type=int, help="requests in flight (default: by case)")
     add("--set", type=system.parse_assignment, action="append", default=[], metavar="KEY=VALUE")
+    add(
+        "--baseline",
+        type=system.parse_assignment,
+        action="append",
+        default=[],
+        metavar="NAME=PROGRAM",
+        help="also measure the picket program of another version",
+    )
     add("--program-directory", type=Path, help="use the programs there in place of a build")
     add("--work-directory", type=Path, default=system.REPOSITORY / "build", help="for the data")
     add("--output", type=Path, help="write every run to this JSON file")
