@@ -15,7 +15,7 @@ from harness.density import run_density
 from harness.figures import Figure
 from harness.growth import run_growth
 from harness.picket_cluster import PicketCluster, is_clean, signal_processes
-from harness.scenario_run import KINDS, STEADY_S, ScenarioRun, get_min_recovery_rate
+from harness.scenario_run import KINDS, STEADY_S, ScenarioRun, get_limit_ms, get_min_recovery_rate
 from harness.system import MIB, Json, get_cpu_seconds, get_disk_bytes, make_command, wait_until
 
 FAILED_RACK = 1
@@ -24,6 +24,8 @@ T1_LIMITS_MS = {"get": (10.0, 20.0), "put": (20.0, 40.0)}  # p99 and p99.9.
 T19_LIMIT_MS = 250  # Of p99.9 in each window.
 T19_WINDOW_S = 10
 T19_EPOCH_LIMIT = 8
+HOT_OBJECT_SLACK_MS = 20
+DEMOTION_LIMIT_S = 3
 
 
 def list_rack_nodes(cluster: PicketCluster) -> list[int]:
@@ -85,7 +87,7 @@ def run_slow_disk(run: ScenarioRun, **fault: float) -> None:
 def measure_silent_rack(run: ScenarioRun, method: str, has_latency_targets: bool = True) -> None:
     """`method` is pause, partition, or leader, which also pauses the monitor leader."""
     cluster = run.cluster
-    end_s = STEADY_S + 12
+    end_s = STEADY_S + 20
     nodes = list_rack_nodes(cluster)
     pids = cluster.list_pids(role="node", rack=FAILED_RACK)
     run.preload_objects()
@@ -110,17 +112,18 @@ def measure_silent_rack(run: ScenarioRun, method: str, has_latency_targets: bool
         1 if has_latency_targets else None,
     )
     first_seconds = run.get_window(STEADY_S, STEADY_S + 10)
-    run.add_figure(
-        "GET p99.9, first 10 s (ms)",
-        first_seconds["get"]["p999_ms"],
-        50 if has_latency_targets else None,
-    )
-    put_limit_ms = 300 if method == "leader" else 150
-    run.add_figure(
-        "PUT p99.9, first 10 s (ms)",
-        first_seconds["put"]["p999_ms"],
-        put_limit_ms if has_latency_targets else None,
-    )
+    steady = run.get_window(0, STEADY_S)
+    limits_ms = {
+        "get": get_limit_ms(steady["get"]["p999_ms"], 2),
+        "put": steady["put"]["p999_ms"] + (200 if method == "leader" else 100),
+    }
+    for kind, limit_ms in limits_ms.items():
+        run.add_figure(
+            f"{kind.upper()} p99.9, first 10 s (ms)",
+            first_seconds[kind]["p999_ms"],
+            limit_ms if has_latency_targets else None,
+        )
+    run.add_figure("slowest PUT (ms)", run.report["put"]["max_ms"])
     run.add_figure("affected GET p99, first 10 s (ms)", first_seconds["affected"]["get"]["p99_ms"])
     seconds = split_windows(STEADY_S + 1, end_s, 1)
     run.add_p99_figures("worst second from 1 s on", seconds, 2 if has_latency_targets else None)
@@ -132,6 +135,25 @@ def measure_silent_rack(run: ScenarioRun, method: str, has_latency_targets: bool
 def run_silent_rack(run: ScenarioRun, method: str) -> None:
     with run.start_cluster():
         measure_silent_rack(run, method)
+
+
+def run_slow_link(run: ScenarioRun, **fault: float) -> None:
+    end_s = STEADY_S + 20
+    with run.start_cluster() as cluster:
+        run.preload_objects()
+        with run.run_load(end_s, [SLOW_NODE]) as load:
+            run.add_mark("slow link")
+            cluster.inject_fault("slow_link", f"node:{SLOW_NODE}", **fault)
+            load.sleep_until(STEADY_S + DEMOTION_LIMIT_S)
+            primary_count = cluster.get_status()["nodes"][SLOW_NODE]["primary_count"]
+    run.add_figure("primaries of the node after 3 s", primary_count)
+    steady = run.get_window(0, STEADY_S)
+    later = run.get_window(STEADY_S + DEMOTION_LIMIT_S, end_s)
+    for kind in KINDS:
+        name, limit_ms = f"{kind.upper()} p99.9", get_limit_ms(steady[kind]["p999_ms"], 2)
+        run.add_figure(f"{name} from 3 s on (ms)", later[kind]["p999_ms"], limit_ms)
+        run.add_figure(f"slowest {kind.upper()} (ms)", run.report[kind]["max_ms"])
+    run.add_health_figures([SLOW_NODE])
 
 
 def run_returning_rack(run: ScenarioRun, fault: str, repair: str, **parameters: str) -> None:
@@ -280,8 +302,11 @@ def run_overload(run: ScenarioRun) -> None:
     overloaded = [rate for n, rate in goodputs.items() if rate < 0.9 * n * run.get_peak_rate()]
     run.figures.append(Figure("steps beyond capacity", len(overloaded), minimum=1))
     share = 100 * min(overloaded, default=0) / max(goodputs.values())
-    run.figures.append(Figure("least goodput beyond capacity (% of maximum)", share, minimum=80))
-    run.add_p99_figures("5 s after the overload", split_windows(overload_end_s + 5, end_s, 5), 2)
+    run.figures.append(Figure("least goodput beyond capacity (% of maximum)", share, minimum=90))
+    steps = [run.get_window(start_s, start_s + step_s) for start_s in factors]
+    served_ms = max(step[kind]["served_p99_ms"] for step in steps for kind in KINDS)
+    run.add_figure("p99 of the served requests, worst step (ms)", served_ms, 300)
+    run.add_p99_figures("1 s after the overload", split_windows(overload_end_s + 1, end_s, 5), 2)
     run.add_health_figures()
 
 
@@ -298,8 +323,9 @@ def run_hot_object(run: ScenarioRun) -> None:
             cpu_s = get_cpu_seconds(pids) - start_cpu_s
     add_t1_figures(run, "same primary:", run.report["affected"])
     add_t1_figures(run, "other primaries:", run.report["unaffected"])
-    for kind in KINDS:
-        run.add_figure(f"hot {kind.upper()} p99 (ms)", run.report["hot"][kind]["p99_ms"])
+    limit_ms = 2 * run.report["unaffected"]["get"]["p99_ms"] + HOT_OBJECT_SLACK_MS
+    run.add_figure("hot GET p99 (ms)", run.report["hot"]["get"]["p99_ms"], limit_ms)
+    run.add_figure("hot PUT p99 (ms)", run.report["hot"]["put"]["p99_ms"])
     run.add_figure("hot reads per second", run.report["hot"]["get"]["count"] / duration_s)
     run.add_figure("CPU of its primary (% of a core)", 100 * cpu_s / (duration_s - STEADY_S))
     run.add_health_figures()
@@ -421,6 +447,9 @@ SCENARIOS: dict[str, Callable[[ScenarioRun], None]] = {
     "t8-scale": run_scale,
     "t8-clients": run_idle_clients,
     "t12-density": run_density,
+    "t15-loss": partial(run_slow_link, loss_percent=10),
+    "t15-delay": partial(run_slow_link, delay_ms=100),
+    "t15-bandwidth": partial(run_slow_link, bandwidth_mbit=10),
     "t16-growth": partial(run_growth, parameter="growth_nodes", fails_rack=True),
     "t16-scale": partial(run_growth, parameter="growth_scale_nodes", fails_rack=False),
     "t19-zone": run_zone_loss,

@@ -9,7 +9,8 @@ from harness.load import count_wrong_results
 from harness.picket_cluster import is_clean
 from harness.scenario_run import KINDS, get_limit_ms, get_min_recovery_rate
 from harness.scenarios import (
-    T1_LIMITS_MS, T19_EPOCH_LIMIT, T19_LIMIT_MS, T19_WINDOW_S, split_windows
+    DEMOTION_LIMIT_S, HOT_OBJECT_SLACK_MS, T1_LIMITS_MS, T19_EPOCH_LIMIT, T19_LIMIT_MS,
+    T19_WINDOW_S, split_windows
 )
 from harness.system import MIB, HarnessError, Json, run_json
 from multi_host.attribution import find_fault_start, get_floor_ms, list_histogram_figures
@@ -19,8 +20,6 @@ from multi_host.timeline import Event, Stage
 REPLICA_COUNT = 3
 RETURN_WINDOW_S = 25  # How long after a rack's return its effect is measured.
 RECOVERED_METRIC = "node_recovered_bytes_total"
-HOT_OBJECT_SLACK_MS = 20
-DEMOTION_LIMIT_S = 3
 FAILOVER_S = 2
 ZONE_RETURN_WINDOW_S = 60
 T19_SLACK_MS = 150  # Above the floor.
