@@ -39,6 +39,28 @@ std::map<uint64_t, KnownFile> list_known_files(const BodyDirectory::FileRows& ro
   return known;
 }
 
+// By file id: the checksum of the body that `log` puts at the start of the file. The records of a
+// store with one directory name no salt, so only this identifies a file that has no row yet.
+std::map<uint64_t, uint64_t> list_first_checksums(const std::vector<ScannedItem>& log) {
+  std::map<uint64_t, uint64_t> checksums;
+  for (const ScannedItem& item : log) {
+    for (const disk_format::Record& record : item.located.frame.records()) {
+      if (record.extent_offset() != kExtentHeaderBytes) continue;
+      checksums[record.extent_segment()] = record.entry().object().checksum();
+    }
+  }
+  return checksums;
+}
+
+// Blocks. Empty unless the header of the file's first extent is intact.
+std::optional<uint64_t> read_first_checksum(Disk& disk, const Segment& segment) {
+  const Result<Buffer> header = disk.read_blocking(segment.file_name, 0, kExtentHeaderBytes);
+  if (!header.ok()) return std::nullopt;
+  const Result<LocatedFrame> located = decode_frame(header->view(), segment.name, 0);
+  if (!located.ok() || located->frame.records_size() != 1) return std::nullopt;
+  return located->frame.records(0).entry().object().checksum();
+}
+
 }  // namespace
 
 Status make_unfinished_move_error(std::string_view name) {
@@ -96,29 +118,29 @@ Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& 
 Status BodyDirectory::check_moved_files(const disk_format::Checkpoint& checkpoint,
                                         const FileRows& rows, const std::vector<ScannedItem>& log,
                                         const FoundSegments& segments) {
-  // With a previous token, the node may have written extents before its first state file.
-  if (state_file_.get_state().sequence() != 0 || checkpoint.has_previous_body_token()) return {};
-  // An empty data directory has not been moved, and may replace such a node's. The files stay
-  // (S32).
-  if (checkpoint.boot().incarnation() == 0) return {};
-  const std::map<uint64_t, KnownFile> known = list_known_files(rows, log);
-  Disk& disk = context_.body_queue->get_disk();
-  const Segment* foreign = nullptr;
-  for (const auto& [id, segment] : segments.extents) {
-    const auto file = known.find(id);
-    if (file != known.end() && (file->second.salt == 0 || file->second.salt == segment.name.salt)) {
-      return {};
+  if (state_file_.get_state().sequence() != 0 || checkpoint.body_token() != 0) return {};
+  const std::map<uint64_t, uint64_t> first_checksums = list_first_checksums(log);
+  std::multimap<uint64_t, Segment> files = duplicate_files_;
+  files.insert(segments.extents.begin(), segments.extents.end());
+  std::string foreign_name;
+  for (const auto& [id, segment] : files) {
+    std::optional<bool> is_own;
+    if (const auto row = rows.find(id); row != rows.end() && row->second.salt() != 0) {
+      is_own = row->second.salt() == segment.name.salt;
+    } else if (const auto logged = first_checksums.find(id); logged != first_checksums.end()) {
+      const auto checksum = read_first_checksum(context_.body_queue->get_disk(), segment);
+      if (checksum) is_own = *checksum == logged->second;
     }
-    if (foreign != nullptr) continue;
-    // The index does not know the spares, which hold no body.
-    const Result<Buffer> header = disk.read_blocking(segment.file_name, 0, kExtentHeaderBytes);
-    if (header.ok() && decode_frame(header->view(), segment.name, 0).ok()) foreign = &segment;
+    if (!is_own) continue;
+    if (*is_own) return {};
+    foreign_name = segment.file_name;
   }
-  if (foreign == nullptr) return {};
-  return {StatusCode::kInvalidArgument,
-          fmt::format("body_dir has no owner yet, and data_dir knows none of its files, such as "
-                      "{}: set both to the directories of one node, or empty body_dir",
-                      foreign->file_name)};
+  if (foreign_name.empty()) return {};
+  return {
+      StatusCode::kInvalidArgument,
+      fmt::format("body_dir has no owner yet, and data_dir knows none of its files, but another "
+                  "file with the id of {}: set both to the directories of one node",
+                  foreign_name)};
 }
 
 void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileRows& rows,
@@ -145,6 +167,10 @@ void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileR
     segment.end_offset = known.end_offset.value_or(segment.name.size);
     segment.allocated_bytes = segment.name.size;
     const auto row = rows.find(id);
+    // A row has written_bytes only once its file is closed.
+    segment.has_unknown_end = !known.end_offset &&
+                              (row == rows.end() || row->second.written_bytes() == 0) &&
+                              !PICKET_WEAKENED("store_trust_moved_file_end");
     if (row == rows.end()) continue;
     // Its erased bodies may be back.
     if (has_other_token_ || !row->second.has_allocated_bytes()) continue;

@@ -32,8 +32,9 @@ class BodyDirectory {
   // Adds its files to `segments`, which are those of the data directory with `boot`. Fails if it
   // belongs to another cluster, or to another than `node`, which defaults to that of `boot`.
   Status load(std::optional<NodeId> node, const disk_format::Boot& boot, FoundSegments& segments);
-  // A directory has no recorded owner directly after a move. Fails if it then holds bodies, and
-  // neither `rows` nor `log` name any of its files.
+  // Directly after a move, neither directory names the other. Fails if a file then contradicts
+  // `rows` or `log`, which must be current, and none matches them. A file that they do not name
+  // proves nothing: it may be dead, or an orphan of a lost index.
   Status check_moved_files(const disk_format::Checkpoint& checkpoint, const FileRows& rows,
                            const std::vector<ScannedItem>& log, const FoundSegments& segments);
   // Keeps the extent segments that `rows` or `log` name, and adds those that are absent.

@@ -25,6 +25,8 @@ struct Segment {
   // These two are for a body directory, as in FileRow.
   uint64_t end_offset = 0;
   std::optional<uint64_t> allocated_bytes;
+  // It was moved to a body directory while it may have been open, and had its full size already.
+  bool has_unknown_end = false;
 
   [[nodiscard]] uint64_t get_allocated_bytes() const { return allocated_bytes.value_or(size); }
   [[nodiscard]] uint64_t get_live_bytes() const { return indexed_bytes + pinned_bytes; }

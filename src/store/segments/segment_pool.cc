@@ -55,7 +55,8 @@ void SegmentPool::finish_recovery(uint64_t head_id) {
   for (const SegmentMap* map : {&segments_, &extents_}) {
     for (const auto& [id, segment] : *map) {
       if (segment.size < segment.name.size && !is_in_body_directory(id)) lost_ids_.insert(id);
-      if (is_in_body_directory(id) && segment.size > segment.end_offset &&
+      if (is_in_body_directory(id) &&
+          (segment.size > segment.end_offset || segment.has_unknown_end) &&
           !PICKET_WEAKENED("store_erase_unknown_tail")) {
         longer_ids_.insert(id);
       }
@@ -65,7 +66,11 @@ void SegmentPool::finish_recovery(uint64_t head_id) {
 }
 
 void SegmentPool::close_longer_files() {
-  for (const uint64_t id : std::exchange(longer_ids_, {})) update_liveness(get_segment(id));
+  for (const uint64_t id : std::exchange(longer_ids_, {})) {
+    Segment& segment = get_segment(id);
+    if (std::exchange(segment.has_unknown_end, false)) changed_ids_.insert(id);
+    update_liveness(segment);
+  }
 }
 
 void SegmentPool::on_tick() {
@@ -91,7 +96,7 @@ void SegmentPool::collect_changes(std::vector<IndexChange>& changes) {
     row.set_creation_time_ms(segment->creation_time_ms);
     if (is_closed(id)) row.set_written_bytes(segment->written_bytes.value_or(0));
     if (is_in_body_directory(id)) {
-      row.set_end_offset(segment->end_offset);
+      if (!segment->has_unknown_end) row.set_end_offset(segment->end_offset);
       if (segment->allocated_bytes) row.set_allocated_bytes(*segment->allocated_bytes);
     }
     changes.push_back(make_put(make_row_key(RowKind::kFile, id), row));

@@ -41,8 +41,9 @@ class SegmentPool {
             const std::map<uint64_t, disk_format::FileRow>& file_rows);
   // Until then no segment is closed, because the replay may still refer to it.
   void finish_recovery(uint64_t head_id);
-  // S32: a file in the body directory that is longer than the index knows may hold the bodies of a
-  // newer data directory. It counts as open, and so loses nothing, until close_longer_files().
+  // S32: a file in the body directory that is longer than the index knows, or has an unknown end,
+  // may hold the bodies of a newer data directory. It counts as open, and so loses nothing, until
+  // close_longer_files().
   [[nodiscard]] bool has_longer_files() const { return !longer_ids_.empty(); }
   void close_longer_files();
   void on_tick();

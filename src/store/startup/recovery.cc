@@ -313,14 +313,15 @@ Result<RecoveredState> recover_store(StoreParts& parts, bool resets_index,
   }
   Result<ScannedLog> scanned = scan_log(reader, segments.log, checkpoint.tail(), state);
   if (!scanned.ok()) return scanned.status();
-  if (parts.body_directory && !is_index_lost) {
+  const bool is_index_outdated = checkpoint.tail().frame_number() < state.min_index_number();
+  if (parts.body_directory && !is_index_outdated) {
     status = parts.body_directory->check_moved_files(checkpoint, image->file_rows, scanned->items,
                                                      segments);
     if (!status.ok()) return status;
   }
   if (is_index_lost) scanned->items.push_back({.damage = LogDamage{.affects_all_groups = true}});
   if (is_index_lost || checkpoint.damaged()) parts.state_file.get_state().clear_repaired_age_ms();
-  if (checkpoint.tail().frame_number() < state.min_index_number()) {
+  if (is_index_outdated) {
     // The lost checkpoints released the originals of these copies.
     Result<std::vector<ScannedItem>> copies =
         scan_copy_segments(reader, segments.log, checkpoint.tail().segment());
