@@ -5,7 +5,6 @@ import functools
 import json
 import os
 import random
-import re
 import signal
 import socket
 import subprocess
@@ -13,12 +12,17 @@ import tempfile
 import time
 from pathlib import Path
 
+from defect_reports import check_for_defects
+
 REPOSITORY = Path(__file__).resolve().parent.parent
 PICKET = Path(os.environ.get("PICKET_BINARY", REPOSITORY / "build/release/bin/picket")).resolve()
 IS_SANITIZED = "PICKET_IS_SANITIZED" in os.environ
 IMAGE = REPOSITORY / "examples/fence.jpg"
 
-os.environ.setdefault("TSAN_OPTIONS", f"suppressions='{REPOSITORY}/tests/tsan_suppressions.txt'")
+# A symbolizer would stall each server at its first suppressed report. check_for_defects() names the
+# frames afterwards.
+os.environ.setdefault("TSAN_OPTIONS", "symbolize=0 stack_trace_format='    #%n (%m+%o)' "
+                                      f"suppressions='{REPOSITORY}/tests/tsan_suppressions.txt'")
 os.environ.setdefault("UBSAN_OPTIONS", "print_stacktrace=1")
 
 # No test measures speed: this only ends a wait for something that will never happen.
@@ -31,7 +35,6 @@ EXIT_NOT_FOUND = 3
 EXIT_CONDITION_FAILED = 4
 EXIT_UNAVAILABLE = 5
 
-DEFECT_PATTERN = re.compile(r"Sanitizer|runtime error:|invariant violated|terminate called", re.I)
 SHORT_TIMEOUT = ("--set", "client_request_timeout_ms=2000")
 
 
@@ -40,7 +43,7 @@ def run_picket(*arguments, expected_code=0, binary=PICKET, **options):
     result = subprocess.run([binary, *map(str, arguments)], capture_output=True,
                             timeout=2 * TIMEOUT_S, **options)
     result.stderr = result.stderr.decode(errors="replace")
-    assert not DEFECT_PATTERN.search(result.stderr), result.stderr
+    check_for_defects(result.stderr, f"picket {arguments}")
     assert expected_code in (None, result.returncode), f"picket {arguments}: {result.stderr}"
     return result
 
@@ -186,9 +189,7 @@ class Cluster:
 
     def check_logs(self):
         for log in self.directory.glob("logs/*.log"):
-            text = log.read_text(errors="replace")
-            match = DEFECT_PATTERN.search(text)
-            assert not match, f"{log}: {text[max(0, match.start() - 500):match.start() + 5000]}"
+            check_for_defects(log.read_text(errors="replace"), log)
 
     def print_diagnostics(self):
         print(f"The files of the cluster are in {self.directory}.")

@@ -70,7 +70,7 @@ class KeyValueIndex : public IndexReader {
   virtual Result<VerifiedIndexFile> verify_next_file(const std::string& /*previous_name*/) {
     return VerifiedIndexFile{};
   }
-  // The result must not outlive the index. Destroying it does not block.
+  // The result may outlive the index, and only then can destroying it block.
   virtual std::shared_ptr<IndexReader> create_snapshot() = 0;
   // The same, for scans that need scan_verified_range().
   virtual std::shared_ptr<IndexReader> create_verified_snapshot() { return create_snapshot(); }

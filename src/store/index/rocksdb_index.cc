@@ -106,11 +106,19 @@ void update_compaction_trigger(rocksdb::DB& database, bool compacts_early) {
       .PermitUncheckedError();
 }
 
+// What RocksDB's listener and file system write to.
+struct BackgroundState {
+  RocksDbProgress progress;
+  std::atomic<uint64_t> table_bytes = 0;
+  std::atomic<bool> compacts_early = false;
+};
+
 class ProgressListener final : public rocksdb::EventListener {
  public:
-  ProgressListener(RocksDbProgress& progress, std::atomic<uint64_t>& table_bytes,
-                   const std::atomic<bool>& compacts_early)
-      : progress_(progress), table_bytes_(table_bytes), compacts_early_(compacts_early) {}
+  explicit ProgressListener(BackgroundState& state)
+      : progress_(state.progress),
+        table_bytes_(state.table_bytes),
+        compacts_early_(state.compacts_early) {}
 
   // The table and its record in the MANIFEST are synced by now.
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& job) override {
@@ -328,7 +336,9 @@ class RocksDbIndex final : public KeyValueIndex {
       : path_(directory / "index"), cache_bytes_(cache_bytes), journal_(path_) {}
   RocksDbIndex(const RocksDbIndex&) = delete;
   RocksDbIndex& operator=(const RocksDbIndex&) = delete;
-  ~RocksDbIndex() override { close_database(); }
+  ~RocksDbIndex() override {
+    progress_.update_state([](auto& state) { state.is_closing = true; });
+  }
 
   Status open() override {
     Status status = database_ ? Status() : open_read_only();
@@ -353,9 +363,9 @@ class RocksDbIndex final : public KeyValueIndex {
     rocksdb::DB* database = nullptr;
     const rocksdb::Status status =
         rocksdb::DB::OpenForReadOnly(make_options(*environment_, cache_bytes_), path_, &database);
-    database_.reset(database);
+    if (status.ok()) database_ = share_database(database);
     if (!status.ok()) return convert_status(status);
-    table_bytes_ = get_table_bytes(*database_);
+    background_state_->table_bytes = get_table_bytes(*database_);
     return load_journal();
   }
 
@@ -468,7 +478,7 @@ class RocksDbIndex final : public KeyValueIndex {
   }
 
   [[nodiscard]] uint64_t get_disk_bytes() const override {
-    return table_bytes_ + journal_.get_file_bytes();
+    return background_state_->table_bytes + journal_.get_file_bytes();
   }
 
   [[nodiscard]] bool is_space_short() const override {
@@ -477,7 +487,9 @@ class RocksDbIndex final : public KeyValueIndex {
            bytes + (get_journal_headroom() / 4) < get_journal_target();
   }
 
-  void set_early_compaction(bool is_enabled) override { compacts_early_ = is_enabled; }
+  void set_early_compaction(bool is_enabled) override {
+    background_state_->compacts_early = is_enabled;
+  }
 
   [[nodiscard]] bool may_shrink_by_flush() const override { return unflushed_bytes_ != 0; }
 
@@ -498,6 +510,14 @@ class RocksDbIndex final : public KeyValueIndex {
     return error && error != std::errc::no_such_file_or_directory;
   }
 
+  // A snapshot may be the last owner, and RocksDB uses its environment and listener until it
+  // closes.
+  std::shared_ptr<rocksdb::DB> share_database(rocksdb::DB* database) const {
+    return {database, [state = background_state_, environment = environment_](rocksdb::DB* owned) {
+              delete owned;
+            }};
+  }
+
   void close_database() {
     progress_.update_state([](auto& state) { state.is_closing = true; });
     opened_database_ = {};
@@ -512,7 +532,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
   Status create_database() {
     journal_.remove_files();
-    table_bytes_ = 0;
+    background_state_->table_bytes = 0;
     overlay_ = std::make_shared<IndexOverlay>();
     Status status = open_for_writing();
     if (!status.ok()) return status;
@@ -541,8 +561,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
   Status open_for_writing() {
     rocksdb::Options options = make_options(*environment_, cache_bytes_);
-    options.listeners.push_back(
-        std::make_shared<ProgressListener>(progress_, table_bytes_, compacts_early_));
+    options.listeners.push_back(std::make_shared<ProgressListener>(*background_state_));
     progress_.update_state([](auto& state) { state.is_opening = true; });
     opened_database_ =
         std::async(std::launch::async, [this, options]() -> Result<std::shared_ptr<rocksdb::DB>> {
@@ -550,7 +569,7 @@ class RocksDbIndex final : public KeyValueIndex {
           const rocksdb::Status status = rocksdb::DB::Open(options, path_, &database);
           progress_.update_state([](auto& state) { state.is_opening = false; });
           if (!status.ok()) return convert_status(status);
-          return std::shared_ptr<rocksdb::DB>(database);
+          return share_database(database);
         });
     progress_.wait_unless_stalled([](const auto& state) { return !state.is_opening; });
     return poll_progress();
@@ -683,17 +702,17 @@ class RocksDbIndex final : public KeyValueIndex {
   }
 
   [[nodiscard]] uint64_t get_journal_headroom() const {
-    return std::clamp(table_bytes_ / 4, kMinJournalHeadroomBytes, kMaxJournalHeadroomBytes);
+    return std::clamp(background_state_->table_bytes / 4, kMinJournalHeadroomBytes,
+                      kMaxJournalHeadroomBytes);
   }
 
   std::filesystem::path path_;
   uint64_t cache_bytes_;
   IndexJournal journal_;
-  RocksDbProgress progress_;
-  std::atomic<uint64_t> table_bytes_ = 0;
+  std::shared_ptr<BackgroundState> background_state_ = std::make_shared<BackgroundState>();
+  RocksDbProgress& progress_ = background_state_->progress;
   std::atomic<bool> has_failed_reservation_ = false;
-  std::atomic<bool> compacts_early_ = false;
-  std::unique_ptr<rocksdb::Env> environment_;
+  std::shared_ptr<rocksdb::Env> environment_;
 
   // A change of database_ or overlay_ holds both mutexes.
   std::mutex read_mutex_;

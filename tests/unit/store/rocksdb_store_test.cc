@@ -95,7 +95,6 @@ class RocksDbStoreTest : public testing::Test, protected RealStore {
   }
 };
 
-// With PICKET_STORE_FIXTURE set, it also archives the directory as a fixture for a new version.
 TEST_F(RocksDbStoreTest, IndexShrinksAfterMostRowsAreRemoved) {
   std::filesystem::create_directory(directory);
   const auto index = create_rocksdb_index(directory, settings);
@@ -113,6 +112,25 @@ TEST_F(RocksDbStoreTest, IndexShrinksAfterMostRowsAreRemoved) {
   EXPECT_LE(index->get_disk_bytes(), max_bytes);
 }
 
+// A node destroys its loop, with the completions that it has not delivered, after its store.
+TEST_F(RocksDbStoreTest, SnapshotOutlivesItsIndex) {
+  std::filesystem::create_directory(directory);
+  for (const bool is_read_only : {false, true}) {
+    auto index = create_rocksdb_index(directory, settings);
+    ASSERT_TRUE((is_read_only ? index->open_read_only() : index->open()).ok());
+    if (!is_read_only) {
+      const IndexChange change{IndexChange::Type::kPut, "okey", "value"};
+      ASSERT_TRUE(index->write({&change, 1}).ok());
+      ASSERT_TRUE(index->flush().ok());
+    }
+    const std::shared_ptr<IndexReader> snapshot = index->create_snapshot();
+    index.reset();
+    const std::string_view key = "okey";
+    EXPECT_EQ(*snapshot->get_values({&key, 1}), IndexReader::Values{"value"});
+  }
+}
+
+// With PICKET_STORE_FIXTURE set, it also archives the directory as a fixture for a new version.
 TEST_F(RocksDbStoreTest, RecoversFromCheckpointAndLog) {
   write_sample();
   if (const char* archive = std::getenv("PICKET_STORE_FIXTURE")) {
