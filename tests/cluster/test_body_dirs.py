@@ -108,21 +108,24 @@ def test_bodies_are_unavailable_while_no_disk_is_mounted_and_then_return(cluster
     check_photos(cluster, photos)
 
 
-def test_swapped_body_dirs_are_refused_and_lose_nothing(cluster, tmp_path):
+@pytest.mark.parametrize("key, owner", [("body_dir", "body_dir"),
+                                        ("data_dir", "the data directory")])
+def test_swapped_directories_are_refused_and_lose_nothing(cluster, tmp_path, key, owner):
     photos = put_photos(cluster, "")
 
     def swap_directories():
-        first, second = get_directory(cluster, 0), get_directory(cluster, 1)
+        first, second = get_directory(cluster, 0, key), get_directory(cluster, 1, key)
         first.rename(tmp_path / "swapped")
         second.rename(first)
         (tmp_path / "swapped").rename(second)
 
-    stop_node(cluster, 0)
-    stop_node(cluster, 1)
+    for node_id in (0, 1):
+        cluster.wait_for_state_write(node_id)
+        stop_node(cluster, node_id)
     swap_directories()
     result = run_picket("node", "--config", cluster.get_process("node", 0)["config"],
                         expected_code=EXIT_USAGE)
-    assert "body_dir belongs to node 1, and this is node 0" in result.stderr
+    assert f"{owner} belongs to node 1, and this is node 0" in result.stderr
     swap_directories()
     cluster.start()
     status = cluster.wait_until_clean()
@@ -130,9 +133,10 @@ def test_swapped_body_dirs_are_refused_and_lose_nothing(cluster, tmp_path):
     check_photos(cluster, photos)
 
 
-def test_a_body_device_that_fails_by_itself_stops_only_its_node(cluster):
+@pytest.mark.parametrize("device", ["body", "data"])
+def test_a_device_that_fails_by_itself_stops_only_its_node(cluster, device):
     load = cluster.start_load(**PHOTO_LOAD)
-    cluster.inject_fault("fail_disk", "node:1", device="body")
+    cluster.inject_fault("fail_disk", "node:1", device=device)
     cluster.wait_until_down(1)
     load.wait_for_writes(10)
     cluster.inject_fault("restore_disk", "node:1")
