@@ -129,8 +129,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
+      # On a node with a body_dir, the rule above covers that device.
+      - alert: PicketDataDirAlmostFull
+        expr: picket_store_data_dir_available_bytes / picket_store_data_dir_capacity_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its data_dir left."
       - alert: PicketDiskErrors
-        expr: increase(picket_disk_errors_total[15m]) > 0
+        expr: >-
+          increase(picket_disk_errors_total[15m]) > 0
+          or increase(picket_body_disk_errors_total[15m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "A disk {{ $labels.operation }} failed on {{ $labels.instance }}."

@@ -296,19 +296,24 @@ std::string render_unhealthy_nodes(const proto::ClusterStatus& status) {
          render_table("unhealthy", {"Node", "State", "Rack", "Host", "Reason"}, rows);
 }
 
-std::string render_node_row(const proto::NodeStatus& node, bool is_from_map) {
+std::string render_node_row(const proto::NodeStatus& node, bool is_from_map, bool has_body_column) {
   const State state = get_node_state(node, is_from_map);
   const proto::DiskReport& disk = node.disk();
   std::vector<std::string> cells{fmt::to_string(node.id()),   render_badge(state.style, state.name),
                                  fmt::to_string(node.rack()), escape_html(node.host()),
                                  escape_html(node.address()), render_version(node.version())};
-  const std::vector<std::string> reported_cells{
+  std::vector<std::string> reported_cells{
       fmt::format("{}/{}", node.primary_count(), node.replica_count()),
       format_latency(disk.sync_count(), disk.sync_median_us(), disk.sync_max_us()),
       format_latency(disk.read_count(), disk.read_median_us(), disk.read_max_us()),
       format_bytes(static_cast<double>(disk.live_bytes())),
       format_bytes(static_cast<double>(disk.free_bytes())),
       fmt::to_string(node.missing_body_count())};
+  if (has_body_column) {
+    const proto::BodyDiskReport& body = disk.body();
+    reported_cells.push_back(
+        format_latency(body.operation_count(), body.median_us(), body.max_us()));
+  }
   for (const std::string& cell : reported_cells) {
     cells.push_back(node.up() && !is_from_map ? cell : "&ndash;");
   }
@@ -316,17 +321,20 @@ std::string render_node_row(const proto::NodeStatus& node, bool is_from_map) {
 }
 
 std::string render_nodes(const proto::ClusterStatus& status) {
+  const bool has_body_column = std::ranges::any_of(
+      status.nodes(), [](const proto::NodeStatus& node) { return node.disk().has_body(); });
   std::string rows;
   for (const proto::NodeStatus& node : status.nodes()) {
-    rows += render_node_row(node, status.is_from_map());
+    rows += render_node_row(node, status.is_from_map(), has_body_column);
   }
   if (rows.empty()) return {};
+  std::vector<std::string_view> headings{
+      "Node",           "State",        "Rack",         "Host", "Address", "Version",
+      "Primary/groups", "Sync latency", "Read latency", "Data", "Free",    "Missing bodies"};
+  if (has_body_column) headings.emplace_back("body_dir latency");
   return "<h2>Nodes</h2><p class=\"note\">Disk latency is the median / maximum of the last "
          "second.</p>" +
-         render_table("nodes",
-                      {"Node", "State", "Rack", "Host", "Address", "Version", "Primary/groups",
-                       "Sync latency", "Read latency", "Data", "Free", "Missing bodies"},
-                      rows);
+         render_table("nodes", headings, rows);
 }
 
 std::string render_monitors(const proto::ClusterStatus& status) {

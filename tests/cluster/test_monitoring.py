@@ -32,6 +32,12 @@ def get_status_addresses(cluster):
 
 
 @pytest.fixture
+def cluster(start_cluster):
+    """Only a node with a body_dir exports every metric."""
+    return start_cluster(body_dirs=True)
+
+
+@pytest.fixture
 def query_prometheus(cluster, tmp_path):
     """Scrapes `cluster` with the packaged alert rules, and calls Prometheus's API."""
     config = tmp_path / "prometheus.yml"
@@ -64,13 +70,33 @@ def test_every_server_is_ready_and_passes_the_metrics_linter(shared_cluster):
 
 
 def test_alert_rules_use_only_exported_metrics(start_cluster):
-    cluster = start_cluster(settings={"tls": "on"})
+    cluster = start_cluster(settings={"tls": "on"}, body_dirs=True)
     exported = "".join(fetch_page(address, "/metrics")[1]
                        for address in get_status_addresses(cluster))
     selectors = re.findall(r"picket_\w*[a-z]\b(?:\{.*?\})?",
                            (PROMETHEUS_FILES / "alerts.yml").read_text())
     assert len(selectors) > 10
     assert [selector for selector in selectors if f"\n{selector}" not in exported] == []
+
+
+def test_error_of_a_body_dir_raises_an_alert(tmp_path):
+    scenario = tmp_path / "scenario.yml"
+    scenario.write_text(json.dumps({
+        "rule_files": [str(PROMETHEUS_FILES / "alerts.yml")],
+        "tests": [{
+            "interval": "1m",
+            "input_series": [{"series": "picket_body_disk_errors_total", "values": "0 0 1"}],
+            "promql_expr_test": [{
+                "expr": 'count(ALERTS{alertname="PicketDiskErrors"})', "eval_time": "2m",
+                "exp_samples": [{"labels": "{}", "value": 1}]}]}]}))
+    subprocess.run(["promtool", "test", "rules", scenario], check=True)
+
+
+def test_every_alert_is_in_the_manual():
+    names = re.findall(r"- alert: (\w+)", (PROMETHEUS_FILES / "alerts.yml").read_text())
+    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    assert len(names) > 10
+    assert [name for name in names if f"`{name}`" not in manual] == []
 
 
 def test_every_query_of_the_dashboard_returns_a_number(cluster, query_prometheus):
@@ -80,6 +106,7 @@ def test_every_query_of_the_dashboard_returns_a_number(cluster, query_prometheus
     assert len(queries) > 30
     gateway = cluster.read_record()["s3"]["endpoints"][0].removeprefix("http://")
     cluster.start_load(rate=50, objects=20, initial_write_count=1)
+    cluster.start_load(rate=5, objects=5, size=100_000, read_fraction=0.5, initial_write_count=0)
 
     def has_number(query):
         fetch_page(gateway, "/")  # The metrics of an S3 operation exist from its first request on.

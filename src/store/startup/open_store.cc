@@ -362,6 +362,10 @@ class SegmentStore final : public Store {
     if (parts.body_eraser) {
       add_counter("store_erased_in_place_bytes_total", "Bytes that holes have freed in body_dir",
                   parts.body_eraser->get_freed_bytes());
+      add_gauge("store_data_dir_available_bytes", "Free bytes of data_dir, beside a body_dir",
+                parts.pool.get_available_bytes());
+      add_gauge("store_data_dir_capacity_bytes", "Capacity of data_dir, beside a body_dir",
+                parts.files.get_capacity_bytes());
     }
     add_counter("store_syncs_total", "Synced writes, probes included",
                 parts.context.sync_latency.get_total_count());

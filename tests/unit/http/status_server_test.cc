@@ -172,6 +172,17 @@ TEST(StatusPage, ListsEveryNodeInOrderAndWhyOneIsDown) {
   EXPECT_NE(offset, std::string::npos);
 }
 
+TEST(StatusPage, ShowsTheLatencyOfBodyDirsOnlyIfANodeHasOne) {
+  proto::ClusterStatus status = make_status(3);
+  EXPECT_THAT(render_status_page(status), Not(HasSubstr("body_dir")));
+  proto::BodyDiskReport& body = *status.mutable_nodes(1)->mutable_disk()->mutable_body();
+  body.set_operation_count(5);
+  body.set_median_us(8'000);
+  body.set_max_us(30'000);
+  EXPECT_THAT(render_status_page(status), AllOf(HasSubstr("<th>body_dir latency</th></tr>"),
+                                                HasSubstr("<td>8.00 / 30.00 ms</td></tr>")));
+}
+
 TEST(StatusPage, ShowsNoStateOrSizeThatOnlyALeaderKnows) {
   proto::ClusterStatus status = make_status(3);
   status.set_health("error");
