@@ -1,35 +1,25 @@
 #include "store/index/rocksdb_index.h"
 
-#include <rocksdb/cache.h>
-#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/listener.h>
-#include <rocksdb/slice_transform.h>
-#include <rocksdb/snapshot.h>
-#include <rocksdb/table.h>
 
 #include <algorithm>
 #include <atomic>
-#include <cstdarg>
 #include <deque>
 #include <filesystem>
 #include <future>
-#include <set>
 
-#include "base/checksum.h"
 #include "base/log.h"
 #include "base/numbers.h"
-#include "base/test_hooks.h"
-#include "base/thread_scheduling.h"
 #include "store/index/index_journal.h"
 #include "store/index/rocksdb_files.h"
-#include "store/index/rocksdb_progress.h"
+#include "store/index/rocksdb_options.h"
+#include "store/index/rocksdb_reader.h"
+#include "store/index/rocksdb_status.h"
+#include "store/index/rocksdb_tables.h"
 
 namespace picket {
 namespace {
 
-constexpr uint64_t kMemtableBytes = uint64_t{32} << 20;
 // Limits of the unflushed changes. Above the first, a write waits for a flush that makes progress.
 // Above the second, it fails.
 constexpr uint64_t kWriteStallBytes = 3 * kMemtableBytes;
@@ -39,282 +29,6 @@ constexpr uint64_t kMinJournalHeadroomBytes = uint64_t{3} << 19;
 constexpr uint64_t kMaxJournalHeadroomBytes = uint64_t{32} << 20;
 // Each write stores its number here, which shows whether the journal continues the database.
 constexpr std::string_view kWriteNumberKey = "write-number";
-constexpr int kUnlimitedCount = 1 << 20;
-// How many level-0 files start a compaction, and how many while their mean size is small.
-constexpr int kCompactionTrigger = 4;
-constexpr int kSmallFileCompactionTrigger = 16;
-constexpr uint64_t kSmallFileBytes = uint64_t{2} << 20;
-// From this many deletions in level 0 on, one file is enough if they outnumber the remaining keys.
-constexpr uint64_t kMinCompactedDeletionCount = 10'000;
-// With early compaction, one deletion for this many remaining keys is enough.
-constexpr uint64_t kEarlyCompactionDivisor = 16;
-
-// DBImpl::CheckConsistency() reports every failed stat() of a table as corruption.
-bool is_failed_stat(const rocksdb::Status& status) {
-  const std::string message = status.ToString();
-  return message.find("Can't access") != std::string::npos &&
-         message.find(rocksdb::Status::PathNotFound().ToString()) == std::string::npos;
-}
-
-Status convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  StatusCode code = StatusCode::kIoError;
-  if ((status.IsCorruption() && !is_failed_stat(status)) || status.IsPathNotFound() ||
-      status.IsNotFound()) {
-    code = StatusCode::kCorruption;
-  } else if (status.IsNoSpace()) {
-    code = StatusCode::kNoSpace;
-  }
-  return {code, "RocksDB: " + status.ToString()};
-}
-
-// RocksDB's own log file would grow without bound, and would be written under its mutex. Every
-// failure reaches the store as a Status.
-class SilentLogger final : public rocksdb::Logger {
- public:
-  SilentLogger() : Logger(rocksdb::InfoLogLevel::HEADER_LEVEL) {}
-  using Logger::Logv;
-  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
-};
-
-uint64_t get_table_bytes(rocksdb::DB& database) {
-  uint64_t bytes = 0;
-  database.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &bytes);
-  return bytes;
-}
-
-// A compaction of level 0 rewrites the whole next level, however little it adds, and each
-// snapshot install flushes a small file (journal/recovery-rate.md).
-void update_compaction_trigger(rocksdb::DB& database, bool compacts_early) {
-  rocksdb::ColumnFamilyMetaData metadata;
-  database.GetColumnFamilyMetaData(&metadata);
-  const rocksdb::LevelMetaData& level = metadata.levels.front();
-  int trigger = level.size < level.files.size() * kSmallFileBytes ? kSmallFileCompactionTrigger
-                                                                  : kCompactionTrigger;
-  // The store reserves a multiple of the tables' size, so dead rows could keep it full.
-  uint64_t deletion_count = 0;
-  for (const rocksdb::SstFileMetaData& file : level.files) deletion_count += file.num_deletions;
-  uint64_t key_count = 0;
-  database.GetIntProperty(rocksdb::DB::Properties::kEstimateNumKeys, &key_count);
-  if (deletion_count >= std::max(key_count, kMinCompactedDeletionCount)) trigger = 1;
-  if (compacts_early && deletion_count > key_count / kEarlyCompactionDivisor) trigger = 1;
-  if (level.files.empty() || database.GetOptions().level0_file_num_compaction_trigger == trigger) {
-    return;
-  }
-  // After a failure, the previous trigger still works.
-  database.SetOptions({{"level0_file_num_compaction_trigger", std::to_string(trigger)}})
-      .PermitUncheckedError();
-}
-
-// What RocksDB's listener and file system write to.
-struct BackgroundState {
-  RocksDbProgress progress;
-  std::atomic<uint64_t> table_bytes = 0;
-  std::atomic<bool> compacts_early = false;
-};
-
-class ProgressListener final : public rocksdb::EventListener {
- public:
-  explicit ProgressListener(BackgroundState& state)
-      : progress_(state.progress),
-        table_bytes_(state.table_bytes),
-        compacts_early_(state.compacts_early) {}
-
-  // The table and its record in the MANIFEST are synced by now.
-  void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& job) override {
-    table_bytes_ = get_table_bytes(*database);
-    // This writes to the MANIFEST, so it needs a thread that may wait for space.
-    update_compaction_trigger(*database, compacts_early_);
-    progress_.update_state([&](auto& state) {
-      state.flushed_sequence = std::max(state.flushed_sequence, job.largest_seqno);
-    });
-  }
-
-  void OnCompactionCompleted(rocksdb::DB* database,
-                             const rocksdb::CompactionJobInfo& /*job*/) override {
-    table_bytes_ = get_table_bytes(*database);
-  }
-
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
-                         rocksdb::Status* error) override {
-    // Only a sync can report a full disk here, and a failed sync must not be repeated.
-    progress_.update_state([error](auto& state) {
-      if (!state.error.ok()) return;
-      state.error = error->IsNoSpace() ? rocksdb::Status::IOError(error->ToString()) : *error;
-    });
-  }
-
-  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
-                            bool* is_automatic) override {
-    *is_automatic = false;
-  }
-
- private:
-  RocksDbProgress& progress_;
-  std::atomic<uint64_t>& table_bytes_;
-  const std::atomic<bool>& compacts_early_;
-};
-
-// RocksDB calls these on the background thread that does the work.
-class BatchScheduling final : public rocksdb::EventListener {
- public:
-  void OnFlushBegin(rocksdb::DB* /*database*/, const rocksdb::FlushJobInfo& /*job*/) override {
-    mark_batch_thread();
-  }
-  void OnCompactionBegin(rocksdb::DB* /*database*/,
-                         const rocksdb::CompactionJobInfo& /*job*/) override {
-    mark_batch_thread();
-  }
-};
-
-rocksdb::Options make_options(rocksdb::Env& environment, uint64_t cache_bytes) {
-  rocksdb::BlockBasedTableOptions table;
-  // Filters and block indexes stay in memory, outside the cache, so a lookup reads one block.
-  table.block_cache = rocksdb::NewLRUCache(cache_bytes, 2);
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(16));
-  table.optimize_filters_for_memory = true;
-  table.checksum = rocksdb::kXXH3;
-  rocksdb::Options options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.env = &environment;
-  options.create_if_missing = true;
-  options.db_host_id.clear();
-  options.listeners.push_back(std::make_shared<BatchScheduling>());
-  options.info_log = std::make_shared<SilentLogger>();
-  options.compression = rocksdb::kNoCompression;
-  options.write_buffer_size = kMemtableBytes;
-  options.arena_block_size = size_t{256} << 10;
-  // RocksDB's write stalls would last while a flush or a compaction waits for space.
-  options.max_write_buffer_number = kUnlimitedCount;
-  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = kUnlimitedCount;
-  options.soft_pending_compaction_bytes_limit = options.hard_pending_compaction_bytes_limit = 0;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
-  options.memtable_whole_key_filtering = true;
-  options.allow_concurrent_memtable_write = false;
-  // A batch is sorted within each kind of row, so an insertion continues from the previous one.
-  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
-  // Each snapshot install flushes a small file, and recovery installs hundreds.
-  options.level0_file_num_compaction_trigger = kCompactionTrigger;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 4 * kMemtableBytes;
-  options.target_file_size_base = kMemtableBytes;
-  // Small, steady writes keep a flush or a compaction from delaying the log's syncs.
-  options.bytes_per_sync = uint64_t{512} << 10;
-  options.allow_fallocate = false;
-  options.max_manifest_file_size = uint64_t{4} << 20;
-  // This allows one flush at a time. Before version 8.7, a failed flush can corrupt a parallel one.
-  options.max_background_jobs = 2;
-  options.max_file_opening_threads = 1;
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  // The segment log has whatever is not flushed.
-  options.avoid_flush_during_shutdown = true;
-  options.avoid_unnecessary_blocking_io = true;
-  return options;
-}
-
-struct LiveFiles {
-  // The MANIFEST and the tables. The order is descending, so that new tables extend no iteration.
-  std::set<std::string, std::greater<>> names;
-  uint64_t manifest_bytes = 0;
-};
-
-Result<LiveFiles> list_live_files(rocksdb::DB& database) {
-  LiveFiles files;
-  std::vector<std::string> paths;
-  const rocksdb::Status status =
-      database.GetLiveFiles(paths, &files.manifest_bytes, /*flush_memtable=*/false);
-  if (!status.ok()) return convert_status(status);
-  for (const std::string& path : paths) {
-    const std::string name = std::filesystem::path(path).filename();
-    if (name.starts_with("MANIFEST-") || name.ends_with(".sst")) files.names.insert(name);
-  }
-  return files;
-}
-
-// DB::VerifyChecksum() would use the footer and the block index that the database has in memory.
-Status verify_table(rocksdb::Env& environment, const std::filesystem::path& path) {
-  Status evicted = evict_cached_pages(path);
-  if (!evicted.ok()) return evicted;
-  const rocksdb::Status status =
-      rocksdb::VerifySstFileChecksum(make_options(environment, 0), {}, path);
-  // That function takes a failed stat() for a size of 0.
-  const bool is_inaccessible =
-      status.IsPathNotFound() || status.ToString().find("too short (0 bytes)") != std::string::npos;
-  return convert_status(is_inaccessible ? rocksdb::Status::IOError(status.ToString()) : status);
-}
-
-// Iterates back from where a forward scan stopped. A level that ended early in that scan is reached
-// from its other end. `key_hash_sum` covers the keys that the forward scan visited.
-Status verify_scan(rocksdb::Iterator& rows, uint64_t key_hash_sum) {
-  if (rows.Valid()) {
-    rows.SeekForPrev(rows.key().ToString());
-  } else {
-    rows.SeekToLast();
-  }
-  for (; rows.Valid(); rows.Prev()) key_hash_sum -= compute_checksum(rows.key().ToStringView());
-  if (!rows.status().ok() || key_hash_sum == 0) return convert_status(rows.status());
-  // The files may be intact, and kCorruption would discard them.
-  return {StatusCode::kIoError, "RocksDB: a forward and a reverse scan returned different keys"};
-}
-
-class RocksDbReader final : public IndexReader {
- public:
-  RocksDbReader(std::shared_ptr<rocksdb::DB> database, bool is_snapshot, bool verifies_scans)
-      : database_(std::move(database)),
-        snapshot_(database_.get(), is_snapshot ? database_->GetSnapshot() : nullptr),
-        verifies_scans_(verifies_scans) {}
-
-  Result<Values> get_values(std::span<const std::string_view> keys) override {
-    // Before version 9.0, MultiGet may return a wrong result for a key that is repeated.
-    std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
-    std::ranges::sort(distinct_keys);
-    distinct_keys.erase(std::ranges::unique(distinct_keys).begin(), distinct_keys.end());
-    const std::vector<rocksdb::Slice> slices(distinct_keys.begin(), distinct_keys.end());
-    std::vector<rocksdb::PinnableSlice> found(slices.size());
-    std::vector<rocksdb::Status> statuses(slices.size());
-    rocksdb::ReadOptions options;
-    options.snapshot = snapshot_.snapshot();
-    database_->MultiGet(options, database_->DefaultColumnFamily(), slices.size(), slices.data(),
-                        found.data(), statuses.data(), /*sorted_input=*/true);
-    Values values;
-    values.reserve(keys.size());
-    for (const std::string_view key : keys) {
-      const size_t index = std::ranges::lower_bound(distinct_keys, key) - distinct_keys.begin();
-      std::optional<std::string>& value = values.emplace_back();
-      if (statuses[index].IsNotFound()) continue;
-      if (!statuses[index].ok()) return convert_status(statuses[index]);
-      value.emplace(found[index].data(), found[index].size());
-    }
-    return values;
-  }
-
-  Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {
-    if (begin >= end) return {};
-    const rocksdb::Slice lower_bound(begin);
-    const rocksdb::Slice upper_bound(end);
-    rocksdb::ReadOptions options;
-    options.snapshot = snapshot_.snapshot();
-    if (verifies_scans_) options.iterate_lower_bound = &lower_bound;
-    options.iterate_upper_bound = &upper_bound;
-    // The index has no range deletions. While it looks for them, RocksDB 7.7 to 8.5 ends a level
-    // with an OK status if the first block of its next table is unreadable (pull request 11782).
-    options.ignore_range_deletions = !PICKET_WEAKENED("store_scan_range_deletions");
-    const std::unique_ptr<rocksdb::Iterator> rows(database_->NewIterator(options));
-    uint64_t key_hash_sum = 0;
-    for (rows->Seek(begin); rows->Valid(); rows->Next()) {
-      if (verifies_scans_) key_hash_sum += compute_checksum(rows->key().ToStringView());
-      if (!visit(rows->key().ToStringView(), rows->value().ToStringView())) break;
-    }
-    if (verifies_scans_ && rows->status().ok()) return verify_scan(*rows, key_hash_sum);
-    return convert_status(rows->status());
-  }
-
- private:
-  std::shared_ptr<rocksdb::DB> database_;
-  rocksdb::ManagedSnapshot snapshot_;
-  bool verifies_scans_;
-};
 
 Status add_to_overlay(const rocksdb::WriteBatch& batch, IndexOverlay& overlay) {
   struct Handler final : rocksdb::WriteBatch::Handler {
@@ -361,8 +75,8 @@ class RocksDbIndex final : public KeyValueIndex {
       return {StatusCode::kCorruption, (path_ / "CURRENT").string() + " does not exist"};
     }
     rocksdb::DB* database = nullptr;
-    const rocksdb::Status status =
-        rocksdb::DB::OpenForReadOnly(make_options(*environment_, cache_bytes_), path_, &database);
+    const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(
+        make_rocksdb_options(*environment_, cache_bytes_), path_, &database);
     if (status.ok()) database_ = share_database(database);
     if (!status.ok()) return convert_status(status);
     background_state_->table_bytes = get_table_bytes(*database_);
@@ -560,8 +274,8 @@ class RocksDbIndex final : public KeyValueIndex {
   }
 
   Status open_for_writing() {
-    rocksdb::Options options = make_options(*environment_, cache_bytes_);
-    options.listeners.push_back(std::make_shared<ProgressListener>(*background_state_));
+    rocksdb::Options options = make_rocksdb_options(*environment_, cache_bytes_);
+    options.listeners.push_back(create_progress_listener(*background_state_));
     progress_.update_state([](auto& state) { state.is_opening = true; });
     opened_database_ =
         std::async(std::launch::async, [this, options]() -> Result<std::shared_ptr<rocksdb::DB>> {
@@ -610,8 +324,8 @@ class RocksDbIndex final : public KeyValueIndex {
     std::unique_lock lock(read_mutex_);
     auto [database, overlay] = std::pair(database_, overlay_);
     lock.unlock();
-    auto reader = std::make_shared<RocksDbReader>(std::move(database), is_snapshot && !overlay,
-                                                  verifies_scans);
+    auto reader =
+        create_rocksdb_reader(std::move(database), is_snapshot && !overlay, verifies_scans);
     if (!overlay) return reader;
     return create_overlay_reader(std::move(reader), std::move(overlay));
   }
