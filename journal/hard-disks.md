@@ -41,6 +41,28 @@ A release is revoked only after 3 s of failed checks, because a node without spa
 
 An old copy of `data_dir` had the same fault within one file: a sweep took the bodies beyond the known end for dead.
 
+## The first start after a move
+
+Directly after a move, neither directory names the other. An operator who swaps two disks of a host would make both nodes refill.
+The first rule refused a directory without `body-state` if it held a body, and the index knew none of its files.
+Two of 55,000 seeds refuted it: the node had lost its index just before the move, so all its files were orphans.
+
+That was the rule's second false refusal, so `directory_pairs_test.cc` now starts a store on every pair of states, for nine histories.
+It found these faults.
+
+| Pair | Fault | Now |
+| --- | --- | --- |
+| Only orphans or dead files. A copy from before `body-state` existed. A damaged `body-state`. | Refused | Starts |
+| Another node's files, after a crash | Accepted, because the log names a file by its id alone, and all nodes count from the same id | Refused |
+| A `data_dir` from before the move, beside later files | The later bodies of a file that was open counted as dead, and were erased | Kept until the monitors' release |
+
+An unknown file proves nothing. The start now refuses only a contradiction: a file with a known id and another salt, or another first body than the log names.
+Without any check, S32 would still keep the bodies, but the swap would cost two refills of 42 hours. So the check stays.
+
+Two limits remain. Foreign files whose ids the index does not have become orphans. And until the first token is stored, only lengths are evidence:
+a moved file has had its full length from the start, so only a read or a scrub finds what an earlier copy of it lacks.
+Reading every body at the move would close that, for 21 hours as an incomplete copy.
+
 ## One operation for a photo
 
 The header with the block checksums precedes the body, so a range read took two seeks.
