@@ -1,4 +1,4 @@
-"""Starts a whole cluster on the data directories that an earlier release wrote.
+"""Starts a whole cluster on the data directories that a release wrote.
 
 write_archives.py describes what the archives contain.
 """
@@ -16,11 +16,14 @@ from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, PICKET, SHORT_TIMEOU
                      run_picket, wait_until)
 from s3_harness import Gateway
 from stored_data import (StoredData, Upload, check_access_keys, check_bucket_configuration,
-                         has_new_feature_version, send_request)
-from write_archives import (ARCHIVE_DIRECTORY, CLUSTER_OPTIONS, LOSS_CLUSTER_OPTIONS,
-                            RELEASES_WITH_INCOMPLETE_LOSSES)
+                         has_new_feature_version, make_body, send_request)
+from webhook_harness import SETTINGS as WEBHOOK_SETTINGS
+from webhook_harness import add_destination
+from write_archives import (ARCHIVE_DIRECTORY, CLUSTER_OPTIONS, FEATURE_CLUSTER_OPTIONS,
+                            LOSS_CLUSTER_OPTIONS, RELEASES_WITH_INCOMPLETE_LOSSES, VERSION_SIZES)
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+EARLIER_RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+RELEASES = (*EARLIER_RELEASES, "0.5.0")
 
 
 def restore_archive(start_cluster, name, options):
@@ -28,6 +31,8 @@ def restore_archive(start_cluster, name, options):
     cluster = start_cluster(**options)
     cluster.stop()
     shutil.rmtree(cluster.directory / "data")
+    if options.get("body_dirs"):
+        shutil.rmtree(cluster.directory / "bodies")
     subprocess.run(["tar", "-xf", ARCHIVE_DIRECTORY / f"{name}.tar.xz", "--no-same-owner",
                     "-C", cluster.directory], check=True)
     return cluster
@@ -52,7 +57,8 @@ def test_directories_open_whole(start_cluster, release):
     gateway = Gateway.from_cluster(cluster)
     data = StoredData(cluster, expected["objects"])
     data.check_objects(PICKET, gateway)
-    wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
+    if release in EARLIER_RELEASES:
+        wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
     status = cluster.wait_until_clean()
     assert [node["incarnation"] for node in status["nodes"]] == [1] * CLUSTER_OPTIONS["nodes"]
     assert cluster.scrub()["mismatch_count"] == 0
@@ -65,10 +71,11 @@ def test_directories_open_whole(start_cluster, release):
     data.add_object(upload.key, upload.complete(gateway), gateway)
     data.store_objects("after", PICKET, gateway)
     data.check_usage()
-    # No release has recorded whether one before 0.3.0 ever stored a time in the cluster.
-    assert gateway.send_request("PUT", "/later").status == 200
-    assert gateway.send_request("PUT", "/later/key").status == 200
-    assert get_status_for_later_date(gateway, "/later/key") == 200
+    if release < "0.5.0":
+        # These have not recorded whether a release before 0.3.0 ever stored a time in the cluster.
+        assert gateway.send_request("PUT", "/later").status == 200
+        assert gateway.send_request("PUT", "/later/key").status == 200
+        assert get_status_for_later_date(gateway, "/later/key") == 200
     # What this build has rewritten on disk must open as well.
     cluster.stop()
     cluster.start()
@@ -79,7 +86,7 @@ def test_directories_open_whole(start_cluster, release):
 
 
 @pytest.mark.fault
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", EARLIER_RELEASES)
 def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster, previous_binary,
                                                                   release):
     cluster, expected = start_on_directories(start_cluster, release)
@@ -113,6 +120,29 @@ def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster,
     cluster.start()
     StoredData(cluster, expected["objects"]).check_objects(PICKET, Gateway.from_cluster(cluster))
     assert cluster.wait_until_clean()["groups"]["total"] == 2 * group_count
+    assert cluster.scrub()["mismatch_count"] == 0
+
+
+def test_directories_with_the_features_of_0_5_0_open_whole(start_cluster, receiver):
+    cluster = restore_archive(start_cluster, "features-0.5.0", FEATURE_CLUSTER_OPTIONS)
+    cluster.start(settings=WEBHOOK_SETTINGS)
+    status = cluster.wait_for_status(
+        lambda status: status.get("erasure", {}).get("coded_bytes") == sum(VERSION_SIZES),
+        "both versions are reported as coded")
+    assert status["groups"]["total"] == 2 * FEATURE_CLUSTER_OPTIONS["groups"]
+    assert [node["incarnation"] for node in status["nodes"]] == [1] * len(status["nodes"])
+
+    gateway = Gateway.from_cluster(cluster)
+    version_ids = json.loads((cluster.directory / "expected.json").read_text())["version_ids"]
+    for version_id, size in zip(version_ids, VERSION_SIZES, strict=True):
+        target = f"/photos/user/key?versionId={version_id}"
+        assert send_request(gateway, "GET", target).body == make_body(size, seed=size)
+        assert b"<Value>%d<" % size in send_request(gateway, "GET", f"{target}&tagging").body
+    send_request(gateway, "GET", "/photos/user/key", expected_status=404)
+
+    add_destination(cluster, "events", receiver.url, bucket="events")
+    receiver.wait_for_keys("pending")
+    cluster.wait_until_clean()
     assert cluster.scrub()["mismatch_count"] == 0
 
 
