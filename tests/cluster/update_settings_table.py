@@ -10,12 +10,12 @@ TABLE_HEADER = ("| Key | Default | Allowed | Live | Meaning |\n"
 # Each section's heading, introduction and keys. The last section has every other key.
 SECTIONS = [
     ("Settings that you may need", "Most clusters change none but these.",
-     ["group_count", "mark_out_delay_ms", "scrub_interval_ms", "store_erase_time_ms",
+     ["mark_out_delay_ms", "scrub_interval_ms", "store_erase_time_ms",
       "erasure_code", "erasure_min_age_ms",
       "store_capacity_bytes", "store_cache_bytes", "log_level", "max_feature_version",
       "client_request_timeout_ms", "client_cache_bytes", "gateway_domains", "gateway_tls",
       "gateway_tls_certificate_file", "gateway_tls_key_file", "gateway_access_log_file",
-      "gateway_threads"]),
+      "gateway_threads", "gateway_outbound_networks"]),
     ("Identity and addresses",
      "[`picket deploy`](deployment.md) writes these from the inventory.",
      ["id", "zone", "rack", "host", "weight", "data_dir", "body_dir",
