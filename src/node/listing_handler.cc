@@ -1,8 +1,10 @@
 #include "node/listing_handler.h"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <ranges>
 #include <span>
+#include <tuple>
 
 #include "base/storage_key.h"
 
@@ -19,6 +21,10 @@ constexpr Duration kMaxQueueTime = std::chrono::seconds(2);
 constexpr Duration kMaxAdmissionDelay = std::chrono::milliseconds(100);
 // A listing lets later ones overtake it for this long for each of its groups.
 constexpr Duration kDelayPerGroup = std::chrono::microseconds(100);
+// The cost of a visit to a group on the loop, in the budget's unit.
+constexpr double kSeeksPerVisit = 0.125;
+// A listing gets another rank this often, so that none is refused for a whole overload.
+constexpr Duration kRankPeriod = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -27,16 +33,35 @@ void ListingHandler::refuse_as_overloaded(const ClientCall& call) {
   context_.clients.send_status(call, proto::REPLY_UNAVAILABLE, "too many listings are waiting");
 }
 
-bool ListingHandler::refuse_if_full(const ClientCall& call, const proto::ListRequest& request) {
+bool ListingHandler::is_queue_full(const proto::ListRequest& request) const {
   const bool is_late =
       !queue_.empty() &&
       context_.runtime.get_time() - queue_.begin()->second->queue_time > kMaxAdmissionDelay;
-  const bool is_full =
-      (is_late && std::cmp_greater(request.groups_size(), kShardsPerPartition)) ||
-      pending_count_ >= settings_.max_pending_reads ||
-      (pending_count_ > 0 && pending_group_count_ + request.groups_size() > kMaxPendingGroupCount);
-  if (is_full) refuse_as_overloaded(call);
-  return is_full;
+  return (is_late && std::cmp_greater(request.groups_size(), kShardsPerPartition)) ||
+         pending_count_ >= settings_.max_pending_reads ||
+         (pending_count_ > 0 &&
+          pending_group_count_ + request.groups_size() > kMaxPendingGroupCount);
+}
+
+// Nodes whose clocks differ only admit different listings more often.
+double ListingHandler::compute_rank(const ClientCall& call,
+                                    const proto::ListRequest& request) const {
+  constexpr size_t kRankCount = 1024;
+  const int64_t period_index = context_.runtime.get_wall_time().time_since_epoch() / kRankPeriod;
+  const size_t hash = boost::hash_value(
+      std::tie(call.client.id, request.prefix(), request.start_after(), period_index));
+  return static_cast<double>(hash % kRankCount) / kRankCount;
+}
+
+bool ListingHandler::admit_request(const ClientCall& call, const proto::ListRequest& request) {
+  const bool needs_budget = std::cmp_greater(request.groups_size(), kMaxVisitCount);
+  if ((!request.asks_positions() && is_queue_full(request)) ||
+      (needs_budget && !budget_.can_admit(compute_rank(call, request)))) {
+    refuse_as_overloaded(call);
+    return false;
+  }
+  if (needs_budget) budget_.charge_seeks(kSeeksPerVisit * request.groups_size());
+  return true;
 }
 
 bool ListingHandler::can_list(const proto::ClientRequest& request, GroupId id) const {
@@ -49,6 +74,7 @@ void ListingHandler::list_objects(const ClientCall& call, const proto::ClientReq
                                   std::vector<GroupId> groups, Epoch mark_epoch) {
   const proto::ListRequest& list = request.list();
   const size_t group_count = groups.size();
+  if (group_count > kMaxVisitCount) budget_.charge_seeks(static_cast<double>(group_count));
   ++pending_count_;
   pending_group_count_ += group_count;
   const auto listing =

@@ -3,6 +3,7 @@
 // A listing seeks once in each of its groups, so it can cost as much as thousands of reads. It
 // therefore shares no limit and no thread with them. Listings wait in a bounded queue, in which one
 // with few groups overtakes one with many, and are refused once they have waited too long.
+// Those of more than kMaxVisitCount groups also need a ListingBudget.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +13,7 @@
 
 #include "node/feed/stream_table.h"
 #include "node/hosted_groups.h"
+#include "node/listing_budget.h"
 #include "node/node_settings.h"
 
 namespace picket {
@@ -26,8 +28,9 @@ class ListingHandler {
                  const StreamTable& streams)
       : context_(context), settings_(settings), groups_(groups), streams_(streams) {}
 
-  // Returns whether it has refused `request`, because the queue is full.
-  bool refuse_if_full(const ClientCall& call, const proto::ListRequest& request);
+  // Returns false if it has refused `request`, because the queue is full or the budget is used up.
+  // Otherwise it charges the budget for one pass over the groups.
+  bool admit_request(const ClientCall& call, const proto::ListRequest& request);
   // Whether this node's role in `group` allows `request`.
   [[nodiscard]] bool can_list(const proto::ClientRequest& request, GroupId group) const;
   // Each of `groups` has applied the request's min_sequences. The listing is refused unless
@@ -35,6 +38,7 @@ class ListingHandler {
   void list_objects(const ClientCall& call, const proto::ClientRequest& request,
                     std::vector<GroupId> groups, Epoch mark_epoch);
   void refuse_as_overloaded(const ClientCall& call);
+  [[nodiscard]] ListingBudget& get_budget() { return budget_; }
 
  private:
   struct Listing {
@@ -51,6 +55,9 @@ class ListingHandler {
     bool is_unconfirmed = false;
   };
 
+  [[nodiscard]] bool is_queue_full(const proto::ListRequest& request) const;
+  [[nodiscard]] double compute_rank(const ClientCall& call,
+                                    const proto::ListRequest& request) const;
   void visit_groups(const std::shared_ptr<Listing>& listing);
   void on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable);
   void start_scans();
@@ -66,6 +73,7 @@ class ListingHandler {
   const NodeSettings& settings_;
   HostedGroups& groups_;
   const StreamTable& streams_;
+  ListingBudget budget_;
   std::multimap<TimePoint, std::shared_ptr<Listing>> queue_;  // By the time at which each is due.
   size_t running_count_ = 0;
   // Of the listings that wait for their groups, are queued, or run.

@@ -36,6 +36,8 @@ class RequestRouter {
                   std::span<const Buffer> bodies);
   // Routes the held requests again, in a later event.
   void schedule_retry();
+  // `tick_delay` is how late this call is.
+  void on_tick(Duration tick_delay);
 
   [[nodiscard]] uint64_t get_request_count(proto::ClientRequest::OperationCase operation) const {
     return request_counts_.at(operation);

@@ -44,6 +44,14 @@ constexpr int64_t kMaxBurstCount = 500;  // Each one costs a pass over the sourc
 constexpr int64_t kTimeoutShareDivisor = 4;
 constexpr int kLatePageFactor = 3;
 
+// A request costs both sides time for each group. So with thousands of groups, it is late only
+// after a longer time, and it is repeated less often.
+Duration get_extra_resend_delay(size_t group_count) {
+  constexpr int64_t kFreeGroupCount = 256;
+  constexpr Duration kDelayPerGroup = std::chrono::microseconds(100);
+  return kDelayPerGroup * std::max<int64_t>(static_cast<int64_t>(group_count) - kFreeGroupCount, 0);
+}
+
 class ScanOperation final : public Operation {
  public:
   ScanOperation(Dispatcher& dispatcher, ScanSpec spec, TimePoint deadline, Callback<ScanEnd> done)
@@ -259,7 +267,7 @@ class ScanOperation final : public Operation {
           send(source.node, source.stamp, envelope, static_cast<uint32_t>(index));
     }
     source.retry_time =
-        dispatcher_.get_time() +
+        dispatcher_.get_time() + get_extra_resend_delay(source.groups.size()) +
         dispatcher_.get_backoff(dispatcher_.get_settings().resend_interval, source.retry_count++);
   }
 
@@ -357,7 +365,8 @@ class ScanOperation final : public Operation {
 
   void retry_soon(Source& source) {
     source.page_request_time.reset();
-    const Duration delay = dispatcher_.get_backoff(kRefusalBackoff, source.retry_count);
+    const Duration delay = dispatcher_.get_backoff(
+        kRefusalBackoff + get_extra_resend_delay(source.groups.size()) / 2, source.retry_count);
     source.retry_time = std::min(source.retry_time, dispatcher_.get_time() + delay);
   }
 

@@ -1,5 +1,6 @@
 // Listings wait or are refused, and displace no read or write.
 #include "base/storage_key.h"
+#include "node/listing_handler.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace picket::sim {
@@ -28,7 +29,12 @@ class ListingQueue : public Scenario {
 
   // Collects the tags of the injected listings, as they are answered or refused.
   void record_replies() {
-    sender_ = add_client().get_process().get_identity();
+    SimulatedClient& sender = add_client();
+    sender_ = sender.get_process().get_identity();
+    // A reply reaches the rule only on an open connection, and a listing opens one to each node.
+    bool is_listed = false;
+    sender.get_core().list(kBucket, {}, [&](const auto&) { is_listed = true; });
+    wait_until([&] { return is_listed; });
     drop_messages({.condition = [this](const MessageView& message) {
       if (message.receiver != sender_ || !message.envelope.has_client_reply()) return false;
       const proto::ClientReply& reply = message.envelope.client_reply();
@@ -106,6 +112,33 @@ TEST_F(ListingQueue, ListingOfManyGroupsTakesSeveralIterationsAndChecksEachRole)
   run_for(1s);
   EXPECT_EQ(answered_tags, (std::vector<uint64_t>{2, 1}));
   EXPECT_EQ(refused_tags, std::vector<uint64_t>{3});
+}
+
+TEST_F(ListingQueue, ListingsOfManyGroupsHaveABudgetOnlyBesideReads) {
+  constexpr uint64_t kListingCount = 100;
+  constexpr size_t kGroupCount = 280;
+  start_cluster({.group_count = 900});
+  const Value value = put_object("key");
+  record_replies();
+  run_for(2s);
+  set_scan_time(100us);
+  for (uint64_t tag = 1; tag <= kListingCount; ++tag) inject_listing(tag, kGroupCount);
+  run_for(1s);
+  EXPECT_EQ(std::exchange(answered_tags, {}).size(), kListingCount);
+
+  proto::Envelope envelope;
+  envelope.mutable_client_request()->mutable_read()->set_key(
+      make_storage_key(KeySpace::kObject, BucketId{1}, "key"));
+  p->get_node().on_message(client->get_process().get_identity(), envelope, {});
+  run_for(200ms);
+  for (uint64_t tag = 1; tag <= kListingCount; ++tag) inject_listing(tag, kGroupCount);
+  EXPECT_GT(refused_tags.size(), 0);
+  inject_listing(kListingCount + 1, ListingHandler::kMaxVisitCount);
+  run_for(1s);
+  EXPECT_THAT(answered_tags, testing::Contains(kListingCount + 1));
+  EXPECT_LE((answered_tags.size() - 1) * kGroupCount,
+            ListingBudget::kMinRate * ListingBudget::kBurstSeconds);
+  EXPECT_EQ(read_value("key"), value);
 }
 
 TEST_F(ListingQueue, LateQueueAdmitsOnlyListingsOfFewGroups) {

@@ -85,6 +85,20 @@ TEST_P(FlowControl, QueuedListingsAreNotResent) {
   EXPECT_EQ(get_counters().retry_count > 0, GetParam());
 }
 
+TEST(ListingOfManyGroups, IsNotResentWhileItsScanRuns) {
+  FakeCluster cluster({.group_count = 15'000});
+  cluster.handler = [&](const FakeRequest& request) {
+    FakeResponse response = cluster.serve(request);
+    if (request.message.has_list()) response.delay = 500ms;
+    return response;
+  };
+  bool is_listed = false;
+  cluster.client->list(FakeCluster::kBucket, {}, [&](const auto& page) { is_listed = page.ok(); });
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(is_listed);
+  EXPECT_EQ(cluster.client->get_counters().retry_count, 0);
+}
+
 TEST_P(FlowControl, NodeThatIsAlwaysLateIsNotProbed) {
   start_cluster("probe_busy_node", {.node_count = 12, .group_count = 12});
   cluster->handler = [this](const FakeRequest& request) {
