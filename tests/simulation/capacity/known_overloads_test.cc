@@ -1,0 +1,130 @@
+// The issues of docs/known-issues.md that need hosts or links of limited capacity. Each promise
+// that is still broken is inside EXPECT_NONFATAL_FAILURE, so its fix fails the test.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/capacity/capacity_cluster.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+// Whether the first two issues show depends on the execution. Each does with over half of the
+// seeds.
+constexpr uint64_t kMaxSeed = 20;
+
+// Returns the first result of `run_seed` that is not 0, if there is one.
+size_t find_nonzero_count(size_t (*run_seed)(uint64_t)) {
+  size_t count = 0;
+  for (uint64_t seed = 1; seed <= kMaxSeed && count == 0; ++seed) count = run_seed(seed);
+  return count;
+}
+
+// The load of one client rises as every node's link gains 60 ms.
+size_t count_errors_on_delayed_links(uint64_t seed) {
+  CapacityCluster cluster({.seed = seed,
+                           .rack_count = 3,
+                           .nodes_per_rack = 1,
+                           .client_count = 1,
+                           .cold_keys_per_node = 3000,
+                           .capacity = {.packet_cost = 10us,
+                                        .batched_message_cost = 2us,
+                                        .max_batch_size = 64,
+                                        .stall_probability = 0}});
+  EXPECT_TRUE(cluster.start().ok());
+  cluster.set_load({.factor = 0.5});
+  cluster.run_for(4s);
+  cluster.set_load({.factor = 10});
+  for (const NodeServer& node : cluster.get_cluster().get_nodes()) {
+    cluster.get_network().set_link_conditions(node.get_host(), {.delay = 60ms});
+  }
+  const DurationRange period = cluster.run_for(3s);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_LT(summary.max_utilization, 0.5);
+  return summary.all_calls.error_count;
+}
+
+TEST(KnownOverloads, DelayOnEveryLinkRefusesNoCall) {
+  const size_t error_count = find_nonzero_count(count_errors_on_delayed_links);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+}
+
+// Keeps 48 uploads of 1.2 MB in flight to three equal nodes with links of 200 Mbit/s. Node 0 is the
+// primary of 60% of the keys.
+size_t count_demotions_on_saturated_links(uint64_t seed) {
+  constexpr size_t kKeyCount = 50;
+  constexpr size_t kFirstNodeKeyCount = 30;
+  constexpr size_t kConcurrency = 48;
+  CapacityCluster cluster({.seed = seed,
+                           .rack_count = 3,
+                           .nodes_per_rack = 1,
+                           .groups_per_node = 5,
+                           .client_count = 2,
+                           .capacity = {.packet_cost = 20us, .stall_probability = 0}});
+  EXPECT_TRUE(cluster.start().ok());
+  cluster.set_load({.factor = 0.3});
+  for (const NodeServer& node : cluster.get_cluster().get_nodes()) {
+    cluster.get_network().set_link_conditions(node.get_host(), {.bytes_per_s = 25'000'000});
+  }
+  cluster.run_for(2s);
+  std::vector<std::string> keys;
+  for (size_t index = 0; keys.size() < kKeyCount; ++index) {
+    const std::string key = fmt::format("photo{}", index);
+    if ((cluster.find_primary(key) == NodeId{0}) == (keys.size() < kFirstNodeKeyCount)) {
+      keys.push_back(key);
+    }
+  }
+  const Buffer body = Buffer::from_string(std::string(1'200'000, 'x'));
+  const auto pending_count = std::make_shared<size_t>(0);
+  const Duration start_time = cluster.get_time();
+  for (size_t put_count = 0; cluster.get_time() - start_time < 10s; cluster.run_for(1ms)) {
+    for (; *pending_count < kConcurrency; ++*pending_count) {
+      cluster.get_client(put_count++ % 2)
+          .get_core()
+          .put(kBucket, cluster.get_world().get_random().draw_element(keys), body, {},
+               [pending_count](const Result<Version>&) { --*pending_count; });
+    }
+  }
+  const PeriodSummary summary = cluster.summarize({start_time, cluster.get_time()});
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  fmt::print("{}\n", format_summary(summary));
+  return summary.demotion_count;
+}
+
+TEST(KnownOverloads, SaturatedLinksDemoteNoHealthyNode) {
+  const size_t demotion_count = find_nonzero_count(count_demotions_on_saturated_links);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(demotion_count, 0), "demotion_count");
+}
+
+// Each node has 60 clients. The latency should be normal a second after the members resume.
+TEST(KnownOverloads, ClusterRecoversFromTheOutageOfAHotGroup) {
+  CapacityCluster cluster({.nodes_per_rack = 2,
+                           .client_count = 600,
+                           .warms_connections = false,
+                           .hot_key_count = 1,
+                           .capacity = {.packet_cost = 450us, .batched_message_cost = 112us}});
+  ASSERT_TRUE(cluster.start().ok());
+  for (const double reads_per_s : {100, 200, 400, 600, 800, 1000, 1000}) {
+    cluster.set_load({.factor = 0.36, .hot_writes_per_s = 5, .extra_hot_reads_per_s = reads_per_s});
+    cluster.run_for(1s);
+  }
+  const GroupRecord group = cluster.get_cluster().get_map().get_group(
+      cluster.get_cluster().find_group(cluster.get_hot_key(0)));
+  for (const Member member : group.members) cluster.get_node(to_number(member.node)).pause();
+  cluster.run_for(5s);
+  for (const Member member : group.members) cluster.get_node(to_number(member.node)).resume();
+  cluster.run_for(3s);
+  const DurationRange period = cluster.run_for(1s);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(summary.all_calls.get_latency(0.99), 250ms), "get_latency");
+}
+
+}  // namespace
+}  // namespace picket::sim
