@@ -19,7 +19,8 @@ the dead rows. RocksDB now compacts once deletions outnumber the remaining keys.
 
 - Unflushed changes also stay in memory, so checkpoints wait beyond 170 MiB. With keys of 1,000 bytes, that took
   about 150,000 deletes. A disk-based overlay would need the space that is lacking. In one run with only one full node, deletes timed out for the 30 s that
-  they ran, because it kept its primaries. There is no expected failure: a run needs 260,000 objects, and one to three minutes.
+  they ran, because it kept its primaries. A real run needs 260,000 objects, and one to three minutes.
+  So the expected failure, `KnownIssues.DeletesPassAPrimaryWhoseIndexJournalIsFull`, starts with a simulated journal that is already full.
 - Each delete also keeps its request id for 35 s. A tester (a model) overflowed the journal with about 90,000 in that time, and the
   deletes waited. That depends on the rate, so it has no deterministic test. A fix would delay deletes at the primary, by each member's journal space.
 - The reclaim record of a chunked object copies all its attributes. A tester (a model) deleted 700 multipart objects with 6,000 bytes of metadata

@@ -31,7 +31,8 @@ Capacity seeds 1 to 40 now recover in time without any refusal, so the weakened 
 
 ## Left open in 0.4.0
 
-[delay-and-queueing.md](../delay-and-queueing.md) has the design that replaced this one.
+[delay-and-queueing.md](../delay-and-queueing.md) has the design that replaced this one. It can still refuse calls in the first seconds of a delay:
+`KnownOverloads.DelayOnEveryLinkRefusesNoCall` is the expected failure, which showed with four of six seeds.
 
 A load that needs far more than 32 requests in flight to a node is refused if an overload is detected before the shared window has
 grown, and the window then stays small. If 20 ms of delay begin 300 ms after a load of 4,500 reads a second, 30,842 of 45,000 fail.
