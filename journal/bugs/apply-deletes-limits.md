@@ -1,7 +1,11 @@
-# `apply-deletes` cannot date a change of tags, or identify the destination's cluster
+# `apply-deletes` deleted in a third cluster, and kept an object whose tags had been replicated
 
-A row stores the log position of its last change of tags, but no time. So the command cannot tell the second site's change from one that
-was replicated before the failover. It keeps both, and prints their keys. A fix needs a timestamp in `VersionState`.
+A destination is an S3 URL, and `--remote-config` names monitors. The command refused the source's cluster and a cluster without the bucket,
+but deleted in a third cluster that had such a bucket. A Picket destination now reports its cluster id, the check of each sync stores it, and the
+command refuses every other id. Looking for the replication's access key in that cluster would have needed no stored field, but the failover revokes that key.
 
-A destination is an S3 URL, and `--remote-config` names monitors. The command refuses the source's cluster and a cluster without the bucket,
-but not a third cluster that has such a bucket. A fix would store the destination's cluster id during the check.
+A row stored the log position of its last change of tags, but no time. So the command could not tell the second site's change from one that
+was replicated before the failover, and kept both. The reverse replication then brought the deleted object back. `VersionState` now has the primary's time.
+A time inside the client's `TagSet` was rejected, because empty bytes stand for no tags.
+
+Test: `test_apply_deletes_removes_only_unchanged_copies`, with the triggers `third_cluster` and `tags`.

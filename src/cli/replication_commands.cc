@@ -100,6 +100,7 @@ void start_sync(Session& session, SubscriptionId id, bool overwrite) {
     state.set_revision(old.revision());
     state.set_checked_url(old.checked_url());
     state.set_key_limits(old.key_limits());
+    state.set_remote_cluster_id(old.remote_cluster_id());
     state.set_phase(proto::SYNC_CHECK);
     state.set_start_epoch(to_number(epoch));
     state.set_may_overwrite(overwrite);
@@ -256,14 +257,23 @@ std::optional<ObjectInfo> find_object(BlockingClient client, const std::string& 
   return get_or_throw(std::move(info));
 }
 
-// In the source cluster, every copy would seem to be deleted already.
-BlockingClient connect_to_destination(Session& session, const std::string& config_path) {
+// Another cluster may have a bucket of the same name, whose objects are no copies.
+BlockingClient connect_to_destination(Session& session, const std::string& config_path,
+                                      uint64_t expected_id) {
   const std::shared_ptr<ThreadedClient> client = get_or_throw(ThreadedClient::start({config_path}));
-  if (client->copy_map().cluster_id == session.fetch_map().cluster_id) {
+  const uint64_t cluster_id = client->copy_map().cluster_id;
+  if (cluster_id == expected_id) return BlockingClient(client);
+  if (expected_id == 0) {
     throw_error(StatusCode::kInvalidArgument,
-                "--remote-config {:?} names the source cluster, not the destination", config_path);
+                "--remote-config {:?} cannot name the destination: that is not a Picket cluster, "
+                "or no sync has checked it",
+                config_path);
   }
-  return BlockingClient(client);
+  throw_error(
+      StatusCode::kInvalidArgument,
+      "--remote-config {:?} names {} cluster {:016x}, but the destination is cluster {:016x}",
+      config_path, cluster_id == session.fetch_map().cluster_id ? "the source" : "another",
+      cluster_id, expected_id);
 }
 
 // F10: a replication in the other direction would otherwise bring these objects back.
@@ -278,18 +288,16 @@ void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   // An absent object may be a lost one.
   if (status.state.has_source_loss()) require_running_sync(status.state);
   const std::string remote_bucket = parse_target(arguments.target).remote_bucket();
-  BlockingClient remote = connect_to_destination(session, arguments.remote_config_path);
+  BlockingClient remote = connect_to_destination(session, arguments.remote_config_path,
+                                                 status.state.remote_cluster_id());
   uint64_t delete_count = 0;
   visit_pending_keys(session, id, [&](const std::string& key) {
     if (find_object(session.get_client(), arguments.bucket, key)) return;
     const std::optional<ObjectInfo> copy = find_object(remote, remote_bucket, key);
     if (!copy || copy->modified_time >= failover_time) return;
-    // A change of tags or a promotion has no timestamp, so it may have followed the failover.
-    if (copy->change_version != copy->version) {
-      fmt::print(stderr,
-                 "warning: kept {:?}: it was tagged or became current again, possibly after the "
-                 "failover\n",
-                 key);
+    // A replication never promotes a version, so the second site has done that.
+    if (copy->tag_time >= failover_time || copy->is_promoted) {
+      fmt::print(stderr, "warning: kept {:?}: the second site has tagged or restored it\n", key);
       return;
     }
     const Status outcome =

@@ -77,7 +77,7 @@ void fill_delete(const proto::WriteRequest& request, Versioning versioning,
 }
 
 void fill_version_change(const proto::WriteRequest& request, const VersionPosition& target,
-                         proto::LogEntry& entry) {
+                         std::chrono::system_clock::time_point time, proto::LogEntry& entry) {
   entry.set_type(request.is_delete() ? proto::ENTRY_REMOVE_VERSION : proto::ENTRY_SET_TAGS);
   entry.mutable_object()->set_key(make_current_key(request.object().key()));
   proto::VersionState& state = *entry.mutable_object()->mutable_version_state();
@@ -88,6 +88,7 @@ void fill_version_change(const proto::WriteRequest& request, const VersionPositi
   std::optional<Version> current = target.previous_object;
   if (!request.is_delete()) {
     state.set_tags(request.object().version_state().tags());
+    state.set_tag_time_us(time.time_since_epoch() / std::chrono::microseconds(1));
     current = target.record.is_current() ? std::optional(get_version(target.record)) : std::nullopt;
   }
   change.set_changes_current(target.record.is_current() || current.has_value());

@@ -22,6 +22,6 @@ void fill_put(const proto::WriteRequest& request, Versioning versioning, proto::
 void fill_delete(const proto::WriteRequest& request, Versioning versioning, proto::LogEntry& entry);
 // For a write with a history key.
 void fill_version_change(const proto::WriteRequest& request, const VersionPosition& target,
-                         proto::LogEntry& entry);
+                         std::chrono::system_clock::time_point time, proto::LogEntry& entry);
 
 }  // namespace picket

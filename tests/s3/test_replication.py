@@ -338,15 +338,20 @@ def test_restored_url_needs_a_new_check(replication, minio):
     assert replication.list_remote_keys() == ["key"]
 
 
-@pytest.mark.parametrize("trigger", ["tags", "future_time", "source_config", "absent_bucket"])
-def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, trigger):
+@pytest.mark.parametrize("trigger", ["tags", "future_time", "source_config", "third_cluster",
+                                     "absent_bucket"])
+def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, start_cluster, trigger):
     def apply_deletes(cluster, time, expected_code):
         return replication.run("apply-deletes", "--remote-config", cluster.config,
                                "--failover-time", time.strftime("%Y-%m-%dT%H:%M:%S.%fZ"),
                                expected_code=expected_code).stderr
 
     remote, bucket = replication.remote, replication.bucket
-    keys = ["parts", "plain", "tagged"]
+    if trigger == "third_cluster":
+        third = start_cluster(nodes=3, monitors=1, groups=8)
+        third.run("bucket", "create", bucket)
+        third.put(f"{bucket}/plain", b"no copy")
+    keys = ["parts", "plain", "retagged", "tagged", "untagged"]
     replication.put_parts("parts", [b"image"], Tagging="a=1")
     for key in keys[1:]:
         replication.put_object(key, Tagging="a=1")
@@ -354,6 +359,9 @@ def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, trig
     with replication.intercept_requests(
             lambda _, forward: UNAVAILABLE_RESPONSE if is_down.is_set() else forward()):
         replication.run("create")
+        replication.wait_until_delivered()
+        replication.put_tags("retagged", {"a": "2"})
+        replication.s3.delete_object_tagging(Bucket=bucket, Key="untagged")
         replication.wait_until_delivered()
         is_down.set()
         for key in keys:
@@ -371,11 +379,22 @@ def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, trig
             assert replication.list_remote_keys() == keys
         elif trigger == "source_config":
             assert "the source cluster" in apply_deletes(clusters[0], failover_time, EXIT_USAGE)
+        elif trigger == "third_cluster":
+            assert "another cluster" in apply_deletes(third, failover_time, EXIT_USAGE)
+            assert third.get(f"{bucket}/plain") == b"no copy"
         else:
             for key in keys:
                 remote.delete_object(Bucket=bucket, Key=key)
             remote.delete_bucket(Bucket=bucket)
             assert "does not exist" in apply_deletes(clusters[1], failover_time, EXIT_NOT_FOUND)
+
+
+@pytest.mark.parametrize("store", ["minio"])
+def test_apply_deletes_refuses_every_cluster_for_another_store(replication, clusters):
+    replication.run("create")
+    assert "not a Picket cluster" in replication.run(
+        "apply-deletes", "--remote-config", clusters[1].config, "--failover-time",
+        "2020-01-01T00:00:00Z", expected_code=EXIT_USAGE).stderr
 
 
 @pytest.mark.parametrize("store, late_part", [

@@ -39,6 +39,12 @@ Metadata decode_entries(const Entries& entries) {
   return values;
 }
 
+WallTime make_wall_time(int64_t time_us) {
+  constexpr int64_t kMaxTimeUs =
+      std::chrono::duration_cast<microseconds>(WallTime::duration::max()).count();
+  return WallTime(microseconds(std::clamp<int64_t>(time_us, 0, kMaxTimeUs)));
+}
+
 }  // namespace
 
 proto::Attributes make_attributes(WallTime time, const std::string& etag,
@@ -80,9 +86,7 @@ Result<proto::Attributes> decode_attributes(std::string_view bytes) {
 }
 
 WallTime get_modified_time(const proto::Attributes& attributes) {
-  constexpr int64_t kMaxTimeUs =
-      std::chrono::duration_cast<microseconds>(WallTime::duration::max()).count();
-  return WallTime(microseconds(std::clamp<int64_t>(attributes.modified_time_us(), 0, kMaxTimeUs)));
+  return make_wall_time(attributes.modified_time_us());
 }
 
 Metadata get_metadata(const proto::Attributes& attributes) {
@@ -112,6 +116,7 @@ Status add_version_state(const proto::VersionState& state, bool is_current, Obje
   info.is_latest = is_current;
   info.is_promoted = is_current && state.move_sequence() != 0;
   info.change_version = get_change_version(info.version, state);
+  info.tag_time = make_wall_time(state.tag_time_us());
   if (state.tags().empty()) return {};
   Result<Tags> tags = decode_tags(state.tags());
   if (tags.ok()) info.tags = std::move(*tags);

@@ -16,6 +16,8 @@ Task<> admit_replica_request(Exchange& exchange) {
     exchange.last_commit_time = WallSeconds(std::chrono::seconds(last_second));
   }
   exchange.add_common_header(kReplicationHeader, "1");
+  exchange.add_common_header(kClusterIdHeader,
+                             fmt::to_string(exchange.client.get_map().cluster_id));
   if (request.key != kReplicationCheckKey || request.method != "POST") co_return;
   // Of two opposite replications that are created at once, the later check must see the other.
   proto::AdminRequest query;

@@ -8,6 +8,8 @@ namespace picket::gateway {
 
 // In a request, the second since 1970 after which it must not be committed, or 0.
 inline constexpr std::string_view kReplicationHeader = "x-picket-replication";
+// In a response, the cluster's id in decimal.
+inline constexpr std::string_view kClusterIdHeader = "x-picket-cluster-id";
 inline constexpr std::string_view kReplicaEtagHeader = "x-picket-etag";
 inline constexpr std::string_view kDigestHeader = "x-picket-sha256";
 // A new replication starts an upload of this key, and aborts it.

@@ -172,6 +172,7 @@ Task<> BucketSync::check_destination(proto::ReplicationState& state) {
     state.set_key_limits(limits);
   }
   state.set_checked_url(url_);
+  state.set_remote_cluster_id(remote_.get_cluster_id());
   state.set_was_empty(is_empty);
   state.set_phase(proto::SYNC_DESTINATION);
 }

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "config/config_file.h"
 #include "config/status_error.h"
 #include "gateway/operations/replica_requests.h"
 
@@ -97,6 +98,8 @@ Task<Result<HttpResponse>> RemoteBucket::exchange_messages(const HttpRequest& re
     clock_ = {*time, runtime_.get_time()};
     if (response->is_success()) {
       is_picket_ = response->headers.contains(kReplicationHeader);
+      cluster_id_ =
+          parse_unsigned<uint64_t>(response->headers.get_value(kClusterIdHeader)).value_or(0);
       identification_time_ = runtime_.get_time();
     }
   }

@@ -43,6 +43,8 @@ class RemoteBucket {
   // Learns the destination's time and kind, unless a recent response has shown them.
   Task<> identify_server();
   [[nodiscard]] bool is_picket() const { return is_picket_; }
+  // 0 for another store.
+  [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
 
   // For a request that changes no object. Returns a response with any status.
   Task<HttpResponse> send_request(HttpRequest& request);
@@ -78,6 +80,7 @@ class RemoteBucket {
   std::string bucket_;
   std::optional<ClockSample> clock_;
   bool is_picket_ = false;
+  uint64_t cluster_id_ = 0;
   std::optional<TimePoint> identification_time_;
 };
 
