@@ -8,4 +8,7 @@ A row stored the log position of its last change of tags, but no time. So the co
 was replicated before the failover, and kept both. The reverse replication then brought the deleted object back. `VersionState` now has the primary's time.
 A time inside the client's `TagSet` was rejected, because empty bytes stand for no tags.
 
-Test: `test_apply_deletes_removes_only_unchanged_copies`, with the triggers `third_cluster` and `tags`.
+The command also skipped every key that had an object at the source. After an unsent removal of the current version, the return made that version current
+at both sites. The command now copies the promoted version.
+
+Tests: `test_apply_deletes_*`.

@@ -7,6 +7,7 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/unsent_deletes.h"
 #include "client/feed/feed_calls.h"
 #include "config/config_file.h"
 #include "gateway/replication/remote_bucket.h"
@@ -250,13 +251,6 @@ void visit_pending_keys(Session& session, SubscriptionId id,
   }
 }
 
-std::optional<ObjectInfo> find_object(BlockingClient client, const std::string& bucket,
-                                      const std::string& key) {
-  Result<ObjectInfo> info = client.stat(bucket, key);
-  if (info.status().code() == StatusCode::kNotFound) return std::nullopt;
-  return get_or_throw(std::move(info));
-}
-
 // Another cluster may have a bucket of the same name, whose objects are no copies.
 BlockingClient connect_to_destination(Session& session, const std::string& config_path,
                                       uint64_t expected_id) {
@@ -276,7 +270,6 @@ BlockingClient connect_to_destination(Session& session, const std::string& confi
       cluster_id, expected_id);
 }
 
-// F10: a replication in the other direction would otherwise bring these objects back.
 void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   const auto failover_time = parse_time("--failover-time", arguments.failover_time);
   if (failover_time > std::chrono::system_clock::now()) {
@@ -287,31 +280,21 @@ void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   const ReplicationStatus status = fetch_status(session, id);
   // An absent object may be a lost one.
   if (status.state.has_source_loss()) require_running_sync(status.state);
-  const std::string remote_bucket = parse_target(arguments.target).remote_bucket();
-  BlockingClient remote = connect_to_destination(session, arguments.remote_config_path,
-                                                 status.state.remote_cluster_id());
+  SiteBucket source{session.get_client(), arguments.bucket};
+  SiteBucket destination{connect_to_destination(session, arguments.remote_config_path,
+                                                status.state.remote_cluster_id()),
+                         parse_target(arguments.target).remote_bucket()};
   uint64_t delete_count = 0;
   visit_pending_keys(session, id, [&](const std::string& key) {
-    if (find_object(session.get_client(), arguments.bucket, key)) return;
-    const std::optional<ObjectInfo> copy = find_object(remote, remote_bucket, key);
-    if (!copy || copy->modified_time >= failover_time) return;
-    // A replication never promotes a version, so the second site has done that.
-    if (copy->tag_time >= failover_time || copy->is_promoted) {
-      fmt::print(stderr, "warning: kept {:?}: the second site has tagged or restored it\n", key);
-      return;
-    }
-    const Status outcome =
-        remote.remove(remote_bucket, key, {.if_change_version = copy->change_version});
-    if (outcome.code() != StatusCode::kConditionFailed) throw_if_failed(outcome);
-    delete_count += outcome.ok() ? 1 : 0;
+    if (apply_unsent_delete(source, destination, key, failover_time)) ++delete_count;
   });
   if (const std::string reason = fetch_status(session, id).get_gap_reason(); !reason.empty()) {
     throw_error(StatusCode::kIoError,
-                "deleted {} objects, but other keys may differ too, because {}", delete_count,
+                "applied {} deletes, but other keys may differ too, because {}", delete_count,
                 reason);
   }
   if (session.is_json()) return print_json({{"delete_count", delete_count}});
-  fmt::print("Deleted {} objects at the destination.\n", delete_count);
+  fmt::print("Applied {} deletes at the destination.\n", delete_count);
 }
 
 void list_pending_keys(Session& session, const ReplicationArguments& arguments) {

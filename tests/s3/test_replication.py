@@ -389,6 +389,33 @@ def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, star
             assert "does not exist" in apply_deletes(clusters[1], failover_time, EXIT_NOT_FOUND)
 
 
+def test_apply_deletes_replaces_the_copy_of_a_destroyed_version(replication, clusters):
+    s3, bucket = replication.s3, replication.bucket
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    version_ids = {}
+    for key in ("promoted", "rewritten"):
+        replication.put_object(key, make_bytes(5 * MIB), Tagging="a=1", **HEADERS)
+        version_ids[key] = s3.put_object(Bucket=bucket, Key=key, Body=b"destroyed")["VersionId"]
+    is_down = threading.Event()
+    with replication.intercept_requests(
+            lambda _, forward: UNAVAILABLE_RESPONSE if is_down.is_set() else forward()):
+        replication.run("create")
+        replication.wait_until_delivered()
+        is_down.set()
+        for key, version_id in version_ids.items():
+            s3.delete_object(Bucket=bucket, Key=key, VersionId=version_id)
+        failover_time = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        replication.remote.put_object(Bucket=bucket, Key="rewritten", Body=b"second site")
+        for delete_count in (1, 0):
+            assert replication.run_json("apply-deletes", "--remote-config", clusters[1].config,
+                                        "--failover-time", failover_time) == {
+                "delete_count": delete_count}
+        fields = (*CONTENT_FIELDS, "ETag")
+        assert read_objects(replication.remote, bucket, fields)["promoted"] == (
+            read_objects(s3, bucket, fields)["promoted"])
+        assert clusters[1].get(f"{bucket}/rewritten") == b"second site"
+
+
 @pytest.mark.parametrize("store", ["minio"])
 def test_apply_deletes_refuses_every_cluster_for_another_store(replication, clusters):
     replication.run("create")
