@@ -23,6 +23,7 @@ HEADERS = {"ContentType": "image/jpeg", "CacheControl": "max-age=60,  public",
            "ContentDisposition": 'inline; filename="a b.jpg"', "ContentEncoding": "identity",
            "ContentLanguage": "de", "Metadata": {"owner": "12", "camera": "a=b;  c"}}
 MINIO_REFUSED_KEYS = ["a//b", "../up", "./here", "/lead", "k" * 1024]
+MINIO_REFUSED_UPLOAD_KEYS = [*MINIO_REFUSED_KEYS, "directory/"]
 PICKET_FIELDS = (*CONTENT_FIELDS, "ETag", "ChecksumCRC32", "ChecksumSHA256", "ChecksumType")
 UNAVAILABLE_RESPONSE = (b"HTTP/1.0 503 Busy\r\nContent-Length: 36\r\n\r\n"
                         b"<Error><Code>SlowDown</Code></Error>")
@@ -76,12 +77,13 @@ def is_object_write(request):
 @with_both_stores
 def test_copy_follows_every_kind_of_change(replication, store):
     keys = [key for key in AWKWARD_KEYS if store == "picket" or key not in MINIO_REFUSED_KEYS]
-    fields = PICKET_FIELDS if store == "picket" else (*CONTENT_FIELDS, "ETag")
+    fields = PICKET_FIELDS if store == "picket" else CONTENT_FIELDS
     s3, bucket = replication.s3, replication.bucket
 
     def put_objects(seed):
         for key in keys:
-            replication.put_object(key, make_bytes(999, seed + key), Tagging=f"seed={seed}",
+            size = 0 if store == "minio" and key.endswith("/") else 999
+            replication.put_object(key, make_bytes(size, seed + key), Tagging=f"seed={seed}",
                                    **HEADERS)
         replication.put_object(f"{seed}-empty", b"")
         replication.put_object(f"{seed}-chunked", make_bytes(5 * MIB, seed),
@@ -93,6 +95,10 @@ def test_copy_follows_every_kind_of_change(replication, store):
     replication.run("create")
     replication.wait_until_delivered()
     assert len(replication.check_equality(fields)) == len(keys) + 3
+    # Another store gets every body as an upload, whose ETag only the same parts reproduce.
+    for key in ("initial-empty", "initial-parts"):
+        assert replication.remote.head_object(Bucket=bucket, Key=key)["ETag"] == (
+            s3.head_object(Bucket=bucket, Key=key)["ETag"])
 
     s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     put_objects("live")
@@ -142,12 +148,12 @@ def test_key_that_the_store_would_rename_leaves_the_other_key_alone(clusters, mi
     replication.put_object("lead", b"regular")
     replication.run("create")
     replication.wait_until_delivered()
-    for key in MINIO_REFUSED_KEYS:
+    for key in MINIO_REFUSED_UPLOAD_KEYS:
         replication.put_object(key)
     replication.put_object("later")
     wait_until(lambda: sorted(replication.run_json("pending")["keys"])
-               == sorted(MINIO_REFUSED_KEYS), "only the refused keys are pending")
-    for key in MINIO_REFUSED_KEYS:
+               == sorted(MINIO_REFUSED_UPLOAD_KEYS), "only the refused keys are pending")
+    for key in MINIO_REFUSED_UPLOAD_KEYS:
         replication.delete_object(key)
     replication.wait_until_delivered()
     assert list(replication.check_equality()) == ["later", "lead"]
@@ -156,7 +162,7 @@ def test_key_that_the_store_would_rename_leaves_the_other_key_alone(clusters, mi
 @pytest.mark.parametrize("store", ["minio"])
 @pytest.mark.parametrize("keys", [("a", "a/b"), ("a/b/c", "a"), ("e/", "e__XLDIR__")], ids=str)
 def test_key_that_the_store_cannot_hold_beside_another_is_reported(replication, keys):
-    replication.put_object(keys[0], b"first")
+    replication.put_object(keys[0], b"" if keys[0].endswith("/") else b"first")
     replication.run("create")
     replication.wait_until_delivered()
     replication.put_object(keys[1], b"second")
@@ -425,9 +431,11 @@ def test_apply_deletes_refuses_every_cluster_for_another_store(replication, clus
 
 
 @pytest.mark.parametrize("store, late_part", [
-    ("picket", "put"), ("picket", "body"), ("picket", "completion"), ("minio", "put")])
+    ("picket", "put"), ("picket", "body"), ("picket", "completion"), ("minio", "put"),
+    ("minio", "body")])
 def test_late_write_does_not_undo_a_delete(replication, late_part):
     late_requests = []
+    has_listed_uploads = threading.Event()
     connections = []
 
     def hold_first_write(request, forward):
@@ -440,8 +448,13 @@ def test_late_write_does_not_undo_a_delete(replication, late_part):
         return b""
 
     def refuse_aborts(request, forward):
+        """Only the abort that precedes the key's next delivery succeeds."""
+        if late_requests and request.command == "GET" and "uploads" in request.path:
+            has_listed_uploads.set()
         is_abort = request.command == "DELETE" and "uploadId" in request.path
-        return UNAVAILABLE_RESPONSE if is_abort else hold_first_write(request, forward)
+        if is_abort and late_requests and not has_listed_uploads.is_set():
+            return UNAVAILABLE_RESPONSE
+        return hold_first_write(request, forward)
 
     with replication.intercept_requests(refuse_aborts):
         replication.run("create")

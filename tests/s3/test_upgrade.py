@@ -5,10 +5,12 @@ from pathlib import Path
 import pytest
 
 from harness import EXIT_FAILED, PICKET, TIMEOUT_S, run_picket, wait_until
+from replication_harness import SOURCE_SETTINGS, Replication
 from s3_harness import Gateway
 from stored_data import (NEW_FEATURE_VERSION, PART_SIZE, StoredData, Upload, check_access_keys,
                          check_bucket_configuration, configure_bucket, create_access_keys,
                          has_new_feature_version)
+from webhook_harness import add_destination, format_rule, put_objects, put_rules
 
 RACK_COUNT = 3
 
@@ -114,6 +116,52 @@ def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
     cluster.start()
     check_access_keys(access_keys, data, new_gateway.endpoint)
     check_bucket_configuration(new_gateway)
+
+
+@pytest.mark.fault
+def test_feed_starts_only_with_the_new_feature_version(clients, start_cluster, previous_binary,
+                                                       receiver):
+    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
+                            settings={"gateway_threads": 1})
+    cluster.run("bucket", "create", "photos")
+    gateway, old_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
+    put_objects(old_gateway, "photos", "before")
+    config = Path(cluster.get_process("gateway", 0)["config"])
+    config.write_text('gateway_outbound_networks = "127.0.0.1/32"\n' + config.read_text())
+
+    for target in ("gateway:0", "monitor:0", "node:0", "node:1"):
+        cluster.inject_fault("restart", target, binary=PICKET, graceful=True)
+        cluster.wait_until_clean()
+        wait_until(lambda: gateway.send_request("HEAD", "/photos").status == 200,
+                   "the gateway serves")
+        response = put_rules(gateway, "photos", format_rule("hook"))
+        assert response.status == 501 and b"feature version" in response.body
+        message = "may be older" if target == "gateway:0" else "need feature version"
+        for result in (
+                add_destination(cluster, "hook", receiver.url, binary=PICKET, expected_code=None),
+                cluster.run("replication", "create", "photos", "west/photos", binary=PICKET,
+                            expected_code=None)):
+            assert result.returncode != 0 and message in result.stderr, (target, result.stderr)
+
+    cluster.inject_fault("restart", "node:2", binary=PICKET, graceful=True)
+    cluster.binary = PICKET
+    wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
+    assert cluster.get_status()["feeds"] == []
+    add_destination(cluster, "hook", receiver.url)
+    wait_until(lambda: put_rules(gateway, "photos", format_rule("hook")).status == 200,
+               "the gateway has the new map")
+    second = start_cluster(nodes=3, monitors=1, groups=8, settings=SOURCE_SETTINGS)
+    replication = Replication(cluster, Gateway.from_cluster(second), "photos")
+    replication.run("create")
+
+    # Gateways and clients of the previous release know no subscription.
+    put_objects(old_gateway, "photos", "old-gateway", "deleted")
+    cluster.run("put", "photos/old-client", "-", input=b"image", binary=previous_binary)
+    assert old_gateway.send_request("DELETE", "/photos/deleted").status == 204
+    assert sorted(event.key for event in receiver.wait_for_events(4)) == [
+        "deleted", "deleted", "old-client", "old-gateway"]
+    replication.wait_until_delivered()
+    assert list(replication.check_equality()) == ["before", "old-client", "old-gateway"]
 
 
 def test_node_refuses_a_cluster_that_an_older_release_can_still_join(start_cluster,

@@ -13,7 +13,7 @@ namespace picket::gateway {
 // All of them outlive the handlers and their tasks.
 struct FeedServices {
   const GatewaySettings& settings;
-  IoLoop& loop;
+  Runtime& loop;
   ClientCore& client;
   const FeedConsumer& consumer;
   const DestinationTable& destinations;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/test_hooks.h"
 #include "monitor_client/destination_rules.h"
 #include "proto/admin.pb.h"
 
@@ -55,7 +56,8 @@ DestinationTable::Entry DestinationTable::make_entry(const proto::Destination& r
 
 bool DestinationTable::is_usable() const {
   return version_ && (version_ == client_.get_map().access_key_version ||
-                      runtime_.get_time() - confirmation_time_ < kMaxOutdatedTime);
+                      runtime_.get_time() - confirmation_time_ < kMaxOutdatedTime ||
+                      PICKET_WEAKENED("feed_uses_outdated_destinations"));
 }
 
 Result<std::shared_ptr<Destination>> DestinationTable::find_destination(

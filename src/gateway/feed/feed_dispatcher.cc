@@ -23,7 +23,7 @@ constexpr Duration kWebhookDrainTimeout = 2s;
 
 }  // namespace
 
-FeedDispatcher::FeedDispatcher(const GatewaySettings& settings, IoLoop& loop, ClientCore& client,
+FeedDispatcher::FeedDispatcher(const GatewaySettings& settings, Runtime& loop, ClientCore& client,
                                HttpContext& http)
     : destinations_(loop, client, http),
       consumer_(FeedConsumer::create(

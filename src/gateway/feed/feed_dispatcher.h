@@ -13,7 +13,7 @@ namespace picket::gateway {
 class FeedDispatcher {
  public:
   // Destroy it only after the loop and the threads of `http` have stopped.
-  FeedDispatcher(const GatewaySettings& settings, IoLoop& loop, ClientCore& client,
+  FeedDispatcher(const GatewaySettings& settings, Runtime& loop, ClientCore& client,
                  HttpContext& http);
 
   // Call it several times a second.

@@ -8,6 +8,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/test_hooks.h"
 #include "gateway/auth/request_signer.h"
 #include "gateway/feed/http_connection.h"
 #include "net/resolver.h"
@@ -73,6 +74,7 @@ class BeastContext final : public HttpContext {
 
  private:
   [[nodiscard]] bool is_permitted(const SocketAddress& socket_address) const {
+    if (PICKET_WEAKENED("feed_ignores_outbound_networks")) return true;
     const std::optional<IpAddress> address = IpAddress::parse(socket_address.format_host());
     // The kernel would replace the unspecified address by a loopback address.
     return address && address->bits != 0 && is_in_ranges(*address, permitted_networks_);

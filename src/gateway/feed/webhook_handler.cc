@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/test_hooks.h"
 #include "client/records/version_id.h"
 #include "gateway/feed/event_record.h"
 #include "monitor_client/destination_rules.h"
@@ -24,7 +25,10 @@ class WebhookHandler final : public DeliveryHandler {
                                      Destination& destination) override {
     const HttpRequest request = make_request(delivery, destination);
     const Result<HttpResponse> response = co_await destination.http->send_request(request);
-    if (response.ok() && response->is_success()) co_return DeliveryResult();
+    if (response.ok() ? response->is_success() || PICKET_WEAKENED("webhook_accepts_any_status")
+                      : PICKET_WEAKENED("webhook_needs_no_response")) {
+      co_return DeliveryResult();
+    }
     co_return make_failed_delivery(proto::FEED_FAILED, destination.http->get_url(), response);
   }
 

@@ -85,6 +85,7 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
       co_await wait_for_check();
       copy.is_from_sync = is_sync_event(delivery.event);
       copy.limits = sync_.get_state().key_limits();
+      if (delivery.may_be_repeat) co_await copier_.abort_earlier_uploads(copy);
       const bool is_skipped = co_await may_destroy_last_copy(delivery);
       if (!is_skipped) co_await copier_.copy_key(copy);
     }

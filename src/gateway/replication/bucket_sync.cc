@@ -6,6 +6,7 @@
 #include "base/utf8.h"
 #include "client/feed/feed_calls.h"
 #include "config/status_error.h"
+#include "gateway/operations/replica_requests.h"
 #include "gateway/replication/key_probe.h"
 #include "gateway/replication/source_object.h"
 #include "proto/admin.pb.h"
@@ -65,7 +66,8 @@ Task<> BucketSync::fetch_state() {
 }
 
 bool BucketSync::is_destination_checked(uint64_t key_version) const {
-  return state_.checked_url() == url_ && key_version_ >= key_version;
+  return state_.checked_url() == url_ &&
+         (key_version_ >= key_version || PICKET_WEAKENED("replica_sent_to_old_url"));
 }
 
 Task<> BucketSync::store_state(proto::ReplicationState& state) {
@@ -168,6 +170,10 @@ Task<> BucketSync::check_destination(proto::ReplicationState& state) {
     }
   }
   if (state.checked_url() != url_) {
+    // A listing must encode these characters.
+    const std::string key =
+        fmt::format("{}-{:016x} +%/a", kReplicationCheckKey, runtime_.get_random());
+    co_await remote_.check_upload_abort(key);
     const KeyLimits limits = co_await probe_key_limits(runtime_, remote_);
     state.set_key_limits(limits);
   }

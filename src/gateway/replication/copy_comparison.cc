@@ -72,7 +72,7 @@ Task<bool> compare_tags(RemoteBucket& remote, const ObjectInfo& info, const Fiel
   request.head.query.add_field("tagging", "");
   request.max_response_bytes = kMaxTaggingBytes;
   const HttpResponse response = co_await remote.send_request(request);
-  if (response.status == 501) co_return info.tags.empty();
+  if (response.status == 501 && info.tags.empty()) co_return true;
   remote.require_success(request, response);
   co_return parse_response_tags(response) == info.tags;
 }
@@ -84,6 +84,12 @@ Task<> require_attributes(const ObjectInfo& info, RemoteBucket& remote) {
   const HttpResponse response = co_await stat_copy(remote, info.key, no_range);
   if (has_same_attributes(info, remote.is_picket(), response)) co_return;
   throw_error(StatusCode::kInvalidArgument, "the destination drops the body or the metadata");
+}
+
+Task<> require_tags(const ObjectInfo& info, RemoteBucket& remote) {
+  const FieldList no_headers;
+  const bool has_same_tags = co_await compare_tags(remote, info, no_headers);
+  if (!has_same_tags) throw_error(StatusCode::kInvalidArgument, "the destination drops the tags");
 }
 
 Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {

@@ -15,5 +15,7 @@ enum class CopyState : uint8_t { kDifferent, kHasOtherTags, kEqual };
 Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote);
 // Fails unless the copy has the size and the metadata of `info`.
 Task<> require_attributes(const ObjectInfo& info, RemoteBucket& remote);
+// Fails unless the copy in another store has the tags of `info`.
+Task<> require_tags(const ObjectInfo& info, RemoteBucket& remote);
 
 }  // namespace picket::gateway

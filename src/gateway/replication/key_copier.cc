@@ -6,7 +6,6 @@
 #include "gateway/operations/replica_requests.h"
 #include "gateway/protocol/tags.h"
 #include "gateway/replication/copy_attributes.h"
-#include "gateway/replication/copy_comparison.h"
 
 namespace picket::gateway {
 namespace {
@@ -42,6 +41,7 @@ struct KeyCopier::Upload {
   KeyCopy& copy;
   SourceObject& source;
   PartLayout layout;
+  const SourceRange* body;
   std::string id;
   std::vector<std::string> etags = std::vector<std::string>(layout.ranges.size());
   size_t next_index = 0;
@@ -49,6 +49,15 @@ struct KeyCopier::Upload {
 
 KeyCopier::KeyCopier(Runtime& runtime, ClientCore& client, std::string bucket, RemoteBucket& remote)
     : runtime_(runtime), client_(client), bucket_(std::move(bucket)), remote_(remote) {}
+
+Task<> KeyCopier::abort_earlier_uploads(const KeyCopy& copy) {
+  co_await remote_.identify_server();
+  if (remote_.is_picket() || is_key_renamed(copy.key, copy.limits) ||
+      PICKET_WEAKENED("replica_keeps_earlier_uploads")) {
+    co_return;
+  }
+  co_await remote_.abort_all_uploads(copy.key);
+}
 
 Task<> KeyCopier::copy_key(KeyCopy& copy) {
   co_await remote_.identify_server();
@@ -59,7 +68,7 @@ Task<> KeyCopier::copy_key(KeyCopy& copy) {
       if (error.get_code() != StatusCode::kConditionFailed || change_count == kMaxSourceChangeCount)
         throw;
       PICKET_COVER("replica_source_changed");
-      copy.may_be_equal = false;
+      copy.may_be_equal = copy.omits_tags = false;
     }
   }
 }
@@ -105,17 +114,45 @@ Task<> KeyCopier::write_copy(KeyCopy& copy, SourceObject& source) {
   if (copy.may_be_equal) state = co_await compare_copy(source, remote_);
   if (state == CopyState::kEqual) co_return;
   const ObjectInfo& info = source.get_info();
-  if (state == CopyState::kDifferent || (copy.is_from_sync && remote_.is_picket())) {
-    const uint64_t limit_bytes =
-        runtime_.get_time() < limit_end_time_ ? put_limit_bytes_ : kMaxRequestBytes;
-    const bool is_multipart = info.size > limit_bytes || (info.part_count > 0 && info.size > 0);
-    Task<bool> write = is_multipart ? upload_copy(copy, source) : put_copy(copy, source);
-    const bool has_sent_tags = co_await write;
-    // A store that maps keys to paths may create only a directory.
-    if (copy.key.ends_with('/') && !remote_.is_picket()) co_await require_attributes(info, remote_);
-    if (has_sent_tags || info.tags.empty()) co_return;
+  const bool is_picket = remote_.is_picket();
+  // F8: PutObjectTagging has a body, so another store gets new tags with the whole object.
+  const bool sends_object_for_tags =
+      is_picket ? copy.is_from_sync
+                : !info.tags.empty() && !PICKET_WEAKENED("replica_puts_late_tags");
+  if (state == CopyState::kHasOtherTags && !sends_object_for_tags) {
+    co_return co_await put_tags(copy, info.tags);
   }
-  co_await put_tags(copy, info.tags);
+  if (!is_picket) co_return co_await write_foreign_copy(copy, source, state);
+  const bool has_sent_tags = co_await send_object(copy, source);
+  if (!has_sent_tags && !info.tags.empty()) co_await put_tags(copy, info.tags);
+}
+
+Task<> KeyCopier::write_foreign_copy(KeyCopy& copy, SourceObject& source, CopyState state) {
+  const ObjectInfo& info = source.get_info();
+  try {
+    co_await send_object(copy, source);
+  } catch (const StatusError& error) {
+    if (error.get_code() != StatusCode::kInvalidArgument || copy.lease.has_unknown_outcome ||
+        info.tags.empty() || state == CopyState::kHasOtherTags) {
+      throw;
+    }
+    PICKET_COVER("replica_tags_refused");
+    copy.omits_tags = true;
+  }
+  if (copy.omits_tags) co_await send_object(copy, source);
+  if (PICKET_WEAKENED("replica_copy_not_read_back")) co_return;
+  // A store that maps keys to paths may create only a directory.
+  if (copy.key.ends_with('/')) co_await require_attributes(info, remote_);
+  if (!info.tags.empty()) co_await require_tags(info, remote_);
+}
+
+Task<bool> KeyCopier::send_object(KeyCopy& copy, SourceObject& source) {
+  const ObjectInfo& info = source.get_info();
+  uint64_t limit_bytes =
+      runtime_.get_time() < limit_end_time_ ? put_limit_bytes_ : kMaxRequestBytes;
+  if (!remote_.is_picket()) limit_bytes = kPartBytes;
+  const bool is_multipart = info.size > limit_bytes || (info.part_count > 0 && info.size > 0);
+  return is_multipart ? upload_copy(copy, source) : put_copy(copy, source);
 }
 
 Task<> KeyCopier::delete_copy(KeyCopy& copy) {
@@ -128,13 +165,15 @@ Task<> KeyCopier::delete_copy(KeyCopy& copy) {
   remote_.require_success(request, response);
 }
 
-// Another store might ignore x-amz-tagging, but cannot ignore PutObjectTagging.
-bool KeyCopier::add_attributes(FieldList& headers, const ObjectInfo& info) const {
+bool KeyCopier::add_attributes(FieldList& headers, const KeyCopy& copy,
+                               const ObjectInfo& info) const {
   headers = make_metadata_headers(info, remote_.is_picket());
   std::string tags = format_tagging_header(info.tags);
   size_t byte_count = tags.size() + info.etag.size() * 2;
   for (const Field& header : headers) byte_count += header.value.size();
-  if (tags.empty() || !remote_.is_picket() || byte_count > kMaxAttributeHeaderBytes) return false;
+  if (tags.empty() || copy.omits_tags ||
+      (remote_.is_picket() && byte_count > kMaxAttributeHeaderBytes))
+    return false;
   headers.add_field("x-amz-tagging", std::move(tags));
   return true;
 }
@@ -155,8 +194,12 @@ Task<bool> KeyCopier::put_copy(KeyCopy& copy, SourceObject& source) {
   const uint64_t byte_count = info.size;
   const UploadWindow::Share share = co_await window_->acquire_bytes(byte_count);
   SourceRange body = co_await source.read_whole_object();
+  // F8: nothing could stop the late body of a put at another store.
+  if (!remote_.is_picket() && info.size > 0 && !PICKET_WEAKENED("replica_puts_late_body")) {
+    co_return co_await upload_copy(copy, source, &body);
+  }
   HttpRequest request = remote_.make_request("PUT", copy.key);
-  const bool has_tags = add_attributes(request.head.headers, info);
+  const bool has_tags = add_attributes(request.head.headers, copy, info);
   add_body_attributes(request, info, load_object_checksum(info).get_type() == "FULL_OBJECT");
   set_body(request, std::move(body));
   const TimePoint start_time = runtime_.get_time();
@@ -186,12 +229,12 @@ Task<> KeyCopier::put_tags(KeyCopy& copy, const Tags& tags) {
   remote_.require_success(request, response);
 }
 
-Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source) {
+Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source, const SourceRange* body) {
   const ObjectInfo& info = source.get_info();
   PartLayout layout = co_await source.plan_parts();
-  Upload upload{copy, source, std::move(layout)};
+  Upload upload{copy, source, std::move(layout), body};
   FieldList headers;
-  const bool has_tags = add_attributes(headers, info);
+  const bool has_tags = add_attributes(headers, copy, info);
   const Checksum checksum = load_object_checksum(info);
   const bool has_checksum = remote_.is_picket() && checksum.kind != nullptr &&
                             (checksum.get_type() == "COMPOSITE" ? upload.layout.is_original
@@ -240,11 +283,13 @@ Task<> KeyCopier::upload_parts(Upload& upload) {
 
 Task<std::string> KeyCopier::upload_part(Upload& upload, size_t index) {
   const ByteRange range = upload.layout.ranges[index];
-  const UploadWindow::Share share = co_await window_->acquire_bytes(range.length);
+  UploadWindow::Share share;
+  if (upload.body == nullptr) share = co_await window_->acquire_bytes(range.length);
   if (upload.copy.lease.get_end_time() <= runtime_.get_time()) {
     throw_error(StatusCode::kUnavailable, "the lease has not been renewed");
   }
-  SourceRange body = co_await upload.source.read_range(range);
+  SourceRange body = upload.body != nullptr ? *upload.body : SourceRange();
+  if (upload.body == nullptr) body = co_await upload.source.read_range(range);
   HttpRequest request = remote_.make_request("PUT", upload.copy.key);
   request.head.query.add_field("partNumber", fmt::to_string(index + 1));
   request.head.query.add_field("uploadId", upload.id);

@@ -1,6 +1,7 @@
 // F7: makes one key of the destination equal to the source's present state.
 #pragma once
 
+#include "gateway/replication/copy_comparison.h"
 #include "gateway/replication/key_probe.h"
 #include "gateway/replication/source_object.h"
 #include "gateway/replication/upload_window.h"
@@ -13,6 +14,7 @@ struct KeyCopy {
   bool may_be_equal = false;
   // A sync gives a Picket cluster other tags with a new version, so that versioning keeps the old.
   bool is_from_sync = false;
+  bool omits_tags = false;  // The destination has refused the object with its tags.
   KeyLimits limits = 0;
   WriteLease lease;
 };
@@ -21,6 +23,9 @@ class KeyCopier {
  public:
   KeyCopier(Runtime& runtime, ClientCore& client, std::string bucket, RemoteBucket& remote);
 
+  // F8: a request of an earlier delivery of the key may still be in the network. After a success,
+  // it cannot take effect. Throws StatusError.
+  Task<> abort_earlier_uploads(const KeyCopy& copy);
   // After a success, the destination has a state that the key had during the call. Throws
   // StatusError or S3Error.
   Task<> copy_key(KeyCopy& copy);
@@ -28,14 +33,19 @@ class KeyCopier {
  private:
   Task<> copy_present_state(KeyCopy& copy);
   Task<> write_copy(KeyCopy& copy, SourceObject& source);
+  // For a store that is not Picket. If that refuses the tags, it still gets the bytes, and the call
+  // fails.
+  Task<> write_foreign_copy(KeyCopy& copy, SourceObject& source, CopyState state);
   Task<> require_no_parent(const std::string& key);
   Task<> require_no_child(const std::string& key);
   Task<> delete_copy(KeyCopy& copy);
-  // These two return whether the request also carried the tags.
+  // These three return whether the request also carried the tags.
+  Task<bool> send_object(KeyCopy& copy, SourceObject& source);
   Task<bool> put_copy(KeyCopy& copy, SourceObject& source);
-  Task<bool> upload_copy(KeyCopy& copy, SourceObject& source);
+  // `body` is the whole object, if the caller has read it within its share of the window.
+  Task<bool> upload_copy(KeyCopy& copy, SourceObject& source, const SourceRange* body = nullptr);
   Task<> put_tags(KeyCopy& copy, const Tags& tags);
-  bool add_attributes(FieldList& headers, const ObjectInfo& info) const;
+  bool add_attributes(FieldList& headers, const KeyCopy& copy, const ObjectInfo& info) const;
   void add_body_attributes(HttpRequest& request, const ObjectInfo& info, bool has_checksum) const;
 
   struct Upload;
@@ -48,7 +58,7 @@ class KeyCopier {
   std::string bucket_;
   RemoteBucket& remote_;
   std::shared_ptr<UploadWindow> window_ = std::make_shared<UploadWindow>(runtime_);
-  // Until `limit_end_time_`, a larger object is sent as parts, which have no deadline.
+  // Until `limit_end_time_`, Picket gets a larger object as parts, which have no deadline.
   uint64_t put_limit_bytes_ = 0;
   TimePoint limit_end_time_;
 };

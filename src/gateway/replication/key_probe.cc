@@ -58,12 +58,6 @@ Task<bool> holds_keys(RemoteBucket& remote, const std::string& prefix,
 
 }  // namespace
 
-bool is_invalid_key_error(const HttpResponse& response) {
-  const std::string code = find_response_text(response, "Code").value_or("");
-  return code == "KeyTooLongError" || code.ends_with("InvalidObjectName") ||
-         code.ends_with("InvalidResourceName");
-}
-
 Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote) {
   if (remote.is_picket() || PICKET_WEAKENED("replica_key_renamed")) co_return 0;
   const std::string name = fmt::format("{}-{:016x}", kReplicationCheckKey, runtime.get_random());

@@ -18,7 +18,5 @@ inline constexpr KeyLimits kNestedKeyLimit = 1;
 Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote);
 // Whether the store refuses `key`, or would store it as another key.
 bool is_key_renamed(const std::string& key, KeyLimits limits);
-// Whether the destination has answered that no object can have the request's key.
-bool is_invalid_key_error(const HttpResponse& response);
 
 }  // namespace picket::gateway

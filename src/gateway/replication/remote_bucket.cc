@@ -31,6 +31,11 @@ pugi::xml_node parse_response(const HttpResponse& response, pugi::xml_document& 
   return document.document_element();
 }
 
+std::string parse_listed_key(const pugi::xml_node& root, const std::string& text) {
+  return std::string_view(root.child_value("EncodingType")) == "url" ? decode_uri(text, false)
+                                                                     : text;
+}
+
 // Any other error may come from a proxy that has passed the request on.
 bool is_definite_outcome(const HttpRequest& request, const HttpResponse& response) {
   if (response.is_success()) {
@@ -48,6 +53,12 @@ std::optional<std::string> find_response_text(const HttpResponse& response, cons
   pugi::xml_document document;
   const pugi::xml_node element = parse_response(response, document).child(name);
   return element ? std::optional<std::string>(element.child_value()) : std::nullopt;
+}
+
+bool is_invalid_key_error(const HttpResponse& response) {
+  const std::string code = find_response_text(response, "Code").value_or("");
+  return code == "KeyTooLongError" || code.ends_with("InvalidObjectName") ||
+         code.ends_with("InvalidResourceName");
 }
 
 std::optional<Tags> parse_response_tags(const HttpResponse& response) {
@@ -122,7 +133,6 @@ Task<HttpResponse> RemoteBucket::send_write(HttpRequest& request, WriteLease& le
   if (deadline <= now) throw_error(StatusCode::kUnavailable, "the lease has not been renewed");
   // A server accepts the request throughout its last second.
   presign_request(request, get_remote_time(deadline) - seconds(1));
-  // Other stores check the expiry only when the header arrives.
   if (request.head.method == "PUT") request.deadline = deadline;
   Result<HttpResponse> response = co_await exchange_messages(request);
   if (response.ok() ? is_definite_outcome(request, *response)
@@ -181,11 +191,9 @@ Task<RemotePage> RemoteBucket::list_keys(const std::string& token, uint32_t limi
   require_success(request, response);
   pugi::xml_document document;
   const pugi::xml_node root = parse_response(response, document);
-  const bool is_encoded = std::string_view(root.child_value("EncodingType")) == "url";
   RemotePage page;
   for (const pugi::xml_node& entry : root.children("Contents")) {
-    const std::string key = entry.child_value("Key");
-    page.keys.push_back(is_encoded ? decode_uri(key, false) : key);
+    page.keys.push_back(parse_listed_key(root, entry.child_value("Key")));
   }
   if (std::string_view(root.child_value("IsTruncated")) != "false" && limit > 0) {
     page.next_token = root.child_value("NextContinuationToken");
@@ -217,6 +225,71 @@ Task<> RemoteBucket::abort_upload(const std::string& key, const std::string& upl
   } catch (const StatusError& error) {
     log(LogLevel::kDebug, "aborting the upload of {:?}: {}", key, error.what());
   }
+}
+
+Task<std::vector<std::string>> RemoteBucket::list_uploads(const std::string& key) {
+  std::vector<std::string> upload_ids;
+  for (std::pair<std::string, std::string> markers;;) {
+    HttpRequest request = make_request("GET", "");
+    FieldList& query = request.head.query;
+    query.add_field("uploads", "");
+    query.add_field("encoding-type", "url");
+    query.add_field("prefix", key);
+    if (!markers.first.empty()) query.add_field("key-marker", markers.first);
+    if (!markers.second.empty()) query.add_field("upload-id-marker", markers.second);
+    request.max_response_bytes = kMaxListingBytes;
+    const HttpResponse response = co_await send_request(request);
+    if (is_invalid_key_error(response)) co_return upload_ids;
+    require_success(request, response);
+    pugi::xml_document document;
+    const pugi::xml_node root = parse_response(response, document);
+    for (const pugi::xml_node& entry : root.children("Upload")) {
+      // SeaweedFS reports an encoding that it does not apply.
+      const std::string text = entry.child_value("Key");
+      if (text == key || parse_listed_key(root, text) == key) {
+        upload_ids.emplace_back(entry.child_value("UploadId"));
+      }
+    }
+    if (std::string_view(root.child_value("IsTruncated")) == "false") co_return upload_ids;
+    const auto previous =
+        std::exchange(markers, {parse_listed_key(root, root.child_value("NextKeyMarker")),
+                                root.child_value("NextUploadIdMarker")});
+    if (!root || markers == previous) {
+      throw_error(StatusCode::kUnavailable,
+                  "the listing of the uploads in {:?} at {} is incomplete", bucket_,
+                  client_.get_url().format_origin());
+    }
+  }
+}
+
+Task<> RemoteBucket::abort_all_uploads(const std::string& key) {
+  const std::vector<std::string> upload_ids = co_await list_uploads(key);
+  for (const std::string& upload_id : upload_ids) {
+    if (upload_id.empty()) throw_error(StatusCode::kUnavailable, "the listing has no UploadId");
+    PICKET_COVER("replica_earlier_upload_aborted");
+    HttpRequest request = make_request("DELETE", key);
+    request.head.query.add_field("uploadId", upload_id);
+    const HttpResponse response = co_await send_request(request);
+    if (find_response_text(response, "Code") != "NoSuchUpload") require_success(request, response);
+  }
+}
+
+Task<> RemoteBucket::check_upload_abort(const std::string& key) {
+  if (is_picket_ || PICKET_WEAKENED("replica_abort_unchecked")) co_return;
+  const FieldList no_headers;
+  const std::string upload_id = co_await create_upload(key, no_headers);
+  co_await abort_all_uploads(key);
+  HttpRequest request = make_request("PUT", key);
+  request.head.query.add_field("partNumber", "1");
+  request.head.query.add_field("uploadId", upload_id);
+  request.body = {Buffer::from_string("probe")};
+  const HttpResponse response = co_await send_request(request);
+  if (response.status == 404) co_return;
+  co_await abort_upload(key, upload_id);
+  require_success(request, response);
+  throw_error(StatusCode::kInvalidArgument,
+              "{} does not list and abort open uploads, so a late one could undo a delete",
+              client_.get_url().format_origin());
 }
 
 Task<> RemoteBucket::check_expiry() {

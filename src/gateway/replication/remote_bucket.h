@@ -4,6 +4,10 @@
 // by then have sent a newer copy or a delete. So each write is a presigned request that expires
 // before the lease does. The expiry is computed from the destination's own Date header, which is a
 // lower bound of its clock, so the clocks of the two sites need not agree.
+//
+// Another store checks the expiry only when the header arrives, and would accept a late body. So a
+// request that changes its objects either has no body, or completes a multipart upload, which the
+// key's next delivery aborts first.
 #pragma once
 
 #include <functional>
@@ -31,6 +35,8 @@ struct RemotePage {
 
 // Returns the text of a child of the root element of the response's body, if there is one.
 std::optional<std::string> find_response_text(const HttpResponse& response, const char* name);
+// Whether the destination has answered that no object can have the request's key.
+bool is_invalid_key_error(const HttpResponse& response);
 // For the response to GetObjectTagging. Returns nothing if that is malformed.
 std::optional<Tags> parse_response_tags(const HttpResponse& response);
 
@@ -59,8 +65,14 @@ class RemoteBucket {
   Task<std::string> create_upload(const std::string& key, const FieldList& headers);
   // It does not fail, because the destination's own expiry also removes the upload.
   Task<> abort_upload(const std::string& key, const std::string& upload_id);
+  // Returns the ids of the open uploads of `key`.
+  Task<std::vector<std::string>> list_uploads(const std::string& key);
+  // After a success, no upload of `key` that was open before the call can be completed.
+  Task<> abort_all_uploads(const std::string& key);
   // Fails unless the destination refuses an expired request, and accepts a valid one.
   Task<> check_expiry();
+  // Fails unless abort_all_uploads() ends a new upload of `key`, or the destination is Picket.
+  Task<> check_upload_abort(const std::string& key);
 
  private:
   struct ClockSample {

@@ -12,7 +12,6 @@ namespace picket::gateway {
 namespace {
 
 constexpr uint64_t kMinS3PartBytes = uint64_t{5} << 20;
-constexpr uint64_t kPartBytes = uint64_t{16} << 20;
 
 [[noreturn]] void throw_change_error() {
   throw_error(StatusCode::kConditionFailed, "the object was replaced or deleted during its copy");

@@ -13,6 +13,9 @@ namespace picket::gateway {
 // Only the parts of an object above kMaxPartCount times this size are longer.
 inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
 
+// Of a part, unless the original's parts are kept or would be too many.
+inline constexpr uint64_t kPartBytes = uint64_t{16} << 20;
+
 // The bytes of one request.
 struct SourceRange {
   std::string md5;

@@ -1,5 +1,6 @@
 #include "gateway/replication/target_check.h"
 
+#include "base/test_hooks.h"
 #include "config/status_error.h"
 #include "gateway/operations/replica_requests.h"
 
@@ -52,7 +53,9 @@ Task<> check_target(Runtime& runtime, const ClusterMap& map, const BucketSubscri
     break;
   }
   co_await remote.abort_upload(key, upload_id);
-  if (!conflict.empty()) throw StatusError({StatusCode::kAlreadyExists, conflict});
+  if (!conflict.empty() && !PICKET_WEAKENED("replica_target_shared")) {
+    throw StatusError({StatusCode::kAlreadyExists, conflict});
+  }
 }
 
 }  // namespace picket::gateway

@@ -134,6 +134,12 @@ CommandResult change_subscriptions(ClusterView& view, const proto::SubscriptionC
   if (found == view.get_map().bucket_ids.end()) {
     return make_missing_bucket_error(view.get_map(), change.bucket());
   }
+  if (!change.puts().empty() && view.get_map().feature_version < kFeedFeatureVersion) {
+    return Status(StatusCode::kUnavailable,
+                  fmt::format("subscriptions need feature version {}, and the cluster has {}: "
+                              "finish its upgrade",
+                              kFeedFeatureVersion, view.get_map().feature_version));
+  }
   for (const proto::Subscription& put : change.puts()) {
     Status status =
         check_destination(view.get_draft().get_tables(), put.destination(), change.bucket());
@@ -143,12 +149,6 @@ CommandResult change_subscriptions(ClusterView& view, const proto::SubscriptionC
   const BucketRecord& bucket = view.get_map().buckets.at(bucket_id);
   std::vector<Subscription> subscriptions = apply_change(change, bucket.subscriptions);
   if (subscriptions == bucket.subscriptions) return proto::AdminResult();
-  if (view.get_map().feature_version < kFeedFeatureVersion) {
-    return Status(StatusCode::kUnavailable,
-                  fmt::format("subscriptions need feature version {}, and the cluster has {}: "
-                              "finish its upgrade",
-                              kFeedFeatureVersion, view.get_map().feature_version));
-  }
   if (Status status = check_limits(view.get_map(), bucket, subscriptions.size()); !status.ok()) {
     return status;
   }

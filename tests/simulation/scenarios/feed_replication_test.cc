@@ -1,4 +1,6 @@
 // What the outbox does for a replication: merged rows, exclusive leases, holds and gaps (F4, F8).
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/feed_scenario.h"
 
 namespace picket::sim {
@@ -113,6 +115,22 @@ TEST_F(ReplicationFeed, NewPrimaryWaitsForTheEarlierLeases) {
   EXPECT_EQ(receiver->started.back().event.key(), "new");
   wait_for_deliveries(3, 2 * kLease);
   EXPECT_FALSE(receiver->feed->find_lease_end(id));
+}
+
+// A known issue: each new primary waits for a whole lease again.
+TEST_F(ReplicationFeed, EarlierRowIsDeliveredWhileThePrimaryKeepsChanging) {
+  start();
+  receiver->concurrency = 0;
+  put_key("a");
+  for (const NodeServer* node : {b, c, p, b, c, p}) {
+    move_primary_to(*node);
+    wait_until_active();
+    receiver->concurrency = 8;
+    run_for(kLease * 2 / 3);
+  }
+  const bool is_delivered = !receiver->started.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  wait_for_deliveries(1, kLease);
 }
 
 TEST_F(ReplicationFeed, NewPrimaryRechecksEveryEarlierRow) {

@@ -1,12 +1,17 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
 #include "base/http_url.h"
+#include "base/test_hooks.h"
 #include "expect_error.h"
 #include "gateway/feed/delivery_limiter.h"
 #include "gateway/feed/event_record.h"
 #include "gateway/feed/notification_rules.h"
 #include "gateway/feed/webhook_handler.h"
+#include "net/event_loop.h"
 
 namespace picket::gateway {
 namespace {
@@ -33,6 +38,34 @@ TEST(HttpUrlTest, SplitsUrls) {
 }
 
 // The example that the libraries of Standard Webhooks test with.
+// The client has no permitted network. The URL is that of a socket that does not listen.
+StatusCode send_request_to_loopback() {
+  boost::asio::io_context context;
+  boost::asio::ip::tcp::socket socket(context, {boost::asio::ip::address_v4::loopback(), 0});
+  const std::unique_ptr<EventLoop> loop = *EventLoop::create({});
+  const std::unique_ptr<HttpContext> http = HttpContext::create(*loop, {});
+  const std::unique_ptr<HttpClient> client = *http->create_client(
+      *HttpUrl::parse("http://127.0.0.1:" + std::to_string(socket.local_endpoint().port())), "");
+  const HttpRequest request{.head = {.method = "GET", .encoded_path = "/"}};
+  StatusCode code = StatusCode::kOk;
+  const auto send_request = [&]() -> Task<> {
+    const Result<HttpResponse> response = co_await client->send_request(request);
+    code = response.status().code();
+    loop->post([&] { loop->stop(""); });
+  };
+  const Task<> task = send_request();
+  EXPECT_TRUE(loop->run().ok());
+  http->stop_threads();
+  return code;
+}
+
+TEST(HttpClientTest, ConnectsOnlyInsideItsNetworks) {
+  EXPECT_EQ(send_request_to_loopback(), StatusCode::kPermissionDenied);
+  test_hooks.weakened_rule = "feed_ignores_outbound_networks";
+  EXPECT_EQ(send_request_to_loopback(), StatusCode::kUnavailable);
+  test_hooks.weakened_rule.clear();
+}
+
 TEST(WebhookSignatureTest, MatchesTheSpecification) {
   EXPECT_EQ(sign_webhook("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw", "msg_p5jXN8AQM9LWM0D4loKWxJek",
                          "1614265330", R"({"test": 2432232314})"),

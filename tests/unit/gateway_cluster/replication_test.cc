@@ -1,10 +1,13 @@
 // F7 to F9: gateways replicate a bucket of a simulated cluster to a SimulatedStore.
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "client/feed/feed_calls.h"
+#include "config/status_error.h"
 #include "gateway/configuration/bucket_document.h"
 #include "gateway/replication/bucket_replication.h"
 #include "support/random.h"
+#include "unit/client/version_calls.h"
 #include "unit/client_cluster/cluster_fixture.h"
 #include "unit/gateway_cluster/simulated_store.h"
 
@@ -57,13 +60,13 @@ class Sites {
 
   void create_replication(size_t gateway_count = 1) {
     proto::AdminRequest request;
-    proto::Destination& record = *request.mutable_put_destination();
     record.set_name("west");
     record.set_url("http://store");
     record.set_access_key("id");
     record.set_secret("secret");
     record.set_region("region");
     record.add_buckets("*");
+    *request.mutable_put_destination() = record;
     EXPECT_TRUE(cluster.get_admin().run_command(request).ok());
     proto::SubscriptionChange change;
     change.set_bucket(sim::kBucket);
@@ -77,11 +80,11 @@ class Sites {
     EXPECT_TRUE(
         run_call<Status>(world, [&](auto done) { change_subscriptions(core, change, done); }).ok());
     subscription = list_subscriptions(core.get_map()).begin()->second;
-    while (gateways.size() < gateway_count) {
-      gateways.emplace_back(cluster.add_client(), store, subscription, record);
-    }
+    while (gateways.size() < gateway_count) add_gateway();
     start_sync();
   }
+
+  void add_gateway() { gateways.emplace_back(cluster.add_client(), store, subscription, record); }
 
   proto::ReplicationState get_state() {
     proto::AdminRequest request;
@@ -127,6 +130,7 @@ class Sites {
   sim::World& world = cluster.get_world();
   SimulatedStore store{world};
   std::optional<UploadCalls> calls;
+  proto::Destination record;
   BucketSubscription subscription;
   std::deque<ReplicatingGateway> gateways;
 };
@@ -135,6 +139,7 @@ class Sites {
 
 bool keeps_delete_after_late_put(Duration store_clock_offset) {
   Sites sites;
+  sites.store.is_picket = true;
   sites.create_replication();
   EXPECT_TRUE(sites.wait_until_delivered());
   sites.store.start_time += store_clock_offset;
@@ -149,6 +154,59 @@ bool keeps_delete_after_late_put(Duration store_clock_offset) {
   EXPECT_TRUE(sites.wait_until_delivered());
   sites.store.serve_delayed_requests();
   return sites.store.bodies.empty();
+}
+
+// The store gets the header of the next write. Its sender is paused before it can abort an upload.
+void delay_next_body(Sites& sites, const std::function<void()>& change_source) {
+  sites.store.choose_fate = [](const HttpRequest& request) {
+    return is_object_write(request) ? Fate::kBodyDelayed : Fate::kServed;
+  };
+  change_source();
+  sites.store.get_latency = [&](const HttpRequest&) -> Duration {
+    return sites.store.delayed_requests.empty() ? 20ms : 24h;
+  };
+  EXPECT_TRUE(sites.world.run_until([&] { return !sites.store.delayed_requests.empty(); }, 1min));
+  sites.store.get_latency = [](const auto&) { return 20ms; };
+  sites.set_store_down(false);
+  sites.gateways.back().client.get_process().pause();
+  sites.add_gateway();
+}
+
+bool keeps_delete_after_late_body(bool replaces_primaries) {
+  Sites sites;
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  delay_next_body(sites, [&] { sites.put("key", "body"); });
+  if (replaces_primaries) {
+    for (sim::NodeServer& node : sites.cluster.get_nodes()) node.kill();
+    for (sim::NodeServer& node : sites.cluster.get_nodes()) node.start();
+    EXPECT_TRUE(sites.cluster.wait_until_clean());
+  }
+  EXPECT_TRUE(sites.calls->remove("key").ok());
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.store.serve_delayed_requests();
+  return sites.store.bodies.empty();
+}
+
+bool keeps_tags_after_late_body() {
+  Sites sites;
+  sites.put("key", "body");
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  VersionCalls calls{*sites.calls};
+  delay_next_body(sites, [&] { EXPECT_TRUE(calls.set_tags("key", "", {{"a", "1"}}).ok()); });
+  EXPECT_TRUE(calls.set_tags("key", "", {{"a", "2"}}).ok());
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.store.serve_delayed_requests();
+  return sites.store.tags["key"] == "a=2";
+}
+
+bool refuses_store_that_hides_uploads() {
+  Sites sites;
+  sites.store.lists_uploads = false;
+  sites.create_replication();
+  sites.world.run_for(10s);
+  return sites.get_state().error().find("does not list and abort") != std::string::npos;
 }
 
 bool keeps_copy_while_source_is_unreadable() {
@@ -309,6 +367,54 @@ bool keeps_copy_of_a_lost_object() {
   return is_kept;
 }
 
+bool keeps_dropped_body_pending() {
+  Sites sites;
+  sites.put("empty/", "");
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sites.put("full/", "body");
+  return !sites.wait_until_delivered(1min);
+}
+
+bool sends_nothing_to_an_old_url() {
+  Sites sites;
+  sites.create_replication();
+  EXPECT_TRUE(sites.wait_until_delivered());
+  sim::SimulatedClient& gateway = sites.gateways.front().client;
+  for (const sim::MonitorServer& monitor : sites.cluster.get_monitors()) {
+    sites.cluster.get_network().partition({&gateway.get_host()}, {&monitor.get_host()});
+  }
+  proto::AdminRequest request;
+  *request.mutable_put_destination() = sites.gateways.front().replication.get_destination().record;
+  request.mutable_put_destination()->set_url("http://moved");
+  EXPECT_TRUE(sites.cluster.get_admin().run_command(request).ok());
+  sites.world.run_for(10s);
+  sites.put("key", "body");
+  sites.world.run_for(1min);
+  return sites.store.bodies.empty();
+}
+
+bool refuses_second_replication_to_one_bucket() {
+  Sites sites;
+  sites.create_replication();
+  ReplicatingGateway& gateway = sites.gateways.front();
+  sim::Process& process = gateway.client.get_process();
+  const auto destination = std::make_shared<Destination>(
+      sites.record, sites.store.create_client(process), RequestSigner("id", "secret", "region"));
+  RemoteBucket remote(process, *destination->http, destination->signer, "copies");
+  BucketSubscription second = sites.subscription;
+  second.id = SubscriptionId{to_number(second.id) + 1};
+  const DestinationFinder find_destination = [&](const auto&) { return destination; };
+  Task<> check = check_target(process, sites.cluster.get_map(), second, remote, find_destination);
+  PICKET_CHECK(sites.world.run_until([&] { return check.await_ready(); }, 1min));
+  try {
+    check.await_resume();
+  } catch (const StatusError& error) {
+    return error.get_code() == StatusCode::kAlreadyExists;
+  }
+  return false;
+}
+
 struct RuleScenario {
   std::string rule;
   std::function<bool()> run;
@@ -332,6 +438,10 @@ INSTANTIATE_TEST_SUITE_P(
         {"replica_write_outlives_lease", [] { return keeps_delete_after_late_put(0s); }},
         {"replica_write_retried_before_expiry", [] { return keeps_delete_after_late_put(1h); }},
         {"replica_expiry_by_local_clock", [] { return keeps_delete_after_late_put(-10min); }},
+        {"replica_puts_late_body", [] { return keeps_delete_after_late_body(false); }},
+        {"replica_keeps_earlier_uploads", [] { return keeps_delete_after_late_body(true); }},
+        {"replica_puts_late_tags", keeps_tags_after_late_body},
+        {"replica_abort_unchecked", refuses_store_that_hides_uploads},
         {"replica_deleted_after_any_error", keeps_copy_while_source_is_unreadable},
         {"replica_mixes_versions", copies_only_whole_versions},
         {"replica_compared_by_etag", finds_new_body_with_kept_etag},
@@ -339,6 +449,9 @@ INSTANTIATE_TEST_SUITE_P(
         {"replica_expiry_unchecked", refuses_store_without_expiry},
         {"replica_overwrites_bucket", keeps_objects_of_a_used_bucket},
         {"replica_written_before_check", keeps_objects_of_a_used_bucket},
+        {"replica_copy_not_read_back", keeps_dropped_body_pending},
+        {"replica_sent_to_old_url", sends_nothing_to_an_old_url},
+        {"replica_target_shared", refuses_second_replication_to_one_bucket},
         {"sync_ends_early", completes_only_after_last_copy},
         {"replication_ignores_gap", is_incomplete_after_gap},
         {"replica_follows_loss", keeps_copy_of_a_lost_object}}),
@@ -346,6 +459,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST(Replication, ObjectCrossesALinkThatIsTooNarrowForOnePut) {
   Sites sites;
+  sites.store.is_picket = true;
   sites.store.get_latency = [](const HttpRequest& request) -> Duration {
     return request.head.method == "PUT" && request.head.encoded_path.ends_with("/photo") ? 2min
                                                                                          : 20ms;
@@ -356,13 +470,17 @@ TEST(Replication, ObjectCrossesALinkThatIsTooNarrowForOnePut) {
   EXPECT_EQ(sites.store.bodies["photo"].size(), kMebibyte);
 }
 
-TEST(Replication, BodyThatTheStoreDropsStaysPending) {
+TEST(Replication, StoreWithoutTagsGetsTheBytesOnceAndTheKeyStaysPending) {
   Sites sites;
-  sites.put("empty/", "");
+  sites.store.has_tags = false;
   sites.create_replication();
-  EXPECT_TRUE(sites.wait_until_delivered());
-  sites.put("full/", "body");
+  ASSERT_TRUE(sites.wait_until_delivered());
+  size_t write_count = 0;
+  sites.store.on_write = [&](const auto&, const auto*) { ++write_count; };
+  sites.put("key", "body", {.tags = {{"a", "1"}}});
   EXPECT_FALSE(sites.wait_until_delivered(1min));
+  EXPECT_EQ(sites.store.bodies, (Bodies{{"key", "body"}}));
+  EXPECT_EQ(write_count, 1);
 }
 
 TEST(Replication, WriteOvertakesTheInitialCopy) {
@@ -374,24 +492,6 @@ TEST(Replication, WriteOvertakesTheInitialCopy) {
   sites.put("new", "body");
   ASSERT_TRUE(sites.world.run_until([&] { return sites.store.bodies.contains("new"); }, 5min));
   EXPECT_LT(sites.store.bodies.size(), 100);
-}
-
-TEST(Replication, GatewayWithAnOldDestinationDeliversNothing) {
-  Sites sites;
-  sites.create_replication();
-  ASSERT_TRUE(sites.wait_until_delivered());
-  sim::SimulatedClient& gateway = sites.gateways.front().client;
-  for (const sim::MonitorServer& monitor : sites.cluster.get_monitors()) {
-    sites.cluster.get_network().partition({&gateway.get_host()}, {&monitor.get_host()});
-  }
-  proto::AdminRequest request;
-  *request.mutable_put_destination() = sites.gateways.front().replication.get_destination().record;
-  request.mutable_put_destination()->set_url("http://moved");
-  ASSERT_TRUE(sites.cluster.get_admin().run_command(request).ok());
-  sites.world.run_for(10s);
-  sites.put("key", "body");
-  sites.world.run_for(1min);
-  EXPECT_TRUE(sites.store.bodies.empty());
 }
 
 TEST(Replication, DestinationIsDownOnlyIfItRefusesItsListingToo) {
@@ -458,6 +558,7 @@ class RandomReplication : public testing::TestWithParam<uint64_t> {};
 TEST_P(RandomReplication, CopyNeverGoesBackAndEndsEqual) {
   Sites sites(GetParam());
   sim::Random random(GetParam());
+  sites.store.is_picket = GetParam() > 10;
   sites.store.start_time += std::chrono::minutes(random.draw_index(20)) - 10min;
   sites.create_replication(3);
   ASSERT_TRUE(sites.wait_until_delivered());
@@ -467,8 +568,9 @@ TEST_P(RandomReplication, CopyNeverGoesBackAndEndsEqual) {
     EXPECT_GE(number, std::exchange(newest_numbers[key], number)) << key;
   };
   sites.store.choose_fate = [&](const HttpRequest&) {
-    return random.draw_index(12) > 0 ? Fate::kServed
-                                     : (random.draw_index(2) ? Fate::kDelayed : Fate::kRefused);
+    return random.draw_index(12) > 0
+               ? Fate::kServed
+               : random.draw_choice({Fate::kDelayed, Fate::kBodyDelayed, Fate::kRefused});
   };
   Bodies expected;
   std::array<std::string, 6> keys;
@@ -493,7 +595,7 @@ TEST_P(RandomReplication, CopyNeverGoesBackAndEndsEqual) {
   EXPECT_EQ(sites.store.bodies, expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomReplication, testing::Range<uint64_t>(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomReplication, testing::Range<uint64_t>(1, 16));
 
 }  // namespace
 }  // namespace picket::gateway

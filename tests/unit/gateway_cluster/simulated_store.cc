@@ -1,7 +1,11 @@
 #include "unit/gateway_cluster/simulated_store.h"
 
+#include "gateway/operations/replica_requests.h"
 #include "gateway/protocol/digest.h"
+#include "gateway/protocol/tags.h"
 #include "gateway/protocol/xml.h"
+#include "gateway/replication/copy_attributes.h"
+#include "gateway/replication/remote_bucket.h"
 
 namespace picket::gateway {
 namespace {
@@ -21,7 +25,7 @@ class StoreClient final : public HttpClient {
     if (fate == SimulatedStore::Fate::kServed) co_return store_.serve_request(request);
     if (fate == SimulatedStore::Fate::kForbidden) co_return HttpResponse{.status = 403};
     if (fate == SimulatedStore::Fate::kRefused) co_return Status(StatusCode::kUnavailable, "down");
-    store_.delayed_requests.push_back(request);
+    store_.delay_request(request, fate == SimulatedStore::Fate::kBodyDelayed);
     co_return Status(StatusCode::kOutcomeUnknown, "the connection was reset");
   }
 
@@ -45,29 +49,77 @@ void SimulatedStore::serve_delayed_requests() {
   for (const HttpRequest& request : std::exchange(delayed_requests, {})) serve_request(request);
 }
 
+WallSeconds SimulatedStore::get_time() const {
+  return std::chrono::floor<std::chrono::seconds>(start_time + world_.get_time());
+}
+
+bool SimulatedStore::is_expired(const Request& head) const {
+  const auto lifetime_s = head.query.find_number("X-Amz-Expires");
+  const auto time = parse_compact_time(head.query.get_value("X-Amz-Date"));
+  return checks_expiry && lifetime_s && time &&
+         get_time() > *time + std::chrono::seconds(*lifetime_s);
+}
+
+void SimulatedStore::delay_request(HttpRequest request, bool has_sent_header) {
+  if (has_sent_header && !is_picket && !request.body.empty() && !is_expired(request.head)) {
+    FieldList query;
+    for (const Field& field : request.head.query) {
+      if (field.name != "X-Amz-Expires") query.add_field(field.name, field.value);
+    }
+    request.head.query = query;
+  }
+  delayed_requests.push_back(std::move(request));
+}
+
 HttpResponse SimulatedStore::serve_request(const HttpRequest& request) {
-  const FieldList& query = request.head.query;
-  const auto now = std::chrono::floor<std::chrono::seconds>(start_time + world_.get_time());
-  const auto lifetime_s = query.find_number("X-Amz-Expires");
-  const WallSeconds time = parse_compact_time(query.get_value("X-Amz-Date")).value_or(now);
   // Like other stores, it drops the leading slashes of a key.
   std::string key = decode_uri(request.head.encoded_path).substr(std::string("/copies").size());
   key.erase(0, key.find_first_not_of('/'));
   HttpResponse response{.status = 403};
-  if (!checks_expiry || !lifetime_s || now <= time + std::chrono::seconds(*lifetime_s)) {
+  if (!is_expired(request.head)) {
     std::string body;
     for (const Buffer& piece : request.body) body += piece.view();
-    XmlWriter listing("ListBucketResult");
-    listing.add_flag("IsTruncated", false);
-    for (auto entry = bodies.begin(); key.empty() && entry != bodies.end(); ++entry) {
-      if (!entry->first.starts_with(query.get_value("prefix"))) continue;
-      listing.open_element("Contents").add_element("Key", entry->first).close_element();
-    }
-    response = key.empty() ? make_document_response(listing)
+    response = key.empty() ? serve_listing(request.head.query)
                            : serve_object_request(request.head, key, std::move(body));
   }
-  response.headers.add_field("date", format_http_time(now));
+  response.headers.add_field("date", format_http_time(get_time()));
+  if (is_picket) response.headers.add_field(std::string(kReplicationHeader), "1");
   return response;
+}
+
+// A page of uploads has one entry.
+HttpResponse SimulatedStore::serve_listing(const FieldList& query) const {
+  XmlWriter listing("Result");
+  const std::string_view prefix = query.get_value("prefix");
+  if (!query.contains("uploads")) {
+    for (const auto& [key, body] : bodies) {
+      if (key.starts_with(prefix))
+        listing.open_element("Contents").add_element("Key", key).close_element();
+    }
+  } else if (lists_uploads) {
+    for (const auto& [id, upload] : uploads_) {
+      if (id <= query.get_value("upload-id-marker") || !upload.key.starts_with(prefix)) continue;
+      listing.open_element("Upload")
+          .add_element("Key", upload.key)
+          .add_element("UploadId", id)
+          .close_element();
+      listing.add_element("NextKeyMarker", upload.key).add_element("NextUploadIdMarker", id);
+      return make_document_response(listing.add_flag("IsTruncated", true));
+    }
+  }
+  return make_document_response(listing.add_flag("IsTruncated", false));
+}
+
+HttpResponse SimulatedStore::serve_tag_request(const Request& head, const std::string& key,
+                                               const std::string& body) {
+  if (!bodies.contains(key)) return {.status = 404};
+  std::string& text = tags[key];
+  if (head.method != "GET")
+    text = format_tagging_header(parse_response_tags({.body = body}).value_or(Tags()));
+  const size_t separator = text.find('=');
+  Tags tag_set;
+  if (!text.empty()) tag_set[text.substr(0, separator)] = text.substr(separator + 1);
+  return {.status = 200, .body = format_tagging(tag_set)};
 }
 
 HttpResponse SimulatedStore::serve_object_request(const Request& head, const std::string& key,
@@ -75,20 +127,27 @@ HttpResponse SimulatedStore::serve_object_request(const Request& head, const std
   HttpResponse response{.status = 200};
   XmlWriter document("Result");
   const std::string upload_id(head.query.get_value("uploadId"));
-  if (head.query.contains("tagging")) return {.status = 501};
+  std::string new_tags(head.headers.get_value("x-amz-tagging"));
+  if (!has_tags && (head.query.contains("tagging") || !new_tags.empty())) return {.status = 501};
+  if (head.query.contains("tagging")) return serve_tag_request(head, key, body);
   if (head.query.contains("uploads")) {
-    uploads_[std::to_string(++upload_count_)];
+    uploads_[std::to_string(++upload_count_)] = {key, new_tags};
     return make_document_response(document.add_number("UploadId", upload_count_));
   }
   if (!upload_id.empty()) {
-    if (!uploads_.contains(upload_id)) return {.status = 404};
+    if (!uploads_.contains(upload_id)) {
+      return {.status = 404,
+              .body = document.add_element("Code", "NoSuchUpload").finish_document()};
+    }
+    if (head.method == "GET") return response;
     if (head.method == "PUT") {
-      uploads_[upload_id][head.query.find_number("partNumber").value_or(0)] = body;
+      uploads_[upload_id].parts[head.query.find_number("partNumber").value_or(0)] = body;
       response.headers.add_field("etag", "part");
       return response;
     }
     body.clear();
-    for (const auto& [number, part] : uploads_[upload_id]) body += part;
+    for (const auto& [number, part] : uploads_[upload_id].parts) body += part;
+    new_tags = uploads_[upload_id].tags;
     uploads_.erase(upload_id);
     if (head.method == "DELETE") return response;
     response = make_document_response(document.add_element("ETag", "whole"));
@@ -102,6 +161,7 @@ HttpResponse SimulatedStore::serve_object_request(const Request& head, const std
   const bool is_delete = head.method == "DELETE";
   if (on_write) on_write(key, is_delete ? nullptr : &body);
   bodies[key] = key.ends_with('/') ? "" : std::move(body);  // It makes that key a directory.
+  tags[key] = new_tags;
   if (is_delete) bodies.erase(key);
   return response;
 }

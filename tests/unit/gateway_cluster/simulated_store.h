@@ -15,17 +15,20 @@ class SimulatedStore {
   enum class Fate : uint8_t {
     kServed,
     kForbidden,
-    kRefused,  // Nothing is sent.
-    kDelayed,  // The sender gets no response, and the request joins `delayed_requests`.
+    kRefused,      // Nothing is sent.
+    kDelayed,      // The sender gets no response, and the request joins `delayed_requests`.
+    kBodyDelayed,  // The same, but its header arrives at once.
   };
 
   explicit SimulatedStore(sim::World& world) : world_(world) {}
 
   std::unique_ptr<HttpClient> create_client(Runtime& runtime);
   HttpResponse serve_request(const HttpRequest& request);
+  void delay_request(HttpRequest request, bool has_sent_header);
   void serve_delayed_requests();
 
   std::map<std::string, std::string> bodies;
+  std::map<std::string, std::string> tags;  // As in x-amz-tagging, with one tag at most.
   std::vector<HttpRequest> delayed_requests;
   std::function<Fate(const HttpRequest&)> choose_fate = [](const auto&) { return Fate::kServed; };
   // Runs after each change of an object. A delete has no `body`.
@@ -35,12 +38,26 @@ class SimulatedStore {
   };
   WallTime start_time;  // What its clock showed when the world began.
   bool checks_expiry = true;
+  bool is_picket = false;  // It reports that, and checks the expiry after the body too.
+  bool lists_uploads = true;
+  bool has_tags = true;
 
  private:
+  struct Upload {
+    std::string key;
+    std::string tags;
+    std::map<uint64_t, std::string> parts;
+  };
+
+  [[nodiscard]] WallSeconds get_time() const;
+  [[nodiscard]] bool is_expired(const Request& head) const;
+  [[nodiscard]] HttpResponse serve_listing(const FieldList& query) const;
+  HttpResponse serve_tag_request(const Request& head, const std::string& key,
+                                 const std::string& body);
   HttpResponse serve_object_request(const Request& head, const std::string& key, std::string body);
 
   sim::World& world_;
-  std::map<std::string, std::map<uint64_t, std::string>> uploads_;
+  std::map<std::string, Upload> uploads_;
   uint64_t upload_count_ = 0;
 };
 
