@@ -22,11 +22,34 @@ So the limit of 15 minutes is not general, but the expiry of a presigned URL is.
 - **A presigned request that expires before the lease.** Chosen. The expiry comes from the destination's `Date`, so a clock offset between
   the sites neither blocks requests nor extends them. The price is that a key with an unknown outcome waits for the lease's end.
 
-No other store checks the expiry when the body ends. The sender resets the connection at the deadline, which leaves only bytes that
-are already in the network; the delivery after 35 minutes repairs those. Picket checks before each attempt to commit.
+Picket checks the expiry before each attempt to commit.
 
 A deadline bounds what one PUT can carry: 64 MiB in 14 s needs 38 Mbit/s. Parts have no deadline, because only the completion changes the object.
 A window of bytes keeps requests short, and a PUT that times out right after a successful comparison makes larger objects go as parts.
+
+## Late bodies
+
+No other store checks the expiry when the body ends. The first version reset the connection at the deadline, and repaired the key after 35 minutes.
+A proxy that held a put's last byte still undid a delete at MinIO for that long. Options:
+
+| Option | Why not |
+| --- | --- |
+| Conditional puts | As above, `If-None-Match: *` holds again after the delete. |
+| Block the key's next change for the 35 minutes | Garage showed no limit for a body, so it is no proof. Every change of primary would also delay deletes, and a planned failover, by 35 minutes. |
+| Put to a temporary key, then CopyObject, which has no body | It keeps the ETag, but temporary keys show in listings, versions and events, and the copy runs long after its expiry was checked. |
+| **Always a multipart upload, which the next delivery aborts** | Chosen. Only the completion changes the object, and an abort stops it however late it is. |
+
+Only the last was built. The next gateway does not know the upload's id, so it lists the key's uploads. That listing is complete: a completion that the store
+has accepted began within its lease, so its upload existed before the next lease. Only a delivery that may be a repeat pays for the listing.
+
+The price is three requests instead of one for each small object, and an ETag that ends with `-1`. Replication to Picket is unchanged.
+PutObjectTagging has a body too, so tags travel with the upload, and new tags send the object again. An empty object and the removal of all tags have no body.
+
+The test with the held byte passes with MinIO, and passed once with SeaweedFS and with Garage. Two wrong guesses showed there:
+
+- MinIO refuses an upload of `a/`, although it accepts a put. Such a key with a body now stays pending.
+- SeaweedFS reports `EncodingType` `url` for uploads without encoding their keys, and answers ListParts of an aborted upload with 200.
+  So a listed key matches in either form, and the check of a new destination sends a part instead.
 
 ## Renamed keys
 

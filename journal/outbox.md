@@ -63,5 +63,4 @@ outgrow the journal's headroom on a full file system.
 
 ## A limit that remains
 
-Each change of primary starts the wait and the hold of a replication's earlier rows again. Two seeds, in which a node was demoted every few seconds, never trimmed them.
-A group that changes its primary more often than every 30 s would not replicate those keys.
+Each change of primary starts the wait and the hold of a replication's earlier rows again ([the open bug](bugs/flapping-primary-delays-replication.md)).

@@ -33,10 +33,12 @@ uint64_t hash_row(std::string_view key, const Row& row) {
   }
   if (!row.has_version_state()) return hash;
   const auto& state = row.version_state();
-  return hash_numbers<9>({hash, state.is_versioned(), state.is_delete_marker(), state.move_epoch(),
+  if (state.tag_time_us() != 0) {
+    hash = hash_numbers<2>({hash, static_cast<uint64_t>(state.tag_time_us())});
+  }
+  return hash_numbers<8>({hash, state.is_versioned(), state.is_delete_marker(), state.move_epoch(),
                           state.move_sequence(), state.tag_epoch(), state.tag_sequence(),
-                          compute_checksum(state.tags()),
-                          static_cast<uint64_t>(state.tag_time_us())});
+                          compute_checksum(state.tags())});
 }
 
 struct IndexChecksum {
