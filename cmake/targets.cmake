@@ -75,10 +75,11 @@ function(picket_add_test name)
 endfunction()
 
 # Adds the ctest entry <name>.<suite> for each suite of <name>_test, so that they run in parallel.
+# The other arguments are long suites, which start first.
 function(picket_add_suite_tests name)
   set(script ${CMAKE_CURRENT_BINARY_DIR}/${name}_suites.cmake)
   file(GENERATE OUTPUT ${script} CONTENT
        "include([[${PROJECT_SOURCE_DIR}/cmake/add_suite_tests.cmake]])
-        add_suite_tests(${name} [[$<TARGET_FILE:${name}_test>]])\n")
+        add_suite_tests(${name} [[$<TARGET_FILE:${name}_test>]] ${ARGN})\n")
   set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${script})
 endfunction()

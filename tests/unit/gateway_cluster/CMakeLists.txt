@@ -1,3 +1,3 @@
 picket_add_test_program(gateway_cluster picket_expiry picket_simulated_cluster)
 target_sources(gateway_cluster_test PRIVATE ../client_cluster/cluster_fixture.cc)
-picket_add_suite_tests(gateway_cluster)
+picket_add_suite_tests(gateway_cluster Seeds/RandomLifecycleTest)

@@ -1,2 +1,2 @@
 picket_add_test_program(store_crash picket_store picket_disk picket_net picket_crash_recorder)
-picket_add_suite_tests(store_crash)
+picket_add_suite_tests(store_crash StoreCrashTest)
