@@ -522,6 +522,39 @@ def test_initial_copy_survives_its_gateway_and_never_ends_early(start_cluster, c
     assert replication.list_remote_keys() == list_keys(replication.s3, "resumed")
 
 
+def test_object_whose_chunks_are_reclaimed_during_its_copy(start_cluster, clusters):
+    cluster = start_cluster(nodes=3, monitors=1, groups=8,
+                            settings={**SOURCE_SETTINGS, "client_reclaim_interval_ms": 200})
+    replication = Replication(cluster, Gateway.from_cluster(clusters[1]), "reclaimed")
+    remote = replication.remote
+    remote.put_bucket_versioning(Bucket="reclaimed", VersioningConfiguration={"Status": "Enabled"})
+    has_started, is_reclaimed = threading.Event(), threading.Event()
+
+    def hold_upload(request, forward):
+        if request.path.startswith("/reclaimed/video?uploads"):
+            has_started.set()
+            while not is_reclaimed.wait(5):  # Interim responses prevent the request's timeout.
+                request.wfile.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        return forward()
+
+    with replication.intercept_requests(hold_upload):
+        replication.run("create")
+        replication.wait_until_delivered()
+        try:
+            replication.put_parts("video", [make_bytes(5 * MIB), b"last part"])
+            assert has_started.wait(TIMEOUT_S)
+            replication.put_object("video", b"new")
+            wait_until(lambda: cluster.run_json("bucket", "usage", "reclaimed")["body_bytes"] == 3,
+                       "the chunks are reclaimed")
+        finally:
+            is_reclaimed.set()
+        replication.wait_until_delivered()
+    replication.check_equality()
+    versions = remote.list_object_versions(Bucket="reclaimed")
+    assert {item["Size"] for item in versions["Versions"]} == {3}
+    assert "DeleteMarkers" not in versions
+
+
 def test_full_backlog_stops_no_upload_and_needs_a_sync(start_cluster, clusters):
     cluster = start_cluster(nodes=3, monitors=1, groups=8,
                             settings={**SOURCE_SETTINGS, "feed_max_bytes": 64 << 10})

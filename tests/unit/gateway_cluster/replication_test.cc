@@ -399,8 +399,8 @@ bool refuses_second_replication_to_one_bucket() {
   sites.create_replication();
   ReplicatingGateway& gateway = sites.gateways.front();
   sim::Process& process = gateway.client.get_process();
-  const auto destination = std::make_shared<Destination>(
-      sites.record, sites.store.create_client(process), RequestSigner("id", "secret", "region"));
+  auto destination = std::make_shared<Destination>(sites.record, sites.store.create_client(process),
+                                                   RequestSigner("id", "secret", "region"));
   RemoteBucket remote(process, *destination->http, destination->signer, "copies");
   BucketSubscription second = sites.subscription;
   second.id = SubscriptionId{to_number(second.id) + 1};
@@ -481,6 +481,34 @@ TEST(Replication, StoreWithoutTagsGetsTheBytesOnceAndTheKeyStaysPending) {
   EXPECT_FALSE(sites.wait_until_delivered(1min));
   EXPECT_EQ(sites.store.bodies, (Bodies{{"key", "body"}}));
   EXPECT_EQ(write_count, 1);
+}
+
+// The outage outlasts feed_recheck_delay_ms.
+TEST(Replication, BacklogSurvivesALongOutageWithASplitAndRestarts) {
+  Sites sites;
+  sites.put("deleted", "body");
+  sites.create_replication();
+  ASSERT_TRUE(sites.wait_until_delivered());
+  sites.set_store_down(true);
+  ASSERT_TRUE(sites.calls->remove("deleted").ok());
+  proto::AdminRequest request;
+  request.mutable_split_groups()->set_force(true);
+  ASSERT_TRUE(sites.cluster.get_admin().run_command(request).ok());
+  Bodies expected;
+  for (sim::NodeServer& node : sites.cluster.get_nodes()) {
+    for (int index = 0; index < 10; ++index) {
+      const std::string key = std::to_string(expected.size());
+      sites.put(key, expected[key] = node.get_name());
+    }
+    sites.world.run_for(12min);
+    node.cut_power();
+    node.start();
+    ASSERT_TRUE(sites.cluster.wait_until_clean());
+  }
+  ASSERT_EQ(sites.cluster.get_map().groups.size(), 4);
+  sites.set_store_down(false);
+  ASSERT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies, expected);
 }
 
 TEST(Replication, WriteOvertakesTheInitialCopy) {
