@@ -28,6 +28,21 @@ Before each start, the directory's files were dropped from the page cache.
 A node adds its own logs and request tables to this memory, and peering to this time.
 `store_cache_bytes` (384 MiB) and `store_index_cache_bytes` (128 MiB) set most of the store's share.
 
+## A cluster with a tenth of that density
+
+    tools/run_scenarios.py t12-density --param density_replicas_per_node=1250000
+
+One run of a test build of 0.5.0, at a load average of 60 to 110. It had no error and no wrong result. The full size was not run: it needs about 20 GB.
+
+| Stage | Until clean, s | Peak RSS, MiB (target 1,024) | Snapshots |
+| --- | --- | --- | --- |
+| Crash | 1.5 | 635 | 0 |
+| Return after 1.09 million missed writes | 47 | **1,071** | 0 |
+| Empty disk | 63 | The same peak | 201 |
+| Mark-out | 65 | 945 | 201 |
+
+A cold GET counted **4.4** disk reads, against 2. That count includes every read of the nodes' other threads, such as compactions after the fill. Neither miss was traced.
+
 ## The segment count of a full node
 
     SMALL="store_min_segment_bytes=16384 store_max_segment_bytes=16384 disk_large_write_bytes=0"
