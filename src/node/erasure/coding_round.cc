@@ -68,6 +68,7 @@ void CodingRound::on_tick() {
 }
 
 void CodingRound::on_scrub_point(uint64_t sequence) {
+  if (phase_ == Phase::kScanning || phase_ == Phase::kAgreeing) has_later_scrub_point_ = true;
   if (phase_ != Phase::kApplying || sequence != base_.sequence) return;
   enter_phase(Phase::kScanning);
   scan_.emplace(context_, state_.group, std::bind_front(&CodingRound::on_scan, this));

@@ -45,6 +45,8 @@ class CodingRound {
   [[nodiscard]] bool is_finished() const { return phase_ == Phase::kFinished; }
   // Whether it has repaired a fragment or changed a state.
   [[nodiscard]] bool has_made_progress() const { return has_repaired_ || changes_.has_logged(); }
+  // A member reports only its newest scan, so a scrub's scans can replace those of this round.
+  [[nodiscard]] bool is_preempted() const { return has_later_scrub_point_ && !is_agreed_; }
 
  private:
   enum class Phase : uint8_t {
@@ -92,6 +94,7 @@ class CodingRound {
   Version base_;  // Of the scrub point.
   CodingScanResult scanned_;
   bool is_agreed_ = false;
+  bool has_later_scrub_point_ = false;  // It was applied before the members had agreed.
   size_t pending_request_count_ = 0;
   MissingFragments missing_;
   bool has_every_answer_ = true;  // No holder has failed to list its missing fragments.

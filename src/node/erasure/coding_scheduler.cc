@@ -248,10 +248,11 @@ void CodingScheduler::end_round(ScheduledGroup& group) {
     }
   }
   round->release_rows();
-  // A round that only lacked another kind of slot has not failed.
+  // A round that only lacked another kind of slot has not failed. Neither has a preempted one: with
+  // a retry delay near a multiple of scrub_interval_ms, every retry would be preempted too.
   const Reason reason = find_reason(group);
-  const bool has_failed = !round->has_made_progress() && reason != Reason::kNone &&
-                          can_serve(round->get_kind(), reason);
+  const bool has_failed = !round->has_made_progress() && !round->is_preempted() &&
+                          reason != Reason::kNone && can_serve(round->get_kind(), reason);
   const Duration max_delay = kMaxRetryDelay + get_scan_delay(group.state);
   group.retry_delay =
       has_failed ? std::clamp(2 * group.retry_delay, kMinRetryDelay, max_delay) : Duration();

@@ -93,9 +93,11 @@ void FragmentRepair::copy_fragment(const JobPointer& job, uint32_t index,
 void FragmentRepair::finish_copy(const JobPointer& job) {
   if (--job->copy_count != 0) return;
   if (job->uncopied_indexes.empty()) return finish_step(job);
-  is_coded(job->record) ? decode_body(job) : read_local_body(job);
+  read_local_body(job);
 }
 
+// The body of a coded row may be in the store's cache, which is the last source once more than m
+// fragments are lost.
 void FragmentRepair::read_local_body(const JobPointer& job) {
   read_stored_body(context_.node.store, state_.group, job->record.key(), get_version(job->record),
                    lifetime_.guard_callback([this, job](const std::optional<Buffer>& body) {

@@ -282,6 +282,41 @@ TEST_F(CodingRounds, UndecodableBodyIsReportedAndStopsCodingUntilItIsDeleted) {
   EXPECT_TRUE(is_coded(get_row("new")));
 }
 
+TEST_F(CodingRounds, CachedBodyOfThePrimaryRestoresTheFragments) {
+  options.settings["store_cache_bytes"] = "1000000";
+  start_with_coded_objects();
+  expect_values(values);
+  for (const uint32_t index : {0, 1, 3}) corrupt_fragment("key3", index);
+  scrub_cluster();
+  wait_until(
+      [&] { return sum_metric("node_coding_repaired_bytes_total") == 3 * kBodyBytes / 2.0; });
+  wait_until_settled();
+  for (NodeServer* member : {p, b, c}) {
+    member->kill();
+    member->start();
+  }
+  wait_until_clean();
+  expect_values(values);
+}
+
+// With growing retry delays, a periodic scrub can preempt every round of a group.
+TEST_F(CodingRounds, RoundsThatScrubsPreemptCauseNoRetryDelay) {
+  start_with_coded_objects();
+  // A scrub then starts before the round has the scan of C.
+  DurationRange& latency = c->get_host().get_process()->background_latency;
+  latency = {1s, 1s};
+  double round_count = p->get_metric("node_coding_rounds_total");
+  put_object("new", kBodyBytes);
+  for (int index = 0; index < 8; ++index) {
+    wait_until([&] { return p->get_metric("node_coding_rounds_total") > round_count; }, 1min);
+    round_count = p->get_metric("node_coding_rounds_total");
+    scrub_cluster();
+  }
+  ASSERT_FALSE(get_row("new").has_coding());
+  latency = kDefaultBackgroundLatency;
+  wait_until([&] { return is_coded(get_row("new")); }, 5s);
+}
+
 TEST_F(CodingRounds, StrayWithTheLastFullCopyRestoresTheFragments) {
   options.node_racks = {0, 1, 2, 3, 4, 5, 6};
   start_with_objects();
