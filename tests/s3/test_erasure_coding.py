@@ -178,8 +178,9 @@ def test_coding_halves_the_space_and_replicas_restores_it(start_cluster):
     photos.check_objects()
 
 
-def test_media_workload_is_coded_while_it_runs(start_cluster):
-    cluster = start_cluster(nodes=10, racks=5, monitors=1, gateways=0, groups=20,
+@pytest.mark.parametrize("api, gateway_count", [("native", 0), ("s3", 1)])
+def test_media_workload_is_coded_while_it_runs(start_cluster, api, gateway_count):
+    cluster = start_cluster(nodes=10, racks=5, monitors=1, gateways=gateway_count, groups=20,
                             settings={"store_cache_bytes": 0, "erasure_min_age_ms": 0})
     cluster.run("bucket", "create", "photos")
     cluster.put("photos/old", make_bytes(MIB))
@@ -189,7 +190,7 @@ def test_media_workload_is_coded_while_it_runs(start_cluster):
     start_coding(cluster)
     report = cluster.run_json("bench", "--workload", "cinderlane-media", "--objects", 100,
                               "--concurrency", 4, "--think-time", 0.02, "--clients", 1,
-                              "--duration", 5, "--check", "--read-back")
+                              "--duration", 5, "--check", "--read-back", "--api", api)
     assert (report["error_count"], report["wrong_result_count"]) == (0, 0)
     data_bytes = cluster.run_json("bucket", "usage", "bench")["body_bytes"]
     assert data_bytes > 20 * MIB
@@ -240,6 +241,20 @@ def test_every_byte_survives_three_dead_holders_and_a_fourth_loses_nothing(start
     cluster.run("stat", "photos/s3-1")
     inject_faults(cluster, "restart", dead_nodes)
     cluster.wait_until_healthy()
+    photos.check_objects()
+
+
+def test_every_byte_survives_three_dead_holders_after_a_split(start_cluster):
+    cluster, photos = start_coded_cluster(start_cluster, {"split_delay_ms": 0}, groups=1)
+    cluster.run("split", "--wait", "--timeout", TIMEOUT_S)
+    photos.put_object("later", MIB - 1)
+    wait_for_coded_bytes(cluster, photos.count_large_bytes())
+    groups = describe_groups(cluster)
+    assert len(groups) == 2
+    # The first triple has the lowest indexes, so it holds data fragments.
+    dead_nodes = list_survivable_triples(groups)[0]
+    inject_faults(cluster, "kill", dead_nodes)
+    cluster.wait_until_down(*dead_nodes)
     photos.check_objects()
 
 
