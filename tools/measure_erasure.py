@@ -142,8 +142,9 @@ class CodedCluster:
         texts = [Path(f"/proc/{pid}/status").read_text() for pid in pids]
         return [int(text.split(f"{field}:")[1].split()[0]) / 1024 for text in texts]
 
-    def is_healthy(self) -> bool:
-        return bool(self.cluster.get_status()["health"] == "ok")
+    def wait_until_clean(self) -> None:
+        """Ignores the health, which warns for minutes about a node that was slow."""
+        wait_until(lambda: is_clean(self.cluster.get_status()), TIMEOUT_S, "all groups are clean")
 
     def get_data_bytes(self) -> int:
         return int(self.cluster.run_client("bucket", "usage", "bench")["body_bytes"])
@@ -200,7 +201,7 @@ def measure_coded_latency(coded: CodedCluster, trial: Trial, replicated: Json) -
     ratio = silent["get"]["p999_ms"] / healthy["get"]["p999_ms"]
     values["p99.9, a silent holder over none"] = ratio
     coded.cluster.inject_fault("restore_disk", "node:0")
-    wait_until(coded.is_healthy, TIMEOUT_S, "the health is ok")
+    coded.wait_until_clean()
 
 
 def measure_picket(options: argparse.Namespace, object_bytes: int, object_count: int) -> Values:
@@ -297,7 +298,7 @@ def measure_paused_rack(coded: CodedCluster, trial: Trial, state: str) -> None:
     with trial.run_load(*load) as paused:
         coded.cluster.inject_fault("pause", "rack:0")
     coded.cluster.inject_fault("resume", "rack:0")
-    wait_until(coded.is_healthy, TIMEOUT_S, "the health is ok")
+    coded.wait_until_clean()
     for condition, report in (("steady", steady), ("rack paused", paused)):
         for kind in ("get", "put"):
             trial.values[f"{kind} p99.9, {state}, {condition} (ms)"] = report[kind]["p999_ms"]
