@@ -43,9 +43,10 @@ Only the last was built. The next gateway does not know the upload's id, so it l
 has accepted began within its lease, so its upload existed before the next lease. Only a delivery that may be a repeat pays for the listing.
 
 The price is three requests instead of one for each small object, and an ETag that ends with `-1`. Replication to Picket is unchanged.
+An initial copy of 3,000 objects of 6 KiB to MinIO made 288, 431 and 528 a second before, and 244, 324 and 265 after, in alternating runs at a load average above 100.
 PutObjectTagging has a body too, so tags travel with the upload, and new tags send the object again. An empty object and the removal of all tags have no body.
 
-The test with the held byte passes with MinIO, and passed once with SeaweedFS and with Garage. Two wrong guesses showed there:
+The test with the held byte passes with MinIO, and passed once with conda-forge's SeaweedFS and Garage. Two wrong guesses showed there:
 
 - MinIO refuses an upload of `a/`, although it accepts a put. Such a key with a body now stays pending.
 - SeaweedFS reports `EncodingType` `url` for uploads without encoding their keys, and answers ListParts of an aborted upload with 200.
