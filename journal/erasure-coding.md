@@ -37,10 +37,25 @@ A replica with a wrong index, whose row is not pending, therefore keeps its body
   holder got lists only while its own group's round was incomplete, although any group of the set can delay its release.
 - Repairs have their own slots, and end after 4,096 fragments. Otherwise a new primary's first report, for which `ok-to-stop` waits, would queue behind hours of repair.
   The limit counts stored fragments and not attempts, or undecodable bodies would block all others.
+- **A cached body was reported as undecodable**, in 2 of 100,000 seeds. All holders had been wiped, and the primary still answered reads from its cache. The repair
+  read the local store only for pending rows, on the wrong assumption that a coded row has no local body. It asked the other members, whose caches do answer.
+  The seeds failed because the simulated operator replaces only the objects that it cannot read. The repair now tries the local store for every row.
+- **A periodic scrub preempted every round of a group**, in 1 of 100,000 seeds. A member reports only its newest scan, so a scrub point just after the round's makes the list unagreed.
+  The retry delay had reached its maximum of 31 s, and five scrubs took 31.7 s. Each failure thus timed the next round to just before another scrub. A preempted round now
+  causes no retry delay. Letting the scrub wait for the round was not built, because it would change the group's code for a scrub interval that only tests use.
 
 ## Measurements
 
-Both are from real processes of a test build, on a machine at a load average of 60 to 85, so they are rough.
+[The results](../docs/results.md#erasure-coding) are from a release build. Two of three runs of the case `4m` ended in a timeout of the tool, which waited for the health `ok`
+after it had slowed a disk. On a loaded machine, the health then named only slow nodes. The tool now waits for clean groups.
+
+Encoding is bound by latency, at 1.3 of 12 cores. With 600 MiB in 128 groups it took 8.8 s and 316 rounds on a loaded machine, and 6 GiB took 21 s on an idle one. So about a third of the latter may
+still be the rounds' fixed cost: a node converts two groups at a time, and each agreement takes several ticks of 100 ms. More slots would help only small groups, because a round takes up to 1 GiB. That was not built.
+
+The files cannot reach 1.6 times the data with the default `store_max_space_amplification`: 1.35 times 1.51 is 2.04, before the spare segments. A lower default would cost every
+cluster more compaction, and a disk that needs the space gets it anyway.
+
+The next two are from real processes of a test build, on a machine at a load average of 60 to 85, so they are rough.
 
 - 60 objects of 0.7 to 9.7 MB, 6+3 on 10 nodes: live bytes fell from 3.0 to 1.511 times the data, and returned to 3.0 with `replicas`.
 - One group with 80,000 coded rows: a round without changes took about 0.7 s of CPU on the primary, 0.3 s on each backup and 0.1 s on each holder. The primary's peak memory
@@ -51,4 +66,6 @@ Both are from real processes of a test build, on a machine at a load average of 
 - A round holds its group's pending and coded rows in memory, about 600 bytes each with the lists, by estimate. A node runs up to seven rounds, or three once a group has over 40,000 such rows.
 - Agreement travels with heartbeats, so a round takes up to a second however small its group is.
 - E11 protects a stray's full copies from release, but not from catching up. If placement makes that node a member again while more than m fragments are lost, it applies the coded state and frees them.
+- After a token mismatch, a holder's fragments are rebuilt at new locations, and the sweep erases the old ones. An index that returns later names those. With more than m such holders,
+  an audit lost 63 to 135 of 250 bodies. That is outside the fault model. Reading each fragment again in place, as replicas do, would prevent it, and was not built.
 - `accept-loss` on a copy that was rolled back can revive a coded row whose fragments were erased after a deletion or a conversion back. That body is unavailable (E9).
