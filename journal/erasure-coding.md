@@ -37,17 +37,17 @@ A replica with a wrong index, whose row is not pending, therefore keeps its body
   holder got lists only while its own group's round was incomplete, although any group of the set can delay its release.
 - Repairs have their own slots, and end after 4,096 fragments. Otherwise a new primary's first report, for which `ok-to-stop` waits, would queue behind hours of repair.
   The limit counts stored fragments and not attempts, or undecodable bodies would block all others.
-- **A cached body was reported as undecodable**, in 2 of 100,000 seeds. All holders had been wiped, and the primary still answered reads from its cache. The repair
+- **A cached body was reported as undecodable**, in seeds 32221 and 65696 of 026f159c. All holders had been wiped, and the primary still answered reads from its cache. The repair
   read the local store only for pending rows, on the wrong assumption that a coded row has no local body. It asked the other members, whose caches do answer.
   The seeds failed because the simulated operator replaces only the objects that it cannot read. The repair now tries the local store for every row.
-- **A periodic scrub preempted every round of a group**, in 1 of 100,000 seeds. A member reports only its newest scan, so a scrub point just after the round's makes the list unagreed.
+- **A periodic scrub preempted every round of a group**, in seed 29666. A member reports only its newest scan, so a scrub point just after the round's makes the list unagreed.
   The retry delay had reached its maximum of 31 s, and five scrubs took 31.7 s. Each failure thus timed the next round to just before another scrub. A preempted round now
   causes no retry delay. Letting the scrub wait for the round was not built, because it would change the group's code for a scrub interval that only tests use.
 
 ## Measurements
 
 [The results](../docs/results.md#erasure-coding) are from a release build. Two of three runs of the case `4m` ended in a timeout of the tool, which waited for the health `ok`
-after it had slowed a disk. On a loaded machine, the health then named only slow nodes. The tool now waits for clean groups.
+after it had slowed a disk. On a loaded machine, the health then named only slow nodes. Two demotions of a node keep it slow for 640 s, which is the likely cause. The tool now waits for clean groups.
 
 Encoding is bound by latency, at 1.3 of 12 cores. With 600 MiB in 128 groups it took 8.8 s and 316 rounds on a loaded machine, and 6 GiB took 21 s on an idle one. So about a third of the latter may
 still be the rounds' fixed cost: a node converts two groups at a time, and each agreement takes several ticks of 100 ms. More slots would help only small groups, because a round takes up to 1 GiB. That was not built.
