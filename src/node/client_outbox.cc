@@ -1,6 +1,25 @@
 #include "node/client_outbox.h"
 
+#include <utility>
+
 namespace picket {
+namespace {
+
+constexpr Duration kMinThrottleSampleTime = std::chrono::milliseconds(400);
+constexpr uint64_t kMinThrottleSampleCount = 32;
+
+}  // namespace
+
+uint32_t ClientOutbox::measure_throttled_percent() {
+  const TimePoint now = runtime_.get_time();
+  if (now - throttle_sample_.start_time >= kMinThrottleSampleTime) {
+    const ThrottleSample sample = std::exchange(throttle_sample_, {.start_time = now});
+    throttled_percent_ = sample.call_count < kMinThrottleSampleCount
+                             ? 0
+                             : 100 * sample.throttled_count / sample.call_count;
+  }
+  return throttled_percent_;
+}
 
 proto::ClientReply& ClientOutbox::begin_reply(proto::ReplyStatus status, Epoch interval_epoch) {
   proto::ClientReply& reply = *envelope_.mutable_client_reply();
@@ -26,6 +45,11 @@ void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
   reply.set_has_body(body != nullptr);
   ++reply_counts_.at(reply.status());
   if (!call.is_unthrottled) ++throttled_reply_count_;
+  if (call.operation == proto::ClientRequest::kRead ||
+      call.operation == proto::ClientRequest::kWrite) {
+    ++throttle_sample_.call_count;
+    throttle_sample_.throttled_count += call.is_unthrottled ? 0 : 1;
+  }
   reply.set_reply_count(throttled_reply_count_);
   hot_keys_.attach_hints(envelope_, now);
   const std::span bodies(body, body == nullptr ? 0U : 1U);

@@ -29,6 +29,9 @@ class ClientOutbox {
   void send_feed_full(const ClientCall& call);
   void send_stale_epoch(const ClientCall& call, GroupId group);
 
+  // Returns the share of the recent reads and writes whose clients' windows were closed.
+  uint32_t measure_throttled_percent();
+
   [[nodiscard]] uint64_t get_reply_count(proto::ReplyStatus status) const {
     return reply_counts_.at(status);
   }
@@ -39,6 +42,12 @@ class ClientOutbox {
   }
 
  private:
+  struct ThrottleSample {
+    TimePoint start_time;
+    uint64_t call_count = 0;
+    uint64_t throttled_count = 0;
+  };
+
   Runtime& runtime_;
   const ClusterMap& map_;
   EchoTable& echoes_;
@@ -47,6 +56,8 @@ class ClientOutbox {
   proto::Envelope envelope_;
   std::array<uint64_t, proto::ReplyStatus_ARRAYSIZE> reply_counts_{};
   uint64_t throttled_reply_count_ = 1;  // A client takes 0 for no count.
+  ThrottleSample throttle_sample_;
+  uint32_t throttled_percent_ = 0;  // Of the previous sample.
   std::array<DurationHistogram, proto::ClientRequest::kList + 1> latencies_;
 };
 

@@ -154,6 +154,15 @@ void HealthEvaluator::update_nodes() {
   update_stalls(interval);
   measure_delays();
   for (uint8_t signal = 0; signal < kSignalCount; ++signal) judge_signal(Signal{signal});
+  for (const NodeId id : saturation_.find_saturated_nodes(reporting_nodes_)) {
+    if (histories_[to_number(id)].is_hot) continue;
+    PICKET_COVER("saturated_node_found");
+    record_finding(id, {Cause::kQueue,
+                        fmt::format("clients held back {}% of its requests while other nodes were "
+                                    "down",
+                                    view_.get_node(id).load.throttled_percent())});
+    demote_node(id, kSevere);
+  }
 }
 
 void HealthEvaluator::update_loads(Duration interval) {

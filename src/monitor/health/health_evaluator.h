@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "monitor/cluster_view.h"
+#include "monitor/health/saturation_detector.h"
 
 namespace picket {
 
@@ -104,6 +105,7 @@ class HealthEvaluator {
   void end_backoff_if_due(NodeId node);
 
   ClusterView& view_;
+  SaturationDetector saturation_{view_};
   std::vector<History> histories_;
   std::vector<NodeId> reporting_nodes_;
   std::map<uint32_t, std::vector<NodeId>> zones_;                   // Of the reporting nodes.

@@ -1,0 +1,72 @@
+// Hosts that keep up with the usual load, but not with their share of a failed zone's. Every host
+// stalls often, so a saturated one's own delays are no outliers.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "simulation/capacity/capacity_cluster.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr HostCapacity kUsualCapacity{.packet_cost = 300us,
+                                      .batched_message_cost = 75us,
+                                      .stall_probability = 1.0 / 500,
+                                      .stall_duration = {10ms, 50ms}};
+
+class SaturatedMember : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(cluster_.start().ok()); }
+
+  void fail_rack(double load_factor) {
+    cluster_.set_load({.factor = load_factor});
+    cluster_.run_for(5s);
+    for (NodeServer* node : cluster_.get_rack(2)) node->pause();
+  }
+
+  std::vector<NodeId> list_saturated_nodes() {
+    std::vector<NodeId> nodes;
+    MonitorServer* leader = cluster_.get_cluster().find_leader();
+    const proto::ClusterStatus status = leader->get_monitor().get_status();
+    for (const proto::NodeStatus& node : status.nodes()) {
+      if (node.slow_reason().find("clients held back") != std::string::npos) {
+        nodes.emplace_back(NodeId{node.id()});
+      }
+    }
+    return nodes;
+  }
+
+  CapacityCluster cluster_{{.rack_count = 3,
+                            .nodes_per_rack = 10,
+                            .groups_per_node = 40,
+                            .client_count = 200,
+                            .capacity = kUsualCapacity}};
+};
+
+TEST_F(SaturatedMember, IsRelievedWhileAThirdOfTheNodesIsDown) {
+  HostCapacity weak_capacity = kUsualCapacity;
+  weak_capacity.packet_cost = 480us;
+  weak_capacity.batched_message_cost = 120us;
+  cluster_.get_network().get_capacity_model().set_capacity(cluster_.get_node(0).get_host(),
+                                                           weak_capacity);
+  fail_rack(0.95);
+  cluster_.run_for(6s);
+  EXPECT_THAT(list_saturated_nodes(), testing::Contains(NodeId{0}));
+  const DurationRange period = cluster_.run_for(4s);
+  EXPECT_THAT(cluster_.finish(), testing::IsEmpty());
+  const PeriodSummary summary = cluster_.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_EQ(summary.all_calls.error_count, 0);
+  EXPECT_LE(summary.all_calls.get_latency(0.999), 1500ms);
+}
+
+TEST_F(SaturatedMember, KeepsItsRolesIfTheOthersAreSaturatedToo) {
+  fail_rack(1.4);
+  cluster_.run_for(5s);
+  EXPECT_THAT(list_saturated_nodes(), testing::IsEmpty());
+  EXPECT_THAT(cluster_.finish(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace picket::sim
