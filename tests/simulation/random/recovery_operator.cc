@@ -80,6 +80,14 @@ bool has_group_without_survivor(const ClusterMap& map, const std::set<NodeId>& l
   });
 }
 
+// A cluster can be clean while a node that is out has kept copies. They block its return.
+bool has_kept_copies(Cluster& cluster) {
+  const proto::ClusterStatus status = cluster.find_leader()->get_monitor().get_status();
+  return std::ranges::any_of(status.problems(), [](const std::string& problem) {
+    return problem.find("kept copies hold writes") != std::string::npos;
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> run_recovery_tasks(Cluster& cluster, const ConvergenceOptions& options,
@@ -91,7 +99,7 @@ std::vector<std::string> run_recovery_tasks(Cluster& cluster, const ConvergenceO
   std::set<NodeId> lost_nodes = tasks.lost_nodes;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     if (cluster.wait_until([&] { return is_repaired(cluster, options); }, kRoundDuration, 100ms) &&
-        lost_nodes.empty()) {
+        lost_nodes.empty() && !has_kept_copies(cluster)) {
       break;
     }
     std::erase_if(lost_nodes, [&](NodeId node) {
