@@ -7,8 +7,9 @@ One machine cannot answer that. Its 32 cores carry a twentieth of the peak besid
 
 ## The run
 
-One run of `zone_loss.toml` on a00b78b, with temporary log lines for each large map and each activation. [The results page](../docs/results.md#600-nodes) has
-the figures. Nothing was lost or wrong, and T1, T3, T5, T7 and T19 were all missed. Two rehearsals had shown little of that. 600 processes at a twentieth of the load missed only
+One run of `zone_loss.toml` on a00b78b, with temporary log lines for each large map and each activation. Nothing was lost or wrong, and T1, T3, T5, T7 and T19 were all missed.
+Steady GET p99.9 was 401 ms (floor 234), and PUT p99.9 950 (471). Without the zone, GET p99.9 was 7.3 s for 20 s, and 3,784 requests failed.
+[The results page](../docs/results.md#600-nodes) has the figures of [the second run](#the-second-run-the-monitors-could-not-see-saturation). Two rehearsals had shown little of that. 600 processes at a twentieth of the load missed only
 one window, because the monitors' election timeout was still raised from the start. 30 hosts missed three of 36 figures, by less than a third.
 
 The median node host was 62% busy before any fault, against 41% on 30 hosts with 10 clients. Its process used 13 points of that; the rest was the network's tunnel, which charges for each packet.
@@ -28,7 +29,6 @@ With a zone down, GET p99.9 was 7 s for 20 s, and stayed near 1 s. The busiest h
 | Without the second: a late write is not reported to the only backup. Those reports were 60% of its messages, and got healthy primaries demoted. | 3,584, 3,836, 403 | 6,588, 8,208, 1,153 |
 
 The first change also matters without a failure. A client asks each of 600 nodes about once a second, so its own samples expire before they can show which witness to avoid.
-Neither change has run on hosts.
 
 **A side effect.** Beside a host that only stalls, other groups' reads then took 15 to 23 ms longer at p99.9. We blamed the second round trip of a shared echo, and let primaries
 defer echoes only after two late ones. That helped little, and the saturated case rose to 54 to 859 ms. The cause was the client's window, which took the wait for an echo for the primary's queue.
@@ -77,6 +77,42 @@ At the zone's failure, the leader sent 197 MB in 5 s, and its followers 9 to 66.
 
 A delta applies to any map from its base on. So a group is packed only if no epoch in between changed its members, which equal records at both ends do not show.
 
+## The second run: the monitors could not see saturation
+
+The second run had all changes above, on other hosts. Its clients logged the attempts of each request that took over 500 ms.
+**It was worse than the first:** 20,181 requests failed without the zone. So the demoted witnesses had been only one cause.
+
+From 5 to 60 s after the failure, 86% of the logged requests above 1 s had spent most of that time waiting for the client's window. Ten primaries had 57% of them.
+Each of those hosts lost 23 to 33% of its time to other tenants and was 0 to 5% idle, against 17% at the median. They had 85 to 131 primaries, and none was demoted.
+Two more runs of the zone's loss followed on the same hosts. The hosts' steal time moves by the minute, so single runs rank the variants only roughly.
+
+| Variant | Failed requests | Logged requests above 1 s | Hosts under 2% idle |
+| --- | --- | --- | --- |
+| As above | 20,181 | 47,100 | 12 |
+| A client asks no witness that it sees as congested, if that is the only backup. Such a node gets as many queries as reads. | 630 | 27,800 | 10 |
+| Also: during a large failure, load excuses a queue for only 2 s, and saturated nodes have 30 more slots | 321 | 17,600 | 7 |
+
+**Two wrong guesses** led to the last row. We thought that the surge excused the queues, and that stalling hosts had taken all 60 slots. But at most 45 running nodes were demoted, and
+one host stayed 1% idle for the whole minute with up to 142 primaries. The hosts that were demoted throughout were 20 to 29% idle. We infer that the windows hold a saturated node's queue near 40 ms, which is
+no outlier where every host stalls. The monitors' inputs were not recorded. That variant was dropped.
+
+**Not built: handing over only some primaries.** With two members, the other one is the witness of each read, so both get the same number of packets. Only a demotion changes that.
+
+The backlog is in the clients, and each request already says whether its client is throttled. Nodes now report that share, and `SaturationDetector` demotes by it.
+`SaturatedMember` in `capacity_test` has 30 hosts that all stall, and 200 clients. It reproduces the tail of seconds. A cell has the least, median and largest of five seeds, in s.
+The figure is the worst p99.9 of three periods of 4 s, from 4 s after a third of the nodes paused.
+
+| One host's cost, load | Neither | Only the client's rule | Only the detector | **Both** (chosen) |
+| --- | --- | --- | --- | --- |
+| 1.6 times, 0.8 | 0.13, 8.3, 9.6 | 0.16, 0.38, 1.3 | 0.13, 0.81, 1.3 | 0.16, 0.19, 0.48 |
+| 1.6 times, 0.95 | 8.5, 9.9, 9.9 | 0.30, 1.1, 8.9 | 2.7, 6.7, 9.8 | 0.48, 0.74, 1.1 |
+| 1.35 times, 1.05 | 9.5, 9.6, 9.9 | 0.56, 3.5, 5.8 | 8.2, 9.1, 9.5 | 0.35, 1.2, 3.5 |
+| Equal hosts, 1.1 | 0.96, 5.7, 8.4 | 0.86, 0.94, 4.4 | As neither | 0.80, 0.87, 4.4 |
+| Equal hosts, 1.25 | 5.3, 6.9, 7.8 | 3.7, 5.2, 6.6 | As neither | As the client's rule |
+
+With a limit of a quarter of the nodes instead of an eighth, one run of equal hosts demoted three, and its p99.9 was 0.6 to 1.8 s.
+The detector has not run on hosts, so its threshold of 50% is unchecked there. The first 4 s still have a p99.9 of 0.4 to 3.5 s in the model.
+
 ## Open
 
 | Observation | Evidence | Not tried |
@@ -85,6 +121,7 @@ A delta applies to any map from its base on. So a group is packed only if no epo
 | The zone's failover took 1.3 s at the median group. | The election ended after 0.48 s. The map left 0.39 s later. It reached the median node 0.16 s after that, and took 26 ms to apply. | |
 | The election was slow. | The needless election 27 s earlier probably raised the timeout. That one's likely cause is removed, but only in the model. | |
 | The map was sent 2.4 times to each reader, and took 16 to 26 ms to apply. | It is a seventh of the size now. A reader still asks a peer after 20 ms. The time of the nodes' and clients' handlers for a map was not profiled. | Packing the monitors' own log entry. |
-| PUT p99.9 was 0.9 s without a fault, twice its floor, and up to 5 s in single seconds after the zone's return. | Not traced. GET p99.9 was 0.3 s then. | |
+| PUT p99.9 is twice its floor without a fault. | In the second run, 17% of the logged writes had mostly waited for the window, and the others for an answer. The median node retransmitted 0.03% of its segments. | A trace at the primary. |
+| The hot object's p99 was 1.7 s in the second run, and 0.19 s in the first. | The top relays waited for its primary, whose host lost 24% of its time and was 9% idle. They also asked the backups, and we did not trace why that did not end the wait. | |
 | 8 to 10% of the nodes were demoted, and the run had about 1,500 epochs. | The reasons that were read named stalls or queues. | |
 | A rack's re-copy took 94 s. | With zones, only the other 160 nodes of its zone receive. Each group had 1.5 MiB, and a snapshot is charged 4. | Charging a snapshot by its rows. |

@@ -2,6 +2,7 @@
 // stalls often, so a saturated one's own delays are no outliers.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/capacity/capacity_cluster.h"
 
@@ -63,9 +64,12 @@ TEST_F(SaturatedMember, IsRelievedWhileAThirdOfTheNodesIsDown) {
 
 TEST_F(SaturatedMember, KeepsItsRolesIfTheOthersAreSaturatedToo) {
   fail_rack(1.4);
-  cluster_.run_for(5s);
+  const DurationRange period = cluster_.run_for(5s);
   EXPECT_THAT(list_saturated_nodes(), testing::IsEmpty());
   EXPECT_THAT(cluster_.finish(), testing::IsEmpty());
+  // A known issue: the clients wait for seconds before they refuse the excess.
+  const PeriodSummary summary = cluster_.summarize(period);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(summary.all_calls.get_latency(0.999), 1s), "get_latency");
 }
 
 }  // namespace
