@@ -26,7 +26,8 @@ namespace {
 struct CopyArguments {
   std::string data_directory;
   std::string body_directory;
-  uint32_t group = 0;
+  std::optional<uint32_t> group;
+  bool all = false;
   uint32_t retained_number = 0;
   std::string output_directory;
 };
@@ -92,12 +93,12 @@ class CopyReader {
       : arguments_(arguments),
         client_(session.get_threaded_client()),
         map_(fetch_map(session)),
-        copy_(arguments.data_directory, arguments.body_directory, map_.get_layout(), group_,
-              arguments.retained_number,
+        copy_(arguments.data_directory, arguments.body_directory, map_.get_layout(),
               [this, &session](const auto& record) { return assemble_body(session, record); }),
         assembler_(copy_, client_, map_, arguments.output_directory + "/chunks") {
+    if (arguments.group) select_group(GroupId{*arguments.group});
     if (copy_.get_cluster_id() != map_.cluster_id ||
-        arguments.group >= map_.get_layout().get_end_id()) {
+        arguments.group.value_or(0) >= map_.get_layout().get_end_id()) {
       throw_error(StatusCode::kInvalidArgument, "{} is of cluster {:x}, which is not cluster {:x}",
                   arguments.data_directory, copy_.get_cluster_id(), map_.cluster_id);
     }
@@ -113,6 +114,15 @@ class CopyReader {
   [[nodiscard]] const GroupRecord& get_group(const proto::ObjectRecord& record) const {
     return map_.get_group(map_.find_group(get_placement_hash(record.key())));
   }
+  void select_group(GroupId group) {
+    copy_.select_group(group_ = group, arguments_.retained_number);
+  }
+  // The live groups that may have gone on without the selected copy's last entry.
+  [[nodiscard]] std::vector<GroupId> list_diverged_groups() const;
+  std::vector<GroupId> list_kept_groups();
+  void add_lost_chunks();
+  void add_copy_objects();
+  void save_lost_chunks();
   std::optional<Buffer> assemble_body(Session& session, const proto::ObjectRecord& record);
   void add_lost_deletes(const std::set<std::string>& copy_keys);
   // `is_destroyed`: the copy has removed this version, and not only the key's current object.
@@ -124,14 +134,14 @@ class CopyReader {
                    bool is_in_copy, Json& object);
 
   const CopyArguments& arguments_;
-  GroupId group_{arguments_.group};
+  GroupId group_{};  // Of the selected copy.
   ThreadedClient& client_;
   ClusterMap map_;
   std::optional<CodedBodyReader> coded_bodies_;
   StoredCopy copy_;
   ObjectAssembler assembler_;
-  // By the prefix of their upload. Saving its object removes an entry.
-  std::map<std::string, std::vector<proto::ObjectRecord>> lost_chunks_;
+  // By the prefix of their upload, each with its copy. Saving its object removes an entry.
+  std::map<std::string, std::vector<std::pair<GroupId, proto::ObjectRecord>>> lost_chunks_;
   // By bucket, the prefixes of those uploads whose manifest has not been found.
   std::map<BucketId, std::set<std::string>> unmatched_uploads_;
   Json objects_ = Json::array();
@@ -140,24 +150,68 @@ class CopyReader {
   Json absent_objects_ = Json::array();  // The copy has deleted each, or never had it.
   std::vector<TableRow> rows_{{"VERSION", "LOST", "STATE", "SIZE", "FILE", "VERSION ID", "PATH"}};
   size_t saved_chunk_count_ = 0;
+  size_t copy_count_ = 0;
   std::vector<std::string> problems_;
 };
 
 void CopyReader::read_objects() {
-  if (copy_.is_rolled_back()) {
-    problems_.push_back(
-        fmt::format("this copy is damaged or outdated, and may lack writes after version {}",
-                    format_version(copy_.get_last_version().value_or(Version()))));
-  }
+  const std::vector<GroupId> groups = arguments_.all ? list_kept_groups() : std::vector{group_};
+  copy_count_ = groups.size();
   if (saves_objects()) std::filesystem::create_directories(arguments_.output_directory);
+  // An object of one copy may have a lost chunk in another.
+  for (const GroupId group : groups) {
+    select_group(group);
+    add_lost_chunks();
+  }
+  for (const GroupId group : groups) {
+    select_group(group);
+    add_copy_objects();
+  }
+  for (const auto& [bucket, prefixes] : unmatched_uploads_) {
+    if (!prefixes.empty() && map_.buckets.contains(bucket)) add_cluster_objects(bucket);
+  }
+  if (saves_objects()) save_lost_chunks();
+}
+
+std::vector<GroupId> CopyReader::list_diverged_groups() const {
+  const std::optional<Version> last_version = copy_.get_last_version();
+  if (!last_version) return {};
+  std::vector<GroupId> groups = map_.get_layout().list_live_descendants(group_);
+  std::erase_if(groups,
+                [&](GroupId group) { return !may_be_lost(map_.get_group(group), *last_version); });
+  return groups;
+}
+
+std::vector<GroupId> CopyReader::list_kept_groups() {
+  if (copy_.is_damaged()) {
+    problems_.emplace_back(
+        "this disk has lost its index or a part of its log, and may have held other copies");
+  }
+  std::vector<GroupId> groups;
+  for (const GroupId group : copy_.list_groups()) {
+    select_group(group);
+    if (!list_diverged_groups().empty()) groups.push_back(group);
+  }
+  return groups;
+}
+
+void CopyReader::add_lost_chunks() {
   copy_.visit_records([&](const proto::ObjectRecord& record) {
     const std::optional<std::string_view> upload_prefix = find_upload_prefix(record.key());
     if (upload_prefix &&
         (arguments_.retained_number != 0 || may_be_lost(get_group(record), get_version(record)))) {
-      lost_chunks_[std::string(*upload_prefix)].push_back(record);
+      lost_chunks_[std::string(*upload_prefix)].emplace_back(group_, record);
       unmatched_uploads_[get_bucket_id(record.key())].emplace(*upload_prefix);
     }
   });
+}
+
+void CopyReader::add_copy_objects() {
+  if (copy_.is_rolled_back()) {
+    problems_.push_back(fmt::format(
+        "the copy of group {} is damaged or outdated, and may lack writes after version {}",
+        to_number(group_), format_version(copy_.get_last_version().value_or(Version()))));
+  }
   std::set<std::string> copy_keys;
   copy_.visit_records([&](const proto::ObjectRecord& record) {
     if (is_valid_storage_key(record.key()) &&
@@ -167,12 +221,12 @@ void CopyReader::read_objects() {
     }
   });
   add_lost_deletes(copy_keys);
-  for (const auto& [bucket, prefixes] : unmatched_uploads_) {
-    if (!prefixes.empty() && map_.buckets.contains(bucket)) add_cluster_objects(bucket);
-  }
-  if (!saves_objects()) return;
+}
+
+void CopyReader::save_lost_chunks() {
   for (const auto& [upload_prefix, chunks] : lost_chunks_) {
-    for (const proto::ObjectRecord& chunk : chunks) {
+    for (const auto& [group, chunk] : chunks) {
+      select_group(group);
       if (assembler_.save_chunk(chunk)) {
         ++saved_chunk_count_;
       } else {
@@ -200,11 +254,8 @@ std::optional<Buffer> CopyReader::assemble_body(Session& session,
 // lacks although its log included that version.
 void CopyReader::add_lost_deletes(const std::set<std::string>& copy_keys) {
   const std::optional<Version> last_version = copy_.get_last_version();
-  if (!last_version) return;
-  std::vector<GroupId> groups = map_.get_layout().list_live_descendants(group_);
-  std::erase_if(groups,
-                [&](GroupId group) { return !may_be_lost(map_.get_group(group), *last_version); });
-  if (groups.empty()) return;
+  std::vector<GroupId> groups = list_diverged_groups();
+  if (!last_version || groups.empty()) return;
   const Status status =
       scan_cluster_records(client_, {to_number(choose_scan_key_space(map_))}, std::move(groups),
                            [&](const proto::ObjectRecord& record) {
@@ -271,13 +322,13 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
       unmatched_uploads_.at(bucket).erase(make_upload_prefix(attributes.upload())) > 0;
   bool is_lost = is_in_copy && is_known_lost(get_group(record), info.version);
   if (has_lost_chunk) {
-    for (const proto::ObjectRecord& chunk :
-         lost_chunks_.at(make_upload_prefix(attributes.upload()))) {
+    for (const auto& [group, chunk] : lost_chunks_.at(make_upload_prefix(attributes.upload()))) {
       is_lost = is_lost || is_known_lost(get_group(chunk), get_version(chunk));
     }
   }
   const bool is_unknown =
       !is_lost && (has_lost_chunk || may_be_lost(get_group(record), info.version));
+  if (arguments_.all && !is_lost && !is_unknown) return;
   // Keys may be any bytes, and a version is unique only within its group.
   const std::string file =
       fmt::format("{}-{}", to_number(map_.find_group(get_placement_hash(record.key()))),
@@ -341,9 +392,11 @@ void CopyReader::print_report(bool is_json) const {
                 {"lost_deletes", lost_deletes_},
                 {"lost_version_deletes", lost_version_deletes_},
                 {"absent_objects", absent_objects_},
+                {"copy_count", copy_count_},
                 {"saved_chunk_count", saved_chunk_count_}});
   } else {
     print_table(rows_);
+    if (arguments_.all) fmt::print("{} copies on this disk may hold lost writes\n", copy_count_);
     if (saved_chunk_count_ != 0) {
       fmt::print("{} chunks are part of no saved object, and are in the chunk directory\n",
                  saved_chunk_count_);
@@ -355,6 +408,12 @@ void CopyReader::print_report(bool is_json) const {
 }
 
 void read_copy(Session& session, const CopyArguments& arguments) {
+  if (arguments.group.has_value() == arguments.all) {
+    throw_error(StatusCode::kInvalidArgument, "pass either GROUP or --all");
+  }
+  if (arguments.all && arguments.retained_number != 0) {
+    throw_error(StatusCode::kInvalidArgument, "--retained needs a GROUP, not --all");
+  }
   CopyReader reader(session, arguments);
   reader.read_objects();
   reader.print_report(session.is_json());
@@ -367,6 +426,7 @@ void add_copy_command(Command& program, Session& session) {
   session.add_command(program, "read-copy", "List or save the objects of a kept copy")
       .add("DATA_DIR", arguments->data_directory, "The data directory of a stopped node")
       .add("GROUP", arguments->group, "The group's id")
+      .add("--all", arguments->all, "Every kept copy on the disk, but only what may be lost")
       .add("--body-dir", arguments->body_directory, "The node's body_dir, if it has one")
       .add("--retained", arguments->retained_number,
            "Read the objects that a rebuild removed from the replica: 1 for the newest rebuild")

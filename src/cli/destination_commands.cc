@@ -96,7 +96,8 @@ void add_destination(Session& session, const DestinationArguments& arguments) {
   const std::string message = session.run_command(request).message();
   if (session.is_json())
     return print_json({{"message", message}, {"secret", destination.secret()}});
-  fmt::print("{}\nWEBHOOK_SECRET={}\n", message, destination.secret());
+  fmt::print(stderr, "{}\n", message);
+  fmt::print("WEBHOOK_SECRET={}\n", destination.secret());
 }
 
 void list_destinations(Session& session, const DestinationArguments& /*arguments*/) {

@@ -1,8 +1,10 @@
 // The commands that give up writes.
 #include <fmt/format.h>
 
+#include "cli/arguments.h"
 #include "cli/chunk_check.h"
 #include "cli/commands.h"
+#include "cli/output.h"
 
 namespace picket {
 namespace {
@@ -54,13 +56,38 @@ void run_chunk_check(Session& session) {
   require_readable_objects(result);
 }
 
+void list_kept_copies(Session& session, const LossArguments& arguments) {
+  proto::AdminRequest request;
+  *request.mutable_preview_discard() = make_selector(arguments);
+  const proto::AdminResult result = session.run_command(request);
+  Json copies = Json::array();
+  std::vector<TableRow> rows{{"NODE", "GROUP", "STORED AS", "LAST VERSION"}};
+  for (const proto::KeptCopy& copy : result.kept_copies()) {
+    const std::string version = format_version(get_version(copy));
+    copies.push_back({{"node", copy.node()},
+                      {"group", copy.group()},
+                      {"stored_group", copy.stored_group()},
+                      {"last_version", version}});
+    rows.push_back({fmt::to_string(copy.node()), fmt::to_string(copy.group()),
+                    fmt::to_string(copy.stored_group()), version});
+  }
+  if (session.is_json()) {
+    return print_json({{"kept_copies", copies},
+                       {"kept_fragment_range_count", result.kept_fragment_range_count()}});
+  }
+  if (!copies.empty()) print_table(rows);
+  fmt::print("would discard {} kept copies and {} ranges of kept fragments\n", copies.size(),
+             result.kept_fragment_range_count());
+}
+
 void discard_copies(Session& session, const LossArguments& arguments) {
+  if (arguments.is_dry_run) return list_kept_copies(session, arguments);
   proto::AdminRequest request;
   *request.mutable_discard_copies() = make_selector(arguments);
   if (!arguments.is_confirmed) {
     throw_error(StatusCode::kInvalidArgument,
                 "this erases the last copies of writes that the groups went on without; pass "
-                "--confirm-data-loss to do that");
+                "--dry-run to list them, or --confirm-data-loss to do that");
   }
   session.run_and_report(request);
 }
@@ -85,6 +112,7 @@ void add_loss_commands(Command& program, Session& session) {
   session.add_command(program, "discard-copies", "Erase the copies that were kept after a loss")
       .add("GROUP", arguments->group, "The group's id")
       .add("--all", arguments->all, "Every kept copy")
+      .add("--dry-run", arguments->is_dry_run, "List the copies and their nodes, and erase nothing")
       .add("--confirm-data-loss", arguments->is_confirmed,
            "Accept that the writes that only these copies hold are erased")
       .set_action(session.bind_action(discard_copies, arguments));

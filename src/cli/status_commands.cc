@@ -201,7 +201,7 @@ void print_replicas(const proto::GroupDetails& group) {
   std::vector<TableRow> rows{{"NODE", "INCARNATION", "ROLE", "DURABLE", "MISSING", "STATE"}};
   const auto add_rows = [&](const auto& members, const std::string& role) {
     for (const proto::Member& member : members) {
-      const bool is_primary = role == "member" && member.node() == group.record().primary();
+      const bool is_primary = role == "backup" && member.node() == group.record().primary();
       TableRow& row = rows.emplace_back(
           TableRow{fmt::to_string(member.node()), fmt::to_string(member.incarnation()),
                    is_primary ? "primary" : role, "-", "-", "no report"});
@@ -215,7 +215,7 @@ void print_replicas(const proto::GroupDetails& group) {
       }
     }
   };
-  add_rows(group.record().members(), "member");
+  add_rows(group.record().members(), "backup");
   add_rows(group.record().next_members(), "next member");
   add_rows(group.record().learners(), "learner");
   add_rows(group.record().former_members(), "former member");

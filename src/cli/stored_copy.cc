@@ -34,10 +34,9 @@ void check_data_directory(const std::string& path) {
 }  // namespace
 
 StoredCopy::StoredCopy(const std::string& data_directory, const std::string& body_directory,
-                       GroupLayout layout, GroupId group, uint32_t retained_number,
-                       AssembleBody assemble_body)
-    : layout_(layout),
-      group_(group),
+                       GroupLayout layout, AssembleBody assemble_body)
+    : data_directory_(data_directory),
+      layout_(layout),
       assemble_body_(std::move(assemble_body)),
       loop_(get_or_throw(EventLoop::create({}))) {
   check_data_directory(data_directory);
@@ -55,6 +54,16 @@ StoredCopy::StoredCopy(const std::string& data_directory, const std::string& bod
       get_or_throw(open_store(*loop_, *disk_, create_rocksdb_index(data_directory, store_settings_),
                               store_settings_, {body_disk_.get(), std::nullopt, "--body-dir"}));
   state_ = store_->start({.on_durable = [] {}, .on_missing_bodies_change = [](GroupId) {}});
+}
+
+std::vector<GroupId> StoredCopy::list_groups() const {
+  std::vector<GroupId> groups;
+  std::ranges::transform(state_.groups, std::back_inserter(groups), &RecoveredGroup::group);
+  return groups;
+}
+
+void StoredCopy::select_group(GroupId group, uint32_t retained_number) {
+  group_ = group;
   const std::vector<GroupId> aliases = list_aliases(group);
   const bool has_copy = retained_number != 0
                             ? retained_number <= aliases.size()
@@ -63,7 +72,7 @@ StoredCopy::StoredCopy(const std::string& data_directory, const std::string& bod
     throw_error(StatusCode::kUnavailable,
                 "{} has lost its index or a part of its log: it may have held this copy of group "
                 "{}, which cannot be read",
-                data_directory, to_number(group));
+                data_directory_, to_number(group));
   }
   if (retained_number != 0) {
     if (!has_copy) {
@@ -75,10 +84,10 @@ StoredCopy::StoredCopy(const std::string& data_directory, const std::string& bod
   } else if (!has_copy) {
     std::vector<uint32_t> relatives;
     for (const RecoveredGroup& other : state_.groups) {
-      if (layout.initial_count != 0 && layout.overlaps(group, other.group))
+      if (layout_.initial_count != 0 && layout_.overlaps(group, other.group))
         relatives.push_back(to_number(other.group));
     }
-    throw_error(StatusCode::kNotFound, "{} holds no copy of group {}{}", data_directory,
+    throw_error(StatusCode::kNotFound, "{} holds no copy of group {}{}", data_directory_,
                 to_number(group),
                 relatives.empty()
                     ? ""

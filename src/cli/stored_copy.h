@@ -1,4 +1,4 @@
-// One group's replica in the data directory of a stopped node, as of the end of its log. Entries
+// The selected replica in the data directory of a stopped node, as of the end of its log. Entries
 // that the replica does not know to be committed count too, since clients may have been answered.
 #pragma once
 
@@ -23,11 +23,16 @@ class StoredCopy {
   // Returns the body of a pending or coded record from its fragments, if they suffice.
   using AssembleBody = std::function<std::optional<Buffer>(const proto::ObjectRecord&)>;
 
-  // Recovers the store as a starting node does. A `retained_number` above 0 selects what that
-  // rebuild of the replica removed (S21) instead, counted from the newest.
+  // Recovers the store as a starting node does.
   StoredCopy(const std::string& data_directory, const std::string& body_directory,
-             GroupLayout layout, GroupId group, uint32_t retained_number,
-             AssembleBody assemble_body);
+             GroupLayout layout, AssembleBody assemble_body);
+
+  [[nodiscard]] std::vector<GroupId> list_groups() const;
+  // Whether the store has lost its index or a part of its log, and with it perhaps whole replicas.
+  [[nodiscard]] bool is_damaged() const { return state_.damaged; }
+  // A `retained_number` above 0 selects what that rebuild of the replica removed (S21) instead,
+  // counted from the newest.
+  void select_group(GroupId group, uint32_t retained_number);
 
   [[nodiscard]] uint64_t get_cluster_id() const { return state_.boot.cluster_id; }
   // The version of the log's last entry. Empty for a retained copy, which has no log.
@@ -57,8 +62,9 @@ class StoredCopy {
   template <class T>
   T call_store(const std::function<void(Store::Done<T>)>& start_call);
 
+  std::string data_directory_;
   GroupLayout layout_;
-  GroupId group_;
+  GroupId group_{};
   AssembleBody assemble_body_;
   DiskSettings disk_settings_;
   StoreSettings store_settings_;

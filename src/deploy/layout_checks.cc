@@ -33,6 +33,11 @@ void check_data_dirs(const InventoryHost& host) {
     if (parent.empty()) {
       throw_error(StatusCode::kInvalidArgument, "host {}: monitor_data_dir is empty", host.name);
     }
+    if (parent.starts_with('~')) {
+      throw_error(StatusCode::kInvalidArgument,
+                  "host {}: no server expands the ~ in {:?}: use an absolute path", host.name,
+                  parent);
+    }
     for (const std::string& other : directories) {
       if (&other == &parent || !contains_path(parent, other)) continue;
       throw_error(StatusCode::kInvalidArgument,

@@ -24,9 +24,9 @@ inline bool is_query(const proto::AdminRequest& request) {
   return request.has_sync_map() || request.has_get_status() || request.has_get_group() ||
          request.has_list_events() || request.has_get_scrub() || request.has_check_stop() ||
          request.has_list_access_keys() || request.has_get_backup() || request.has_preview_loss() ||
-         request.has_list_public_keys() || request.has_upload_backup() ||
-         request.has_list_lifecycle_rules() || request.has_list_destinations() ||
-         request.has_get_replication();
+         request.has_preview_discard() || request.has_list_public_keys() ||
+         request.has_upload_backup() || request.has_list_lifecycle_rules() ||
+         request.has_list_destinations() || request.has_get_replication();
 }
 
 }  // namespace picket

@@ -179,6 +179,11 @@ def test_respelled_directory_keeps_its_id(tmp_path):
         assert list(get_node_ids(result).values()) == [0, 1, 2]
 
 
+def test_directory_with_a_tilde_is_refused(tmp_path):
+    deploy(tmp_path, CLUSTER)
+    check_refused_rerun(tmp_path, "data_dirs = '~/data'\n" + CLUSTER, "no server expands the ~")
+
+
 def test_certificate_that_cannot_be_issued_changes_no_file(tmp_path):
     def format_inventory(domain):
         return (f"[settings]\ngateway_domains = '{domain}'\n{CLUSTER}"

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import (EXIT_CONDITION_FAILED, EXIT_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE,
-                     SHORT_TIMEOUT, TIMEOUT_S, find_free_ports, wait_until)
+                     EXIT_USAGE, SHORT_TIMEOUT, TIMEOUT_S, find_free_ports, wait_until)
 
 pytestmark = pytest.mark.fault
 
@@ -335,6 +335,48 @@ def test_read_copy_saves_several_groups_in_one_directory(start_cluster, tmp_path
         cluster.run("read-copy", get_data_directory(cluster, 0), group, "--output",
                     tmp_path / "saved")
     assert {path.read_bytes() for path in (tmp_path / "saved").iterdir()} == set(objects.values())
+
+
+def test_every_kept_copy_is_listed_and_one_command_saves_its_lost_writes(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, groups=8, gateways=0)
+    put_objects(cluster, 20)
+    cluster.scrub()
+    assert cluster.run_json("discard-copies", "--all", "--dry-run")["kept_copies"] == []
+    cluster.inject_fault("kill", "node:2", graceful=True)
+    lost_objects = {f"lost{index}": b"lost %d" % index for index in range(6)}
+    lost_objects["video"] = random.randbytes(VIDEO_BYTES)
+    for key, body in lost_objects.items():
+        cluster.put(f"photos/{key}", body, *CHUNK_OPTIONS)
+    cluster.run("delete", "photos/0")
+    groups = {cluster.run_json("locate", f"photos/{key}")["group"] for key in [*lost_objects, "0"]}
+    cluster.inject_fault("kill", "node:0")
+    cluster.inject_fault("wipe_disk", "node:1")
+    cluster.inject_fault("restart", "node:2")
+    for group in range(8):
+        repeat_until_accepted(cluster, "accept-loss", group, "--confirm-data-loss")
+    cluster.inject_fault("restart", "node:0")
+    cluster.inject_fault("restart", "node:1")
+
+    def list_copies(selector="--all"):
+        listing = cluster.run_json("discard-copies", selector, "--dry-run")
+        return {(copy["node"], copy["group"]) for copy in listing["kept_copies"]}
+
+    expected_copies = {(0, group) for group in groups}
+    wait_until(lambda: list_copies() >= expected_copies, "node 0 reports its kept copies")
+    assert list_copies(min(groups)) == {(0, min(groups))}
+    table = cluster.run("discard-copies", "--all", "--dry-run", "--confirm-data-loss").stdout
+    assert re.search(rb"^ *0 +%d +%d +\d+-\d+$" % (min(groups), min(groups)), table, re.MULTILINE)
+    assert list_copies() >= expected_copies
+
+    cluster.inject_fault("kill", "node:0", graceful=True)
+    directory = get_data_directory(cluster, 0)
+    for arguments in ((), (0, "--all"), ("--all", "--retained", 1)):
+        cluster.run("read-copy", directory, *arguments, expected_code=EXIT_USAGE)
+    cluster.wait_for_status(lambda status: status["groups"]["active"] == 8, "every group is active")
+    listing = cluster.run_json("read-copy", directory, "--all", "--output", tmp_path / "saved")
+    assert {item["key"]: (tmp_path / "saved" / item["file"]).read_bytes()
+            for item in listing["objects"]} == lost_objects
+    assert [item["key"] for item in listing["lost_deletes"]] == ["0"]
 
 
 def test_read_copy_reads_a_copy_from_before_a_split_and_from_after_it(start_cluster, tmp_path):

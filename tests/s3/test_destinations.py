@@ -41,6 +41,13 @@ def test_commands_validate_and_protect_destinations(start_cluster, receiver, tmp
     assert put_rules(gateway, "photos", format_rule("photos")).code == "InvalidArgument"
 
 
+def test_a_new_webhook_prints_only_its_secret(start_cluster, receiver):
+    cluster, _ = start_small_cluster(start_cluster, **SETTINGS)
+    result = cluster.run("destination", "add", "hook", receiver.url, "--bucket", "*")
+    assert re.fullmatch(rb"WEBHOOK_SECRET=whsec_\S+\n", result.stdout)
+    assert "added destination" in result.stderr
+
+
 def test_rotation_and_a_new_url_lose_no_event_and_show_no_secret(start_cluster, start_receiver):
     cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
     first, second = start_receiver(), start_receiver()

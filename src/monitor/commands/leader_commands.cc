@@ -146,6 +146,8 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
       return result;
     case Command::kPreviewLoss:
       return preview_loss(view_, request.preview_loss());
+    case Command::kPreviewDiscard:
+      return preview_discard(view_, request.preview_discard());
     case Command::kGetBackup:
       return backup_transfers_.read_page(request.get_backup(), context_.state);
     case Command::kUploadBackup:

@@ -167,6 +167,17 @@ size_t count_kept_fragment_groups(const ClusterView& view, NodeId node) {
   });
 }
 
+size_t count_kept_fragment_ranges(const ClusterView& view, const proto::GroupSelector& selector) {
+  size_t count = 0;
+  for (const HolderObservation& holder : view.get_fragments().get_holders() | std::views::values) {
+    count += std::ranges::count_if(holder.kept_bases | std::views::keys, [&](GroupId group) {
+      return (selector.all() || to_number(group) == selector.group()) &&
+             !holder.discarded_bases.contains(group);
+    });
+  }
+  return count;
+}
+
 size_t discard_kept_fragments(ClusterView& view, const proto::GroupSelector& selector) {
   size_t count = 0;
   for (HolderObservation& holder : view.get_fragments().get_holders() | std::views::values) {

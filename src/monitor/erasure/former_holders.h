@@ -30,5 +30,7 @@ void forget_former_holder(ClusterView& view, NodeId node);
 size_t count_kept_fragment_groups(const ClusterView& view, NodeId node);
 // Lets the holders erase those fragments. Returns the number of pairs of a node and a group.
 size_t discard_kept_fragments(ClusterView& view, const proto::GroupSelector& selector);
+// What discard_kept_fragments() would return.
+size_t count_kept_fragment_ranges(const ClusterView& view, const proto::GroupSelector& selector);
 
 }  // namespace picket

@@ -346,14 +346,27 @@ size_t count_kept_copies(const ClusterView& view, NodeId node) {
   return count;
 }
 
+CommandResult preview_discard(const ClusterView& view, const proto::GroupSelector& selector) {
+  proto::AdminResult result;
+  visit_kept_copies(view, [&](NodeId node, GroupId group, const proto::ReplicaPosition& replica) {
+    if (!selector.all() && to_number(group) != selector.group()) return;
+    proto::KeptCopy& copy = *result.add_kept_copies();
+    copy.set_node(to_number(node));
+    copy.set_group(to_number(group));
+    copy.set_stored_group(replica.group());
+    set_version(copy, get_version(replica));
+  });
+  result.set_kept_fragment_range_count(count_kept_fragment_ranges(view, selector));
+  return result;
+}
+
 // Raising a loss's version releases this copy, and still protects a newer one on an absent disk.
 CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector& selector) {
   std::vector<std::pair<GroupId, Version>> copies;
-  visit_kept_copies(view, [&](NodeId, GroupId group, const proto::ReplicaPosition& replica) {
-    if (selector.all() || to_number(group) == selector.group()) {
-      copies.emplace_back(group, get_version(replica));
-    }
-  });
+  const CommandResult preview = preview_discard(view, selector);
+  for (const proto::KeptCopy& copy : preview->kept_copies()) {
+    copies.emplace_back(GroupId{copy.group()}, get_version(copy));
+  }
   for (const auto& [group, version] : copies) {
     if (Status status = check_local_splits(view, group); !status.ok()) return status;
   }
@@ -424,8 +437,10 @@ void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
   if (kept_count != 0) {
     status.add_problems(fmt::format(
         "{} kept copies hold writes that their groups went on without (such as {}), and their "
-        "nodes hold no current replica of those groups: save the writes with `picket read-copy`, "
-        "then run `picket discard-copies --all`",
+        "nodes hold no current replica of those groups: save the writes with `picket read-copy "
+        "DATA_DIR --all` on each such node, then run `picket discard-copies --all`. With "
+        "--dry-run, "
+        "that lists the copies",
         kept_count, example));
   }
 }

@@ -16,6 +16,7 @@ CommandResult declare_nodes_lost(ClusterView& view, std::span<const NodeId> node
 // Continues each selected group that is blocked from its newest reachable copy alone.
 CommandResult accept_loss(ClusterView& view, const proto::GroupSelector& selector);
 CommandResult preview_loss(const ClusterView& view, const proto::GroupSelector& selector);
+CommandResult preview_discard(const ClusterView& view, const proto::GroupSelector& selector);
 CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector& selector);
 
 // Adds the blocked groups and the kept copies, each with the command that resolves it.
