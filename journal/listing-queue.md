@@ -36,3 +36,25 @@ With 40,000 groups on the same two cores, gets fail even without a listing, with
 the loop beyond the probe timeout, the node loses its 6,667 primaries, and the new map wakes every group again. Three changes reduced the
 ticks, but did not end that: idle groups skip more of them above 1,000 replicas, and neither listings nor body recovery wake them.
 `find_archive_start` (14 to 25% of the CPU) and the totals in each report (10%) are the next candidates. It was not repeated on an idle machine.
+
+## A budget for listings of many groups
+
+Once those nodes were stable, five listings a second still took all of the two cores. `ListingBudget` is a token bucket of seeks, whose rate follows the loop's delay.
+The client also gives a request for thousands of groups more time before it asks the backups, which would scan the same groups again.
+
+Three runs on an idle machine, with the three builds side by side on two cores each. No get or put failed. The two changes were not timed apart.
+
+| Build | GET p99 beside listings, ms | Without listings | Failed listings of 75 |
+| --- | --- | --- | --- |
+| Both changes disabled | 852, 934, 311 | 11, 30, 19 | 75, 74, 69 |
+| **At least 5,000 seeks a second** | 100, 225, 30 | 14, 26, 68 | 75, 71, 69 |
+| At least 1,500 | 104, 180, 135 | 59, 48, 23 | 74, 74, 75 |
+
+A lower minimum gains nothing, so the tail comes from single listings and not from their rate. [The bug's page](bugs/listings-at-20000-replicas.md) has the suspects.
+On a busy machine, 51 gets and puts failed without the budget, and none in three runs with it.
+
+- **The cost:** Beside gets and puts, a node with 6,667 primaries starts at 0.7 pages a second, and needs about 20 s to reach ten.
+- **Only above 256 groups.** Refusals are unfair to a client that competes with closed loops, and the queue serves smaller listings fairly.
+- **Failed: a rate that starts at its maximum.** The first listings saturated the cores before any tick was late, and nodes lost their primaries. So the rate grows only while it is used.
+- **Ranks gave less than we expected.** A listing needs every node, so all nodes prefer the same ones, by a hash. With a minimum of 10,000, 13 and 19 of 60 listings
+  succeeded on a busy machine. With 5,000, hardly any do. No run omitted the ranks.

@@ -11,8 +11,15 @@ The changes within a row were not timed apart. On two cores that other programs 
 
 - **The report** looked up each replica's missing bodies and objects: about 10 ms, by the profile.
 - **The collapse** began with any map, which wakes every group. The next tick outlasted the probe timeout, and the handover's map woke them again.
-- **What remains:** The scans alone need about both cores. Late listings then go to the backups, which hold them until they have applied the primary's entries, and
-  check all their groups again at each retry: 22% of the CPU. Requests for positions and the application of a map also visit every group in one iteration.
-  The scan's lower priority probably does not count against other processes, because the kernel's autogroups were on.
+- **The scans** alone needed about both cores. Late listings then went to the backups, which checked all their groups again at each retry: 22% of the CPU.
+  [A budget](../listing-queue.md#a-budget-for-listings-of-many-groups) now bounds both.
 
-No test expects this failure, because it is one of timing.
+## What remains
+
+With the budget, GET p99 beside the listings is 30 to 225 ms, and no get or put fails. The target, twice the p99 without listings, held in one run of three.
+
+- A request for positions, and a listing at a backup, visit all their groups in one iteration of the loop.
+  `ListingQueue.KnownIssueRequestForManyPositionsTakesSeveralIterations` is the expected failure.
+- A scan is one job, and all six nodes start theirs together. That probably saturates both cores for about 300 ms. Its lower priority probably does not count against other
+  processes, because the kernel's autogroups were on. No test shows this, because it is one of timing. Scanning 256 groups at a time, with pauses, was not tried.
+- At least 69 of 75 listings time out, with or without the budget.

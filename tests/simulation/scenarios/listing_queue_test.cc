@@ -1,4 +1,6 @@
 // Listings wait or are refused, and displace no read or write.
+#include <gtest/gtest-spi.h>
+
 #include "base/storage_key.h"
 #include "node/listing_handler.h"
 #include "simulation/scenarios/scenario.h"
@@ -19,6 +21,7 @@ class ListingQueue : public Scenario {
     proto::ListRequest& list = *request.mutable_list();
     list.set_limit(1);
     list.set_may_be_unconfirmed(true);
+    list.set_asks_positions(asks_positions);
     list.set_prefix(make_storage_key(KeySpace::kObject, map.bucket_ids.at(kBucket), {}));
     for (uint32_t group = 0; std::cmp_less(list.groups_size(), group_count); ++group) {
       if (map.get_group(GroupId{group}).primary == p->get_id()) list.add_groups(group);
@@ -53,6 +56,7 @@ class ListingQueue : public Scenario {
     Scenario::TearDown();
   }
 
+  bool asks_positions = false;  // Of the injected listings.
   std::vector<uint64_t> answered_tags;
   std::vector<uint64_t> refused_tags;
 
@@ -112,6 +116,19 @@ TEST_F(ListingQueue, ListingOfManyGroupsTakesSeveralIterationsAndChecksEachRole)
   run_for(1s);
   EXPECT_EQ(answered_tags, (std::vector<uint64_t>{2, 1}));
   EXPECT_EQ(refused_tags, std::vector<uint64_t>{3});
+}
+
+// The request visits all of its groups in one iteration of the loop, so no other overtakes it.
+TEST_F(ListingQueue, KnownIssueRequestForManyPositionsTakesSeveralIterations) {
+  start_cluster({.group_count = 900});
+  record_replies();
+  asks_positions = true;
+  inject_listing(1, 280);
+  inject_listing(2);
+  run_for(1s);
+  ASSERT_EQ(answered_tags.size(), 2);
+  const uint64_t first_tag = answered_tags.front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_tag, 2), "first_tag");
 }
 
 TEST_F(ListingQueue, ListingsOfManyGroupsHaveABudgetOnlyBesideReads) {
