@@ -52,6 +52,11 @@ The test with the held byte passes with MinIO, and passed once with conda-forge'
 - SeaweedFS reports `EncodingType` `url` for uploads without encoding their keys, and answers ListParts of an aborted upload with 200.
   So a listed key matches in either form, and the check of a new destination sends a part instead.
 
+A tester then found two faults in this change:
+
+- While the destination was upgraded from 0.4.0, its kind changed with each response. An object of 17 MiB was read for one put, and then sent as both of its parts. A delivery now samples the kind once.
+- Any error on a tagged upload counted as a refusal of the tags, so a 503 left a version without them. Only 400 and 501 count now.
+
 ## Renamed keys
 
 All three stores turn `/lead` into `lead` without an error, so deleting the first at the source would delete the copy of the second. The first

@@ -64,8 +64,8 @@ struct ObjectInfo {
   // The latest write that added this version, changed its tags, or made the object noncurrent or
   // current again.
   Version change_version;
-  // When set_tags() last changed this version, or the clock's epoch if it never has.
-  std::chrono::system_clock::time_point tag_time;
+  // When this version was last tagged or promoted, or the clock's epoch if it never was.
+  std::chrono::system_clock::time_point change_time;
 };
 
 struct Object {

@@ -38,8 +38,7 @@ bool apply_unsent_delete(SiteBucket& source, SiteBucket& destination, const std:
   if (original && !original->is_promoted) return false;
   const std::optional<ObjectInfo> copy = find_object(destination, key);
   if (!copy || copy->modified_time >= failover_time) return false;
-  // A replication never promotes a version, so the second site has done that.
-  if (copy->tag_time >= failover_time || copy->is_promoted) {
+  if (copy->change_time >= failover_time) {
     fmt::print(stderr, "warning: kept {:?}: the second site has tagged or restored it\n", key);
     return false;
   }

@@ -83,12 +83,12 @@ void fill_version_change(const proto::WriteRequest& request, const VersionPositi
   proto::VersionState& state = *entry.mutable_object()->mutable_version_state();
   state.set_is_versioned(target.record.version_state().is_versioned());
   state.set_is_delete_marker(target.record.version_state().is_delete_marker());
+  state.set_change_time_us(time.time_since_epoch() / std::chrono::microseconds(1));
   proto::VersionChange& change = *entry.mutable_version_change();
   set_version(change, get_version(target.record));
   std::optional<Version> current = target.previous_object;
   if (!request.is_delete()) {
     state.set_tags(request.object().version_state().tags());
-    state.set_tag_time_us(time.time_since_epoch() / std::chrono::microseconds(1));
     current = target.record.is_current() ? std::optional(get_version(target.record)) : std::nullopt;
   }
   change.set_changes_current(target.record.is_current() || current.has_value());

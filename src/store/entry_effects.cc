@@ -64,7 +64,7 @@ void set_tags(const proto::LogEntry& entry, std::string_view storage_key, RowEdi
   if (!row) return;
   proto::VersionState& state = *row->mutable_version_state();
   state.set_tags(entry.object().version_state().tags());
-  state.set_tag_time_us(entry.object().version_state().tag_time_us());
+  state.set_change_time_us(entry.object().version_state().change_time_us());
   if (!PICKET_WEAKENED("tags_keep_change_version")) {
     state.set_tag_epoch(entry.object().epoch());
     state.set_tag_sequence(entry.object().sequence());
@@ -137,6 +137,8 @@ void change_version(const proto::LogEntry& entry, RowEditor& rows) {
   if (!promoted) return;
   PICKET_COVER("version_promoted");
   set_move_version(*promoted, get_version(entry.object()));
+  promoted->mutable_version_state()->set_change_time_us(
+      entry.object().version_state().change_time_us());
   rows.set_row(key, std::move(promoted));
 }
 

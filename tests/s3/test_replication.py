@@ -395,6 +395,34 @@ def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, star
             assert "does not exist" in apply_deletes(clusters[1], failover_time, EXIT_NOT_FOUND)
 
 
+def test_apply_deletes_keeps_a_copy_only_if_it_was_promoted_after_the_failover(replication,
+                                                                               clusters):
+    remote, bucket = replication.remote, replication.bucket
+    remote.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+
+    def promote_copy(key):
+        version_id = remote.put_object(Bucket=bucket, Key=key, Body=b"newer")["VersionId"]
+        remote.delete_object(Bucket=bucket, Key=key, VersionId=version_id)
+
+    keys = ("after", "before")
+    for key in keys:
+        replication.put_object(key)
+    is_down = threading.Event()
+    with replication.intercept_requests(
+            lambda _, forward: UNAVAILABLE_RESPONSE if is_down.is_set() else forward()):
+        replication.run("create")
+        replication.wait_until_delivered()
+        is_down.set()
+        for key in keys:
+            replication.delete_object(key)
+        promote_copy("before")
+        failover_time = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        promote_copy("after")
+        replication.run("apply-deletes", "--remote-config", clusters[1].config,
+                        "--failover-time", failover_time)
+        assert replication.list_remote_keys() == ["after"]
+
+
 def test_apply_deletes_replaces_the_copy_of_a_destroyed_version(replication, clusters):
     s3, bucket = replication.s3, replication.bucket
     s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})

@@ -1,5 +1,6 @@
 #include "gateway/replication/key_copier.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "config/status_error.h"
 #include "gateway/operations/object_attributes.h"
@@ -61,6 +62,7 @@ Task<> KeyCopier::abort_earlier_uploads(const KeyCopy& copy) {
 
 Task<> KeyCopier::copy_key(KeyCopy& copy) {
   co_await remote_.identify_server();
+  copy.is_picket = remote_.is_picket();
   for (int change_count = 1;; ++change_count) {
     try {
       co_return co_await copy_present_state(copy);
@@ -114,15 +116,14 @@ Task<> KeyCopier::write_copy(KeyCopy& copy, SourceObject& source) {
   if (copy.may_be_equal) state = co_await compare_copy(source, remote_);
   if (state == CopyState::kEqual) co_return;
   const ObjectInfo& info = source.get_info();
-  const bool is_picket = remote_.is_picket();
   // F8: PutObjectTagging has a body, so another store gets new tags with the whole object.
   const bool sends_object_for_tags =
-      is_picket ? copy.is_from_sync
-                : !info.tags.empty() && !PICKET_WEAKENED("replica_puts_late_tags");
+      copy.is_picket ? copy.is_from_sync
+                     : !info.tags.empty() && !PICKET_WEAKENED("replica_puts_late_tags");
   if (state == CopyState::kHasOtherTags && !sends_object_for_tags) {
     co_return co_await put_tags(copy, info.tags);
   }
-  if (!is_picket) co_return co_await write_foreign_copy(copy, source, state);
+  if (!copy.is_picket) co_return co_await write_foreign_copy(copy, source, state);
   const bool has_sent_tags = co_await send_object(copy, source);
   if (!has_sent_tags && !info.tags.empty()) co_await put_tags(copy, info.tags);
 }
@@ -131,8 +132,8 @@ Task<> KeyCopier::write_foreign_copy(KeyCopy& copy, SourceObject& source, CopySt
   const ObjectInfo& info = source.get_info();
   try {
     co_await send_object(copy, source);
-  } catch (const StatusError& error) {
-    if (error.get_code() != StatusCode::kInvalidArgument || copy.lease.has_unknown_outcome ||
+  } catch (const ResponseError& error) {
+    if ((error.http_status != 400 && error.http_status != 501) || copy.lease.has_unknown_outcome ||
         info.tags.empty() || state == CopyState::kHasOtherTags) {
       throw;
     }
@@ -150,7 +151,7 @@ Task<bool> KeyCopier::send_object(KeyCopy& copy, SourceObject& source) {
   const ObjectInfo& info = source.get_info();
   uint64_t limit_bytes =
       runtime_.get_time() < limit_end_time_ ? put_limit_bytes_ : kMaxRequestBytes;
-  if (!remote_.is_picket()) limit_bytes = kPartBytes;
+  if (!copy.is_picket) limit_bytes = kPartBytes;
   const bool is_multipart = info.size > limit_bytes || (info.part_count > 0 && info.size > 0);
   return is_multipart ? upload_copy(copy, source) : put_copy(copy, source);
 }
@@ -167,21 +168,20 @@ Task<> KeyCopier::delete_copy(KeyCopy& copy) {
 
 bool KeyCopier::add_attributes(FieldList& headers, const KeyCopy& copy,
                                const ObjectInfo& info) const {
-  headers = make_metadata_headers(info, remote_.is_picket());
+  headers = make_metadata_headers(info, copy.is_picket);
   std::string tags = format_tagging_header(info.tags);
   size_t byte_count = tags.size() + info.etag.size() * 2;
   for (const Field& header : headers) byte_count += header.value.size();
-  if (tags.empty() || copy.omits_tags ||
-      (remote_.is_picket() && byte_count > kMaxAttributeHeaderBytes))
+  if (tags.empty() || copy.omits_tags || (copy.is_picket && byte_count > kMaxAttributeHeaderBytes))
     return false;
   headers.add_field("x-amz-tagging", std::move(tags));
   return true;
 }
 
 // The destination verifies the uploader's own checksum, and stores it.
-void KeyCopier::add_body_attributes(HttpRequest& request, const ObjectInfo& info,
-                                    bool has_checksum) const {
-  if (!remote_.is_picket()) return;
+void KeyCopier::add_body_attributes(HttpRequest& request, const KeyCopy& copy,
+                                    const ObjectInfo& info, bool has_checksum) const {
+  if (!copy.is_picket) return;
   FieldList& headers = request.head.headers;
   headers.add_field(std::string(kReplicaEtagHeader), encode_base64(get_copy_etag(info)));
   if (Checksum checksum = load_object_checksum(info); has_checksum && checksum.kind != nullptr) {
@@ -195,12 +195,12 @@ Task<bool> KeyCopier::put_copy(KeyCopy& copy, SourceObject& source) {
   const UploadWindow::Share share = co_await window_->acquire_bytes(byte_count);
   SourceRange body = co_await source.read_whole_object();
   // F8: nothing could stop the late body of a put at another store.
-  if (!remote_.is_picket() && info.size > 0 && !PICKET_WEAKENED("replica_puts_late_body")) {
+  if (!copy.is_picket && info.size > 0 && !PICKET_WEAKENED("replica_puts_late_body")) {
     co_return co_await upload_copy(copy, source, &body);
   }
   HttpRequest request = remote_.make_request("PUT", copy.key);
   const bool has_tags = add_attributes(request.head.headers, copy, info);
-  add_body_attributes(request, info, load_object_checksum(info).get_type() == "FULL_OBJECT");
+  add_body_attributes(request, copy, info, load_object_checksum(info).get_type() == "FULL_OBJECT");
   set_body(request, std::move(body));
   const TimePoint start_time = runtime_.get_time();
   try {
@@ -232,11 +232,12 @@ Task<> KeyCopier::put_tags(KeyCopy& copy, const Tags& tags) {
 Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source, const SourceRange* body) {
   const ObjectInfo& info = source.get_info();
   PartLayout layout = co_await source.plan_parts();
+  PICKET_CHECK(body == nullptr || layout.ranges.size() == 1);
   Upload upload{copy, source, std::move(layout), body};
   FieldList headers;
   const bool has_tags = add_attributes(headers, copy, info);
   const Checksum checksum = load_object_checksum(info);
-  const bool has_checksum = remote_.is_picket() && checksum.kind != nullptr &&
+  const bool has_checksum = copy.is_picket && checksum.kind != nullptr &&
                             (checksum.get_type() == "COMPOSITE" ? upload.layout.is_original
                                                                 : is_crc(checksum.kind->algorithm));
   if (has_checksum) {
@@ -312,7 +313,7 @@ Task<> KeyCopier::complete_upload(Upload& upload, bool has_checksum) {
   HttpRequest request = remote_.make_request("POST", upload.copy.key);
   request.head.query.add_field("uploadId", upload.id);
   request.body = {Buffer::from_string(document.finish_document())};
-  add_body_attributes(request, upload.source.get_info(), has_checksum);
+  add_body_attributes(request, upload.copy, upload.source.get_info(), has_checksum);
   const HttpResponse response = co_await remote_.send_write(request, upload.copy.lease);
   remote_.require_success(request, response);
 }

@@ -14,6 +14,8 @@ struct KeyCopy {
   bool may_be_equal = false;
   // A sync gives a Picket cluster other tags with a new version, so that versioning keeps the old.
   bool is_from_sync = false;
+  // Sampled once, because the gateways of a cluster that is being upgraded answer differently.
+  bool is_picket = false;
   bool omits_tags = false;  // The destination has refused the object with its tags.
   KeyLimits limits = 0;
   WriteLease lease;
@@ -46,7 +48,8 @@ class KeyCopier {
   Task<bool> upload_copy(KeyCopy& copy, SourceObject& source, const SourceRange* body = nullptr);
   Task<> put_tags(KeyCopy& copy, const Tags& tags);
   bool add_attributes(FieldList& headers, const KeyCopy& copy, const ObjectInfo& info) const;
-  void add_body_attributes(HttpRequest& request, const ObjectInfo& info, bool has_checksum) const;
+  void add_body_attributes(HttpRequest& request, const KeyCopy& copy, const ObjectInfo& info,
+                           bool has_checksum) const;
 
   struct Upload;
   Task<> upload_parts(Upload& upload);

@@ -159,7 +159,8 @@ Status RemoteBucket::describe_failure(const HttpRequest& request,
 }
 
 void RemoteBucket::require_success(const HttpRequest& request, const HttpResponse& response) const {
-  if (!response.is_success()) throw StatusError(describe_failure(request, response));
+  if (!response.is_success())
+    throw ResponseError(describe_failure(request, response), response.status);
 }
 
 Task<> RemoteBucket::identify_server() {

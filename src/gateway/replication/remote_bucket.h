@@ -13,6 +13,7 @@
 #include <functional>
 #include <optional>
 
+#include "config/status_error.h"
 #include "gateway/auth/request_signer.h"
 #include "gateway/feed/http_client.h"
 #include "picket/client.h"
@@ -26,6 +27,13 @@ inline constexpr Duration kMaxReplicaWriteTime = std::chrono::seconds(30);
 struct WriteLease {
   std::function<TimePoint()> get_end_time;
   bool has_unknown_outcome = false;  // A write got no definite answer.
+};
+
+// The destination has answered with a status that is no success.
+struct ResponseError : StatusError {
+  ResponseError(const Status& status, unsigned code) : StatusError(status), http_status(code) {}
+
+  unsigned http_status;
 };
 
 struct RemotePage {

@@ -33,8 +33,8 @@ uint64_t hash_row(std::string_view key, const Row& row) {
   }
   if (!row.has_version_state()) return hash;
   const auto& state = row.version_state();
-  if (state.tag_time_us() != 0) {
-    hash = hash_numbers<2>({hash, static_cast<uint64_t>(state.tag_time_us())});
+  if (state.change_time_us() != 0) {
+    hash = hash_numbers<2>({hash, static_cast<uint64_t>(state.change_time_us())});
   }
   return hash_numbers<8>({hash, state.is_versioned(), state.is_delete_marker(), state.move_epoch(),
                           state.move_sequence(), state.tag_epoch(), state.tag_sequence(),

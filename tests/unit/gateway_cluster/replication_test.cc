@@ -511,6 +511,41 @@ TEST(Replication, BacklogSurvivesALongOutageWithASplitAndRestarts) {
   EXPECT_EQ(sites.store.bodies, expected);
 }
 
+TEST(Replication, TransientErrorLeavesNoCopyWithoutItsTags) {
+  Sites sites;
+  sites.create_replication();
+  ASSERT_TRUE(sites.wait_until_delivered());
+  size_t upload_count = 0;
+  sites.store.choose_fate = [&](const HttpRequest& request) {
+    if (request.head.method != "POST" || !request.head.query.contains("uploads"))
+      return Fate::kServed;
+    EXPECT_TRUE(request.head.headers.contains("x-amz-tagging"));
+    return ++upload_count == 1 ? Fate::kForbidden : Fate::kServed;
+  };
+  sites.put("key", "body", {.tags = {{"a", "1"}}});
+  ASSERT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.tags["key"], "a=1");
+}
+
+// As while a load balancer mixes gateways of 0.4.0 with newer ones.
+TEST(Replication, CopyIsWholeAlthoughTheKindOfServerChanges) {
+  Sites sites;
+  sites.store.is_picket = true;
+  sites.create_replication();
+  ASSERT_TRUE(sites.wait_until_delivered());
+  const std::string body(kPartBytes + 1, 'a');
+  // The large object waits for its share of the window, while a response changes the kind.
+  sites.store.choose_fate = [&](const HttpRequest& request) {
+    if (is_object_write(request)) sites.store.is_picket = false;
+    return Fate::kServed;
+  };
+  sites.store.get_latency = [](const auto& request) { return is_object_write(request) ? 5s : 0s; };
+  sites.put("small", "body");
+  sites.put("large", body);
+  ASSERT_TRUE(sites.wait_until_delivered());
+  EXPECT_EQ(sites.store.bodies["large"].size(), body.size());
+}
+
 TEST(Replication, WriteOvertakesTheInitialCopy) {
   Sites sites;
   for (int index = 0; index < 200; ++index) sites.put(std::to_string(index), "body");
