@@ -122,25 +122,29 @@ Status BodyDirectory::check_moved_files(const disk_format::Checkpoint& checkpoin
   const std::map<uint64_t, uint64_t> first_checksums = list_first_checksums(log);
   std::multimap<uint64_t, Segment> files = duplicate_files_;
   files.insert(segments.extents.begin(), segments.extents.end());
-  std::string foreign_name;
+  std::map<uint64_t, std::string> foreign_names;
+  // Another replica may start with the same body, so that excuses only the files with its id.
+  std::vector<uint64_t> matched_ids;
   for (const auto& [id, segment] : files) {
-    std::optional<bool> is_own;
     if (const auto row = rows.find(id); row != rows.end() && row->second.salt() != 0) {
-      is_own = row->second.salt() == segment.name.salt;
+      if (row->second.salt() == segment.name.salt) return {};
+      foreign_names[id] = segment.file_name;
     } else if (const auto logged = first_checksums.find(id); logged != first_checksums.end()) {
       const auto checksum = read_first_checksum(context_.body_queue->get_disk(), segment);
-      if (checksum) is_own = *checksum == logged->second;
+      if (checksum == logged->second) {
+        matched_ids.push_back(id);
+      } else if (checksum) {
+        foreign_names[id] = segment.file_name;
+      }
     }
-    if (!is_own) continue;
-    if (*is_own) return {};
-    foreign_name = segment.file_name;
   }
-  if (foreign_name.empty()) return {};
+  for (const uint64_t id : matched_ids) foreign_names.erase(id);
+  if (foreign_names.empty()) return {};
   return {
       StatusCode::kInvalidArgument,
       fmt::format("body_dir has no owner yet, and data_dir knows none of its files, but another "
                   "file with the id of {}: set both to the directories of one node",
-                  foreign_name)};
+                  foreign_names.begin()->second)};
 }
 
 void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileRows& rows,

@@ -33,7 +33,7 @@ class BodyDirectory {
   // belongs to another cluster, or to another than `node`, which defaults to that of `boot`.
   Status load(std::optional<NodeId> node, const disk_format::Boot& boot, FoundSegments& segments);
   // Directly after a move, neither directory names the other. Fails if a file then contradicts
-  // `rows` or `log`, which must be current, and none matches them. A file that they do not name
+  // `rows` or `log`, which must be current, and none has a row's salt. A file that they do not name
   // proves nothing: it may be dead, or an orphan of a lost index.
   Status check_moved_files(const disk_format::Checkpoint& checkpoint, const FileRows& rows,
                            const std::vector<ScannedItem>& log, const FoundSegments& segments);

@@ -365,6 +365,13 @@ TEST_P(WrongMoves, AnotherNodesFilesAreRefusedAndUnchanged) {
   EXPECT_EQ(check_objects(state, state.body_files), "");
 }
 
+TEST(ReplicaFiles, AreRefusedByTheirSaltsAlthoughTheirBodiesMatchTheLog) {
+  NodeHistory own_node(1);
+  own_node.restore_state(own_node.run_origin(Origin::kMoveAfterCrash),
+                         NodeHistory(2).run_origin(Origin::kMoveAfterCrash).body_files);
+  EXPECT_THAT(own_node.try_open().message(), HasSubstr("data_dir knows none of its files"));
+}
+
 // As after a restore into a directory that was not empty.
 TEST_P(WrongMoves, AnotherNodesFilesBesideTheRightOnesAreKept) {
   const DirectoryState state = run_origin(GetParam());
