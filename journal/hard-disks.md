@@ -59,7 +59,9 @@ It found these faults.
 An unknown file proves nothing. The start now refuses only a contradiction: a file with a known id and another salt, or another first body than the log names.
 Without any check, S32 would still keep the bodies, but the swap would cost two refills of 42 hours. So the check stays.
 
-Two limits remain. Foreign files whose ids the index does not have become orphans. And until the first token is stored, only lengths are evidence:
+An equal first body proves nothing either, because replicas have equal bodies. A node whose index has no salt yet can therefore [accept a replica's files](bugs/moved-files-of-a-replica.md).
+
+Two more limits remain. Foreign files whose ids the index does not have become orphans. And until the first token is stored, only lengths are evidence:
 a moved file has had its full length from the start, so only a read or a scrub finds what an earlier copy of it lacks.
 Reading every body at the move would close that, for 21 hours as an incomplete copy.
 
@@ -83,6 +85,17 @@ A second device was not enough. A thumbnail still waited for a photo in two plac
 - **The group's log.** Entries commit in order, so a thumbnail behind a photo waited for that photo's seek and queue. The members now write a photo before it gets its version, and
   its entry takes the finished extent. A refused write leaves a dead extent, so at most 64 MiB are written ahead.
 - **The client's window.** A read that waited for the disk looked like a queue in the node, and was hedged, which cost a second seek. The node now announces the body and its expected delay before the read.
+
+A release build on an otherwise unused machine still misses twice the p99.9 alone, which is 1 to 2 ms for GET. The first guess, that other work had caused the miss, was wrong.
+To locate the rest, a second process sent 300 thumbnail requests a second to three nodes, in runs of 40 s. These are p99.9s in ms, beside originals:
+
+| Device | GET from the photos' clients | GET from the second process | PUT from the photos' clients | PUT from the second process |
+| --- | --- | --- | --- | --- |
+| Simulated, two runs | 3.1, 4.0 | 2.2, 2.9 | 4.1, 4.5 | 2.4, 3.2 |
+| None, one run | 2.4 | 2.4 | 3.6 | 3.7 |
+
+The second process is no slower with the device. With it, sharing a client costs about 1 ms. The rest matches the [miss without a body directory](bulk-threads.md).
+Neither part was traced to a line, and nothing was changed.
 
 ## Erasure in place
 
