@@ -3,6 +3,7 @@
 // Each directory is empty, old, as the first start with the other one finds it, torn by a power
 // loss at any operation of that start, or current. The state file of body_dir may be damaged too.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.h"
 #include "unit/store/simulated_store.h"
@@ -370,6 +371,25 @@ TEST(ReplicaFiles, AreRefusedByTheirSaltsAlthoughTheirBodiesMatchTheLog) {
   own_node.restore_state(own_node.run_origin(Origin::kMoveAfterCrash),
                          NodeHistory(2).run_origin(Origin::kMoveAfterCrash).body_files);
   EXPECT_THAT(own_node.try_open().message(), HasSubstr("data_dir knows none of its files"));
+}
+
+class UnindexedFiles : public DirectoryPairs {};
+
+// Also follows the workaround in docs/known-issues.md.
+TEST_F(UnindexedFiles, KnownIssueAReplicaTakesThemAsItsOwn) {
+  const DirectoryState state = run_origin(Origin::kMoveWithoutCheckpoint);
+  NodeHistory replica(2);
+  replica.restore_state(replica.run_origin(Origin::kMoveWithoutCheckpoint), state.body_files);
+  const bool is_refused = !replica.try_open().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  replica.world.run_for(settings.erase_time);
+  replica.stop_process();
+  sim::DiskImage files = replica.body_disk.get_image();
+  ASSERT_EQ(files.erase("body-state"), 1);
+  restore_state(state, files);
+  restart();
+  apply_recovered_entries();
+  EXPECT_EQ(check_objects(state, state.body_files), "");
 }
 
 // As after a restore into a directory that was not empty.
