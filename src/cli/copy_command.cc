@@ -326,8 +326,13 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
       is_lost = is_lost || is_known_lost(get_group(chunk), get_version(chunk));
     }
   }
-  const bool is_unknown =
-      !is_lost && (has_lost_chunk || may_be_lost(get_group(record), info.version));
+  const bool may_have_lost_put = has_lost_chunk || may_be_lost(get_group(record), info.version);
+  const Version tag_version{Epoch{record.version_state().tag_epoch()},
+                            record.version_state().tag_sequence()};
+  const bool is_tagged = is_in_copy && !may_have_lost_put && tag_version > info.version &&
+                         may_be_lost(get_group(record), tag_version);
+  if (is_tagged) is_lost = is_known_lost(get_group(record), tag_version);
+  const bool is_unknown = !is_lost && (may_have_lost_put || is_tagged);
   if (arguments_.all && !is_lost && !is_unknown) return;
   // Keys may be any bytes, and a version is unique only within its group.
   const std::string file =
@@ -341,6 +346,7 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
                  {"file", file}});
   if (saves_objects() && !info.is_delete_marker)
     save_object(record, attributes, is_in_copy, object);
+  if (is_tagged) object["state"] = "tagged";
   const char* lost_text = is_lost ? "yes" : "no";
   rows_.push_back({format_version(info.version), is_unknown ? "unknown" : lost_text,
                    object["state"], fmt::to_string(info.size), file,
