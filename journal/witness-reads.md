@@ -44,7 +44,7 @@ The later commit also lacks the bookkeeping of leases, so the gain is not the wi
 Puts got slower in the closed loop, which now sends a quarter more of them to the same disk. That cause was not isolated. At a low rate,
 nodes receive and send 6.7 packets for each request of the usual mix.
 
-With 12 nodes on all 32 cores and thumbnails, the library gains 1.4 times and S3 only 1.1 times ([results](../docs/results.md#reads-in-one-round-trip)).
+With 12 nodes on all 32 cores and thumbnails, the library gains 1.4 times and S3 only 1.1 times ([results](../docs/results.md#with-32-cores-and-at-a-light-load)).
 The gateway's own work limits that path. Leases in 0.3.0 were 1.4 and 1.3 times as fast as 0.4.0, in separate runs.
 
 ## Details that mattered
