@@ -482,3 +482,47 @@ def test_read_copy_saves_coded_bodies_that_the_group_has_lost(start_cluster, tmp
         lambda status: "keep fragments" not in " ".join(status["problems"]) and sum(
             node["fragment_bytes"] for node in status["nodes"] if node["up"]) < 3.1 * MIB,
         "the kept fragments are erased")
+
+
+def test_discard_of_an_older_copy_keeps_the_fragments_of_a_newer_one(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=8, racks=8, monitors=1, groups=1, settings=SETTINGS)
+    photos = Photos(cluster)
+    members = newest, older, oldest = get_member_nodes(describe_groups(cluster)[0])
+    directories = {node_id: Path(cluster.get_process("node", node_id)["data_dir"])
+                   for node_id in members}
+    start_coding(cluster, "2+4")
+    for node_id in (oldest, older, newest):
+        photos.put_object(f"photo{node_id}", MIB)
+        wait_for_coded_bytes(cluster, photos.count_large_bytes())
+        if node_id != newest:
+            cluster.scrub()
+            cluster.inject_fault("kill", f"node:{node_id}", graceful=True)
+            subprocess.run(["cp", "--archive", "--sparse=always", directories[node_id],
+                            tmp_path / f"old{node_id}"], check=True)
+            cluster.inject_fault("restart", f"node:{node_id}")
+    cluster.scrub()
+
+    inject_faults(cluster, "kill", members)
+    for node_id in (older, oldest):
+        shutil.rmtree(directories[node_id])
+        (tmp_path / f"old{node_id}").rename(directories[node_id])
+    cluster.inject_fault("restart", f"node:{oldest}")
+    wait_until(lambda: cluster.run("accept-loss", 0, "--confirm-data-loss",
+                                   expected_code=None).returncode == 0, "the loss is accepted")
+    cluster.run("node", "out", f"node:{newest}")
+    cluster.inject_fault("restart", f"node:{older}")
+
+    def preview_discard():
+        return cluster.run_json("discard-copies", "--all", "--dry-run")
+
+    wait_until(lambda: preview_discard()["kept_copies"]
+               and preview_discard()["kept_fragment_range_count"] >= 3,
+               "the older copy and the fragments are kept")
+    assert b"a newer copy may name them" in cluster.run(
+        "discard-copies", "--all", "--confirm-data-loss").stdout
+    assert preview_discard()["kept_fragment_range_count"] > 0
+    listing = cluster.run_json("read-copy", directories[newest], 0, "--output", tmp_path / "saved")
+    assert {(item["key"], item["version_id"]): (tmp_path / "saved" / item["file"]).read_bytes()
+            for item in listing["objects"]} == photos.bodies
+
+    cluster.run("discard-copies", "--all", "--confirm-data-loss")

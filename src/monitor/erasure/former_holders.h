@@ -29,8 +29,11 @@ void forget_former_holder(ClusterView& view, NodeId node);
 // E5: the groups of which `node` keeps fragments that no list names.
 size_t count_kept_fragment_groups(const ClusterView& view, NodeId node);
 // Lets the holders erase those fragments. Returns the number of pairs of a node and a group.
-size_t discard_kept_fragments(ClusterView& view, const proto::GroupSelector& selector);
-// What discard_kept_fragments() would return.
+// `discarded_versions` has the end of each group's newest copy that is discarded with them. A range
+// with a later base stays, because an absent copy may name its fragments.
+size_t discard_kept_fragments(ClusterView& view, const proto::GroupSelector& selector,
+                              const std::map<GroupId, Version>& discarded_versions);
+// The ranges that are kept, and not discarded.
 size_t count_kept_fragment_ranges(const ClusterView& view, const proto::GroupSelector& selector);
 
 }  // namespace picket

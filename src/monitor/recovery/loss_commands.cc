@@ -95,7 +95,7 @@ Status check_answers(const ClusterView& view, GroupId group) {
     if (map.get_node(id).up && !has_answered) {
       return {StatusCode::kConditionFailed,
               fmt::format("node {} may hold the newest copy of group {} and has not reported it: "
-                          "try again, upgrade or stop that node, or declare it lost",
+                          "try again, upgrade or stop that node, or declare it lost if it is down",
                           to_number(id), to_number(group))};
     }
   }
@@ -122,6 +122,13 @@ Result<Choice> choose_copy(const ClusterView& view, GroupId group) {
     if (!best || get_rank(choice) > get_rank(*best)) best = std::move(choice);
   }
   if (!best) return Status(StatusCode::kUnavailable, "no node is up");
+  // A dead node stays up if no peer is left to accuse it.
+  if (view.get_silence(best->node) >= 2 * view.get_report_timeout()) {
+    return Status(StatusCode::kConditionFailed,
+                  fmt::format("node {0} has the best copy of group {1}, but does not report: start "
+                              "it, or run `picket node lost node:{0}`",
+                              to_number(best->node), to_number(group)));
+  }
   return *std::move(best);
 }
 
@@ -370,7 +377,11 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
   for (const auto& [group, version] : copies) {
     if (Status status = check_local_splits(view, group); !status.ok()) return status;
   }
-  const size_t fragment_count = discard_kept_fragments(view, selector);
+  std::map<GroupId, Version> last_versions;
+  for (const auto& [group, version] : copies) {
+    last_versions[group] = std::max(last_versions[group], version);
+  }
+  const size_t fragment_count = discard_kept_fragments(view, selector, last_versions);
   if (copies.empty() && fragment_count == 0) {
     return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
   }
@@ -384,6 +395,12 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
   }
   std::string text = fmt::format("discarded {} kept copies", copies.size());
   if (fragment_count != 0) text += fmt::format(" and {} ranges of kept fragments", fragment_count);
+  if (const size_t kept_count = count_kept_fragment_ranges(view, selector); kept_count != 0) {
+    text += fmt::format(
+        "; {} ranges of fragments stay, because a newer copy may name them: repeat the command "
+        "once no other disk can return",
+        kept_count);
+  }
   view.get_draft().add_event(text);
   return make_message_result(text);
 }

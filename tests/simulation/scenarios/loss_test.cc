@@ -102,6 +102,22 @@ TEST_F(Losses, TwoRolledBackMembersBlockTheGroupUntilTheLossIsAccepted) {
   expect_values(values);
 }
 
+// No peer is left to accuse the last node, so the map keeps it up.
+TEST_F(Losses, NoGroupContinuesFromASilentNode) {
+  start_cluster();
+  put_object("key");
+  for (NodeServer* node : {b, c}) node->kill();
+  wait_until([&] { return !is_up(*b) && !is_up(*c); });
+  run_for(5s);
+  p->kill();
+  run_for(15s);
+  ASSERT_TRUE(is_up(*p));
+  const auto result = run_for_all_groups(&proto::AdminRequest::mutable_accept_loss);
+  EXPECT_THAT(result.status().message(), HasSubstr("but does not report: start it"));
+  for (NodeServer* node : {p, b, c}) node->start();
+  wait_until_clean();
+}
+
 // Only the monitors mark a member up, and S15 (b) lets a primary use no other.
 TEST_F(Losses, KnownIssueBackupThatResumesWithoutMonitorsCompletesNoQuorum) {
   start_cluster();
