@@ -92,6 +92,22 @@ def test_error_of_a_body_dir_raises_an_alert(tmp_path):
     subprocess.run(["promtool", "test", "rules", scenario], check=True)
 
 
+def test_data_dir_raises_an_alert_only_if_it_is_almost_full(tmp_path):
+    scenario = tmp_path / "scenario.yml"
+    scenario.write_text(json.dumps({
+        "rule_files": [str(PROMETHEUS_FILES / "alerts.yml")],
+        "tests": [{
+            "interval": "1m",
+            "input_series": [
+                {"series": "picket_store_data_dir_capacity_bytes", "values": "100 100"},
+                {"series": "picket_store_data_dir_available_bytes", "values": "16 14"}],
+            "promql_expr_test": [
+                {"expr": 'count(ALERTS{alertname="PicketDataDirAlmostFull"})',
+                 "eval_time": eval_time, "exp_samples": samples}
+                for eval_time, samples in (("0m", []), ("1m", [{"labels": "{}", "value": 1}]))]}]}))
+    subprocess.run(["promtool", "test", "rules", scenario], check=True)
+
+
 def test_every_alert_is_in_the_manual():
     names = re.findall(r"- alert: (\w+)", (PROMETHEUS_FILES / "alerts.yml").read_text())
     manual = (REPOSITORY / "docs/monitoring.md").read_text()
@@ -121,8 +137,10 @@ def test_alerts_follow_failures(cluster, query_prometheus):
     def get_alert_names():
         return {alert["labels"]["alertname"] for alert in query_prometheus("alerts")["alerts"]}
 
+    # That alert follows the file system of this test, and has its own test above.
     wait_until(lambda: query_prometheus("query?query=picket_cluster_groups")["result"]
-               and not get_alert_names(), "the healthy cluster is scraped, with no alert")
+               and not get_alert_names() - {"PicketDataDirAlmostFull"},
+               "the healthy cluster is scraped, with no alert")
     cluster.inject_fault("kill", "rack:0")
     expected = {"PicketNodesDown", "PicketNodesFailed", "PicketGroupsDegraded",
                 "PicketServerNotReady"}
