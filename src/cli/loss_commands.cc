@@ -76,7 +76,7 @@ void list_kept_copies(Session& session, const LossArguments& arguments) {
                        {"kept_fragment_range_count", result.kept_fragment_range_count()}});
   }
   if (!copies.empty()) print_table(rows);
-  fmt::print("would discard {} kept copies and {} ranges of kept fragments\n", copies.size(),
+  fmt::print("would discard {} kept copies and up to {} ranges of kept fragments\n", copies.size(),
              result.kept_fragment_range_count());
 }
 

@@ -180,7 +180,7 @@ void add_set_problems(const ClusterView& view, const GroupTallies& tallies,
   if (node_count == 0) return;
   status.add_problems(fmt::format(
       "{} nodes keep fragments of bodies that a kept copy may name: save the writes with `picket "
-      "read-copy`, then run `picket discard-copies --all`",
+      "read-copy`, and once no other disk can return, run `picket discard-copies --all`",
       node_count));
 }
 

@@ -126,7 +126,7 @@ Result<Choice> choose_copy(const ClusterView& view, GroupId group) {
   if (view.get_silence(best->node) >= 2 * view.get_report_timeout()) {
     return Status(StatusCode::kConditionFailed,
                   fmt::format("node {0} has the best copy of group {1}, but does not report: start "
-                              "it, or run `picket node lost node:{0}`",
+                              "it, or name it and the other dead nodes in one `picket node lost`",
                               to_number(best->node), to_number(group)));
   }
   return *std::move(best);
