@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import urllib.error
 import urllib.parse
@@ -133,13 +134,16 @@ def test_every_query_of_the_dashboard_returns_a_number(cluster, query_prometheus
         wait_until(lambda: has_number(query), f"{query} returns a number")
 
 
-def test_alerts_follow_failures(cluster, query_prometheus):
+def test_alerts_follow_failures(cluster, query_prometheus, tmp_path):
     def get_alert_names():
         return {alert["labels"]["alertname"] for alert in query_prometheus("alerts")["alerts"]}
 
-    # That alert follows the file system of this test, and has its own test above.
+    def list_true_alerts():
+        usage = shutil.disk_usage(tmp_path)
+        return {"PicketDataDirAlmostFull"} if usage.free < 0.15 * usage.total else set()
+
     wait_until(lambda: query_prometheus("query?query=picket_cluster_groups")["result"]
-               and not get_alert_names() - {"PicketDataDirAlmostFull"},
+               and not get_alert_names() - list_true_alerts(),
                "the healthy cluster is scraped, with no alert")
     cluster.inject_fault("kill", "rack:0")
     expected = {"PicketNodesDown", "PicketNodesFailed", "PicketGroupsDegraded",
