@@ -171,6 +171,7 @@ s3-clients:
 
 previous-release: test-packages
 	@nice tests/build-previous-release $(JOBS)
+	@nice tests/build-previous-release $(JOBS) b3d1e3b
 
 clean:
 	@if [ -f $(DEMO_DIR)/cluster.json ]; then $(MAKE) stop; fi

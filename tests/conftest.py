@@ -68,13 +68,23 @@ def mount_file_system(tmp_path_factory):
         subprocess.run(["umount", "--lazy", directory], check=True)
 
 
-@pytest.fixture(scope="session")
-def previous_binary():
-    """The program of the release that upgrades to this build while it runs."""
-    result = subprocess.run([REPOSITORY / "tests/build-previous-release"], capture_output=True,
-                            text=True)
+def build_release(*arguments):
+    result = subprocess.run([REPOSITORY / "tests/build-previous-release", *arguments],
+                            capture_output=True, text=True)
     assert result.returncode == 0, result.stderr[-5000:]
     return result.stdout.strip()
+
+
+@pytest.fixture(scope="session")
+def previous_binary():
+    """The program of release 0.5.0, which has feature version 5."""
+    return build_release()
+
+
+@pytest.fixture(scope="session")
+def oldest_binary():
+    """The program of release 0.4.0, the oldest that runs beside this build."""
+    return build_release(str(os.cpu_count()), "b3d1e3b")
 
 
 @pytest.fixture

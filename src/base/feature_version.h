@@ -11,7 +11,7 @@ namespace picket {
 inline constexpr uint32_t kFirstFeatureVersion = 1;
 // The oldest and the newest feature version at which this build serves.
 inline constexpr uint32_t kMinFeatureVersion = 4;
-inline constexpr uint32_t kFeatureVersion = 5;
+inline constexpr uint32_t kFeatureVersion = 6;
 inline constexpr uint32_t kVersioningFeatureVersion = 5;  // Also for tags.
 inline constexpr uint32_t kErasureFeatureVersion = 5;
 inline constexpr uint32_t kFeedFeatureVersion = 5;

@@ -169,9 +169,9 @@ def test_deletes_free_a_full_body_device_in_place(mount_file_system, cluster, ki
     check_photos(cluster, photos)
 
 
-def test_nodes_of_the_previous_release_move_to_body_dirs(start_cluster, previous_binary, tmp_path):
+def test_nodes_of_the_previous_release_move_to_body_dirs(start_cluster, oldest_binary, tmp_path):
     """Follows docs/hardware.md: the old data directory stays, as the body_dir."""
-    cluster = start_cluster(binary=previous_binary, nodes=3, groups=8, gateways=0,
+    cluster = start_cluster(binary=oldest_binary, nodes=3, groups=8, gateways=0,
                             settings=SETTINGS)
     photos = put_photos(cluster, "") | put_photos(cluster, "medium", size=100_000)
     cluster.binary = PICKET

@@ -12,7 +12,7 @@ PART_SIZE = 5 * MIB
 OBJECT_SIZES = (0, 100, 4096, 300_000, 9 * MIB)
 # Repeating bodies keep an archive small. With a prime period, every chunk still differs.
 BODY_PERIOD = 251
-NEW_FEATURE_VERSION = 5
+NEW_FEATURE_VERSION = 6
 CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
               b"<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
 

@@ -361,7 +361,7 @@ def test_deleted_bytes_leave_all_files_although_a_holder_was_down(start_cluster)
 
 
 def test_released_directories_are_coded_and_the_released_client_reads_them(start_cluster,
-                                                                           previous_binary):
+                                                                           oldest_binary):
     cluster, expected = start_on_directories(start_cluster, "0.4.0")
     wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
     cluster.start(nodes=9, settings={"store_cache_bytes": 0})
@@ -374,7 +374,7 @@ def test_released_directories_are_coded_and_the_released_client_reads_them(start
     assert cluster.scrub()["mismatch_count"] == 0
     cluster.inject_fault("kill", "rack:0")
     data = StoredData(cluster, expected["objects"])
-    for binary in (previous_binary, PICKET):
+    for binary in (oldest_binary, PICKET):
         data.check_objects(binary, Gateway.from_cluster(cluster))
 
 

@@ -69,8 +69,8 @@ def test_nodes_expire_objects_without_a_gateway_and_after_a_failover(start_clust
 
 
 @pytest.mark.fault
-def test_ages_of_the_previous_release_survive_the_upgrade(start_cluster, previous_binary):
-    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, groups=4,
+def test_ages_of_the_previous_release_survive_the_upgrade(start_cluster, oldest_binary):
+    cluster = start_cluster(binary=oldest_binary, nodes=3, monitors=1, groups=4,
                             settings={"gateway_lifecycle_interval_ms": 100})
     gateway = Gateway.from_cluster(cluster)
     assert gateway.send_request("PUT", "/bucket").status == 200
@@ -93,7 +93,7 @@ def test_ages_of_the_previous_release_survive_the_upgrade(start_cluster, previou
     cluster.wait_until_clean()
     wait_until(lambda: "tmp/old" not in list_keys(cluster), "the old object expires")
 
-    cluster.inject_fault("restart", "gateway:0", binary=previous_binary)
+    cluster.inject_fault("restart", "gateway:0", binary=oldest_binary)
     records = set()
     wait_until(lambda: records.add(cluster.get(path)) or len(records) > 3,
                "the old gateway advances its progress beside the nodes")
@@ -139,7 +139,7 @@ def test_versions_and_markers_expire_across_a_split_and_a_crash(clients, start_c
 
 
 @pytest.mark.fault
-def test_versioning_and_new_rules_wait_for_the_last_old_gateway(start_cluster, previous_binary):
+def test_versioning_and_new_rules_wait_for_the_last_old_gateway(start_cluster, oldest_binary):
     cluster = start_cluster(nodes=3, monitors=1, groups=4, gateways=2)
     gateway = Gateway.from_cluster(cluster)
     cluster.run("bucket", "create", "bucket")
@@ -148,7 +148,7 @@ def test_versioning_and_new_rules_wait_for_the_last_old_gateway(start_cluster, p
     def put_tag_rule():
         return gateway.send_request("PUT", "/bucket?lifecycle", tag_rule)
 
-    cluster.inject_fault("restart", "gateway:1", binary=previous_binary, graceful=True)
+    cluster.inject_fault("restart", "gateway:1", binary=oldest_binary, graceful=True)
     wait_until(lambda: b"picket gateway forget" in put_tag_rule().body, "the rule is refused")
     assert gateway.send_request("PUT", "/bucket?lifecycle", RULE).status == 200
     assert put_tag_rule().status == 503

@@ -33,7 +33,7 @@ def test_s3_uses_a_partitioned_bucket_through_a_failure(clients, start_cluster):
             key for key in [*keys, video["Key"]] if key.startswith(prefix)]
 
 
-def test_previous_release_gets_an_error_for_a_partitioned_bucket(start_cluster, previous_binary):
+def test_previous_release_gets_an_error_for_a_partitioned_bucket(start_cluster, oldest_binary):
     cluster = start_cluster(nodes=3, monitors=1, gateways=0)
     cluster.run("bucket", "create", "photos", "--partition-depth", 1)
     cluster.run("bucket", "create", "ordinary")
@@ -41,18 +41,18 @@ def test_previous_release_gets_an_error_for_a_partitioned_bucket(start_cluster, 
     for path in paths:
         cluster.put(path, b"photo")
         for arguments in (("get", path, "-"), ("stat", path), ("delete", path), ("put", path, "-")):
-            result = cluster.run(*arguments, binary=previous_binary, input=b"other",
+            result = cluster.run(*arguments, binary=oldest_binary, input=b"other",
                                  expected_code=EXIT_USAGE)
             assert "the bucket is partitioned" in result.stderr
         assert cluster.get(path) == b"photo"
-    listing = cluster.run("list", "photos/user/", binary=previous_binary)
+    listing = cluster.run("list", "photos/user/", binary=oldest_binary)
     assert len(listing.stdout.split()) == len(paths)
-    cluster.put("ordinary/user/1", b"old", binary=previous_binary)
+    cluster.put("ordinary/user/1", b"old", binary=oldest_binary)
     assert cluster.get("ordinary/user/1") == b"old"
 
 
-def test_creation_waits_for_the_upgrade(start_cluster, previous_binary):
-    cluster = start_cluster(nodes=3, monitors=1, gateways=0, binary=previous_binary)
+def test_creation_waits_for_the_upgrade(start_cluster, oldest_binary):
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, binary=oldest_binary)
     result = cluster.run("bucket", "create", "photos", "--partition-depth", 1, binary=PICKET,
                          expected_code=EXIT_USAGE)
     assert "feature version 5" in result.stderr

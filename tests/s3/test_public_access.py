@@ -124,8 +124,8 @@ def test_rebuild_of_the_monitors_lifts_no_block(clients, start_cluster, tmp_path
 
 @pytest.mark.fault
 def test_gateway_of_the_previous_release_serves_nothing_that_is_forbidden(clients, start_cluster,
-                                                                          previous_binary):
-    cluster = start_cluster(nodes=3, monitors=1, gateways=2, binary=previous_binary)
+                                                                          oldest_binary):
+    cluster = start_cluster(nodes=3, monitors=1, gateways=2, binary=oldest_binary)
     cluster.inject_fault("restart", "gateway:1", binary=PICKET, graceful=True)
     old_gateway, gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
     s3 = gateway.create_boto_client(retries={"total_max_attempts": 1})

@@ -87,7 +87,7 @@ def test_directories_open_whole(start_cluster, release):
 
 @pytest.mark.fault
 @pytest.mark.parametrize("release", EARLIER_RELEASES)
-def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster, previous_binary,
+def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster, oldest_binary,
                                                                   release):
     cluster, expected = start_on_directories(start_cluster, release)
     wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
@@ -96,7 +96,7 @@ def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster,
     options = {"rate": 100, "objects": 20, "clients": 1, "read_fraction": 0.7, "delete_fraction": 0,
                "key_prefix": "shared/", "initial_write_count": 5}
     # A closed loop of timeouts would not fill the batch in which the history is written.
-    old_load = cluster.start_load(binary=previous_binary, seed=1, expects_errors=True, **options)
+    old_load = cluster.start_load(binary=oldest_binary, seed=1, expects_errors=True, **options)
     new_load = cluster.start_load(seed=2, **options)
     wait_until(lambda: "an old client called" in cluster.run(
         "split", expected_code=EXIT_CONDITION_FAILED).stderr, "the monitors know the old client")
@@ -113,7 +113,7 @@ def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster,
     new_load.stop()
     run_picket("check-history", old_load.history, new_load.history)
     for command in (("list", "stored"), ("stat", "bench/shared/object/0")):
-        result = cluster.run(*command, *SHORT_TIMEOUT, binary=previous_binary, expected_code=None)
+        result = cluster.run(*command, *SHORT_TIMEOUT, binary=oldest_binary, expected_code=None)
         assert result.returncode not in (0, EXIT_NOT_FOUND)
 
     cluster.stop()

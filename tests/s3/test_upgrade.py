@@ -119,9 +119,9 @@ def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
 
 
 @pytest.mark.fault
-def test_feed_starts_only_with_the_new_feature_version(clients, start_cluster, previous_binary,
+def test_feed_starts_only_with_the_new_feature_version(clients, start_cluster, oldest_binary,
                                                        receiver):
-    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1, gateways=2,
+    cluster = start_cluster(binary=oldest_binary, nodes=3, monitors=1, gateways=2,
                             settings={"gateway_threads": 1})
     cluster.run("bucket", "create", "photos")
     gateway, old_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
@@ -156,7 +156,7 @@ def test_feed_starts_only_with_the_new_feature_version(clients, start_cluster, p
 
     # Gateways and clients of the previous release know no subscription.
     put_objects(old_gateway, "photos", "old-gateway", "deleted")
-    cluster.run("put", "photos/old-client", "-", input=b"image", binary=previous_binary)
+    cluster.run("put", "photos/old-client", "-", input=b"image", binary=oldest_binary)
     assert old_gateway.send_request("DELETE", "/photos/deleted").status == 204
     assert sorted(event.key for event in receiver.wait_for_events(4)) == [
         "deleted", "deleted", "old-client", "old-gateway"]
@@ -165,8 +165,8 @@ def test_feed_starts_only_with_the_new_feature_version(clients, start_cluster, p
 
 
 def test_node_refuses_a_cluster_that_an_older_release_can_still_join(start_cluster,
-                                                                     previous_binary):
-    cluster = start_cluster(binary=previous_binary, nodes=3, monitors=1,
+                                                                     oldest_binary):
+    cluster = start_cluster(binary=oldest_binary, nodes=3, monitors=1,
                             settings={"max_feature_version": 3})
     cluster.inject_fault("kill", "node:0", graceful=True)
     config = Path(cluster.get_process("node", 0)["config"])
