@@ -13,12 +13,20 @@ namespace picket {
 // 13 years' worth.
 inline constexpr uint64_t kRebuildEpochGap = uint64_t{1} << 32;
 
-// `version` is the last one of the copy that the group continues from. The caller starts a new
-// interval in `epoch`, so that every later entry has at least that epoch. No loss is ever removed,
-// because a disk with a copy that it protects may return at any time.
+// `version` is the last one of the copy that the group continues from. A loss starts an interval,
+// so that every later entry has at least `epoch`: holders refuse the lists of earlier ones. No loss
+// is ever removed, because a disk with a copy that it protects may return at any time.
 inline void record_loss(GroupRecord& record, Epoch epoch, Version version) {
   if (PICKET_WEAKENED("evict_old_loss")) record.losses.clear();
   record.losses.push_back({.epoch = epoch, .version = version, .original_version = version});
+  if (PICKET_WEAKENED("loss_keeps_interval")) return;
+  record.interval_epoch = std::max(record.interval_epoch, epoch);
+}
+
+// Only a map that release 0.5.0 or an earlier one has rebuilt has such a group.
+inline bool has_loss_after_interval(const GroupRecord& record) {
+  return std::ranges::any_of(
+      record.losses, [&](const GroupLoss& loss) { return loss.epoch > record.interval_epoch; });
 }
 
 // Whether a copy that ends at `last_version` predates a loss, and is newer than the copy that was

@@ -1,6 +1,7 @@
 #include "monitor/cluster_view.h"
 
 #include "base/test_hooks.h"
+#include "map/losses.h"
 
 namespace picket {
 namespace {
@@ -73,6 +74,10 @@ void ClusterView::rebuild_indexes() {
     get_group(group).interval_start_time = get_group(group).return_time = time_;
     add_to_indexes(group);
     mark_group_dirty(group);
+    const GroupRecord& record = get_map().get_group(group);
+    if (has_loss_after_interval(record) && !PICKET_WEAKENED("loss_keeps_interval")) {
+      update_group(group, record, /*restarts_interval=*/true);
+    }
   }
   request_placement(true);
 }

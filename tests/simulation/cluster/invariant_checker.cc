@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/storage_key.h"
+#include "map/losses.h"
 #include "proto/envelope.pb.h"
 #include "simulation/cluster/payload.h"
 
@@ -168,6 +169,10 @@ bool InvariantChecker::on_map(const ClusterMap& map) {
   for (const GroupId id : map.get_group_ids()) {
     if (!is_new) break;
     const GroupRecord& group = map.get_group(id);
+    if (has_loss_after_interval(group)) {
+      violations_.push_back(fmt::format("S17: a loss of group {} started no interval in epoch {}",
+                                        to_number(id), to_number(map.epoch)));
+    }
     const std::pair process(group.primary, map.get_node(group.primary).boot_id);
     const auto primary =
         interval_primaries_.emplace(std::pair(id, group.interval_epoch), process).first;

@@ -5,7 +5,8 @@
 //       descendants;
 //   P3  only the primary process of an interval acknowledges writes in it, never for a stale stamp,
 //       and no version is acknowledged for two requests;
-//   S16 no epoch names two different maps.
+//   S16 no epoch names two different maps;
+//   S17 every loss has started an interval.
 #pragma once
 
 #include <functional>

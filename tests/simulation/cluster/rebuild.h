@@ -1,0 +1,15 @@
+// The operator's steps for a rebuild of the monitors.
+#pragma once
+
+#include <string>
+
+#include "simulation/cluster/cluster.h"
+
+namespace picket::sim {
+
+Result<std::string> fetch_monitor_backup(Cluster& cluster);
+// Erases every monitor's disk, and starts the monitors as newly bootstrapped ones.
+void replace_monitors(Cluster& cluster);
+proto::AdminRequest make_rebuild_command(const std::string& backup, bool force);
+
+}  // namespace picket::sim
