@@ -24,7 +24,7 @@ the reply, any two hosts sufficed as witnesses, and each uncommitted log entry w
 - That alone would need the first nodes for ever. So every node also syncs the epoch of the latest join, and the monitor stores that it has.
 - `kAlreadyExists` and `kNotFound` wait too. They are what the repetition of an unconfirmed command gets.
 - At its start, the monitor applies the uncommitted entries to a copy of its state. That gives the exact last epoch and the nodes to count.
-- A node with an empty disk is no witness.
+- A node with an empty disk is no witness. One that has restarted [may have an old disk](bugs/sole-monitor-restored-with-a-node.md).
 - Boots, failovers, and commands about nodes, losses, settings and monitors do not wait. An operator needs them while most nodes are down.
 
 `SoleMonitorTest` has both former expected failures as passing tests, and shows each loss with one of the two rules weakened.

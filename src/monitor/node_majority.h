@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "monitor/cluster_view.h"
 
@@ -12,5 +13,11 @@ namespace picket {
 bool can_majority_lack(const ClusterView& view, Epoch epoch,
                        const std::function<Epoch(NodeId)>& get_node_epoch,
                        const std::function<Epoch(NodeId)>& get_join_epoch);
+
+// Whether some map before `epoch` has at least one of `nodes`, and none of those that it has knows
+// a later map.
+bool can_all_lack(std::span<const NodeId> nodes, Epoch epoch,
+                  const std::function<Epoch(NodeId)>& get_node_epoch,
+                  const std::function<Epoch(NodeId)>& get_join_epoch);
 
 }  // namespace picket

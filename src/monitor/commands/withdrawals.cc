@@ -53,19 +53,13 @@ bool Withdrawals::can_majority_lack(Epoch epoch) const {
 }
 
 // A rebuild of the monitors trusts a map if all of that map's nodes run without a newer one
-// (RebuildEvidence::is_map_confirmed). This finds the oldest map for which that is still possible.
+// (RebuildEvidence::is_map_confirmed).
 bool Withdrawals::can_rebuild_miss(Epoch epoch) const {
-  std::multimap<Epoch, NodeId> nodes_by_join_epoch;
-  for (const NodeId id : view_.get_node_ids()) {
-    nodes_by_join_epoch.emplace(Epoch{view_.get_draft().get_details(id).join_epoch()}, id);
-  }
-  if (nodes_by_join_epoch.empty()) return false;
-  Epoch min_trusted_epoch = nodes_by_join_epoch.begin()->first;
-  for (const auto& [join_epoch, id] : nodes_by_join_epoch) {
-    if (join_epoch > min_trusted_epoch) break;
-    min_trusted_epoch = std::max(min_trusted_epoch, get_node_epoch(id));
-  }
-  return min_trusted_epoch < epoch;
+  std::vector<NodeId> nodes;
+  std::ranges::copy(view_.get_node_ids(), std::back_inserter(nodes));
+  return can_all_lack(
+      nodes, epoch, [this](NodeId id) { return get_node_epoch(id); },
+      [this](NodeId id) { return Epoch{view_.get_draft().get_details(id).join_epoch()}; });
 }
 
 Epoch Withdrawals::get_rack_epoch(NodeId id) const {

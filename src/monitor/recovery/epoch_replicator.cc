@@ -1,6 +1,7 @@
 #include "monitor/recovery/epoch_replicator.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/test_hooks.h"
 #include "monitor/map_publisher.h"
@@ -41,6 +42,26 @@ Epoch EpochReplicator::get_synced_epoch(NodeId id) const {
   return std::max(Epoch{view_.get_draft().get_details(id).synced_epoch()}, get_join_epoch(id));
 }
 
+// SoleMonitorGuard accepts a majority of the nodes, or all that are not on one host.
+bool EpochReplicator::is_confirmed(Epoch epoch) const {
+  const auto get_synced = [this](NodeId id) { return get_synced_epoch(id); };
+  const auto get_join = [this](NodeId id) { return get_join_epoch(id); };
+  if (can_majority_lack(view_, epoch, get_synced, get_join)) return false;
+  const auto get_host = [this](NodeId id) -> std::string_view {
+    return view_.get_draft().get_details(id).host();
+  };
+  std::set<std::string_view> hosts;
+  for (const NodeId id : view_.get_node_ids()) hosts.insert(get_host(id));
+  const auto can_others_lack = [&](std::string_view host) {
+    std::vector<NodeId> other_nodes;
+    std::ranges::copy_if(view_.get_node_ids(), std::back_inserter(other_nodes),
+                         [&](NodeId id) { return get_host(id) != host; });
+    return can_all_lack(other_nodes, epoch, get_synced, get_join);
+  };
+  return std::ranges::none_of(hosts, can_others_lack) ||
+         PICKET_WEAKENED("sole_monitor_syncs_one_host");
+}
+
 ReplySender EpochReplicator::delay_reply(const proto::AdminRequest& request,
                                          ReplySender send_reply) {
   if (!is_active() || is_exempt(request)) return send_reply;
@@ -73,10 +94,7 @@ void EpochReplicator::send_due_replies() {
   const TimePoint now = view_.get_runtime().get_time();
   std::erase_if(replies_, [&](const auto& entry) {
     const PendingReply& pending = entry.second;
-    if (!is_active() ||
-        !can_majority_lack(
-            view_, Epoch{pending.reply.epoch()}, [this](NodeId id) { return get_synced_epoch(id); },
-            [this](NodeId id) { return get_join_epoch(id); })) {
+    if (!is_active() || is_confirmed(Epoch{pending.reply.epoch()})) {
       pending.send_reply(pending.reply);
       return true;
     }
@@ -85,8 +103,9 @@ void EpochReplicator::send_due_replies() {
         entry.first,
         Status(
             StatusCode::kOutcomeUnknown,
-            "the only monitor has the change, but most nodes have not confirmed it, so an old "
-            "copy of the monitor's disk could undo it; repeat this when they are up or removed")));
+            "the only monitor has the change, but most nodes have not confirmed it, or only those "
+            "of one host have, so an old copy of the monitor's disk could undo it; repeat this "
+            "when they are up or removed")));
     return true;
   });
 }

@@ -34,6 +34,7 @@ class EpochReplicator {
   [[nodiscard]] bool is_active() const;
   [[nodiscard]] Epoch get_join_epoch(NodeId id) const;
   [[nodiscard]] Epoch get_synced_epoch(NodeId id) const;
+  [[nodiscard]] bool is_confirmed(Epoch epoch) const;
   void send_due_replies();
   void request_syncs();
 

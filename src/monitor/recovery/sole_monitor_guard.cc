@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 #include <string_view>
 
 #include "base/test_hooks.h"
@@ -11,14 +10,17 @@
 namespace picket {
 namespace {
 
-// The nodes of one host may have been restored together with the monitor.
-constexpr size_t kRequiredHostCount = 2;
+struct NodeCounts {
+  size_t total_count = 0;
+  size_t heard_count = 0;
+  size_t starting_count = 0;  // Those of `heard_count` that know only what their disks hold.
+};
 
 }  // namespace
 
 void SoleMonitorGuard::on_ping(NodeId node, const proto::MonitorPing& ping) {
   views_[node] = {ping.cluster_id(), std::max(ping.known_epoch(), ping.stored_epoch()),
-                  ping.monitor_count()};
+                  ping.monitor_count(), ping.has_booted()};
 }
 
 const MonitorState& SoleMonitorGuard::get_last_state() {
@@ -62,31 +64,44 @@ std::string SoleMonitorGuard::explain_wait() {
     // An empty disk has lost its epoch. A cluster without groups may not have written to it yet.
     if (view.cluster_id != 0 || map.groups.empty()) heard_nodes.insert(node);
   }
-  size_t node_count = 0;
-  size_t heard_count = 0;
-  std::set<std::string_view> hosts;
-  std::set<std::string_view> heard_hosts;
+  return has_declaration_ ? "" : explain_missing_nodes(state, heard_nodes);
+}
+
+std::string SoleMonitorGuard::explain_missing_nodes(const MonitorState& state,
+                                                    const std::set<NodeId>& heard_nodes) const {
+  NodeCounts cluster;
+  std::map<std::string_view, NodeCounts> hosts;
   for (const proto::NodeDetails& details : state.get_tables().nodes) {
     const NodeId node{details.node()};
-    if (map.get_node(node).incarnation == 0) continue;
-    ++node_count;
-    hosts.insert(details.host());
-    if (!heard_nodes.contains(node)) continue;
-    ++heard_count;
-    heard_hosts.insert(details.host());
+    if (state.get_map().get_node(node).incarnation == 0) continue;
+    for (NodeCounts* counts : {&cluster, &hosts[details.host()]}) {
+      ++counts->total_count;
+      if (!heard_nodes.contains(node)) continue;
+      ++counts->heard_count;
+      if (!views_.at(node).has_booted) ++counts->starting_count;
+    }
   }
-  const size_t required_host_count = std::min(kRequiredHostCount, hosts.size());
-  const bool has_majority =
-      2 * heard_count > node_count || PICKET_WEAKENED("sole_monitor_without_majority");
-  if (has_declaration_ || node_count == 0 ||
-      (has_majority && heard_hosts.size() >= required_host_count)) {
-    return {};
+  if (cluster.total_count == 0 || PICKET_WEAKENED("sole_monitor_without_majority")) return {};
+  constexpr std::string_view kRemedy =
+      "start them or, if no other monitor exists and this is its newest disk, run `picket monitor "
+      "lost`";
+  const size_t majority_count = cluster.total_count / 2 + 1;
+  if (cluster.heard_count < majority_count) {
+    return fmt::format("the only monitor waits for {} of its {} nodes, and has heard {}: {}",
+                       majority_count, cluster.total_count, cluster.heard_count, kRemedy);
   }
-  return fmt::format(
-      "the only monitor waits for {} of its {} nodes, on at least {} hosts, and has heard {}: "
-      "start "
-      "them or, if no other monitor exists and this is its newest disk, run `picket monitor lost`",
-      node_count / 2 + 1, node_count, required_host_count, heard_count);
+  for (const auto& [name, host] : hosts) {
+    if (cluster.heard_count - host.starting_count >= majority_count ||
+        cluster.heard_count - host.heard_count == cluster.total_count - host.total_count ||
+        PICKET_WEAKENED("sole_monitor_trusts_starting_nodes")) {
+      continue;
+    }
+    return fmt::format(
+        "the only monitor has heard {} of its {} nodes and waits for others, because those of host "
+        "{:?} have restarted and may have old disks: {}",
+        cluster.heard_count, cluster.total_count, name, kRemedy);
+  }
+  return {};
 }
 
 }  // namespace picket

@@ -2,11 +2,15 @@
 // or on a directory that it had left, and its configuration file may be as old. So a majority of
 // the nodes must first confirm that they know neither another monitor nor a newer map.
 // EpochReplicator has given every such majority the epoch of each confirmed change.
+//
+// The nodes of one host may have started on old disks too, for example with the monitor. So without
+// the starting nodes of any one host, there must still be a majority, or all other hosts' nodes.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "monitor/monitor_state.h"
@@ -33,10 +37,13 @@ class SoleMonitorGuard {
     uint64_t cluster_id = 0;  // 0 while the node has an empty disk and no map.
     uint64_t epoch = 0;
     uint32_t monitor_count = 0;
+    bool has_booted = false;
   };
 
   // Returns the state after the log's last entry, which an election would commit.
   const MonitorState& get_last_state();
+  [[nodiscard]] std::string explain_missing_nodes(const MonitorState& state,
+                                                  const std::set<NodeId>& heard_nodes) const;
 
   const MonitorState& state_;
   const ReplicatedLog& log_;

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "command_fixture.h"
+#include "map/losses.h"
+#include "monitor/draft.h"
 
 namespace picket::test {
 namespace {
@@ -98,12 +100,31 @@ TEST_F(SoleMonitorTest, WaitsForAMajorityOfTheNodesOrADeclaration) {
   EXPECT_FALSE(leads_within(1min));
   EXPECT_THAT(create_bucket("photos").message(), HasSubstr("`picket monitor lost`"));
   nodes[3].start();
+  EXPECT_FALSE(leads_within(1min));
+  EXPECT_THAT(create_bucket("photos").message(), HasSubstr("may have old disks"));
+  nodes[4].start();
+  EXPECT_TRUE(leads_within(3s));
+  nodes[4].host.cut_power();
+  world.run_for(1s);
+  reboot_monitor();
   EXPECT_TRUE(leads_within(3s));
   nodes[3].host.cut_power();
   reboot_monitor();
   EXPECT_FALSE(leads_within(1min));
   EXPECT_TRUE(declare_others_lost().ok());
   EXPECT_TRUE(create_bucket("photos").ok());
+}
+
+// A rebuild by release 0.5.0 stored such a map.
+TEST_F(SoleMonitorTest, StartsAnIntervalForAStoredLossThatHasNone) {
+  propose_stored_change([](const MonitorState& state, Runtime& runtime) {
+    Draft draft(runtime, state.get_map(), state.get_tables());
+    draft.edit_group(GroupId{0}).losses.push_back({.epoch = draft.get_next_epoch()});
+    return draft.take_change();
+  });
+  start_monitor(0);
+  ASSERT_TRUE(wait_until([this] { return !map.groups[0].losses.empty(); }, 10s));
+  EXPECT_TRUE(wait_until([this] { return !has_loss_after_interval(map.groups[0]); }, 10s));
 }
 
 TEST_F(SoleMonitorTest, DoesNotLeadWithAnOlderMapThanANodeHas) {
@@ -226,6 +247,62 @@ TEST_F(SoleMonitorTest, ConfirmsABucketWithoutTheFirstNodesOfAGrownCluster) {
   reboot_monitor();
   EXPECT_TRUE(create_bucket("videos").ok());
 }
+
+// The first `GetParam()` of its nodes share a host, which is restored together with the monitor.
+class RestoredHostTest : public SoleMonitorTest, public testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    settings.group_count = 4;
+    settings.initial_node_count = GetParam() + 2;
+    start_monitors();
+    for (uint32_t id = 0; id < settings.initial_node_count; ++id) {
+      ScriptedNode& node = add_node(id);
+      if (id < GetParam()) node.boot_request.set_host("shared");
+      node.start();
+    }
+    ASSERT_TRUE(wait_until_clean());
+    ASSERT_TRUE(create_bucket("first").ok());
+  }
+
+  // The last `down_count` nodes miss the change. Only they and the restored ones start again.
+  bool forgets_confirmed_change(size_t down_count) {
+    const size_t first_down_id = nodes.size() - down_count;
+    for (size_t id = first_down_id; id < nodes.size(); ++id) nodes[id].host.cut_power();
+    world.run_for(5s);
+    const sim::DiskImage image = get_host().get_disk().get_image();
+    const uint64_t image_epoch = nodes[0].boot_request.last_map_epoch();
+    if (!create_bucket("photos").ok()) return false;
+    get_host().cut_power();
+    for (size_t id = 0; id < nodes.size(); ++id) {
+      nodes[id].host.cut_power();
+      if (id < GetParam()) nodes[id].boot_request.set_last_map_epoch(image_epoch);
+      if (id < GetParam() || id >= first_down_id) nodes[id].start();
+    }
+    reboot_monitor(image);
+    return leads_within(1min);
+  }
+};
+
+TEST_P(RestoredHostTest, ForgetsNoChangeThatOneOtherNodeHas) {
+  EXPECT_FALSE(forgets_confirmed_change(1));
+}
+
+TEST_P(RestoredHostTest, ForgetsNoChangeThatNoOtherHostHas) {
+  EXPECT_FALSE(forgets_confirmed_change(2));
+}
+
+TEST_P(RestoredHostTest, DetectsALeaderThatTrustsStartingNodes) {
+  test_hooks.weakened_rule = "sole_monitor_trusts_starting_nodes";
+  EXPECT_TRUE(forgets_confirmed_change(1));
+}
+
+TEST_P(RestoredHostTest, DetectsAChangeThatOnlyOneHostConfirms) {
+  test_hooks.weakened_rule = "sole_monitor_syncs_one_host";
+  // A single node is no majority.
+  EXPECT_EQ(forgets_confirmed_change(2), GetParam() > 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(NodesOnTheHost, RestoredHostTest, testing::Values(1, 3));
 
 TEST_F(SoleMonitorTest, HostImageFromBeforeTheOtherMonitorsWaitsForThem) {
   const sim::DiskImage image = get_host().get_disk().get_image();
