@@ -202,7 +202,7 @@ class Cluster:
 
 def get_closed_loop_options(binary, rate, client_count):
     """Returns options that send at most `rate` requests a second, and fewer to a slow cluster."""
-    # The previous release has no --think-time.
+    # Release 0.4.0 has no --think-time.
     if binary != PICKET:
         return {"concurrency": client_count}
     return {"concurrency": max(client_count, round(rate * THINK_TIME_S)),

@@ -106,7 +106,7 @@ def record_history(cluster, driver, output_directory, seed, scenario_names, outa
     generator = random.Random(seed)
     settings = {name: generator.choice(values) for name, values in SETTING_CHOICES.items()}
     if cluster.binary != PICKET:
-        del settings["log_archive_entries"]  # The previous release refuses it.
+        del settings["log_archive_entries"]  # Release 0.4.0 refuses it.
     print(f"seed {seed}, settings {settings}", flush=True)
     cluster.start({**SETTINGS, **settings}, gateways=2)
     setup = Session(S3Api(cluster.read_record()["s3"], 0), "setup", output_directory)

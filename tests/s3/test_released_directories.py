@@ -22,8 +22,9 @@ from webhook_harness import add_destination
 from write_archives import (ARCHIVE_DIRECTORY, CLUSTER_OPTIONS, FEATURE_CLUSTER_OPTIONS,
                             LOSS_CLUSTER_OPTIONS, RELEASES_WITH_INCOMPLETE_LOSSES, VERSION_SIZES)
 
-EARLIER_RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
-RELEASES = (*EARLIER_RELEASES, "0.5.0")
+RELEASES_WITHOUT_SPLITS = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+EARLIER_RELEASES = (*RELEASES_WITHOUT_SPLITS, "0.5.0")
+RELEASES = EARLIER_RELEASES
 
 
 def restore_archive(start_cluster, name, options):
@@ -86,7 +87,7 @@ def test_directories_open_whole(start_cluster, release):
 
 
 @pytest.mark.fault
-@pytest.mark.parametrize("release", EARLIER_RELEASES)
+@pytest.mark.parametrize("release", RELEASES_WITHOUT_SPLITS)
 def test_directories_split_and_an_old_client_gets_no_wrong_answer(start_cluster, oldest_binary,
                                                                   release):
     cluster, expected = start_on_directories(start_cluster, release)

@@ -1,4 +1,4 @@
-"""Upgrades a running cluster of the previous release, under load from old and new clients."""
+"""Upgrades a running cluster of an earlier release, under load from old and new clients."""
 
 from pathlib import Path
 
@@ -26,14 +26,14 @@ def restart_rack(cluster, rack):
     cluster.wait_until_clean()
 
 
-def check_old_node_is_refused(cluster, previous_binary):
+def check_old_node_is_refused(cluster, old_binary):
     cluster.inject_fault("kill", "node:0", graceful=True)
     node = cluster.get_process("node", 0)
     # An empty directory, because the release refuses a store of a newer format by itself.
     data_directory = cluster.directory / "old-node"
     data_directory.mkdir()
     result = run_picket("node", "--config", node["config"], "--set", f"data_dir={data_directory}",
-                        binary=previous_binary, expected_code=EXIT_FAILED)
+                        binary=old_binary, expected_code=EXIT_FAILED)
     assert f"requires feature version {NEW_FEATURE_VERSION}" in result.stderr
     cluster.inject_fault("restart", "node:0")
     cluster.wait_until_healthy()
@@ -55,11 +55,13 @@ def start_loads(cluster, binary, gateway):
 
 
 @pytest.mark.fault
-def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
-    cluster = start_cluster(binary=previous_binary, gateways=2, racks=RACK_COUNT,
+@pytest.mark.parametrize("binary_fixture", ["previous_binary", "oldest_binary"])
+def test_rolling_upgrade_fails_no_request(request, start_cluster, binary_fixture):
+    old_binary = request.getfixturevalue(binary_fixture)
+    cluster = start_cluster(binary=old_binary, gateways=2, racks=RACK_COUNT,
                             settings={"gateway_threads": 2})
     old_gateway, new_gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
-    clients = [(previous_binary, old_gateway), (PICKET, new_gateway)]
+    clients = [(old_binary, old_gateway), (PICKET, new_gateway)]
     cluster.run("bucket", "create", "stored")
     access_keys = create_access_keys(cluster)
     data = StoredData(cluster)
@@ -92,7 +94,7 @@ def test_rolling_upgrade_fails_no_request(start_cluster, previous_binary):
 
     cluster.binary = PICKET
     wait_until(lambda: has_new_feature_version(cluster), "the feature version rises")
-    check_old_node_is_refused(cluster, previous_binary)
+    check_old_node_is_refused(cluster, old_binary)
     wait_for_writes()
     data.store_objects("after", *clients[1])
     data.store_objects("after-by-old-client", *clients[0])
@@ -154,7 +156,7 @@ def test_feed_starts_only_with_the_new_feature_version(clients, start_cluster, o
     replication = Replication(cluster, Gateway.from_cluster(second), "photos")
     replication.run("create")
 
-    # Gateways and clients of the previous release know no subscription.
+    # Gateways and clients of release 0.4.0 know no subscription.
     put_objects(old_gateway, "photos", "old-gateway", "deleted")
     cluster.run("put", "photos/old-client", "-", input=b"image", binary=oldest_binary)
     assert old_gateway.send_request("DELETE", "/photos/deleted").status == 204

@@ -126,7 +126,24 @@ void draw_coding(Random& random, SeedPlan& plan) {
   settings["store_erase_time_ms"] = random.draw_choice({"10000", "10000", "300000"});
   if (random.draw_bool(0.75)) {
     settings.erase("max_feature_version");
-    plan.upgrade_delay.reset();
+    plan.upgrade_delays.clear();
+  }
+}
+
+// Lets some clusters start at the previous release's feature version, or pass through it.
+void draw_previous_feature_version(Random& random, SeedPlan& plan) {
+  constexpr uint32_t kPreviousFeatureVersion = kFeatureVersion - 1;
+  if (!random.draw_bool(0.4)) return;
+  SettingValues& settings = plan.cluster.settings;
+  if (!settings.contains("max_feature_version")) {
+    settings["max_feature_version"] = std::to_string(kPreviousFeatureVersion);
+    if (random.draw_bool(0.65)) {
+      plan.upgrade_delays[kFeatureVersion] = random.draw_duration({0s, plan.duration});
+    }
+  } else if (!plan.upgrade_delays.empty()) {
+    Duration& last_delay = plan.upgrade_delays.at(kFeatureVersion);
+    plan.upgrade_delays[kPreviousFeatureVersion] = last_delay;
+    last_delay = random.draw_duration({last_delay, plan.duration});
   }
 }
 
@@ -168,7 +185,7 @@ SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding) {
   if (random.draw_bool(0.4)) {
     plan.cluster.settings["max_feature_version"] = std::to_string(kMinFeatureVersion);
     if (random.draw_bool(0.65)) {
-      plan.upgrade_delay = random.draw_duration({0s, plan.duration});
+      plan.upgrade_delays[kFeatureVersion] = random.draw_duration({0s, plan.duration});
     }
   }
   if (random.draw_bool(0.3) && std::ranges::max(plan.cluster.node_racks) >= 2) {
@@ -203,11 +220,14 @@ SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding) {
   }
   if (seed % 5 < 2 || forces_coding) draw_coding(random, plan);
   // A cluster that stays below feature version 5 refuses every code.
-  if (forces_coding && !plan.upgrade_delay) plan.cluster.settings.erase("max_feature_version");
+  if (forces_coding && plan.upgrade_delays.empty()) {
+    plan.cluster.settings.erase("max_feature_version");
+  }
   if (seed % 5 == 2 || seed % 10 == 1) {
     plan.cluster.body_directory_mask = random.draw_bool(0.6) ? UINT64_MAX : random.draw_bits() | 1;
     plan.cluster.settings["store_body_dir_min_bytes"] = random.draw_choice({"1", "100", "200"});
   }
+  draw_previous_feature_version(random, plan);
   return plan;
 }
 

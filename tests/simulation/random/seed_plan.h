@@ -1,7 +1,7 @@
 // What a seed decides before its run starts: topology, settings, workload and the mix of faults.
 #pragma once
 
-#include <optional>
+#include <map>
 #include <vector>
 
 #include "simulation/cluster/cluster.h"
@@ -30,8 +30,8 @@ struct SeedPlan {
   // The probability that a new interval attracts a fault.
   double peering_fault_probability = 0;
   DamageModel damage_model = DamageModel::kOneDisk;
-  // The cluster starts at kMinFeatureVersion, and may raise it after this time.
-  std::optional<Duration> upgrade_delay;
+  // For each feature version above the initial one, when max_feature_version allows it.
+  std::map<uint32_t, Duration> upgrade_delays = {};
   bool adds_clients = false;  // New clients join during the run.
   bool moves_replicas_often = false;
   bool splits_groups = false;  // On command, and without `cluster.group_count` by themselves too.

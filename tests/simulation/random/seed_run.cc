@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/feature_version.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "jobs/reclaimer.h"
@@ -44,10 +43,10 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
       return cluster.find_loss_time(cluster.find_group(key));
     };
   }
-  if (plan.upgrade_delay) {
-    cluster.get_world().schedule(*plan.upgrade_delay, [&cluster] {
-      log(LogLevel::kInfo, "*** the feature version may rise");
-      cluster.get_settings().monitor.max_feature_version = kFeatureVersion;
+  for (const auto& [feature_version, delay] : plan.upgrade_delays) {
+    cluster.get_world().schedule(delay, [&cluster, version = feature_version] {
+      log(LogLevel::kInfo, "*** the feature version may rise to {}", version);
+      cluster.get_settings().monitor.max_feature_version = version;
     });
   }
   std::optional<VersionWorkload> version_workload;

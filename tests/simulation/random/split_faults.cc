@@ -1,4 +1,5 @@
 // Splits of groups, in any state of the groups and their nodes.
+#include "monitor/placement/split_policy.h"
 #include "simulation/random/fault_injector.h"
 
 namespace picket::sim {
@@ -8,7 +9,8 @@ using namespace std::chrono_literals;
 bool FaultInjector::split_groups(const Target& /*target*/) {
   constexpr size_t kMaxGroupCount = 12;
   const ClusterMap& map = cluster_.get_map();
-  if (map.feature_version < kFeatureVersion || map.groups.size() >= kMaxGroupCount) return false;
+  if (map.feature_version < kSplitFeatureVersion || map.groups.size() >= kMaxGroupCount)
+    return false;
   cluster_.get_settings().monitor.split_small_group_entries = random_.draw_choice({0, 2000});
   uint64_t& min_replica_count = cluster_.get_settings().monitor.min_replicas_per_node;
   if (plan_.cluster.group_count == 0 && min_replica_count < 4 && random_.draw_bool(0.5)) {
