@@ -62,8 +62,8 @@ Without any check, S32 would still keep the bodies, but the swap would cost two 
 An equal first body proves nothing either, because replicas have equal bodies. A node whose index has no salt yet can therefore [accept a replica's files](bugs/moved-files-of-a-replica.md).
 
 Two more limits remain. Foreign files whose ids the index does not have become orphans. And until the first token is stored, only lengths are evidence:
-a moved file has had its full length from the start, so only a read or a scrub finds what an earlier copy of it lacks.
-Reading every body at the move would close that, for 21 hours as an incomplete copy.
+a moved file has had its full length from the start, so the first start [reads the last body of each](bugs/move-with-an-older-copy.md).
+Reading every body at the move would also find a gap in the middle of a file, for 21 hours as an incomplete copy.
 
 ## One operation for a photo
 

@@ -99,8 +99,10 @@ class GroupTable {
   TableId open_table(GroupId id) { return get_group(id).row.table(); }
   // As drop_body(), for the body of an unapplied entry and no row.
   void mark_entry_unreadable(const BodyReference& body);
-  // As in Checkpoint.
+  [[nodiscard]] std::vector<BodyReference> list_unreadable_entries() const;
+  // These two are as in Checkpoint.
   void set_body_tokens(uint64_t token, std::optional<uint64_t> previous_token);
+  void set_needs_body_scan(bool needs_scan);
 
   void set_failed_check(GroupId id, bool has_failed_check);
 

@@ -13,6 +13,21 @@ void GroupTable::set_body_tokens(uint64_t token, std::optional<uint64_t> previou
   writer_.schedule_batch();
 }
 
+void GroupTable::set_needs_body_scan(bool needs_scan) {
+  checkpoint_.set_needs_body_scan(needs_scan);
+  writer_.schedule_batch();
+}
+
+std::vector<BodyReference> GroupTable::list_unreadable_entries() const {
+  std::vector<BodyReference> bodies;
+  for (const auto& [id, group] : groups_) {
+    for (const UnappliedEntry& entry : group.entries) {
+      if (entry.row.is_unreadable()) bodies.push_back({id, entry.row.entry().object()});
+    }
+  }
+  return bodies;
+}
+
 void GroupTable::mark_entry_unreadable(const BodyReference& body) {
   Group& group = groups_.at(body.group);
   UnappliedEntry& entry =

@@ -84,7 +84,10 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, Disk* body_disk,
       compactor(context, files, pool, log, sequencer, copies, writer, groups, cache),
       body_eraser(body_directory ? std::make_unique<BodyEraser>(context, *body_directory, pool,
                                                                 allocator, copies, writer, groups)
-                                 : nullptr) {}
+                                 : nullptr),
+      body_relinker(body_directory ? std::make_unique<BodyRelinker>(context, *body_directory, pool,
+                                                                    log, writer, groups)
+                                   : nullptr) {}
 
 void StoreParts::start(Store::Listener store_listener) {
   listener = std::move(store_listener);
@@ -133,6 +136,7 @@ void StoreParts::maintain_body_directory() {
   body_directory->on_tick();
   body_directory->get_files().query_space([this] { resume_writes(); });
   extents.on_tick();
+  body_relinker->on_tick();
   if (pool.has_longer_files() && orphan_release_ != proto::ORPHANS_KEEP && !has_rolled_back_group())
     pool.close_longer_files();
   body_eraser->on_tick();

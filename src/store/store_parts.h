@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "store/body_device/body_eraser.h"
+#include "store/body_device/body_relinker.h"
 #include "store/compaction/compactor.h"
 #include "store/fragments/fragment_tables.h"
 #include "store/group_table.h"
@@ -36,7 +37,7 @@ struct StoreParts {
   StoreContext context;
   StateFile state_file;
   SegmentFiles files;
-  std::unique_ptr<BodyDirectory> body_directory;  // Null without one, as is `body_eraser`.
+  std::unique_ptr<BodyDirectory> body_directory;  // Null without one, as are the last two parts.
   SegmentPool pool;
   ObjectCache cache;
   SegmentLog log;
@@ -54,6 +55,7 @@ struct StoreParts {
   CopyWriter copies;
   Compactor compactor;
   std::unique_ptr<BodyEraser> body_eraser;
+  std::unique_ptr<BodyRelinker> body_relinker;
 
  private:
   void on_tick();

@@ -1,6 +1,7 @@
 #include "store/body_device/body_directory.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "base/test_hooks.h"
@@ -194,6 +195,7 @@ void BodyDirectory::match_files(const disk_format::Checkpoint& checkpoint, FileR
       row->second.clear_written_bytes();
     }
   }
+  for (const auto& [id, segment] : segments.extents) used_ids_.insert(id);
   files_.load(segments, checkpoint);
 }
 
@@ -202,8 +204,48 @@ bool BodyDirectory::may_lack_body(BodyLocation location, uint64_t size) const {
          (has_other_token_ || pool_.find_readable(location, size) == nullptr);
 }
 
+// A file from a data directory had its full length from the start, so only its content shows
+// whether it was copied before its last write.
+Result<bool> BodyDirectory::are_last_bodies_intact() {
+  struct Body {
+    uint32_t offset = 0;
+    uint32_t size = 0;
+    uint64_t checksum = 0;
+  };
+  std::map<uint64_t, Body> last_bodies;
+  const auto add_body = [&](BodyLocation location, const auto& body) {
+    if (!is_extent_segment(location.segment)) return;
+    Body& last = last_bodies[location.segment];
+    if (location.offset > last.offset) last = {location.offset, body.size(), body.checksum()};
+  };
+  groups_.visit_unapplied_puts([&](GroupId, const proto::ObjectRecord& object,
+                                   BodyLocation location) { add_body(location, object); });
+  const Status status =
+      scan_rows<disk_format::ObjectRow>(*context_.index, make_row_range(RowKind::kObject),
+                                        [&](std::string_view, const disk_format::ObjectRow& row) {
+                                          if (!row.is_unreadable())
+                                            add_body(get_location(row), row);
+                                          return true;
+                                        });
+  if (!status.ok()) return status;
+  return std::ranges::all_of(last_bodies | std::views::reverse, [this](const auto& item) {
+    const auto& [id, body] = item;
+    const Segment* segment = pool_.find_readable({id, body.offset}, body.size);
+    if (segment == nullptr) return false;
+    const Result<Buffer> bytes =
+        context_.body_queue->get_disk().read_blocking(segment->file_name, body.offset, body.size);
+    return bytes.ok() && is_body_intact(bytes->view(), body.size, body.checksum);
+  });
+}
+
 Status BodyDirectory::mark_lost_bodies() {
   const uint64_t token = state_file_.get_state().body_token();
+  const disk_format::Checkpoint& checkpoint = groups_.get_checkpoint();
+  if (token == 0 && !has_other_token_ && !PICKET_WEAKENED("store_trust_moved_files")) {
+    const Result<bool> are_intact = are_last_bodies_intact();
+    if (!are_intact.ok()) return are_intact.status();
+    has_other_token_ = !*are_intact;
+  }
   const auto may_have_lost_body = [this](const auto& item) {
     const Segment& segment = item.second;
     const bool is_short =
@@ -212,7 +254,13 @@ Status BodyDirectory::mark_lost_bodies() {
            (has_other_token_ || is_short || segment.file_name.empty());
   };
   const bool has_loss = std::ranges::any_of(pool_.get_extent_segments(), may_have_lost_body);
-  if (!has_loss && !has_other_token_ && groups_.get_checkpoint().body_token() != 0) return {};
+  if (has_loss || has_other_token_) groups_.set_needs_body_scan(true);
+  if (checkpoint.needs_body_scan() && !PICKET_WEAKENED("store_erase_unscanned_file")) {
+    for (const auto& [id, segment] : pool_.get_extent_segments()) {
+      if (!segment.file_name.empty()) pool_.set_unscanned(id, true);
+    }
+  }
+  if (!has_loss && !has_other_token_ && checkpoint.body_token() != 0) return {};
   if (has_loss) {
     PICKET_COVER("store_lost_body_directory");
     uint64_t marked_count = 0;
@@ -222,7 +270,7 @@ Status BodyDirectory::mark_lost_bodies() {
         "missing",
         marked_count);
   }
-  if (has_other_token_ || groups_.get_checkpoint().body_token() == 0) {
+  if (has_other_token_ || checkpoint.body_token() == 0) {
     groups_.set_body_tokens(context_.runtime.get_random() | 1, token);
     pool_.rewrite_extent_rows();
   }
@@ -260,6 +308,19 @@ Status BodyDirectory::mark_rows(uint64_t& marked_count) {
     marked_count += batch_count;
   }
   return {};
+}
+
+// Another index has chosen the orphan's id, so a file of this one may have it too.
+void BodyDirectory::adopt_orphan(SegmentName name,
+                                 std::function<void(std::optional<SegmentName>)> done) {
+  const uint64_t id =
+      used_ids_.insert(name.id).second ? name.id : pool_.allocate_extent_segment_id();
+  files_.adopt_orphan(name, id, [this, done = std::move(done)](std::optional<Segment> segment) {
+    if (!segment) return done(std::nullopt);
+    PICKET_COVER("store_adopted_orphan");
+    pool_.adopt_extent_segment(*segment);
+    writer_.request_checkpoint(std::bind_front(done, segment->name));
+  });
 }
 
 void BodyDirectory::on_tick() {

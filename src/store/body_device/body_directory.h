@@ -5,11 +5,13 @@
 // a file without that evidence. So it first replaces a random *token*, which both directories hold.
 // If their tokens differ, no body counts until it has been read again.
 //
-// Such bodies are missing but keep their locations, because the right directory may return.
+// Such bodies are missing but keep their locations, because the right directory may return. If a
+// repair has replaced a location by then, BodyRelinker finds the body.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "store/group_table.h"
@@ -51,9 +53,13 @@ class BodyDirectory {
   // Takes a checkpoint under a new token, and stores that token. `done` learns whether it has.
   void replace_token(std::function<void(bool)> done);
 
+  // Adds the orphan `name` to the pool, durably. `done` gets its new name, or nothing on failure.
+  void adopt_orphan(SegmentName name, std::function<void(std::optional<SegmentName>)> done);
+
   SegmentFiles& get_files() { return files_; }
 
  private:
+  Result<bool> are_last_bodies_intact();
   Status mark_rows(uint64_t& marked_count);
   void write_state(std::function<void(bool)> done);
 
@@ -64,8 +70,9 @@ class BodyDirectory {
   StateFile state_file_{context_, context_.body_queue->get_disk(), kBodyStateFileName};
   SegmentFiles files_{context_, context_.body_queue.get()};
   std::multimap<uint64_t, Segment> duplicate_files_;  // By id, until match_files().
+  std::set<uint64_t> used_ids_;  // Of the files that the start has matched, and of adopted ones.
   NodeId node_{};
-  bool has_other_token_ = false;
+  bool has_other_token_ = false;  // Or has none, and is an older copy of moved files.
   bool is_writing_state_ = false;
 };
 

@@ -146,6 +146,37 @@ bool SegmentFiles::remove_orphan(std::function<void()> done) {
   return true;
 }
 
+void SegmentFiles::adopt_orphan(SegmentName name, uint64_t id, Done done) {
+  const auto found = std::ranges::find(orphans_, format_segment_name(name), &FileInfo::name);
+  if (found == orphans_.end()) return done(std::nullopt);
+  const FileInfo orphan = *found;
+  orphans_.erase(found);
+  orphaned_bytes_ -= orphan.size;
+  file_bytes_ += orphan.size;
+  name.id = id;
+  const uint64_t size = std::min(orphan.size, kLargestSegmentBytes);
+  const Segment segment{.name = name,
+                        .file_name = format_segment_name(name),
+                        .size = size,
+                        // Its age is unknown, so it is due for erasure once it is released.
+                        .creation_time_ms = 0,
+                        .end_offset = size,
+                        .allocated_bytes = orphan.size};
+  if (segment.file_name == orphan.name) return done(segment);
+  PICKET_COVER("store_renamed_orphan");
+  const auto rename = [from = orphan.name, to = segment.file_name](Disk& disk, Disk::Done on_done) {
+    disk.rename_file(from, to, std::move(on_done));
+  };
+  change_file(DiskPriority::kBackground, rename,
+              [this, orphan, segment, done = std::move(done)](const Status& status) {
+                if (status.ok()) return done(segment);
+                file_bytes_ -= orphan.size;
+                orphaned_bytes_ += orphan.size;
+                orphans_.push_back(orphan);
+                done(std::nullopt);
+              });
+}
+
 // The new file replaces the old one atomically.
 void SegmentFiles::grow_reserve_file(uint64_t size, std::function<void()> done) {
   is_changing_reserve_file_ = true;

@@ -48,6 +48,10 @@ class SegmentFiles {
   void recycle_file(const Segment& dead, uint64_t id, Done done);
   void remove_file(const Segment& segment, std::function<void()> done);
   [[nodiscard]] bool has_orphans() const { return !orphans_.empty(); }
+  [[nodiscard]] const std::deque<FileInfo>& get_orphans() const { return orphans_; }
+  // Makes the orphan `name` a segment with `id`. Fails if it has been removed, or cannot be
+  // renamed.
+  void adopt_orphan(SegmentName name, uint64_t id, Done done);
   // No body takes the space of protected orphans.
   void set_orphan_protection(bool is_enabled) { protects_orphans_ = is_enabled; }
   // Returns false if there is none.

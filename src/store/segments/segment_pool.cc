@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/numbers.h"
 #include "base/test_hooks.h"
@@ -33,6 +34,7 @@ void SegmentPool::load(FoundSegments segments, const disk_format::LogTail& tail,
         continue;
       }
       segment.creation_time_ms = row->second.creation_time_ms();
+      if (row->second.has_unknown_bodies()) longer_ids_.insert(id);
       if (row->second.written_bytes() != 0) segment.written_bytes = row->second.written_bytes();
     }
   }
@@ -59,9 +61,22 @@ void SegmentPool::finish_recovery(uint64_t head_id) {
 void SegmentPool::close_longer_files() {
   for (const uint64_t id : std::exchange(longer_ids_, {})) {
     Segment& segment = get_segment(id);
-    if (std::exchange(segment.has_unknown_end, false)) changed_ids_.insert(id);
-    update_liveness(segment);
+    segment.has_unknown_end = false;
+    on_closed(segment);
   }
+}
+
+void SegmentPool::set_unscanned(uint64_t id, bool is_unscanned) {
+  PICKET_CHECK(!is_closed(id));
+  is_unscanned ? void(unscanned_ids_.insert(id)) : void(unscanned_ids_.erase(id));
+  changed_ids_.insert(id);
+  if (!is_unscanned) update_liveness(get_segment(id));
+}
+
+void SegmentPool::adopt_extent_segment(Segment segment) {
+  longer_ids_.insert(segment.name.id);
+  unscanned_ids_.insert(segment.name.id);
+  add_segment(std::move(segment));
 }
 
 void SegmentPool::on_tick() {
@@ -88,6 +103,7 @@ void SegmentPool::collect_changes(std::vector<IndexChange>& changes) {
     if (is_closed(id)) row.set_written_bytes(segment->written_bytes.value_or(0));
     if (is_in_body_directory(id)) {
       if (!segment->has_unknown_end) row.set_end_offset(segment->end_offset);
+      row.set_has_unknown_bodies(longer_ids_.contains(id));
       if (segment->allocated_bytes) row.set_allocated_bytes(*segment->allocated_bytes);
     }
     changes.push_back(make_put(make_row_key(RowKind::kFile, id), row));
@@ -121,7 +137,8 @@ uint64_t SegmentPool::get_age(uint64_t id) const {
 
 bool SegmentPool::is_closed(uint64_t id) const {
   if (is_extent_segment(id)) {
-    return first_open_id_ != 0 && !open_extent_space_.contains(id) && !longer_ids_.contains(id);
+    return first_open_id_ != 0 && !open_extent_space_.contains(id) && !longer_ids_.contains(id) &&
+           !unscanned_ids_.contains(id);
   }
   return id < first_open_id_ && id != copy_id_;
 }

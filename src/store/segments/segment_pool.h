@@ -45,7 +45,13 @@ class SegmentPool {
   // may hold the bodies of a newer data directory. It counts as open, and so loses nothing, until
   // close_longer_files().
   [[nodiscard]] bool has_longer_files() const { return !longer_ids_.empty(); }
+  [[nodiscard]] const std::set<uint64_t>& get_longer_ids() const { return longer_ids_; }
   void close_longer_files();
+  // S33: a file that may hold a missing body counts as open too. A closed one cannot become so.
+  void set_unscanned(uint64_t id, bool is_unscanned);
+  [[nodiscard]] const std::set<uint64_t>& get_unscanned_ids() const { return unscanned_ids_; }
+  // Adds a former orphan of the body directory, as a longer and unscanned file.
+  void adopt_extent_segment(Segment segment);
   void on_tick();
   // Adds the file rows that have changed.
   void collect_changes(std::vector<IndexChange>& changes);
@@ -176,6 +182,7 @@ class SegmentPool {
   std::set<uint64_t> dead_ids_;
   std::set<uint64_t> lost_ids_;
   std::set<uint64_t> longer_ids_;
+  std::set<uint64_t> unscanned_ids_;
   std::set<uint64_t> changed_ids_;  // Their file rows are out of date.
   std::deque<Segment> released_files_;
   uint64_t head_id_ = 1;

@@ -50,16 +50,16 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
   }
 
   void run_without_data_directories(
-      const std::vector<NodeServer*>& nodes, const std::function<void()>& on_booted = [] {}) {
+      const std::vector<NodeServer*>& nodes, const std::function<void()>& on_stopped = [] {}) {
     std::map<NodeServer*, ServerImage> images;
     std::map<NodeServer*, size_t> file_counts;
     for (NodeServer* node : nodes) {
       images[node] = empty_data_directory(*node);
       file_counts[node] = count_old_files(*node, images[node]);
     }
+    on_stopped();
     for (NodeServer* node : nodes) node->start();
     for (NodeServer* node : nodes) wait_until_booted(*node);
-    on_booted();
     run_for(kEraseTime);
     for (NodeServer* node : nodes) {
       node->kill();
@@ -113,7 +113,8 @@ TEST_P(EmptyDataDirectories, KeepTheLastFragments) {
     }
   }
   ASSERT_GE(nodes.size(), 3);
-  // Without a role, they have no table that lacks a fragment.
+  // Without a role, they have no table that lacks a fragment, and take none from the old files
+  // (S33).
   run_without_data_directories(nodes, [&] {
     for (NodeServer* node : nodes) change_node(*node, proto::NODE_MARK_OUT);
   });

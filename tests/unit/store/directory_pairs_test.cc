@@ -297,11 +297,10 @@ class DirectoryPairs : public testing::TestWithParam<Origin>, protected NodeHist
       (variants["zeroed"] = bodies.body_files)["body-state"] = {.size = 2 * kDiskBlockBytes};
       for (const auto& [variant, body_files] : variants) {
         for (const DirectoryState& data : states) {
-          // Without a token, only lengths are evidence. A moved file had its full length from the
-          // start, and a hole does not change it.
-          const bool lacks_evidence =
-              is_move(GetParam()) && !data.has_body_token &&
-              (bodies.label == "old" || (bodies.has_body_token && variant != "intact"));
+          // Without a token on either side, a hole before the last body of a file leaves no
+          // evidence.
+          const bool lacks_evidence = is_move(GetParam()) && !data.has_body_token &&
+                                      bodies.has_body_token && variant != "intact";
           const std::string violation = check_pair(
               data, body_files, lacks_evidence ? Detection::kByScrub : Detection::kAtStart);
           if (violation.empty()) continue;
@@ -343,6 +342,14 @@ TEST_P(MovedFiles, LoseLaterBodiesIfTheirEndIsTrusted) {
   test_hooks.weakened_rule = "store_trust_moved_file_end";
   const sim::DiskImage files = run_origin(GetParam()).body_files;
   EXPECT_EQ(check_pair(states.at(1), files, Detection::kAtStart), "the body of new0 is erased");
+}
+
+TEST_P(MovedFiles, AnOlderCopyCountsAsCompleteIfItsContentIsTrusted) {
+  const DirectoryState state = run_origin(GetParam());
+  const sim::DiskImage& old_files = states.at(1).body_files;
+  EXPECT_EQ(check_pair(state, old_files, Detection::kAtStart), "");
+  test_hooks.weakened_rule = "store_trust_moved_files";
+  EXPECT_THAT(check_pair(state, old_files, Detection::kAtStart), HasSubstr("count as missing"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Origins, MovedFiles,
