@@ -65,7 +65,4 @@ The next two are from real processes of a test build, on a machine at a load ave
 
 - A round holds its group's pending and coded rows in memory, about 600 bytes each with the lists, by estimate. A node runs up to seven rounds, or three once a group has over 40,000 such rows.
 - Agreement travels with heartbeats, so a round takes up to a second however small its group is.
-- E11 protects a stray's full copies from release, but not from catching up. If placement makes that node a member again while more than m fragments are lost, it applies the coded state and frees them.
-- After a token mismatch, a holder's fragments are rebuilt at new locations, and the sweep erases the old ones. An index that returns later names those. With more than m such holders,
-  an audit lost 63 to 135 of 250 bodies. That is outside the fault model. Reading each fragment again in place, as replicas do, would prevent it, and was not built.
 - `accept-loss` on a copy that was rolled back can revive a coded row whose fragments were erased after a deletion or a conversion back. That body is unavailable (E9).

@@ -152,7 +152,7 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
     const bool has_room = record.learners.size() + learners.size() < kReplicaCount;
     if (has_room && view_.is_available(member) && view_.has_recent_report(node) &&
         !view_.has_hung_disk(node) && !contains_member(record.members, member) &&
-        !contains_node(record.learners, node)) {
+        !contains_node(record.learners, node) && !may_hold_needed_copies(view_, group, node)) {
       learners.push_back(member);
     }
   }

@@ -35,6 +35,17 @@ bool can_release_copies(const ClusterView& view, GroupId group) {
          can_spare_full_copies(view, group);
 }
 
+bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node) {
+  if (can_spare_full_copies(view, group) || PICKET_WEAKENED("stray_frees_needed_copies")) {
+    return false;
+  }
+  const proto::ReplicaPosition* replica = view.find_idle_replica(group, node);
+  return replica != nullptr
+             ? get_version(*replica) != Version{}
+             : !has_listed_ranges(view, node) ||
+                   contains_node(view.get_map().get_group(group).former_members, node);
+}
+
 proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,
                                              NodeId node) {
   const ClusterMap& map = view.get_map();

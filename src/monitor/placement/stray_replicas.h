@@ -14,6 +14,10 @@ namespace picket {
 // k + 1 holders must have their fragments.
 bool can_release_copies(const ClusterView& view, GroupId group);
 
+// E11: whether `node` may have full copies that `group` needs for a repair of its fragments. As a
+// learner, it would apply the coded state and free them.
+bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node);
+
 // Returns the strays that `node` has reported and may erase. A stray of a group that lacks
 // bodies or holders becomes a former member again, so that members and clients ask it for them. So
 // does a stray that the plan gives back to its node.

@@ -1,0 +1,14 @@
+# A returning node freed the last full copies of undecodable bodies
+
+Found by a model tester of release 0.5.0, on real processes. The journal had it as a remaining risk.
+
+**How it showed.** A node was marked out before the coding, three holders of 2+2 lost their hard disks, and the node returned. 32 to 47 of the 64 objects that it had in full stayed undecodable. If an operator kept it out, all were repaired.
+
+**Cause.** E11 kept the stray from being released, but the plan made it a learner. It applied the coded state before the repair had read it.
+
+**Fix.** While a group cannot spare its full copies (E11), no node that has an old replica of it becomes a learner. That node stays a former member, which the repair asks.
+
+**Cost.** Such a move waits for the group's first report of an interval, and for as long as a body is undecodable. If that node is the plan's third member, the group has two replicas until the operator deletes those objects.
+Choosing another node instead was not built: the condition also holds briefly after each change of primary, and would make the plan flap.
+
+**Tests.** `test_a_returning_node_supplies_the_last_full_copies`, and `ReturningDirectories.StraySuppliesTheLastFullCopiesBeforeItCatchesUp`.
