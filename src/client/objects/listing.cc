@@ -32,6 +32,7 @@ class Pager : public std::enable_shared_from_this<Pager> {
                   .can_end_early = [this] { return !last_key.empty(); },
                   .visit = [this](const proto::ObjectRecord& record) { return visit(record); },
                   .requires_bucket = space_ != KeySpace::kUpload,
+                  .keeps_versions_together = space_ == KeySpace::kHistory,
                   .reserve_memory = reserve_memory};
     if (is_whole_key_) select_versions(dispatcher.get_map(), bucket_, options_.prefix, spec);
     has_skipped_versions_ = !start_suffix.empty();

@@ -116,6 +116,9 @@ struct ScanSpec {
   std::function<void(const proto::BucketUsage&)> visit_usage;
   // If set, a scan that finds no record succeeds only if the bucket of `prefix` still existed.
   bool requires_bucket = false;
+  // For a prefix in KeySpace::kHistory: all visited versions of a key are from one instant. The
+  // scan stops inside a key whose versions exceed a node's page.
+  bool keeps_versions_together = false;
   // If set, receives the total size of the buffered and retained records after each page and each
   // round. False fails the scan with kOverloaded.
   std::function<bool(size_t byte_count)> reserve_memory;

@@ -31,6 +31,7 @@
 #include "base/version_state.h"
 #include "client/records/epoch_witnesses.h"
 #include "client/records/key_operation.h"
+#include "client/records/page_boundary.h"
 #include "client/records/record.h"
 #include "map/members.h"
 
@@ -71,6 +72,7 @@ class ScanOperation final : public Operation {
     std::vector<proto::ObjectRecord> records;  // In descending order.
     proto::BucketUsage usage;
     bool is_exhausted = false;
+    bool may_end_inside_key = false;  // The scan then ends with `records`.
     bool is_fetching = false;
     Epoch stamp{};
     TimePoint retry_time{};    // Or the time of a first request that is not yet due.
@@ -287,6 +289,9 @@ class ScanOperation final : public Operation {
                 const Buffer& /*body*/) override {
     Source& source = sources_[attempt.context];
     witnesses_.add_reply(attempt.node, reply);
+    if (reply.last_sequences().empty() || !PICKET_WEAKENED("listing_ignores_epoch_of_positions")) {
+      highest_reply_epoch_ = std::max(highest_reply_epoch_, Epoch{reply.map_epoch()});
+    }
     if (reply.last_sequences_size() > 0) {
       if (attempt.tag != source.positions_tag) return;
       source.page_request_time.reset();
@@ -295,23 +300,42 @@ class ScanOperation final : public Operation {
     if (reply.status() != proto::REPLY_OK || !is_valid_page(source, reply)) {
       return on_refusal(source, reply);
     }
+    on_page(attempt, reply);
+  }
+
+  void on_page(const Attempt& attempt, const proto::ClientReply& reply) {
+    Source& source = sources_[attempt.context];
     NodeState& state = dispatcher_.get_node_state(attempt.node);
     state.last_page_time = dispatcher_.get_time();
     state.last_page_latency = state.last_page_time - attempt.send_time;
-    for (const auto& record : reply.objects()) held_bytes_ += estimate_record_bytes(record);
+    const uint32_t max_limit = std::min(spec_.expected_count, kMaxListLimit);
+    const PageBoundary boundary = spec_.keeps_versions_together
+                                      ? find_key_boundary(reply, source.limit, max_limit)
+                                      : PageBoundary{reply.objects_size()};
+    if (boundary.record_count == 0 && reply.truncated()) {
+      PICKET_COVER("client_scan_repeats_key");
+      forget_attempts(attempt.context);
+      source.limit = max_limit;
+      source.retry_count = 0;
+      fetch_records(attempt.context);
+      return update_timer();
+    }
+    const auto records = std::views::take(reply.objects(), boundary.record_count);
+    for (const auto& record : records) held_bytes_ += estimate_record_bytes(record);
     if (spec_.reserve_memory && !spec_.reserve_memory(held_bytes_)) {
       return finish(done_, Status(StatusCode::kOverloaded,
                                   "the listings in progress exceed their memory budget"));
     }
-    highest_page_epoch_ = std::max(highest_page_epoch_, Epoch{reply.map_epoch()});
     source.usage = reply.usage();
     if (source.retry_count > 1 || source.is_primary_late) forget_attempts(attempt.context);
     if (reply.is_unconfirmed() && !PICKET_WEAKENED("accept_unconfirmed_page")) {
-      source.unconfirmed_page = {source.cursor, reply.objects_size(),
+      source.unconfirmed_page = {source.cursor, boundary.record_count,
                                  attempt.tag == source.page_tag ? source.stamp : Epoch{}};
     }
-    source.records.insert(source.records.begin(), reply.objects().rbegin(), reply.objects().rend());
-    if (!reply.objects().empty()) source.cursor = source.records.front().key();
+    source.records.insert(source.records.begin(), std::make_reverse_iterator(records.end()),
+                          std::make_reverse_iterator(records.begin()));
+    if (!records.empty()) source.cursor = source.records.front().key();
+    source.may_end_inside_key = boundary.may_be_inside_key;
     source.is_exhausted = !reply.truncated();
     source.is_fetching = false;
     source.retry_count = 0;
@@ -396,6 +420,9 @@ class ScanOperation final : public Operation {
       std::ranges::pop_heap(heap, is_later);
       source.records.pop_back();
       if (source.records.empty()) {
+        if (source.may_end_inside_key && source.cursor > skip_through_) {
+          return finish(done_, ScanEnd::kStopped);
+        }
         heap.pop_back();
         is_blocked = is_blocked || !source.is_exhausted;
       } else {
@@ -409,14 +436,15 @@ class ScanOperation final : public Operation {
   }
 
   // A quorum of each group has a bucket's mark before the bucket is removed. So the bucket still
-  // existed if it is unmarked in a map that is as new as those of all pages.
+  // existed if it is unmarked in a map that is as new as those of all replies. That includes the
+  // primary's positions: the backup that supplies the page may be the member without the mark.
   void confirm_bucket() {
     const ClusterMap& map = dispatcher_.get_map();
     const auto bucket = map.buckets.find(get_bucket_id(spec_.prefix));
     if (bucket == map.buckets.end()) {
       return finish(done_, Status(StatusCode::kNoBucket, "the bucket was deleted"));
     }
-    if (map.epoch >= highest_page_epoch_ && !bucket->second.deleting) {
+    if (map.epoch >= highest_reply_epoch_ && !bucket->second.deleting) {
       return finish(done_, ScanEnd::kExhausted);
     }
     is_confirming_bucket_ = true;
@@ -441,7 +469,10 @@ class ScanOperation final : public Operation {
       // expected, and the others would run out one by one.
       const size_t minimum_count =
           round_count_ == 1 ? 1 : std::min(source.limit + 1, kMaxListLimit / 2);
-      if (source.records.size() >= minimum_count || source.is_exhausted) continue;
+      if (source.records.size() >= minimum_count || source.is_exhausted ||
+          (source.may_end_inside_key && !source.records.empty())) {
+        continue;
+      }
       source.limit = std::min(source.limit * 4, kMaxListLimit);
       source.cursor = std::max(source.cursor, skip_through_);
       fetch_records(index);
@@ -550,7 +581,7 @@ class ScanOperation final : public Operation {
   size_t held_bytes_ = 0;  // In the sources' buffers, and retained by the visitor.
   uint32_t round_count_ = 0;
   uint32_t split_count_ = 0;  // Of the latest map.
-  Epoch highest_page_epoch_{};
+  Epoch highest_reply_epoch_{};
   bool has_records_ = false;
   bool is_confirming_bucket_ = false;  // Every source is exhausted, and the scan waits for a map.
   bool has_started_ = false;

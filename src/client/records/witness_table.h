@@ -7,7 +7,8 @@
 // that was sent after that beginning is such a proof, for all of the node's groups. The reads of
 // one loop iteration therefore share at most one query for each node.
 //
-// Requests are ordered by their tags, and not by a clock.
+// Requests are ordered by their tags, and not by a clock. A read's `start_tag` must come from
+// Dispatcher::allocate_tag().
 #pragma once
 
 #include <array>
@@ -73,7 +74,7 @@ class WitnessTable {
     return recent_reads_;
   }
 
-  // A read's `start_tag`: every request with a higher one is sent later.
+  // Of the last on_request().
   [[nodiscard]] uint64_t get_last_tag() const { return last_tag_; }
   // Asks one of `backups` at the end of this loop iteration. Returns false if each has left a query
   // unanswered for over `max_delay`.

@@ -54,6 +54,8 @@ class SimulatedClient {
   Process& get_process() { return process_; }
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 
+  bool is_idle = false;  // The random workload starts no call on it.
+
  private:
   Call& begin_call(Call call);
   void finish_call(Call& call, const Status& status);

@@ -64,6 +64,11 @@ class FaultInjector {
     Verdict verdict = Verdict::kDrop;
     Duration end_time{};
   };
+  // Holds the replies to `receivers` that other nodes than `primary` send.
+  struct LateReplies {
+    Endpoint primary;
+    std::set<Endpoint> receivers;
+  };
   struct ServerState {
     int outage_count = 0;  // While positive, the server is not restarted.
     bool has_disk_fault = false;
@@ -118,6 +123,9 @@ class FaultInjector {
   bool lose_client_replies(const Target& target);
   bool intercept_messages(const Target& target);
   Verdict filter_message(const MessageView& message);
+
+  // late_reply_faults.cc
+  bool delay_replies_across_failover(const Target& target);
 
   // disk_faults.cc
   void change_disk(SimulatedDisk& disk, const std::function<void(DiskConditions&)>& change);
@@ -180,6 +188,7 @@ class FaultInjector {
   std::vector<FaultKind> fault_kinds_;  // Each is repeated by its weight.
   std::map<Endpoint, ServerState> server_states_;
   std::vector<Interception> interceptions_;
+  std::optional<LateReplies> late_replies_;
   std::optional<int> awaited_message_kind_;
   // By the sender's id and the tag.
   std::map<std::pair<uint64_t, uint64_t>, std::pair<proto::Envelope, std::vector<Buffer>>>

@@ -231,7 +231,10 @@ Verdict FaultInjector::filter_message(const MessageView& message) {
       return rule.verdict;
     }
   }
-  return Verdict::kDeliver;
+  const bool is_late = late_replies_ && late_replies_->receivers.contains(message.receiver) &&
+                       message.sender != late_replies_->primary &&
+                       has_message_kind(message.envelope, kClientReplyKind);
+  return is_late ? Verdict::kHold : Verdict::kDeliver;
 }
 
 // Delivers some writes again after they were acknowledged. A refused one must not arrive twice: see

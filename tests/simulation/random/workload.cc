@@ -64,7 +64,7 @@ void Workload::upload_new_key() {
 // Returns null if the drawn client cannot start a call now.
 SimulatedClient* Workload::draw_ready_client() {
   SimulatedClient* client = random_.draw_element(clients_);
-  const bool is_ready = !is_stopped_ && !client->get_process().is_paused() &&
+  const bool is_ready = !is_stopped_ && !client->is_idle && !client->get_process().is_paused() &&
                         client->get_pending_count() < kMaxPendingCallsPerClient;
   return is_ready ? client : nullptr;
 }
