@@ -1,6 +1,7 @@
 #include "group/echo_table.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/test_hooks.h"
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Duration kMaxEchoAge = std::chrono::minutes(1);
 constexpr Duration kWallOffsetLifetime = std::chrono::milliseconds(100);
+// A former peer's clock may have been set since.
+constexpr Duration kWallSampleLifetime = std::chrono::seconds(3);
+constexpr Duration kMinClockStep = std::chrono::milliseconds(200);
 constexpr Duration kLateEchoDelay = std::chrono::milliseconds(5);
 constexpr Duration kLostEchoDelay = std::chrono::milliseconds(100);
 
@@ -36,7 +40,6 @@ void EchoTable::on_message(NodeId sender, const proto::PeerMessage& message, Tim
   if (const TimePoint sent{Duration(message.stamp_ns())}; sent > peer.received_stamp) {
     peer.received_stamp = sent;
     peer.received_time = now;
-    peer.wall_time_s = message.wall_time_s();
   }
   const Echo echo{Epoch{message.map_epoch()}, TimePoint(Duration(message.echo_stamp_ns()))};
   if (BootId{message.echo_boot_id()} != boot_id_ || echo.stamp > last_stamp_ ||
@@ -45,6 +48,11 @@ void EchoTable::on_message(NodeId sender, const proto::PeerMessage& message, Tim
   }
   if (peer.newest.epoch <= map_.epoch) peer.previous = peer.newest;
   peer.newest = echo;
+  peer.wall_sample = {echo.stamp, std::chrono::microseconds(message.echo_age_us()),
+                      message.wall_time_s()};
+  if (PICKET_WEAKENED("date_wall_sample_by_arrival")) {
+    peer.wall_sample = {now, {}, message.wall_time_s()};
+  }
 }
 
 bool EchoTable::has_echo(Member member, Epoch min_epoch, TimePoint stamp) const {
@@ -78,23 +86,34 @@ bool EchoTable::take_deferred_echo(NodeId node, TimePoint now) {
   return found != peers_.end() && found->second.has_deferred_echo && try_request_echo(node, now);
 }
 
+TimePoint EchoTable::detect_clock_step(TimePoint now,
+                                       std::chrono::system_clock::time_point wall_time) {
+  const Duration offset = wall_time.time_since_epoch() - now.time_since_epoch();
+  const Duration step = offset - std::exchange(own_wall_offset_, offset).value_or(offset);
+  if (std::chrono::abs(step) >= kMinClockStep && !PICKET_WEAKENED("keep_wall_samples_after_step")) {
+    clock_step_stamp_ = make_stamp(now);
+    wall_offset_expiry_ = TimePoint::min();
+  }
+  return clock_step_stamp_;
+}
+
 std::optional<std::chrono::system_clock::time_point> EchoTable::find_median_wall_time(
     TimePoint now) {
   if (now >= wall_offset_expiry_) {
     std::vector<Duration> offsets;
+    const TimePoint min_stamp = std::max(clock_step_stamp_, now - kWallSampleLifetime);
     for (const auto& [node, peer] : peers_) {
-      if (peer.wall_time_s == 0 || !map_.get_node(node).up) continue;
-      offsets.push_back(std::chrono::seconds(peer.wall_time_s) -
-                        peer.received_time.time_since_epoch());
+      const WallSample& sample = peer.wall_sample;
+      if (sample.stamp <= min_stamp || sample.wall_time_s == 0 || !map_.get_node(node).up) continue;
+      offsets.push_back(std::chrono::seconds(sample.wall_time_s) -
+                        (sample.stamp + sample.age).time_since_epoch());
     }
-    if (!offsets.empty()) {
-      std::ranges::sort(offsets);
-      wall_offset_ = offsets[offsets.size() / 2];
-      wall_offset_expiry_ = now + kWallOffsetLifetime;
-    }
+    if (offsets.empty()) return std::nullopt;
+    std::ranges::sort(offsets);
+    wall_offset_ = offsets[offsets.size() / 2];
+    wall_offset_expiry_ = now + kWallOffsetLifetime;
   }
-  if (!wall_offset_) return std::nullopt;
-  return std::chrono::system_clock::time_point(now.time_since_epoch() + *wall_offset_);
+  return std::chrono::system_clock::time_point(now.time_since_epoch() + wall_offset_);
 }
 
 }  // namespace picket

@@ -33,7 +33,11 @@ class EchoTable {
   // echo has arrived.
   [[nodiscard]] bool try_request_echo(NodeId node, TimePoint now);
   [[nodiscard]] bool take_deferred_echo(NodeId node, TimePoint now);
-  // The median of what the wall clocks of the peers that are up read at `now`.
+  // Call it before fill_header() and find_median_wall_time(). Returns a stamp of when this node's
+  // wall clock last stepped against `now`, as it also does when the host resumes from a freeze. An
+  // echo of an earlier stamp says nothing about the present.
+  TimePoint detect_clock_step(TimePoint now, std::chrono::system_clock::time_point wall_time);
+  // The median of the most that the peers' wall clocks can read at `now`, by their recent echoes.
   [[nodiscard]] std::optional<std::chrono::system_clock::time_point> find_median_wall_time(
       TimePoint now);
 
@@ -42,11 +46,18 @@ class EchoTable {
     Epoch epoch{};
     TimePoint stamp = TimePoint::min();
   };
+  // The peer's wall clock read at most `wall_time_s` when it had held this node's `stamp` for
+  // `age`. That bound holds however long the message was delayed.
+  struct WallSample {
+    TimePoint stamp = TimePoint::min();
+    Duration age{};
+    uint32_t wall_time_s = 0;
+  };
   struct Peer {
     BootId boot_id{};
     TimePoint received_stamp = TimePoint::min();
-    TimePoint received_time;   // Of received_stamp, on this node's clock.
-    uint32_t wall_time_s = 0;  // The peer's, in the message with received_stamp.
+    TimePoint received_time;  // Of received_stamp, on this node's clock.
+    WallSample wall_sample;
     Echo newest;
     Echo previous;  // Still counts while `newest` is tagged with a map that has not arrived.
     TimePoint echo_request_time = TimePoint::min();  // Of the first that is unanswered.
@@ -57,7 +68,10 @@ class EchoTable {
   BootId boot_id_;
   TimePoint last_stamp_ = TimePoint::min();
   boost::unordered_flat_map<NodeId, Peer> peers_;
-  std::optional<Duration> wall_offset_;  // From this node's monotonic clock to the median.
+  // From this node's monotonic clock to its wall clock, and to the median.
+  std::optional<Duration> own_wall_offset_;
+  Duration wall_offset_{};
+  TimePoint clock_step_stamp_ = TimePoint::min();
   TimePoint wall_offset_expiry_ = TimePoint::min();
 };
 

@@ -135,11 +135,13 @@ void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& env
                                std::span<const Buffer> bodies) {
   proto::PeerMessage& message = *envelope.mutable_peer();
   const TimePoint now = runtime_.get_time();
+  const auto wall_time = runtime_.get_wall_time();
+  echoes_.detect_clock_step(now, wall_time);
   echoes_.fill_header(peer.node, now, message);
   hot_keys_.attach_hints(envelope, now);
   message.set_receiver_boot_id(to_number(peer.boot_id));
   message.set_wall_time_s(
-      std::chrono::ceil<std::chrono::seconds>(runtime_.get_wall_time()).time_since_epoch().count());
+      std::chrono::ceil<std::chrono::seconds>(wall_time).time_since_epoch().count());
   message.set_available_bytes(store_.get_available_bytes());
   message.set_has_hung_disk(has_hung_disk_);
   runtime_.send(make_endpoint(peer.node), lane, envelope, bodies);

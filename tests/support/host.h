@@ -51,6 +51,8 @@ class Host {
 
   // Added to the wall clock of this host's processes.
   Duration wall_clock_offset{};
+  // Whether a freeze stops that clock too, so that no process can notice the freeze.
+  bool freezes_wall_clock = false;
   // Runs after the process has ended by Runtime::stop(), with its argument.
   std::function<void(const std::string& error)> on_exit;
 

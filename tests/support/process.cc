@@ -123,7 +123,9 @@ void Process::resume() {
 
 void Process::resume(ResumeOrder order) {
   if (is_alive_) {
-    events_.frozen_duration += host_.restart_clock();
+    const Duration duration = host_.restart_clock();
+    events_.frozen_duration += duration;
+    if (host_.freezes_wall_clock) host_.wall_clock_offset -= duration;
     world_.resume(events_, order);
   }
 }

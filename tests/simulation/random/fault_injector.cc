@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const SeedPlan& plan)
   draw_fault_kinds();
   for (Host* host : cluster_.get_hosts()) {
     host->set_clock_drift(random_.draw_choice({-10'000, 0, 10'000}));
+    host->freezes_wall_clock = random_.draw_bool(0.5);
   }
   for (NodeServer& node : cluster.get_nodes()) {
     if (plan.has_small_disks) {
@@ -67,6 +68,7 @@ void FaultInjector::draw_fault_kinds() {
       {"lossy network", &Self::degrade_network, 2},
       {"reply loss", &Self::lose_client_replies, 2},
       {"interception", &Self::intercept_messages, 4},
+      {"replies across a failover", &Self::delay_replies_across_failover, 4},
       {"slow index", &Self::slow_index, 2},
       {"slow disk", &Self::slow_disk, 2},
       {"hung disk", &Self::hang_disk, 2},

@@ -40,6 +40,7 @@ void Scenario::start_cluster(const ClusterOptions& options) {
   const char* weakened_rule = std::getenv("PICKET_SIMULATION_WEAKEN");
   test_hooks.weakened_rule = weakened_rule == nullptr ? "" : weakened_rule;
   cluster.emplace(options);
+  for (NodeServer& node : cluster->get_nodes()) node.get_host().freezes_wall_clock = true;
   get_network().set_filter([this](const MessageView& message) {
     for (const auto& [pattern, verdict] : rules_) {
       if (matches_pattern(pattern, message)) {

@@ -69,7 +69,9 @@ class RecordingNode final : public Output, public Gauges {
                         std::vector<proto::RequestRecord> requests) override;
   void report_activation() override { add_line("is active"); }
   [[nodiscard]] TimePoint get_time() const override { return recording_.time; }
-  [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override { return {}; }
+  [[nodiscard]] std::chrono::system_clock::time_point get_wall_time() const override {
+    return std::chrono::system_clock::time_point(get_time().time_since_epoch());
+  }
 
   // The tests call on_echo() and on_timer() unasked, and have no large body and no limit.
   void wait_for_echo(GroupId /*id*/) override {}
