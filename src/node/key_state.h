@@ -19,6 +19,7 @@ struct KeyQuery {
   bool include_body = false;
   Version known_version;  // The body of this version is not read.
   BodyRange range;        // The part of the body that is needed.
+  BodyDelayCallback on_body_delay;
 };
 
 // Valid only during the callback.
@@ -31,15 +32,12 @@ struct KeyState {
   // If not 0, the state is unknown until this entry is applied, because it depends on the index.
   uint64_t unresolved_sequence = 0;
   const ReadResult* stored = nullptr;  // With is_from_index.
-
-  // See ReadResult::body_delay.
-  [[nodiscard]] bool is_body_delayed() const { return stored != nullptr && stored->body_delay; }
 };
 
-// Calls `done(const KeyState&)`, possibly at once. A state with `unresolved_sequence` comes at
-// once.
+// Calls `done(const KeyState&)` exactly once, possibly at once. A state with `unresolved_sequence`
+// comes at once.
 template <class Done>
-void read_key_state(Store& store, const Replica& replica, const KeyQuery& query, Done done) {
+void read_key_state(Store& store, const Replica& replica, KeyQuery query, Done done) {
   const GroupLog& log = replica.get_log();
   if (const LogSlot* slot =
           log.find_newest(query.key, log.get_applied_sequence(), query.last_sequence)) {
@@ -68,7 +66,7 @@ void read_key_state(Store& store, const Replica& replica, const KeyQuery& query,
     return store.read(replica.get_id(), query.key, false, {}, std::move(on_read));
   }
   store.read_range(replica.get_id(), query.key, query.range, query.known_version,
-                   std::move(on_read));
+                   std::move(query.on_body_delay), std::move(on_read));
 }
 
 }  // namespace picket

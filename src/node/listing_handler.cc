@@ -38,9 +38,9 @@ bool ListingHandler::is_queue_full(const proto::ListRequest& request) const {
       !queue_.empty() &&
       context_.runtime.get_time() - queue_.begin()->second->queue_time > kMaxAdmissionDelay;
   return (is_late && std::cmp_greater(request.groups_size(), kShardsPerPartition)) ||
-         pending_count_ >= settings_.max_pending_reads ||
-         (pending_count_ > 0 &&
-          pending_group_count_ + request.groups_size() > kMaxPendingGroupCount);
+         totals_->pending_count >= settings_.max_pending_reads ||
+         (totals_->pending_count > 0 &&
+          totals_->pending_group_count + request.groups_size() > kMaxPendingGroupCount);
 }
 
 // Nodes whose clocks differ only admit different listings more often.
@@ -75,12 +75,11 @@ void ListingHandler::list_objects(const ClientCall& call, const proto::ClientReq
   const proto::ListRequest& list = request.list();
   const size_t group_count = groups.size();
   if (group_count > kMaxVisitCount) budget_.charge_seeks(static_cast<double>(group_count));
-  ++pending_count_;
-  pending_group_count_ += group_count;
-  const auto listing =
-      std::make_shared<Listing>(call, request, mark_epoch, group_count,
-                                ScanRequest{std::move(groups), list.prefix(), list.start_after(),
-                                            list.limit(), list.delimiter()});
+  const auto listing = std::make_shared<Listing>(
+      totals_, Reservation(totals_->pending_count, 1),
+      Reservation(totals_->pending_group_count, group_count), call, request, mark_epoch,
+      ScanRequest{std::move(groups), list.prefix(), list.start_after(), list.limit(),
+                  list.delimiter()});
   listing->scan.includes_current = list.prefix().starts_with(to_number(KeySpace::kHistory));
   listing->replica_tokens.reserve(group_count);
   visit_groups(listing);
@@ -118,10 +117,9 @@ void ListingHandler::on_group_listable(const std::shared_ptr<Listing>& listing, 
 }
 
 void ListingHandler::start_scans() {
-  while (running_count_ < kMaxRunningCount && !queue_.empty()) {
+  while (totals_->running_count < kMaxRunningCount && !queue_.empty()) {
     const std::shared_ptr<Listing> listing = std::move(queue_.extract(queue_.begin()).mapped());
     if (context_.runtime.get_time() - listing->queue_time > kMaxQueueTime) {
-      release_listing(*listing);
       refuse_as_overloaded(listing->call);
     } else if (!refuse_if_failed(*listing, {})) {
       start_scan(listing);
@@ -129,26 +127,19 @@ void ListingHandler::start_scans() {
   }
 }
 
-void ListingHandler::release_listing(const Listing& listing) {
-  --pending_count_;
-  pending_group_count_ -= listing.group_count;
-}
-
 bool ListingHandler::refuse_if_failed(const Listing& listing, const Status& status) {
   if (status.ok() && std::ranges::none_of(listing.replica_tokens, &std::weak_ptr<void>::expired)) {
     return false;
   }
-  release_listing(listing);
   context_.clients.send_status(listing.call, proto::REPLY_UNAVAILABLE, status.message());
   return true;
 }
 
 template <class FillReply>
-void ListingHandler::finish_scan(const Listing& listing, const Status& status,
+void ListingHandler::finish_scan(Listing& listing, const Status& status,
                                  const FillReply& fill_reply) {
-  --running_count_;
+  listing.running_share = {};
   if (!refuse_if_failed(listing, status)) {
-    release_listing(listing);
     proto::ClientReply& reply = context_.clients.begin_reply(proto::REPLY_OK);
     reply.set_is_unconfirmed(listing.is_unconfirmed);
     fill_reply(reply);
@@ -158,7 +149,7 @@ void ListingHandler::finish_scan(const Listing& listing, const Status& status,
 }
 
 void ListingHandler::start_scan(const std::shared_ptr<Listing>& listing) {
-  ++running_count_;
+  listing->running_share = Reservation(totals_->running_count, 1);
   if (listing->request.list().asks_usage()) {
     context_.store.read_bucket_totals(
         listing->scan.groups, get_bucket_id(listing->scan.prefix),

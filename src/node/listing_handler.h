@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "group/reservation.h"
 #include "node/feed/stream_table.h"
 #include "node/hosted_groups.h"
 #include "node/listing_budget.h"
@@ -39,18 +40,30 @@ class ListingHandler {
                     std::vector<GroupId> groups, Epoch mark_epoch);
   void refuse_as_overloaded(const ClientCall& call);
   [[nodiscard]] ListingBudget& get_budget() { return budget_; }
+  [[nodiscard]] uint64_t get_pending_count() const { return totals_->pending_count; }
 
  private:
+  // Each listing shares these, because the store may destroy it after this handler.
+  struct Totals {
+    // Of the listings that wait for their groups, are queued, or run.
+    uint64_t pending_count = 0;
+    uint64_t pending_group_count = 0;
+    uint64_t running_count = 0;
+  };
+
   struct Listing {
+    std::shared_ptr<Totals> totals;
+    Reservation pending_share;
+    Reservation group_share;
     ClientCall call;
     proto::ClientRequest request;
     Epoch mark_epoch{};
-    size_t group_count = 0;
     ScanRequest scan;
     // One for each visited group. A token expires when its replica is erased or split.
     std::vector<std::weak_ptr<void>> replica_tokens;
     size_t pending_count = 1;
     TimePoint queue_time;
+    Reservation running_share;
     bool failed = false;
     bool is_unconfirmed = false;
   };
@@ -62,12 +75,11 @@ class ListingHandler {
   void on_group_listable(const std::shared_ptr<Listing>& listing, bool is_readable);
   void start_scans();
   void start_scan(const std::shared_ptr<Listing>& listing);
-  void release_listing(const Listing& listing);
   // Returns whether it has refused `listing`, because of `status` or a replica that is gone.
   bool refuse_if_failed(const Listing& listing, const Status& status);
   // Sends the reply that `fill_reply` completes, unless the scan has failed, and starts the next.
   template <class FillReply>
-  void finish_scan(const Listing& listing, const Status& status, const FillReply& fill_reply);
+  void finish_scan(Listing& listing, const Status& status, const FillReply& fill_reply);
 
   NodeContext& context_;
   const NodeSettings& settings_;
@@ -75,10 +87,7 @@ class ListingHandler {
   const StreamTable& streams_;
   ListingBudget budget_;
   std::multimap<TimePoint, std::shared_ptr<Listing>> queue_;  // By the time at which each is due.
-  size_t running_count_ = 0;
-  // Of the listings that wait for their groups, are queued, or run.
-  size_t pending_count_ = 0;
-  size_t pending_group_count_ = 0;
+  const std::shared_ptr<Totals> totals_ = std::make_shared<Totals>();
 };
 
 }  // namespace picket

@@ -91,6 +91,8 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
   add_gauge("node_missing_bodies", "Bodies still to fetch.", recovery_.get_missing_count());
   add_gauge("node_held_requests", "Requests that wait for a map or for peering.",
             request_router_.get_held_count());
+  add_gauge("node_pending_reads", "Reads and listings that are admitted and not yet answered.",
+            request_router_.get_pending_read_count());
   add_gauge("node_write_queue_bytes", "Bytes that wait for the disk.", groups_.get_queued_bytes());
   add_gauge("node_background_rate_bytes", "Bytes per second that recovery and scrub may use.",
             budget_.get_rate());

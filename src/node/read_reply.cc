@@ -40,7 +40,6 @@ ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& reques
   ReadCall read{call, interval_epoch, get_version(request), request.include_body(),
                 request.large_body() == proto::LARGE_BODY_ANNOUNCE};
   if (request.has_range()) read.range = {request.range_offset(), request.range_length()};
-  read.range.reports_delay = read.announces_large_body;
   if (request.large_body() == proto::LARGE_BODY_OMIT) read.range.max_bytes = kMinBulkBodyBytes - 1;
   return read;
 }

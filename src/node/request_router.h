@@ -44,6 +44,15 @@ class RequestRouter {
   }
   [[nodiscard]] uint64_t get_eligible_read_count() const { return reads_.get_eligible_count(); }
   [[nodiscard]] size_t get_held_count() const { return held_.size(); }
+  [[nodiscard]] uint64_t get_pending_read_count() const {
+    return reads_.get_pending_count() + listings_.get_pending_count();
+  }
+  // Whether max_pending_reads has admitted no read for longer than a surge would explain.
+  [[nodiscard]] bool is_refusing_all_reads() const {
+    constexpr Duration kMinRefusalTime = std::chrono::seconds(3);
+    return reads_.get_pending_count() >= settings_.max_pending_reads &&
+           context_.runtime.get_time() > reads_.get_last_arrival_time() + kMinRefusalTime;
+  }
 
  private:
   struct HeldRequest {

@@ -106,8 +106,6 @@ struct BodyRange {
   uint64_t length = UINT64_MAX;
   // If more of the range lies within the object, the body is neither read nor returned.
   uint64_t max_bytes = UINT64_MAX;
-  // If the bytes must wait for a body directory, a result with `body_delay` comes first.
-  bool reports_delay = false;
 
   [[nodiscard]] uint64_t get_length_within(uint64_t size) const {
     return offset < size ? std::min(length, size - offset) : 0;
@@ -123,8 +121,10 @@ struct ReadResult {
   bool is_from_disk = false;        // `body` was not cached.
   // Ranges of this coded body are read so often that it should be assembled whole, and cached.
   bool is_worth_caching = false;
-  std::optional<Duration> body_delay;  // If set, the result with the body follows about then.
 };
+
+// Says that the body of `record` waits for a body directory, for about `delay`.
+using BodyDelayCallback = std::function<void(const proto::ObjectRecord& record, Duration delay)>;
 
 struct ScanRequest {
   std::vector<GroupId> groups;
@@ -310,8 +310,10 @@ class Store {
                     Done<ReadResult> done) = 0;
   // The same with `include_body`, but the result's body is only the part of `range` that lies
   // within the object. It is verified, and of a large body only the blocks in `range` are read.
+  // `on_body_delay` may be empty. It runs at most once, before `done`.
   virtual void read_range(GroupId group, std::string_view key, BodyRange range,
-                          Version known_version, Done<ReadResult> done) = 0;
+                          Version known_version, BodyDelayCallback on_body_delay,
+                          Done<ReadResult> done) = 0;
   // Reads the record and its body, and adds the body to no cache.
   virtual void read_once(GroupId group, std::string_view key, Done<ReadResult> done) = 0;
   // Lets the cache answer with `body`, which was assembled for the coded `record` of a read.

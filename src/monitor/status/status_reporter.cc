@@ -117,6 +117,9 @@ void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
       [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_SLOW; });
   add("out because of a full disk",
       [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_FULL; });
+  add("refusing every read, with max_pending_reads unanswered ones", [&](NodeId id) {
+    return !is_down(view, id) && view.get_node(id).load.is_refusing_all_reads();
+  });
   add("in maintenance", [&](NodeId id) { return view.is_in_maintenance(id); });
   add(fmt::format("more than {:.0f}% full", 100 * kNearlyFullFraction), [&](NodeId id) {
     const proto::DiskReport& disk = view.get_node(id).disk;

@@ -170,10 +170,9 @@ void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record
     if (is_read_often) entry.range_read_bytes = 0;
     return request.done(ReadResult{.record = std::move(record), .is_worth_caching = is_read_often});
   }
-  if (context_.is_in_body_directory(entry.row.segment()) &&
-      std::exchange(request.range.reports_delay, false)) {
-    request.done(
-        ReadResult{.record = record, .body_delay = context_.body_queue->estimate_delay(size)});
+  if (request.on_body_delay && context_.is_in_body_directory(entry.row.segment())) {
+    std::exchange(request.on_body_delay, nullptr)(record,
+                                                  context_.body_queue->estimate_delay(size));
   }
   const auto read = std::make_shared<BodyRead>(BodyRead{
       {request.group, std::move(record), get_location(entry.row), entry.row.is_unreadable()},

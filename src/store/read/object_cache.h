@@ -31,6 +31,7 @@ struct ReadRequest {
   Store::Done<ReadResult> done;
   Caching caching = Caching::kOn;
   BodyRange range;
+  BodyDelayCallback on_body_delay;
   BodyLocation failed_location;  // This request could not read the body there.
   std::string history_key;       // Set once the request is known to be for one.
 };

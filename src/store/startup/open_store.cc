@@ -122,9 +122,9 @@ class SegmentStore final : public Store {
   }
 
   void read_range(GroupId group, std::string_view key, BodyRange range, Version known_version,
-                  Done<ReadResult> done) override {
-    parts_->reader.read_object(key,
-                               {group, true, known_version, std::move(done), Caching::kOn, range});
+                  BodyDelayCallback on_body_delay, Done<ReadResult> done) override {
+    parts_->reader.read_object(key, {group, true, known_version, std::move(done), Caching::kOn,
+                                     range, std::move(on_body_delay)});
   }
 
   void read_once(GroupId group, std::string_view key, Done<ReadResult> done) override {

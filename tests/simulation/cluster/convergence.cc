@@ -203,6 +203,23 @@ Status wait_for_coding(Cluster& cluster, const ConvergenceOptions& options) {
   return wait_for_repair(cluster, options);
 }
 
+// A count that leaks, or wraps around, would make its node refuse requests for good.
+Status wait_for_idle_nodes(Cluster& cluster) {
+  for (const NodeServer& node : cluster.get_nodes()) {
+    for (const char* name :
+         {"node_pending_reads", "node_held_requests", "node_write_queue_bytes"}) {
+      const auto is_zero = [&] {
+        return !node.is_running() || !node.get_node().is_booted() || node.get_metric(name) == 0;
+      };
+      if (!cluster.wait_until(is_zero, 30s)) {
+        return make_violation(
+            fmt::format("{} of {} stays at {}", name, node.get_name(), node.get_metric(name)));
+      }
+    }
+  }
+  return {};
+}
+
 Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
   end_faults(cluster, options);
   Status status = wait_for_repair(cluster, options);
@@ -213,7 +230,8 @@ Status converge_cluster(Cluster& cluster, const ConvergenceOptions& options) {
   for (const GroupId group : cluster.get_map().get_group_ids()) {
     if (status.ok()) status = compare_quiescent_replicas(cluster, group);
   }
-  return status.ok() ? read_all_keys(cluster) : status;
+  if (status.ok()) status = read_all_keys(cluster);
+  return status.ok() ? wait_for_idle_nodes(cluster) : status;
 }
 
 }  // namespace

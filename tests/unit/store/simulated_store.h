@@ -122,7 +122,7 @@ class SimulatedStore : public MetricSink {
 
   ReadResult read_range(GroupId group, const std::string& key, BodyRange range) {
     return wait_for_result<ReadResult>(
-        [&](auto done) { store->read_range(group, key, range, {}, done); });
+        [&](auto done) { store->read_range(group, key, range, {}, {}, done); });
   }
 
   BucketTotals read_bucket_totals(const std::vector<GroupId>& groups, BucketId bucket) {
