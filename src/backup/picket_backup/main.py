@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .backup import Backup
 from .config import load_remote_config
-from .errors import CopyError, UsageError
+from .errors import CopyError, UsageError, format_key
 from .location import Location
 from .mirror import Mirror
 from .remote import Remote
@@ -90,6 +90,8 @@ def run_command(options: argparse.Namespace, runner: Runner) -> None:
     else:
         destination.create_bucket()
         copy.update_objects(runner)
+    if options.prefix and not runner.outcome_counts and not runner.failure_count:
+        raise CopyError(f"no key in {source} starts with {format_key(options.prefix)}")
 
 
 def main() -> None:

@@ -9,6 +9,7 @@ from .location import Location, ObjectInfo
 from .object_copy import check_omissions, find_difference, list_metadata_differences, write_copy
 from .runner import Runner
 from .transfer import MAX_BUFFER_BYTES, open_download
+from .unlisted import check_listings
 
 MIN_PART_BYTES = 5 << 20
 
@@ -29,11 +30,13 @@ class Mirror:
         self._source_checker.process_keys(runner, self._destination.list_keys(),
                                           self._require_original, self._delete_copy)
         self._source_checker.process_keys(runner, self._source.list_keys(), self._update_object)
+        check_listings(runner, self._source, self._destination)
 
     def check_objects(self, runner: Runner) -> None:
         self._source_checker.process_keys(runner, self._source.list_keys(), self._check_object)
         self._source_checker.process_keys(runner, self._destination.list_keys(),
                                           self._require_original, self._report_extra_copy)
+        check_listings(runner, self._source, self._destination)
 
     def _update_object(self, key: bytes) -> str | None:
         if self._is_copy_current(key):
