@@ -44,19 +44,30 @@ Task<> remove_current(Exchange& exchange, Deletion& deletion) {
   if (write->is_delete_marker) deletion.added_marker_id = write->version_id;
 }
 
+// Fails with kNotFound or kConditionFailed unless `target` has one of `etags`.
+Task<Result<Version>> read_change_version(Exchange& exchange, const ObjectTarget& target,
+                                          const std::string& etags) {
+  Completion<Result<ObjectInfo>> lookup;
+  exchange.client.stat_version(target.bucket, target.key, target.version_id, lookup.get_callback());
+  const Result<ObjectInfo> info = co_await lookup;
+  if (info.status().code() == StatusCode::kNotFound) co_return info.status();
+  check_status(info.status());
+  if (!info->is_delete_marker && matches_etag(etags, *info)) co_return info->change_version;
+  co_return Status(StatusCode::kConditionFailed,
+                   fmt::format("If-Match does not hold for version {}", target.version_id));
+}
+
 // Returns the change version of `target` if it has one of `etags`, and nothing if it is absent.
 Task<std::optional<Version>> match_version(Exchange& exchange, const ObjectTarget& target,
                                            const std::string& etags) {
   if (etags != "*") require_rights(exchange, kHistoryRight, target.bucket, target.key);
-  Completion<Result<ObjectInfo>> lookup;
-  exchange.client.stat_version(target.bucket, target.key, target.version_id, lookup.get_callback());
-  const Result<ObjectInfo> info = co_await lookup;
-  if (info.status().code() == StatusCode::kNotFound) co_return std::nullopt;
-  check_status(info.status());
-  if (info->is_delete_marker || !matches_etag(etags, *info)) {
-    throw_s3_error(kPreconditionFailed, "If-Match does not hold for version {}", target.version_id);
+  Result<Version> version = co_await read_change_version(exchange, target, etags);
+  if (!version.ok()) {
+    co_await settle_earlier_writes(exchange, target.key);
+    version = co_await read_change_version(exchange, target, etags);
   }
-  co_return info->change_version;
+  if (version.status().code() == StatusCode::kNotFound) co_return std::nullopt;
+  co_return take_value(std::move(version));
 }
 
 // As in S3, deleting an absent version succeeds.
@@ -94,15 +105,21 @@ Task<> remove_key(Exchange& exchange, Deletion& deletion) {
     }
   }
   // If the bucket has versioning that this gateway's map lacks, "null" only gets a marker.
-  try {
-    co_await remove_current(exchange, deletion);
-    co_return;
-  } catch (const S3Error& error) {
-    if (error.get_kind().code != kNoSuchKey.code) throw;
+  for (int attempt = 0;; check_attempt_count(++attempt)) {
+    try {
+      co_await remove_current(exchange, deletion);
+      co_return;
+    } catch (const S3Error& error) {
+      if (error.get_kind().code != kNoSuchKey.code) throw;
+    }
+    std::optional<ObjectInfo> newest;
+    if (get_versioning(exchange, target.bucket) != Versioning::kOff) {
+      newest = co_await find_newest_version(exchange, target);
+    }
+    if (newest && !newest->is_delete_marker) continue;
+    throw_s3_error(newest ? kPreconditionFailed : kNoSuchKey,
+                   "If-Match does not hold, because the object does not exist");
   }
-  const std::optional<ObjectInfo> marker = co_await find_latest_marker(exchange, target);
-  throw_s3_error(marker ? kPreconditionFailed : kNoSuchKey,
-                 "If-Match does not hold, because the object does not exist");
 }
 
 void log_deletion(const Exchange& exchange, const Deletion& deletion) {

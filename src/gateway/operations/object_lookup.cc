@@ -7,7 +7,17 @@
 namespace picket::gateway {
 namespace {
 
-[[noreturn]] void refuse_absent_version(const ObjectTarget& target) {
+// The monitors may have been rebuilt from a backup that predates the bucket's versions.
+void check_stored_versions(const Exchange& exchange, std::string_view bucket) {
+  if (supports_versions(exchange) || get_versioning(exchange, bucket) == Versioning::kOff) return;
+  throw_s3_error(
+      kServiceUnavailable,
+      "bucket {:?} has versioning, which needs feature version {}, and the cluster has {}", bucket,
+      kVersioningFeatureVersion, exchange.client.get_map().feature_version);
+}
+
+[[noreturn]] void refuse_absent_version(const Exchange& exchange, const ObjectTarget& target) {
+  check_stored_versions(exchange, target.bucket);
   throw_s3_error(kNoSuchVersion, "{:?} has no version {}", target.key, target.version_id);
 }
 
@@ -42,6 +52,7 @@ bool supports_versions(const Exchange& exchange) {
 
 void require_version_support(const Exchange& exchange) {
   if (supports_versions(exchange)) return;
+  check_stored_versions(exchange, exchange.request.bucket);
   throw_s3_error(kNotImplemented,
                  "versions and tags on objects need feature version {}: upgrade every server",
                  kVersioningFeatureVersion);
@@ -71,59 +82,69 @@ bool reads_history(const Exchange& exchange, const ObjectTarget& target) {
 }
 
 Task<ObjectInfo> stat_target(Exchange& exchange, const ObjectTarget& target) {
-  const bool uses_history = reads_history(exchange, target);
-  Completion<Result<ObjectInfo>> lookup;
-  if (uses_history) {
-    exchange.client.stat_version(target.bucket, target.key, target.version_id,
-                                 lookup.get_callback());
-  } else {
-    exchange.client.stat(target.bucket, target.key, lookup.get_callback());
+  for (int attempt = 0;; check_attempt_count(++attempt)) {
+    const bool uses_history = reads_history(exchange, target);
+    Completion<Result<ObjectInfo>> lookup;
+    if (uses_history) {
+      exchange.client.stat_version(target.bucket, target.key, target.version_id,
+                                   lookup.get_callback());
+    } else {
+      exchange.client.stat(target.bucket, target.key, lookup.get_callback());
+    }
+    Result<ObjectInfo> info = co_await lookup;
+    if (info.status().code() == StatusCode::kNotFound) {
+      if (uses_history) refuse_absent_version(exchange, target);
+      co_await refuse_absent_target(exchange, target);
+      continue;
+    }
+    check_lookup(exchange, info.status(), target.bucket, target.key);
+    if (info->is_delete_marker) refuse_marker(exchange, target, *info);
+    check_version_id(exchange, target, *info);
+    co_return *std::move(info);
   }
-  Result<ObjectInfo> info = co_await lookup;
-  if (info.status().code() == StatusCode::kNotFound) {
-    if (uses_history) refuse_absent_version(target);
-    co_await refuse_absent_target(exchange, target);
-  }
-  check_lookup(exchange, info.status(), target.bucket, target.key);
-  if (info->is_delete_marker) refuse_marker(exchange, target, *info);
-  check_version_id(exchange, target, *info);
-  co_return *std::move(info);
 }
 
 Task<ReaderResult> open_target(Exchange& exchange, const ObjectTarget& target,
                                const ReadOptions& options) {
-  ReadOptions version_options = options;
-  if (reads_history(exchange, target)) version_options.version_id = target.version_id;
-  Completion<ReaderResult> opening;
-  exchange.client.open_reader(target.bucket, target.key, std::move(version_options),
-                              opening.get_callback());
-  ReaderResult reader = co_await opening;
-  if (reader.status().code() == StatusCode::kNotFound) {
-    co_await refuse_absent_target(exchange, target);
+  for (int attempt = 0;; check_attempt_count(++attempt)) {
+    ReadOptions version_options = options;
+    if (reads_history(exchange, target)) version_options.version_id = target.version_id;
+    Completion<ReaderResult> opening;
+    exchange.client.open_reader(target.bucket, target.key, std::move(version_options),
+                                opening.get_callback());
+    ReaderResult reader = co_await opening;
+    if (reader.status().code() == StatusCode::kNotFound) {
+      co_await refuse_absent_target(exchange, target);
+      continue;
+    }
+    check_lookup(exchange, reader.status(), target.bucket, target.key);
+    if (reader.ok()) check_version_id(exchange, target, (*reader)->get_info());
+    co_return reader;
   }
-  check_lookup(exchange, reader.status(), target.bucket, target.key);
-  if (reader.ok()) check_version_id(exchange, target, (*reader)->get_info());
-  co_return reader;
 }
 
-Task<std::optional<ObjectInfo>> find_latest_marker(Exchange& exchange, const ObjectTarget& target) {
-  if (get_versioning(exchange, target.bucket) == Versioning::kOff) co_return std::nullopt;
+Task<std::optional<ObjectInfo>> find_newest_version(Exchange& exchange,
+                                                    const ObjectTarget& target) {
   Completion<Result<VersionPage>> listing;
   exchange.client.list_versions(target.bucket,
                                 {.prefix = target.key, .is_whole_key = true, .limit = 1},
                                 listing.get_callback());
   const Result<VersionPage> page = co_await listing;
-  if (page.ok() && !page->versions.empty() && page->versions.front().is_delete_marker) {
-    co_return page->versions.front();
-  }
-  co_return std::nullopt;
+  check_status(page.status());
+  co_return page->versions.empty() ? std::nullopt : std::optional(page->versions.front());
+}
+
+void check_attempt_count(int attempt) {
+  constexpr int kMaxAttemptCount = 100;
+  if (attempt < kMaxAttemptCount) return;
+  throw_s3_error(kSlowDown, "another write came first in each of {} attempts", kMaxAttemptCount);
 }
 
 void refuse_version(const Exchange& exchange, const ObjectTarget& target, Rights version_right) {
   if (!exchange.access_key || get_versioning(exchange, target.bucket) != Versioning::kOff) {
     require_rights(exchange, version_right, target.bucket, target.key);
   }
-  refuse_absent_version(target);
+  refuse_absent_version(exchange, target);
 }
 
 Task<> refuse_absent_target(Exchange& exchange, const ObjectTarget& target) {
@@ -132,17 +153,22 @@ Task<> refuse_absent_target(Exchange& exchange, const ObjectTarget& target) {
     exchange.client.stat_version(target.bucket, target.key, target.version_id,
                                  lookup.get_callback());
     const Result<ObjectInfo> info = co_await lookup;
-    if (info.status().code() != StatusCode::kNotFound) check_status(info.status());
-    if (info.ok() && info->is_delete_marker) refuse_marker(exchange, target, *info);
-    refuse_absent_version(target);
+    if (info.status().code() == StatusCode::kNotFound) refuse_absent_version(exchange, target);
+    check_status(info.status());
+    if (info->is_delete_marker) refuse_marker(exchange, target, *info);
+    co_return;
   }
   if (!target.version_id.empty() &&
       has_visible_version(exchange, target.bucket, target.version_id)) {
     refuse_version(exchange, target, kHistoryRight);
   }
-  if (!target.is_copy_source && has_rights(exchange, kListRight, target.bucket, target.key)) {
-    const std::optional<ObjectInfo> marker = co_await find_latest_marker(exchange, target);
-    if (marker) add_marker_headers(exchange, *marker);
+  if (!target.is_copy_source && get_versioning(exchange, target.bucket) != Versioning::kOff &&
+      has_rights(exchange, kListRight, target.bucket, target.key)) {
+    const std::optional<ObjectInfo> version = co_await find_newest_version(exchange, target);
+    if (version) {
+      if (!version->is_delete_marker) co_return;
+      add_marker_headers(exchange, *version);
+    }
   }
   check_lookup(exchange, {StatusCode::kNotFound, "the object does not exist"}, target.bucket,
                target.key);

@@ -15,7 +15,7 @@ namespace picket::gateway {
 
 // Whether the cluster's feature version allows versions and tags.
 bool supports_versions(const Exchange& exchange);
-// Throws NotImplemented otherwise.
+// Throws NotImplemented otherwise, or ServiceUnavailable if the request's bucket has versioning.
 void require_version_support(const Exchange& exchange);
 // As of the gateway's map.
 Versioning get_versioning(const Exchange& exchange, std::string_view bucket);
@@ -42,14 +42,18 @@ Task<ObjectInfo> stat_target(Exchange& exchange, const ObjectTarget& target);
 Task<ReaderResult> open_target(Exchange& exchange, const ObjectTarget& target,
                                const ReadOptions& options);
 
-// Only refines the answer for a key that has no object, so it also returns nothing if it fails.
-Task<std::optional<ObjectInfo>> find_latest_marker(Exchange& exchange, const ObjectTarget& target);
+// Returns the newest object or delete marker of the target's key, if there is one.
+Task<std::optional<ObjectInfo>> find_newest_version(Exchange& exchange, const ObjectTarget& target);
 
 // Throws what a sender without `version_right` gets for a version that is not the current object.
 [[noreturn]] void refuse_version(const Exchange& exchange, const ObjectTarget& target,
                                  Rights version_right);
-// Throws what the sender gets if `target` is absent or is a delete marker.
+// For a call that has found no object for `target`. A second read tells a delete marker from an
+// absent version, and this throws the matching error. It returns if that read finds an object: the
+// caller must then repeat its call, so that no answer combines two states of the key.
 Task<> refuse_absent_target(Exchange& exchange, const ObjectTarget& target);
+// Throws SlowDown if `attempt`, counted from 0, exceeds the limit on such repetitions.
+void check_attempt_count(int attempt);
 
 // Whether responses name this version. Those of a bucket that never had versioning do not.
 bool has_visible_version(const Exchange& exchange, std::string_view bucket,

@@ -8,10 +8,11 @@
 namespace picket::gateway {
 namespace {
 
-// A tag can make a lifecycle rule destroy a noncurrent version, so tagging one needs purge.
-Task<> authorize_tagging(Exchange& exchange, const ObjectTarget& target) {
+// A tag can make a lifecycle rule destroy a noncurrent version, so tagging one needs purge. Returns
+// the condition under which the sender may tag `target`.
+Task<VersionCondition> authorize_tagging(Exchange& exchange, const ObjectTarget& target) {
   if (target.version_id.empty() || has_rights(exchange, kPurgeRight, target.bucket, target.key)) {
-    co_return;
+    co_return VersionCondition();
   }
   Completion<Result<ObjectInfo>> lookup;
   exchange.client.stat(target.bucket, target.key, lookup.get_callback());
@@ -20,22 +21,27 @@ Task<> authorize_tagging(Exchange& exchange, const ObjectTarget& target) {
   if (!info.ok() || info->version_id != target.version_id) {
     refuse_version(exchange, target, kPurgeRight);
   }
+  co_return VersionCondition{.change_version = info->change_version};
 }
 
 Task<> store_tags(Exchange& exchange, const Tags& tags) {
   const ObjectTarget target = ObjectTarget::from_request(exchange.request);
   require_version_support(exchange);
-  co_await authorize_tagging(exchange, target);
-  Completion<Result<WriteInfo>> write;
-  exchange.client.set_tags(target.bucket, target.key, target.version_id, tags,
-                           {.is_cancelled = exchange.make_write_options().is_cancelled},
-                           write.get_callback());
-  const Result<WriteInfo> tagged = co_await write;
-  if (tagged.status().code() == StatusCode::kNotFound && reads_history(exchange, target)) {
-    co_await refuse_absent_target(exchange, target);
+  for (int attempt = 0;; check_attempt_count(++attempt)) {
+    const VersionCondition condition = co_await authorize_tagging(exchange, target);
+    Completion<Result<WriteInfo>> write;
+    exchange.client.set_tags(target.bucket, target.key, target.version_id, tags,
+                             {condition, exchange.make_write_options().is_cancelled},
+                             write.get_callback());
+    const Result<WriteInfo> tagged = co_await write;
+    if (tagged.status().code() == StatusCode::kConditionFailed) continue;
+    if (tagged.status().code() == StatusCode::kNotFound && reads_history(exchange, target)) {
+      co_await refuse_absent_target(exchange, target);
+      continue;
+    }
+    check_status(tagged.status(), target.version_id.empty() ? kNoSuchKey : kNoSuchVersion);
+    co_return report_read_version(exchange, tagged->version_id);
   }
-  check_status(tagged.status(), target.version_id.empty() ? kNoSuchKey : kNoSuchVersion);
-  report_read_version(exchange, tagged->version_id);
 }
 
 }  // namespace

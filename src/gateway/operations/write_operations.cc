@@ -28,16 +28,20 @@ StoreRequest make_copy_request(const FieldList& headers, const CopySource& sourc
   request.expected.checksum = ExpectedDigests::from_fields(headers).checksum;
   const ChecksumKind* kind = request.expected.checksum.kind;
   if (kind == nullptr) request.expected.checksum.kind = load_checksum(source_metadata).kind;
-  if (!source.is_destination()) return request;
-  if (!replaces_metadata && kind == nullptr) {
+  if (source.is_destination() && !replaces_metadata && kind == nullptr) {
     throw_s3_error(kInvalidRequest, "copying an object to itself must replace its metadata");
   }
+  const std::optional<ObjectInfo>& base = source.get_base_version();
+  if (!base) return request;
   // It must not bring back content, metadata or tags that another write has replaced meanwhile.
   WriteCondition& condition = request.condition;
-  if (!condition.holds_for(source.get_info())) {
+  if (base->is_delete_marker && condition.if_match) {
+    throw_s3_error(kNoSuchKey, "If-Match does not hold, because the object does not exist");
+  }
+  if (!base->is_delete_marker && !condition.holds_for(*base)) {
     throw_s3_error(kPreconditionFailed, "If-Match or If-None-Match does not hold");
   }
-  condition.if_version = source.get_info().change_version;
+  condition.if_version = base->change_version;
   return request;
 }
 
@@ -58,6 +62,8 @@ Task<> put_object(Exchange& exchange) {
 }
 
 Task<> copy_object(Exchange& exchange) {
+  const WriteCondition condition = WriteCondition::from_headers(exchange.request.headers);
+  authorize_condition(exchange, exchange.request.key, condition);
   CopySource source = co_await CopySource::open(exchange);
   StoreRequest request = make_copy_request(exchange.request.headers, source);
   request.call_name = kCopyCall;

@@ -32,19 +32,8 @@ Task<Result<std::optional<Version>>> match_version(Exchange& exchange, const std
                    "If-Match or If-None-Match does not hold for the object's ETag");
 }
 
-// A read does not show a write with an unknown outcome that is still to commit. This sends a delete
-// whose condition cannot hold through the log, after which no earlier write to `key` takes effect.
-Task<> settle_earlier_writes(Exchange& exchange, const std::string& key) {
-  WriteOptions options = exchange.make_write_options();
-  options.if_version = Version{};
-  Completion<Status> removal;
-  exchange.client.remove(exchange.request.bucket, key, options, removal.get_callback());
-  const Status status = co_await removal;
-  if (status.code() == StatusCode::kOutcomeUnknown) {
-    throw_s3_error(kServiceUnavailable,
-                   "the object is unchanged, because its group did not confirm its latest version");
-  }
-  if (status.code() != StatusCode::kConditionFailed) check_status(status);
+[[noreturn]] void refuse_conflict() {
+  throw_s3_error(kConditionConflict, "another write came first; send the request again");
 }
 
 void check_upload_size(uint64_t size) {
@@ -104,9 +93,22 @@ void authorize_condition(const Exchange& exchange, std::string_view key,
   if (condition.compares_etag()) require_rights(exchange, kGetRight, exchange.request.bucket, key);
 }
 
+Task<> settle_earlier_writes(Exchange& exchange, const std::string& key) {
+  WriteOptions options = exchange.make_write_options();
+  options.if_version = Version{};
+  Completion<Status> removal;
+  exchange.client.remove(exchange.request.bucket, key, options, removal.get_callback());
+  const Status status = co_await removal;
+  if (status.code() == StatusCode::kOutcomeUnknown) {
+    throw_s3_error(kServiceUnavailable,
+                   "the object is unchanged, because its group did not confirm its latest version");
+  }
+  if (status.code() != StatusCode::kConditionFailed) check_status(status);
+}
+
 Task<> resolve_condition(Exchange& exchange, const std::string& key,
                          const WriteCondition& condition, WriteOptions& options) {
-  options.if_absent = condition.if_absent;
+  options.if_absent = condition.if_absent && !condition.if_version;
   // Without versions and tags, the change version is the version.
   (supports_versions(exchange) ? options.if_change_version : options.if_version) =
       condition.if_version;
@@ -129,7 +131,7 @@ Task<> check_write(Exchange& exchange, const std::string& key, const WriteCondit
       const auto version = co_await match_version(exchange, key, condition);
       check_status(version.status());
     }
-    throw_s3_error(kConditionConflict, "another write came first; send the request again");
+    refuse_conflict();
   }
   check_status(status, not_found);
 }
@@ -179,13 +181,16 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
   const ObjectTarget target = parse_copy_source(request.headers.get_value("x-amz-copy-source"));
   require_rights(exchange, get_read_rights(!target.version_id.empty()), target.bucket, target.key);
   start_write_keep_alive(exchange);
-  // Copying a named version to its own key restores it, whatever has been written since.
-  const bool is_destination = target.bucket == request.bucket && target.key == request.key &&
-                              (target.version_id.empty() ||
-                               !has_visible_version(exchange, target.bucket, target.version_id));
+  // Copying a version to its own key restores it, whatever has been written since. But "null" names
+  // no fixed version: a write replaces it while versioning is suspended.
+  const bool is_in_place = target.bucket == request.bucket && target.key == request.key &&
+                           (target.version_id.empty() || target.version_id == kNullVersionId) &&
+                           !request.query.contains("uploadId");
+  std::optional<ObjectInfo> newest_version;
   // The conditions of a copy in place are evaluated on the version that it reads.
-  if (is_destination && !request.query.contains("uploadId")) {
-    co_await settle_earlier_writes(exchange, request.key);
+  if (is_in_place) co_await settle_earlier_writes(exchange, request.key);
+  if (is_in_place && reads_history(exchange, target)) {
+    newest_version = co_await find_newest_version(exchange, target);
   }
 
   const auto range_header = request.headers.find_value("x-amz-copy-source-range");
@@ -194,7 +199,12 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
   CopySource source;
   source.exchange_ = &exchange;
   source.reader_ = take_value(std::move(reader));
-  source.is_destination_ = is_destination;
+  if (is_in_place) {
+    source.base_version_ = source.get_info().is_latest ? source.get_info() : newest_version;
+    if (!source.base_version_) refuse_conflict();
+    source.is_destination_ = target.version_id.empty() ||
+                             !has_visible_version(exchange, target.bucket, target.version_id);
+  }
   if (range_header && (!options.range || options.range->length != source.get_max_size())) {
     throw_s3_error(kInvalidArgument,
                    "x-amz-copy-source-range must be bytes=FIRST-LAST, within {} bytes",

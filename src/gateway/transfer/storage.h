@@ -36,6 +36,9 @@ struct WriteCondition {
 // A comparison reveals the ETag, so it needs the right to get `key`. Throws S3Error.
 void authorize_condition(const Exchange& exchange, std::string_view key,
                          const WriteCondition& condition);
+// A read does not show a write with an unknown outcome that is still to commit. This sends a delete
+// whose condition cannot hold through the log, after which no earlier write to `key` takes effect.
+Task<> settle_earlier_writes(Exchange& exchange, const std::string& key);
 // Sets the conditions of `options` for a write to `key` in the request's bucket. Throws S3Error if
 // a comparison of ETags fails, and then only after every earlier write to `key` is settled.
 Task<> resolve_condition(Exchange& exchange, const std::string& key,
@@ -71,7 +74,11 @@ class CopySource final : public ByteSource {
   Task<std::string_view> read_bytes() override;
   [[nodiscard]] uint64_t get_max_size() const override { return reader_->get_range().length; }
   [[nodiscard]] const ObjectInfo& get_info() const { return reader_->get_info(); }
+  // Whether the source is the destination's current object, and was not named by a version id.
   [[nodiscard]] bool is_destination() const { return is_destination_; }
+  // Set if a write to the destination can replace the source: the object or delete marker that
+  // must still be the destination's newest version when the copy commits.
+  [[nodiscard]] const std::optional<ObjectInfo>& get_base_version() const { return base_version_; }
 
  private:
   const Exchange* exchange_ = nullptr;
@@ -79,6 +86,7 @@ class CopySource final : public ByteSource {
   std::unique_ptr<ReadWindow> window_;
   Buffer buffer_;
   size_t offset_ = 0;
+  std::optional<ObjectInfo> base_version_;
   bool is_destination_ = false;
 };
 
