@@ -50,7 +50,7 @@ Result<gateway::HttpsContext> load_certificate(const GatewaySettings& settings) 
 class ThreadedGateway final : public Gateway {
  public:
   ThreadedGateway(EventLoop& loop, const GatewayOptions& options, Descriptor socket,
-                  gateway::HttpsContext https, std::vector<gateway::IpRange> trusted_proxies,
+                  gateway::HttpsContext https, gateway::TrustedProxies trusted_proxies,
                   std::vector<gateway::IpRange> outbound_networks)
       : loop_(loop),
         on_drained_(options.on_drained),
@@ -215,8 +215,7 @@ class ThreadedGateway final : public Gateway {
 Result<std::unique_ptr<Gateway>> Gateway::start(EventLoop& main_loop,
                                                 const GatewayOptions& options) {
   const GatewaySettings& settings = options.settings;
-  auto trusted_proxies =
-      gateway::parse_ip_ranges("gateway_trusted_proxies", settings.trusted_proxies);
+  auto trusted_proxies = gateway::parse_trusted_proxies(settings.trusted_proxies);
   if (!trusted_proxies.ok()) return trusted_proxies.status();
   auto outbound_networks =
       gateway::parse_ip_ranges("gateway_outbound_networks", settings.outbound_networks);

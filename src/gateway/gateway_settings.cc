@@ -18,7 +18,8 @@ void GatewaySettings::register_settings(SettingRegistry& registry) {
   add("owner_id", owner_id, any_text,
       "The owner of every bucket and object, which x-amz-expected-bucket-owner must name.");
   add("trusted_proxies", trusted_proxies, any_text,
-      "IP addresses and ranges whose X-Forwarded-For decides a policy's aws:SourceIp.");
+      "IP addresses and ranges whose X-Forwarded-For decides a policy's aws:SourceIp, or none. "
+      "Empty: no private address meets such a condition.");
   add("outbound_networks", outbound_networks, any_text,
       "IP addresses and ranges that the gateway may call for webhooks and replication. Empty: "
       "none.");

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+from pathlib import Path
 
 import pytest
 
@@ -88,12 +89,24 @@ def test_source_condition_trusts_only_configured_proxies(clients, start_cluster)
             (OTHER_ADDRESS, None, 403), (OTHER_ADDRESS, CDN_ADDRESS, 403),
             (PROXY_ADDRESS, CDN_ADDRESS, 200), (PROXY_ADDRESS, "2001:db8::7", 200),
             (PROXY_ADDRESS, "2001:db8:1::7", 403), (PROXY_ADDRESS, None, 403),
+            (PROXY_ADDRESS, PROXY_ADDRESS, 403),
             (PROXY_ADDRESS, f"{CDN_ADDRESS}, {OTHER_ADDRESS}", 403)]:
         status = get_read_status(gateway.host, source=source, forwarded_for=forwarded_for)
         assert status == expected_status, (source, forwarded_for)
     result = run_picket("gateway", "--config", cluster.get_process("gateway", 0)["config"],
                         "--set", "gateway_trusted_proxies=proxy", expected_code=EXIT_USAGE)
     assert 'gateway_trusted_proxies has "proxy"' in result.stderr
+
+
+@pytest.mark.parametrize("operator, source_range", [("IpAddress", "127.0.0.0/8"),
+                                                    ("NotIpAddress", "203.0.113.0/24")])
+def test_unstated_load_balancer_meets_no_source_condition(s3, gateway, bucket, operator,
+                                                          source_range):
+    s3.put_object(Bucket=bucket, Key="a")
+    s3.put_bucket_policy(Bucket=bucket, Policy=make_source_policy(bucket, source_range).replace(
+        "IpAddress", operator))
+    for forwarded_for in (None, "203.0.113.9"):
+        assert get_read_status(gateway.host, bucket, PROXY_ADDRESS, forwarded_for) == 403
 
 
 @pytest.mark.fault
@@ -126,6 +139,8 @@ def test_rebuild_of_the_monitors_lifts_no_block(clients, start_cluster, tmp_path
 def test_gateway_of_the_previous_release_serves_nothing_that_is_forbidden(clients, start_cluster,
                                                                           oldest_binary):
     cluster = start_cluster(nodes=3, monitors=1, gateways=2, binary=oldest_binary)
+    config = Path(cluster.get_process("gateway", 1)["config"])
+    config.write_text('gateway_trusted_proxies = "none"\n' + config.read_text())
     cluster.inject_fault("restart", "gateway:1", binary=PICKET, graceful=True)
     old_gateway, gateway = (Gateway.from_cluster(cluster, index) for index in range(2))
     s3 = gateway.create_boto_client(retries={"total_max_attempts": 1})

@@ -62,6 +62,12 @@ Task<> authorize_read(Exchange& exchange) {
       exchange.services.shared.trusted_proxies);
   if (document->is_blocked || !document->policy.allows_read(request.bucket, request.key, source)) {
     if (!exchange.access_key) configuration.require_fresh_copy();
+    if (!source &&
+        std::ranges::any_of(document->policy.statements, &BucketPolicy::Statement::has_condition)) {
+      throw_s3_error(kAccessDenied,
+                     "no aws:SourceIp condition holds, because the request's address may be a "
+                     "proxy's; see the setting gateway_trusted_proxies");
+    }
     refuse_read(exchange, request.bucket, request.key);
   }
   if (document->is_suspended) {

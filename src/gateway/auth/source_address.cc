@@ -16,6 +16,15 @@ constexpr uint32_t kIpv6BitCount = 128;
 constexpr uint32_t kIpv4BitCount = 32;
 constexpr __uint128_t kMappedIpv4Prefix = 0xffff;
 
+// Whether `address` is a loopback, link-local, private or shared address.
+bool is_private(const IpAddress& address) {
+  static const std::vector<IpRange> kRanges = *parse_ip_ranges(
+      "",
+      "10.0.0.0/8, 100.64.0.0/10, 127.0.0.0/8, 169.254.0.0/16, 172.16.0.0/12, 192.168.0.0/16, "
+      "::1, fc00::/7, fe80::/10");
+  return is_in_ranges(address, kRanges);
+}
+
 }  // namespace
 
 std::optional<IpAddress> IpAddress::parse(std::string_view text) {
@@ -71,16 +80,24 @@ Result<std::vector<IpRange>> parse_ip_ranges(std::string_view setting_name, std:
   return ranges;
 }
 
+Result<TrustedProxies> parse_trusted_proxies(std::string_view text) {
+  if (text == "none") return TrustedProxies(std::in_place);
+  Result<std::vector<IpRange>> ranges = parse_ip_ranges("gateway_trusted_proxies", text);
+  if (!ranges.ok()) return ranges.status();
+  return ranges->empty() ? TrustedProxies() : TrustedProxies(*std::move(ranges));
+}
+
 std::optional<IpAddress> find_source_address(std::string_view peer_address,
                                              std::string_view forwarded_for,
-                                             std::span<const IpRange> trusted_proxies) {
+                                             const TrustedProxies& trusted_proxies) {
   // A link-local address ends in its zone.
   std::optional<IpAddress> address = IpAddress::parse(take_until(peer_address, '%'));
-  while (address && is_in_ranges(*address, trusted_proxies)) {
+  if (!trusted_proxies) return address && !is_private(*address) ? address : std::nullopt;
+  while (address && is_in_ranges(*address, *trusted_proxies)) {
     const size_t comma = forwarded_for.rfind(',');
-    if (comma == std::string_view::npos) return IpAddress::parse(trim_whitespace(forwarded_for));
-    address = IpAddress::parse(trim_whitespace(forwarded_for.substr(comma + 1)));
-    forwarded_for = forwarded_for.substr(0, comma);
+    const bool is_first = comma == std::string_view::npos;
+    address = IpAddress::parse(trim_whitespace(forwarded_for.substr(is_first ? 0 : comma + 1)));
+    forwarded_for = forwarded_for.substr(0, is_first ? 0 : comma);
   }
   return address;
 }

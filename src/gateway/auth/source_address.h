@@ -37,11 +37,17 @@ bool is_in_ranges(const IpAddress& address, std::span<const IpRange> ranges);
 // Parses `text`, the value of the setting `setting_name`: ranges that commas separate.
 Result<std::vector<IpRange>> parse_ip_ranges(std::string_view setting_name, std::string_view text);
 
+// Empty if the operator has not stated which proxies there are.
+using TrustedProxies = std::optional<std::vector<IpRange>>;
+// Parses the setting gateway_trusted_proxies, whose value "none" states that there is no proxy.
+Result<TrustedProxies> parse_trusted_proxies(std::string_view text);
+
 // Returns `peer_address`, unless that is a trusted proxy. Each of those has appended its own peer
 // to `forwarded_for`, the value of X-Forwarded-For, and a client may have written the entries
-// before. Returns nothing if a proxy's entry is missing or is not an address.
+// before. Returns nothing if a proxy's entry is missing or is not an address. While the proxies are
+// unstated, it also returns nothing for a private address, which may be a load balancer's.
 std::optional<IpAddress> find_source_address(std::string_view peer_address,
                                              std::string_view forwarded_for,
-                                             std::span<const IpRange> trusted_proxies);
+                                             const TrustedProxies& trusted_proxies);
 
 }  // namespace picket::gateway

@@ -37,7 +37,7 @@ struct SharedState {
   GatewaySettings settings;
   ClientSettings client_settings;
   std::vector<std::string> domains;
-  std::vector<IpRange> trusted_proxies;
+  TrustedProxies trusted_proxies;
   std::atomic<HttpsContext> https;
   MemoryBudget transfer_budget{settings.buffer_bytes};
   // The part of the transfer budget that spooled blocks may take while they are stored.
@@ -89,10 +89,13 @@ class Exchange {
   // are too large. read_body_bytes() calls it at the end of the body.
   Task<> wait_for_pipelined_requests();
   // Every write must use these options, which cancel its commit once the client has disconnected,
-  // or `last_commit_time` has passed.
+  // `last_commit_time` has passed, or the access key has been revoked or has expired.
   [[nodiscard]] WriteOptions make_write_options() const;
-  // For the calls that take no options. Throws S3Error if the client has disconnected.
+  // For the calls that take no options. Throws S3Error if the client has disconnected, and as
+  // require_valid_key() does.
   void require_connected_client() const;
+  // Throws S3Error if the access key has been revoked or has expired since the request's arrival.
+  void require_valid_key() const;
 
   // Ends `deferred_check`, if there is one. Throws DeferredCheckFailure after it has reset all that
   // a handler may have set.
@@ -155,6 +158,7 @@ class Exchange {
   [[nodiscard]] uint64_t get_unread_bytes() const;
   std::string_view take_body_bytes();
   [[nodiscard]] bool may_client_have_closed() const;
+  [[nodiscard]] bool is_key_withdrawn() const;
   // Without a `content_length`, the body is sent through send_chunk().
   std::string format_header(std::optional<uint64_t> content_length);
   // Empty `bytes` end the body.

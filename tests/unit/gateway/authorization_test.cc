@@ -140,15 +140,33 @@ TEST(SourceAddressTest, OnlyEntriesOfTrustedProxiesCount) {
            {"10.0.0.1", "192.0.2.2", "192.0.2.2"},
            {"10.0.0.1", "192.0.2.2, 192.0.2.3", "192.0.2.3"},
            {"fe80::1%eth0", "forged,2001:db8::1 , 10.0.0.2", "2001:db8::1"},
-           {"10.0.0.1", "10.0.0.2", "10.0.0.2"},
+           {"10.0.0.1", "10.0.0.2", "unknown"},
            {"10.0.0.1", "", "unknown"},
            {"10.0.0.1", "192.0.2.2,", "unknown"},
            {"10.0.0.1", "192.0.2.2, hidden", "unknown"}}) {
     EXPECT_EQ(find_source_address(peer, forwarded_for, proxies), IpAddress::parse(expected))
         << peer << " " << forwarded_for;
   }
-  EXPECT_EQ(find_source_address("10.0.0.1", "192.0.2.2", {}), IpAddress::parse("10.0.0.1"));
-  EXPECT_FALSE(parse_ip_ranges("gateway_trusted_proxies", "proxy.example").ok());
+  EXPECT_FALSE(parse_trusted_proxies("proxy.example").ok());
+}
+
+TEST(SourceAddressTest, TrustedProxyIsNeverTheSource) {
+  const TrustedProxies proxies = *parse_trusted_proxies("10.0.0.0/24");
+  EXPECT_EQ(find_source_address("10.0.0.1", "10.0.0.2", proxies), std::nullopt);
+  EXPECT_EQ(find_source_address("10.0.0.1", "10.0.0.3, 10.0.0.2", proxies), std::nullopt);
+}
+
+TEST(SourceAddressTest, PrivateAddressIsTheSourceOnlyIfTheProxiesAreStated) {
+  const TrustedProxies unstated = *parse_trusted_proxies("");
+  const TrustedProxies none = *parse_trusted_proxies("none");
+  for (const char* peer : {"10.0.0.1", "127.0.0.1", "172.31.0.1", "192.168.0.1", "100.64.0.1",
+                           "169.254.0.1", "::1", "::ffff:10.0.0.1", "fd00::1", "fe80::1"}) {
+    EXPECT_EQ(find_source_address(peer, "192.0.2.2", unstated), std::nullopt) << peer;
+    EXPECT_EQ(find_source_address(peer, "192.0.2.2", none), IpAddress::parse(peer)) << peer;
+  }
+  for (const char* peer : {"203.0.113.1", "172.32.0.1", "2001:db8::1"}) {
+    EXPECT_EQ(find_source_address(peer, "192.0.2.2", unstated), IpAddress::parse(peer)) << peer;
+  }
 }
 
 TEST(SignatureTest, PresignedUrlIsValidOnlyWithinItsLifetime) {
