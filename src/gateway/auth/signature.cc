@@ -6,6 +6,7 @@
 #include <set>
 
 #include "config/config_file.h"
+#include "gateway/auth/unsigned_headers.h"
 #include "gateway/operations/feature_check.h"
 #include "gateway/protocol/s3_error.h"
 
@@ -133,16 +134,6 @@ void append_canonical_headers(std::string& text, const Request& request,
       std::ranges::adjacent_find(names, std::greater_equal()) != names.end()) {
     throw_s3_error(kAccessDenied, "the signed headers must be sorted and must include host");
   }
-  for (const Field& header : headers) {
-    if (header.name.starts_with(kAmazonPrefix) && header.name != "x-amz-content-sha256" &&
-        !is_cdn_header(header.name) && !contains(names, header.name) &&
-        std::ranges::none_of(request.query, [&](const Field& parameter) {
-          return is_header_parameter(request, parameter.name) &&
-                 to_lower_case(parameter.name) == header.name;
-        })) {
-      throw_s3_error(kAccessDenied, "the header {:?} is not signed", header.name);
-    }
-  }
   for (const std::string_view name : names) {
     text.append(name) += ':';
     for (const char character : headers.get_value(name)) {
@@ -151,6 +142,23 @@ void append_canonical_headers(std::string& text, const Request& request,
     }
     text += '\n';
   }
+}
+
+bool is_v2_subresource(const Request& request, std::string_view name) {
+  return !is_header_parameter(request, name) && !is_signature_parameter(request, name) &&
+         !contains(kV2UnsignedParameters, name) && !contains(kMinioParameters, name);
+}
+
+// Whether "NAME=VALUE" could also be the signed text of other `operation_parameters`.
+bool is_ambiguous(const Field& parameter, std::string_view operation_parameters) {
+  if (parameter.name.find_first_of("&=") != std::string::npos) return true;
+  std::string_view rest = parameter.value;
+  take_until(rest, '&');
+  while (!rest.empty()) {
+    std::string_view item = take_until(rest, '&');
+    if (is_listed(operation_parameters, take_until(item, '='))) return true;
+  }
+  return false;
 }
 
 // An empty `response-` override is signed as "NAME=" if `has_override_separator`, else as "NAME".
@@ -162,10 +170,7 @@ std::string make_v2_message(const Request& request, const SignatureClaim& claim,
     if (name.starts_with(kAmazonPrefix) && !is_cdn_header(name)) headers[name] = value;
   }
   for (const auto& [name, value] : request.query) {
-    if (!is_header_parameter(request, name) && !is_signature_parameter(request, name) &&
-        !contains(kV2UnsignedParameters, name) && !contains(kMinioParameters, name)) {
-      subresources[name] = value;
-    }
+    if (is_v2_subresource(request, name)) subresources[name] = value;
   }
   std::string text =
       fmt::format("{}\n{}\n{}\n{}\n", request.method, request.headers.get_value("content-md5"),
@@ -262,22 +267,25 @@ void parse_credential(std::string_view credential, SignatureClaim& claim) {
   }
 }
 
-void check_v2_url(const Request& request, std::string_view operation_parameters) {
+void check_v2_parameters(const Request& request, const SignatureClaim& claim,
+                         std::string_view operation_parameters) {
   // The holder could also have removed such a parameter, so its absence proves nothing.
   for (const std::string_view name : kV2UnsignedParameters) {
-    if (!is_listed(operation_parameters, name)) continue;
+    if (!claim.is_presigned || !is_listed(operation_parameters, name)) continue;
     throw_s3_error(kInvalidRequest,
                    "signature version 2 does not cover this operation's parameter {:?}; presign "
                    "the URL with signature version 4 ({})",
                    name, kV4Algorithm);
   }
-  // Version 2 signs the decoded values, so the holder could merge one override into another.
-  for (const auto& [name, value] : request.query) {
-    if (value.find("&response-") == std::string::npos) continue;
+  // Version 2 signs the decoded values, so the holder could merge one parameter into another.
+  for (const Field& parameter : request.query) {
+    if (!is_v2_subresource(request, parameter.name) ||
+        !is_ambiguous(parameter, operation_parameters))
+      continue;
     throw_s3_error(kInvalidRequest,
-                   "signature version 2 cannot tell the value of {:?} from two parameters; presign "
-                   "the URL with signature version 4 ({})",
-                   name, kV4Algorithm);
+                   "signature version 2 cannot tell the value of {:?} from two parameters; use "
+                   "signature version 4 ({})",
+                   parameter.name, kV4Algorithm);
   }
 }
 
@@ -299,6 +307,7 @@ std::string make_v4_message(const Request& request, const SignatureClaim& claim)
 }
 
 void verify_signature(const Request& request, const SignatureClaim& claim, AccessKey& key) {
+  check_unsigned_headers(request, claim);
   if (!claim.is_v4) return verify_v2_signature(request, claim, key);
   const std::string message = make_v4_message(request, claim);
   check_signature(claim.signature,

@@ -1,10 +1,10 @@
 // Verifies AWS signatures, versions 4 and 2, in a header or in a presigned URL. Every function
 // throws S3Error for a request that must be refused.
 //
-// Version 4 covers the whole query, and refuses an x-amz- header that is neither signed nor in the
-// query. Version 2 covers every subresource, Content-MD5, Content-Type and every x-amz- header,
-// also as parameters. It does not cover the parameters of listings, which therefore cannot be
-// presigned with it.
+// Version 4 covers the whole query, and the headers that it names. Version 2 covers every
+// subresource, Content-MD5, Content-Type and every x-amz- header, also as parameters. It does not
+// cover the parameters of listings, which therefore cannot be presigned with it.
+// unsigned_headers.h decides on the other headers.
 #pragma once
 
 #include <memory>
@@ -54,9 +54,10 @@ bool has_signature(const Request& request);
 SignatureClaim parse_signature_claim(const Request& request, WallSeconds now);
 // Sets the access key id and the scope from "ID/DATE/REGION/s3/aws4_request".
 void parse_credential(std::string_view credential, SignatureClaim& claim);
-// Refuses a URL of version 2 whose holder could change its meaning. `operation_parameters` lists
-// those that the request's operation takes, in the format of is_listed().
-void check_v2_url(const Request& request, std::string_view operation_parameters);
+// Refuses a request of version 2 whose holder could change its meaning. `operation_parameters`
+// lists those that the request's operation takes, in the format of is_listed().
+void check_v2_parameters(const Request& request, const SignatureClaim& claim,
+                         std::string_view operation_parameters);
 // Returns the "string to sign" of version 4.
 std::string make_v4_message(const Request& request, const SignatureClaim& claim);
 void verify_signature(const Request& request, const SignatureClaim& claim, AccessKey& key);

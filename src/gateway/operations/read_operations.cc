@@ -61,9 +61,11 @@ bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) 
 }
 
 // Times have a resolution of one second, so only an ETag proves that the object is the same.
+// If-Range never applies to partNumber, which may be all that a presigned URL allows.
 bool is_range_outdated(const Request& request, const ObjectInfo& info) {
   const std::optional<std::string_view> validator = request.headers.find_value("if-range");
-  return validator && request.headers.contains("range") && *validator != get_etag(info);
+  return validator && request.headers.contains("range") && !request.query.contains("partNumber") &&
+         *validator != get_etag(info);
 }
 
 bool is_range_satisfiable(const ReadOptions& options, const ObjectInfo& info) {

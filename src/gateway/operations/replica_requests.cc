@@ -2,11 +2,26 @@
 
 #include <algorithm>
 
+#include "gateway/auth/authorization.h"
 #include "gateway/configuration/bucket_document.h"
 #include "gateway/transfer/storage.h"
 #include "proto/admin.pb.h"
 
 namespace picket::gateway {
+namespace {
+
+// Caches and conditions rely on ETags, so only a key that controls the whole bucket may choose one.
+void require_replication_rights(const Exchange& exchange) {
+  for (const Rights right : {kGetRight, kListRight, kPutRight, kDeleteRight, kConfigureRight}) {
+    if (has_rights(exchange, right, exchange.request.bucket, "")) continue;
+    throw_s3_error(kAccessDenied,
+                   "a replication needs --read and --write for the whole bucket {:?}, and access "
+                   "key {} lacks the right {}",
+                   exchange.request.bucket, exchange.access_key->get_id(), format_rights(right));
+  }
+}
+
+}  // namespace
 
 Task<> admit_replica_request(Exchange& exchange) {
   const Request& request = exchange.request;
@@ -18,7 +33,10 @@ Task<> admit_replica_request(Exchange& exchange) {
   exchange.add_common_header(kReplicationHeader, "1");
   exchange.add_common_header(kClusterIdHeader,
                              fmt::to_string(exchange.client.get_map().cluster_id));
-  if (request.key != kReplicationCheckKey || request.method != "POST") co_return;
+  const bool is_check = request.key == kReplicationCheckKey && request.method == "POST";
+  if (is_check || request.headers.contains(kReplicaEtagHeader))
+    require_replication_rights(exchange);
+  if (!is_check) co_return;
   // Of two opposite replications that are created at once, the later check must see the other.
   proto::AdminRequest query;
   query.mutable_sync_map();

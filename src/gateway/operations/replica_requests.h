@@ -16,9 +16,9 @@ inline constexpr std::string_view kDigestHeader = "x-picket-sha256";
 inline constexpr const char* kReplicationCheckKey = "picket-replication-check";
 inline constexpr uint64_t kMaxDigestBytes = uint64_t{64} << 20;
 
-// For a request with kReplicationHeader. Sets the exchange's commit deadline. Throws S3Error for
-// the check of a new replication into a bucket that is itself replicated. Every loop would end with
-// one.
+// For a request with kReplicationHeader. Sets the exchange's commit deadline. Throws S3Error if
+// the key may not choose an etag, and for the check of a new replication into a bucket that is
+// itself replicated. Every loop would end with one.
 Task<> admit_replica_request(Exchange& exchange);
 // Replaces `etag` with the original's, if the request has that. Throws S3Error.
 void apply_replica_etag(const Exchange& exchange, std::string& etag);

@@ -133,8 +133,9 @@ const Route* match_route(const Request& request) {
 Task<> authenticate_request(Exchange& exchange, const std::optional<DeferredCheck>& cors_check) {
   const Request& request = exchange.request;
   const SignatureClaim claim = parse_signature_claim(request, exchange.get_wall_time());
-  if (claim.is_presigned && !claim.is_v4) {
-    if (const Route* route = match_route(request)) check_v2_url(request, route->parameters);
+  if (!claim.is_v4) {
+    if (const Route* route = match_route(request))
+      check_v2_parameters(request, claim, route->parameters);
   }
   std::shared_ptr<AccessKey> key;
   if (exchange.deferred_check) key = exchange.deferred_check->find_key(claim.access_key_id);
@@ -233,7 +234,14 @@ Task<> run_request(Exchange& exchange, const Route*& route) {
       (!is_read(request) && !is_preflight && !exchange.has_unread_body())) {
     co_await exchange.wait_for_pipelined_requests();
   }
-  co_await route->handler(exchange);
+  try {
+    co_await route->handler(exchange);
+  } catch (const S3Error& error) {
+    // A write that was cancelled for its key has had no effect, and a retry would not help.
+    if (!is_read(request) && error.get_kind().code == kServiceUnavailable.code)
+      exchange.require_valid_key();
+    throw;
+  }
 }
 
 // The other reads of buckets depend on the map that the check brings up to date.
