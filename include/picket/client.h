@@ -66,6 +66,8 @@ struct ObjectInfo {
   Version change_version;
   // When this version was last tagged or promoted, or the clock's epoch if it never was.
   std::chrono::system_clock::time_point change_time;
+  // The latest write that made the object noncurrent or current again, or Version{} if none has.
+  Version move_version;
 };
 
 struct Object {
@@ -86,6 +88,8 @@ struct WriteOptions {
   // The change_version of the key's current object or, for a put, of its latest delete marker.
   // Unlike if_version and if_absent, it fails after a change of tags, and after a put and a delete.
   std::optional<Version> if_change_version;
+  // With if_change_version: the bucket's versioning is enabled, so the write destroys no version.
+  bool if_versioning_enabled = false;
 };
 
 // A call fails with kConditionFailed unless the version exists and meets each of these that is set.
@@ -94,6 +98,9 @@ struct VersionCondition {
   bool is_noncurrent = false;             // The key has a newer object or marker.
   bool is_only_version = false;           // The key has no other object or marker.
   uint32_t min_newer_count = 0;           // Of the noncurrent objects that are newer: up to 1,000.
+  bool is_versioning_enabled = false;     // In the bucket.
+  // It is the key's newest version, and removing it makes the object with this version current.
+  std::optional<Version> promoted_version;
 
   bool operator==(const VersionCondition&) const = default;
 };

@@ -1,5 +1,6 @@
 // `picket access-key`: the keys with which S3 clients sign their requests.
 #include <algorithm>
+#include <thread>
 
 #include "base/utf8.h"
 #include "cli/commands.h"
@@ -9,11 +10,15 @@
 #include "deploy/access_key.h"
 #include "gateway/auth/rights.h"
 #include "gateway/protocol/text.h"
+#include "monitor_client/command_kind.h"
 
 namespace picket {
 namespace {
 
 using std::chrono::system_clock;
+
+// Of a write with WriteOptions::is_cancelled and a body of kMaxBodyBytes.
+constexpr std::chrono::seconds kMaxAttemptLifetime{5};
 
 struct AccessKeyArguments {
   std::string id;
@@ -194,10 +199,26 @@ void add_right_options(Command& command, AccessKeyArguments& arguments) {
           "A scope is BUCKET or BUCKET/PREFIX, and '*' is every bucket. Scopes may repeat.");
 }
 
+// Returns once no write that a revoked key has signed can commit. A primary answers a usage query
+// only once it has the client's map, by which it refuses those writes. If one does not answer,
+// this waits until the gateways' leases have ended, and the attempts sent under them have expired.
+void fence_revoked_writes(Session& session) {
+  const auto expiry_time =
+      std::chrono::steady_clock::now() + kConfigurationLeaseDuration + kMaxAttemptLifetime;
+  const ClusterMap map = session.fetch_map();
+  if (map.buckets.empty()) return;
+  if (!session.get_client().get_bucket_usage(map.buckets.begin()->second.name).ok()) {
+    std::this_thread::sleep_until(expiry_time);
+  }
+}
+
 void revoke_key(Session& session, const AccessKeyArguments& arguments) {
   proto::AdminRequest request;
   request.mutable_revoke_access_key()->set_id(arguments.id);
-  session.run_and_report(request);
+  const Result<proto::AdminResult> result = session.get_threaded_client().run_command(request);
+  // The repetition of a revocation that was not confirmed finds no key.
+  if (result.ok() || result.status().code() == StatusCode::kNotFound) fence_revoked_writes(session);
+  session.print_result(get_or_throw(result));
 }
 
 void confirm_keys(Session& session, const AccessKeyArguments& /*arguments*/) {

@@ -58,6 +58,22 @@ class ClientCore : public Client, public MessageHandler {
                                            MemoryReserver reserve_memory,
                                            Callback<VersionPage> done) = 0;
 
+  // Like the calls of Client, for an S3 request. They fail with kPermissionDenied unless the access
+  // key is in force when the monitors execute them.
+  virtual void create_bucket_with_key(std::string bucket, std::string access_key_id,
+                                      StatusCallback done) = 0;
+  virtual void delete_bucket_with_key(std::string bucket, std::string access_key_id,
+                                      StatusCallback done) = 0;
+  virtual void set_versioning_with_key(std::string bucket, Versioning versioning,
+                                       std::string access_key_id, StatusCallback done) = 0;
+  // Like the calls of Client, with `is_cancelled` as in WriteOptions.
+  virtual void create_upload_unless_cancelled(std::string bucket, std::string key,
+                                              std::map<std::string, std::string> metadata,
+                                              std::function<bool()> is_cancelled,
+                                              Callback<UploadInfo> done) = 0;
+  virtual void abort_upload_unless_cancelled(UploadRef upload, std::function<bool()> is_cancelled,
+                                             StatusCallback done) = 0;
+
   // For the calls of records/record.h.
   virtual Dispatcher& get_dispatcher() = 0;
   [[nodiscard]] virtual const ClusterMap& get_map() const = 0;

@@ -60,6 +60,12 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
     PICKET_COVER("write_origin_expired");
     return proto::REPLY_DEADLINE_EXCEEDED;
   }
+  // The key of this write may have been revoked. The reply has this map's epoch.
+  if (request.authorization_version() != 0 &&
+      request.authorization_version() < environment.map.revocation_epoch &&
+      !PICKET_WEAKENED("primary_accepts_revoked_key")) {
+    return proto::REPLY_UNAVAILABLE;
+  }
   const auto is_up = [&](Member member) { return environment.is_up(member); };
   if (record.members.size() < 2 || !is_up(environment.self) || !has_quorum(record, is_up)) {
     return proto::REPLY_UNAVAILABLE;

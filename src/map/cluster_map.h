@@ -147,6 +147,7 @@ struct ClusterMap {
   bool recovery_paused = false;
   uint64_t scrub_id = 0;                          // Increased to request a scrub of every node.
   uint64_t access_key_version = 0;                // Changes whenever the monitors' access keys do.
+  uint64_t revocation_epoch = 0;                  // Of the last revocation of an access key.
   uint32_t feature_version = kMinFeatureVersion;  // Every server implements at least this.
 
   [[nodiscard]] GroupLayout get_layout() const {

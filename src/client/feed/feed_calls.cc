@@ -13,7 +13,12 @@ void change_subscriptions(ClientCore& client, const proto::SubscriptionChange& c
                           StatusCallback done) {
   proto::AdminRequest request;
   *request.mutable_change_subscriptions() = change;
-  client.run_command(request, [&client, bucket = change.bucket(),
+  change_subscriptions(client, request, std::move(done));
+}
+
+void change_subscriptions(ClientCore& client, const proto::AdminRequest& request,
+                          StatusCallback done) {
+  client.run_command(request, [&client, bucket = request.change_subscriptions().bucket(),
                                done = std::move(done)](const Result<proto::AdminResult>& result) {
     if (!result.ok() || PICKET_WEAKENED("subscription_without_fence")) return done(result.status());
     // V3: a primary answers this only once it has the client's map.

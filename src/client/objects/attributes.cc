@@ -116,6 +116,7 @@ Status add_version_state(const proto::VersionState& state, bool is_current, Obje
   info.is_latest = is_current;
   info.is_promoted = is_current && state.move_sequence() != 0;
   info.change_version = get_change_version(info.version, state);
+  info.move_version = {Epoch{state.move_epoch()}, state.move_sequence()};
   info.change_time = make_wall_time(state.change_time_us());
   if (state.tags().empty()) return {};
   Result<Tags> tags = decode_tags(state.tags());

@@ -86,11 +86,12 @@ void BucketDirectory::send_sync() {
 }
 
 void BucketDirectory::create_bucket(const std::string& name, uint32_t partition_depth,
-                                    StatusCallback done) {
+                                    const std::string& author_key_id, StatusCallback done) {
   if (Status status = check_bucket_name(name); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   proto::AdminRequest request;
+  request.set_author_key_id(author_key_id);
   request.mutable_create_bucket()->set_name(name);
   request.mutable_create_bucket()->set_partition_depth(partition_depth);
   const auto send_command = [this, request, done] {
@@ -208,26 +209,33 @@ void BucketDirectory::wait_for_events(const std::string& name,
 }
 
 // The first listing keeps a mistaken delete of a bucket in use from interrupting its puts.
-void BucketDirectory::delete_bucket(const std::string& name, StatusCallback done) {
+void BucketDirectory::delete_bucket(const std::string& name, const std::string& author_key_id,
+                                    StatusCallback done) {
   // Unlike the lookup that found no bucket, a command fences a creation that has timed out.
-  StatusCallback on_result = [this, name, done = std::move(done)](const Status& status) {
-    status.code() == StatusCode::kNoBucket ? mark_and_remove(name, done) : done(status);
+  StatusCallback on_result = [this, name, author_key_id,
+                              done = std::move(done)](const Status& status) {
+    status.code() == StatusCode::kNoBucket ? mark_and_remove(name, author_key_id, done)
+                                           : done(status);
   };
-  run_in_bucket(name, {}, std::move(on_result),
-                [this, name](BucketId id, TimePoint, auto callback) {
-                  check_empty(name, id, [this, name, callback](const Status& status) {
-                    status.ok() ? mark_and_remove(name, callback) : callback(status);
-                  });
-                });
+  run_in_bucket(
+      name, {}, std::move(on_result),
+      [this, name, author_key_id](BucketId id, TimePoint, auto callback) {
+        check_empty(name, id, [this, name, author_key_id, callback](const Status& status) {
+          status.ok() ? mark_and_remove(name, author_key_id, callback) : callback(status);
+        });
+      });
 }
 
-void BucketDirectory::mark_and_remove(const std::string& name, StatusCallback done) {
+void BucketDirectory::mark_and_remove(const std::string& name, const std::string& author_key_id,
+                                      StatusCallback done) {
   proto::AdminRequest request;
+  request.set_author_key_id(author_key_id);
   request.mutable_mark_bucket()->set_name(name);
-  dispatcher_.run_command(
-      request, [this, name, done = std::move(done)](Result<proto::AdminResult> result) {
-        result.ok() ? remove_marked(name, result->bucket(), done) : done(result.status());
-      });
+  dispatcher_.run_command(request, [this, name, author_key_id,
+                                    done = std::move(done)](Result<proto::AdminResult> result) {
+    result.ok() ? remove_marked(name, result->bucket(), author_key_id, done)
+                : done(result.status());
+  });
 }
 
 void BucketDirectory::schedule_mark_renewal(const proto::BucketMark& mark,
@@ -248,14 +256,18 @@ void BucketDirectory::schedule_mark_renewal(const proto::BucketMark& mark,
 // The listing is stamped with a map that has the mark. Every primary that answers it refuses puts
 // from then on, so a bucket that it shows empty stays empty while the mark is in force.
 void BucketDirectory::remove_marked(const std::string& name, const proto::BucketMark& mark,
-                                    StatusCallback done) {
+                                    const std::string& author_key_id, StatusCallback done) {
   const auto is_checking = std::make_shared<bool>(true);
   schedule_mark_renewal(mark, is_checking);
-  auto on_checked = [this, name, mark, is_checking, done = std::move(done)](const Status& check) {
+  auto on_checked = [this, name, mark, author_key_id, is_checking,
+                     done = std::move(done)](const Status& check) {
     *is_checking = false;
     proto::AdminRequest request;
     *(check.ok() ? request.mutable_remove_bucket() : request.mutable_unmark_bucket()) = mark;
-    if (check.ok()) request.mutable_remove_bucket()->set_has_checked_history(true);
+    if (check.ok()) {
+      request.mutable_remove_bucket()->set_has_checked_history(true);
+      request.set_author_key_id(author_key_id);
+    }
     const BucketId id{mark.bucket_id()};
     dispatcher_.run_command(request, [this, name, id, check, done,
                                       has_record = has_versioning(dispatcher_.get_map(), id)](

@@ -222,14 +222,16 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
 }  // namespace
 
 void create_multipart_upload(ClientContext& context, std::string bucket, std::string key,
-                             Metadata metadata, Callback<UploadInfo> done) {
+                             Metadata metadata, std::function<bool()> is_cancelled,
+                             Callback<UploadInfo> done) {
   Status validation = find_failure({validate_key(key), validate_metadata(metadata, {})});
   auto start = [&dispatcher = context.dispatcher, key = std::move(key),
-                metadata = std::move(metadata)](BucketId id, TimePoint deadline, auto callback) {
+                metadata = std::move(metadata), is_cancelled = std::move(is_cancelled)](
+                   BucketId id, TimePoint deadline, auto callback) {
     const Upload upload{id, key, generate_upload_id(dispatcher, UploadKind::kMultipart)};
     const proto::Attributes attributes = make_upload_attributes(dispatcher, upload, {}, metadata);
     create_upload_record(
-        dispatcher, upload, attributes, deadline,
+        dispatcher, upload, attributes, deadline, is_cancelled,
         [upload, bytes = attributes.SerializeAsString(), callback](const Status& status) {
           callback(status.ok() ? make_upload_info(upload, bytes) : status);
         });
@@ -280,11 +282,15 @@ void complete_multipart_upload(ClientContext& context, UploadRef reference,
   run_with_upload(context, std::move(reference), validation, std::move(done), std::move(proceed));
 }
 
-void abort_multipart_upload(ClientContext& context, UploadRef reference, StatusCallback done) {
-  auto proceed = [&dispatcher = context.dispatcher](const Upload& upload, const Record& record,
-                                                    const auto& callback) {
+void abort_multipart_upload(ClientContext& context, UploadRef reference,
+                            std::function<bool()> is_cancelled, StatusCallback done) {
+  auto proceed = [&dispatcher = context.dispatcher, is_cancelled = std::move(is_cancelled)](
+                     const Upload& upload, const Record& record, const auto& callback) {
     write_record(dispatcher,
-                 {.key = upload.make_record_key(), .is_delete = true, .if_version = record.version},
+                 {.key = upload.make_record_key(),
+                  .is_delete = true,
+                  .if_version = record.version,
+                  .is_cancelled = is_cancelled},
                  dispatcher.make_deadline(), [callback](const Result<WriteInfo>& version) {
                    const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;
                    callback(has_ended ? make_upload_not_found() : version.status());

@@ -14,13 +14,15 @@
 namespace picket {
 
 void create_multipart_upload(ClientContext& context, std::string bucket, std::string key,
-                             Metadata metadata, Callback<UploadInfo> done);
+                             Metadata metadata, std::function<bool()> is_cancelled,
+                             Callback<UploadInfo> done);
 void stat_multipart_upload(ClientContext& context, UploadRef reference, Callback<UploadInfo> done);
 void list_upload_parts(ClientContext& context, UploadRef reference, uint32_t start_after_number,
                        uint32_t limit, Callback<PartPage> done);
 void complete_multipart_upload(ClientContext& context, UploadRef reference,
                                std::vector<PartRef> parts, WriteOptions options,
                                Callback<WriteInfo> done);
-void abort_multipart_upload(ClientContext& context, UploadRef reference, StatusCallback done);
+void abort_multipart_upload(ClientContext& context, UploadRef reference,
+                            std::function<bool()> is_cancelled, StatusCallback done);
 
 }  // namespace picket

@@ -35,7 +35,7 @@ void put_small_object(ClientContext& context, std::string bucket, std::string ke
          .if_version = options.if_version,
          .is_cancelled = options.is_cancelled,
          .tags = encode_tags(options.tags),
-         .version_condition = {options.if_change_version},
+         .version_condition = make_version_condition(options),
          .event_type = get_event_type(options.metadata)},
         deadline, std::move(callback));
   };
@@ -245,7 +245,7 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
       upload_.id = generate_upload_id(dispatcher_, UploadKind::kStream);
       proto::Attributes attributes = make_upload_attributes(dispatcher_, upload_, {}, {});
       if (upload_.is_indexed()) reserve_chunks(attributes);
-      create_upload_record(dispatcher_, upload_, attributes, deadline, callback);
+      create_upload_record(dispatcher_, upload_, attributes, deadline, {}, callback);
     };
     context_.buckets.run_in_bucket(bucket_, {}, std::move(on_done), std::move(start));
   }
@@ -491,7 +491,7 @@ void remove_object(ClientContext& context, std::string bucket, std::string key,
                   .if_absent = options.if_absent,
                   .if_version = options.if_version,
                   .is_cancelled = options.is_cancelled,
-                  .version_condition = {options.if_change_version}},
+                  .version_condition = make_version_condition(options)},
                  deadline, std::move(callback));
   };
   context.buckets.run_in_bucket(std::move(bucket), std::move(validation), std::move(done),

@@ -152,13 +152,14 @@ proto::Attributes make_upload_attributes(Dispatcher& dispatcher, const Upload& u
 
 void create_upload_record(Dispatcher& dispatcher, const Upload& upload,
                           const proto::Attributes& attributes, TimePoint deadline,
-                          StatusCallback done) {
+                          std::function<bool()> is_cancelled, StatusCallback done) {
   write_record(dispatcher,
                {.key = upload.make_record_key(),
                 .attributes = attributes.SerializeAsString(),
                 .needs_reclaim = true,
                 .if_absent = true,
-                .is_repeatable = true},
+                .is_repeatable = true,
+                .is_cancelled = std::move(is_cancelled)},
                deadline, [done = std::move(done)](const Result<WriteInfo>& version) {
                  // The id is random, so only an earlier attempt of this call can have put it.
                  const bool exists = version.status().code() == StatusCode::kConditionFailed;
@@ -206,7 +207,7 @@ void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
                  .consumed_key = upload.make_record_key(),
                  .is_cancelled = options.is_cancelled,
                  .tags = encode_tags(options.tags),
-                 .version_condition = {options.if_change_version},
+                 .version_condition = make_version_condition(options),
                  .event_type = get_event_type(options.metadata)};
   if (sweep_version) {
     spec.required_key = upload.make_completion_sweep().make_record_key();

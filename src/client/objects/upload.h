@@ -92,7 +92,7 @@ proto::Attributes make_upload_attributes(Dispatcher& dispatcher, const Upload& u
 // Puts the upload record. Replacing one would create a reclaim record for a live upload.
 void create_upload_record(Dispatcher& dispatcher, const Upload& upload,
                           const proto::Attributes& attributes, TimePoint deadline,
-                          StatusCallback done);
+                          std::function<bool()> is_cancelled, StatusCallback done);
 // Fails with kNotFound if the upload has ended.
 void read_upload_record(Dispatcher& dispatcher, const Upload& upload, Callback<Record> done);
 // Atomically replaces the object by the manifest, and ends the upload. Fails with kNotFound if the

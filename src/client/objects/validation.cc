@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 
+#include "base/feature_version.h"
 #include "base/types.h"
 #include "base/utf8.h"
 #include "client/records/version_id.h"
@@ -98,8 +99,26 @@ Status validate_tags(const Tags& tags) {
   return {};
 }
 
+VersionCondition make_version_condition(const WriteOptions& options) {
+  return {.change_version = options.if_change_version,
+          .is_versioning_enabled = options.if_versioning_enabled};
+}
+
+Status check_condition_support(const ClusterMap& map, const VersionCondition& condition) {
+  if (map.feature_version >= kRestoreConditionFeatureVersion ||
+      (!condition.is_versioning_enabled && !condition.promoted_version)) {
+    return {};
+  }
+  return {StatusCode::kUnavailable,
+          fmt::format("the conditions of a restore need feature "
+                      "version {}, and the cluster has {}: finish its upgrade",
+                      kRestoreConditionFeatureVersion, map.feature_version)};
+}
+
 Status check_option_support(const ClusterMap& map, const WriteOptions& options) {
-  return options.tags.empty() && !options.if_change_version ? Status() : check_version_support(map);
+  if (options.tags.empty() && !options.if_change_version) return {};
+  return find_failure(
+      {check_version_support(map), check_condition_support(map, make_version_condition(options))});
 }
 
 Status validate_write_options(const WriteOptions& options) {
@@ -107,6 +126,9 @@ Status validate_write_options(const WriteOptions& options) {
                                     options.if_change_version.has_value()},
                          true) > 1) {
     return reject("if_absent, if_version and if_change_version exclude each other");
+  }
+  if (options.if_versioning_enabled && !options.if_change_version) {
+    return reject("if_versioning_enabled needs if_change_version");
   }
   return find_failure(
       {validate_metadata(options.metadata, options.etag), validate_tags(options.tags)});

@@ -16,7 +16,9 @@ Status validate_metadata(const std::map<std::string, std::string>& metadata, std
 // S3's rules, so that both APIs can read and copy every tag.
 Status validate_tag(std::string_view key, std::string_view value);
 Status validate_tags(const Tags& tags);
-// As check_version_support(), if `options` has tags or if_change_version.
+VersionCondition make_version_condition(const WriteOptions& options);
+// These fail with kUnavailable if the cluster's feature version lacks a field that is set.
+Status check_condition_support(const ClusterMap& map, const VersionCondition& condition);
 Status check_option_support(const ClusterMap& map, const WriteOptions& options);
 Status validate_write_options(const WriteOptions& options);
 Status validate_read_options(const ReadOptions& options);

@@ -39,6 +39,10 @@ void change_version(ClientContext& context, std::string bucket, std::string key,
                 spec = std::move(spec)](BucketId id, TimePoint deadline, auto callback) {
     Result<std::string> storage_key = make_selector_key(dispatcher.get_map(), id, key, version);
     if (!storage_key.ok()) return dispatcher.defer_result(callback, storage_key.status());
+    if (Status status = check_condition_support(dispatcher.get_map(), spec.version_condition);
+        !status.ok()) {
+      return dispatcher.defer_result(callback, std::move(status));
+    }
     WriteSpec write = spec;
     write.key = *std::move(storage_key);
     write_record(dispatcher, std::move(write), deadline,
@@ -96,12 +100,13 @@ Result<std::string> make_version_key(const ClusterMap& map, BucketId bucket, con
 }
 
 void set_bucket_versioning(ClientContext& context, const std::string& bucket, Versioning versioning,
-                           StatusCallback done) {
+                           const std::string& author_key_id, StatusCallback done) {
   Dispatcher& dispatcher = context.dispatcher;
   if (Status status = check_bucket_name(bucket); !status.ok()) {
     return dispatcher.defer_result(std::move(done), std::move(status));
   }
   proto::AdminRequest request;
+  request.set_author_key_id(author_key_id);
   request.mutable_set_versioning()->set_name(bucket);
   request.mutable_set_versioning()->set_versioning(
       static_cast<proto::BucketVersioning>(versioning));

@@ -17,6 +17,11 @@ uint64_t parse_hexadecimal(std::string_view digits) {
   return number;
 }
 
+// No row has the version kCurrentVersionSelector, whereas 0 means that any will do.
+Version encode_expected_version(std::optional<Version> version) {
+  return version == Version{} ? kCurrentVersionSelector : version.value_or(Version{});
+}
+
 }  // namespace
 
 std::string format_version_id(Version version) {
@@ -48,15 +53,16 @@ WriteInfo make_write_info(const proto::ObjectRecord& object) {
 
 proto::VersionCondition encode_version_condition(const VersionCondition& condition) {
   proto::VersionCondition encoded;
-  // No row has this change version, whereas 0 would mean that any will do.
-  const Version change_version = condition.change_version == Version{}
-                                     ? kCurrentVersionSelector
-                                     : condition.change_version.value_or(Version{});
+  const Version change_version = encode_expected_version(condition.change_version);
   encoded.set_change_epoch(to_number(change_version.epoch));
   encoded.set_change_sequence(change_version.sequence);
   encoded.set_is_noncurrent(condition.is_noncurrent);
   encoded.set_is_only_version(condition.is_only_version);
   encoded.set_min_newer_count(condition.min_newer_count);
+  encoded.set_is_versioning_enabled(condition.is_versioning_enabled);
+  const Version promoted_version = encode_expected_version(condition.promoted_version);
+  encoded.set_promoted_epoch(to_number(promoted_version.epoch));
+  encoded.set_promoted_sequence(promoted_version.sequence);
   return encoded;
 }
 

@@ -36,9 +36,18 @@ bool AccessKey::has_rights_for_some_prefix(Rights rights, std::string_view bucke
                              [&](const Grant& grant) { return grant.applies_to(rights, bucket); });
 }
 
+bool AccessKey::is_expired(WallSeconds now) const {
+  return expiry_time_s_ != 0 &&
+         std::cmp_greater_equal(now.time_since_epoch().count(), expiry_time_s_);
+}
+
+bool AccessKey::is_equivalent(const AccessKey& other) const {
+  return this == &other || (secret_ == other.secret_ && grants_ == other.grants_ &&
+                            expiry_time_s_ == other.expiry_time_s_);
+}
+
 void AccessKey::check_expiry(WallSeconds now) const {
-  if (expiry_time_s_ == 0 || std::cmp_less(now.time_since_epoch().count(), expiry_time_s_)) return;
-  throw_s3_error(kAccessDenied, "access key {} has expired", id_);
+  if (is_expired(now)) throw_s3_error(kAccessDenied, "access key {} has expired", id_);
 }
 
 std::shared_ptr<Hmac> AccessKey::get_signing_key(std::string_view scope) {

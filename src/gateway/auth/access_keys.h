@@ -23,6 +23,9 @@ class AccessKey {
   // Whether it has one of `rights` for `key`, and so for every key that starts with it.
   [[nodiscard]] bool has_rights(Rights rights, std::string_view bucket, std::string_view key) const;
   [[nodiscard]] bool has_rights_for_some_prefix(Rights rights, std::string_view bucket) const;
+  [[nodiscard]] bool is_expired(WallSeconds now) const;
+  // Whether `other` has the same secret, rights and expiry.
+  [[nodiscard]] bool is_equivalent(const AccessKey& other) const;
   // Throws S3Error.
   void check_expiry(WallSeconds now) const;
 
@@ -34,6 +37,7 @@ class AccessKey {
  private:
   struct Grant {
     [[nodiscard]] bool applies_to(Rights expected_rights, std::string_view bucket_name) const;
+    bool operator==(const Grant&) const = default;
 
     Rights rights = 0;
     std::string bucket;

@@ -115,10 +115,16 @@ Task<> BucketConfiguration::send_change(const Write& write, const Document& docu
   proto::DocumentChange& change = *request.mutable_change_document();
   change = make_document_change(write.key, document);
   change.set_access_key_id(write.access_key_id);
+  request.set_author_key_id(write.access_key_id);
   for (int attempt = 0; attempt < kMaxChangeAttemptCount; ++attempt) {
     if (!document.lifecycle_rules.empty()) co_await cache_.wait_for_refresh(true);
     change.set_known_epoch(to_number(client_.get_map().epoch));
     if (!document.lifecycle_rules.empty()) inherit_age_origins(write.key, document, change);
+    // It reads the documents after the epoch was taken, so it sees every change up to that epoch.
+    if (write.authorize &&
+        (attempt == 0 || !PICKET_WEAKENED("document_retry_without_authorization"))) {
+      co_await write.authorize();
+    }
     if (write.options.is_cancelled()) {
       throw_s3_error(kRequestTimeout, "the write was cancelled, because its client disconnected");
     }

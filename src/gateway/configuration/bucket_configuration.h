@@ -27,12 +27,17 @@ class BucketConfiguration {
   // none.
   [[nodiscard]] std::string describe_problem() const;
 
+  // Checks the rights that depend on the document that a write replaces, or, for a public-access
+  // block, on the policy. It runs before each attempt, which fails if either has changed since.
+  using Authorizer = std::function<Task<>()>;
+
   struct Write {
     DocumentKey key;
     std::string text;  // Empty deletes the document.
     std::string access_key_id;
     WriteOptions options;  // With is_cancelled.
     bool has_varying_transition_size = false;
+    Authorizer authorize;
   };
   // The client's map must have been confirmed since the request arrived.
   Task<> write_document(const Write& write);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/records/dispatcher.h"
 #include "gateway/protocol/s3_error.h"
 #include "proto/admin.pb.h"
 
@@ -32,11 +33,9 @@ ConfigurationCache::ConfigurationCache(Runtime& runtime, ClientCore& client)
       client_(client),
       lease_(runtime, client,
              {.is_copy_outdated = [this] { return is_outdated(); },
-              .request_confirmation =
-                  [this] {
-                    if (!std::exchange(is_refresh_requested_, true)) schedule_refresh();
-                  }}),
+              .request_confirmation = [this] { request_refresh(); }}),
       refresh_time_(runtime.get_time()) {
+  client.get_dispatcher().set_authorization_source([this] { return find_authorization_version(); });
   start_refresh();
 }
 
@@ -78,6 +77,23 @@ Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view i
                    "access key {:?} is suspended until `picket access-key confirm`", id);
   }
   throw_s3_error(kInvalidAccessKeyId, "access key {:?} does not exist", id);
+}
+
+bool ConfigurationCache::has_key(const AccessKey& key) const {
+  const auto found = keys_.find(key.get_id());
+  return found != keys_.end() && found->second && found->second->is_equivalent(key);
+}
+
+std::optional<uint64_t> ConfigurationCache::find_authorization_version() {
+  if (version_ < client_.get_map().revocation_epoch) {
+    request_refresh();
+    return std::nullopt;
+  }
+  return is_usable() || PICKET_WEAKENED("write_without_lease") ? version_ : std::nullopt;
+}
+
+void ConfigurationCache::request_refresh() {
+  if (!std::exchange(is_refresh_requested_, true)) schedule_refresh();
 }
 
 Task<> ConfigurationCache::wait_for_refresh(bool needs_current) {

@@ -3,6 +3,10 @@
 // It is refreshed every kRefreshInterval, which bounds how long a revoked key works, and sooner for
 // an unknown id, so that a new key works at once. While the monitors are unreachable, the last
 // copy stays in use as long as the nodes renew its ConfigurationLease.
+//
+// A write may commit long after its request was admitted. So before each attempt, its
+// `is_cancelled` calls has_key(). The attempt carries the version of this copy, and a primary that
+// knows of a later revocation refuses it.
 #pragma once
 
 #include <map>
@@ -36,6 +40,8 @@ class ConfigurationCache {
   Task<> verify_copy();
   // Verifies the copy. Throws S3Error for an unknown id. `id` must stay valid.
   Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
+  // Whether the copy still has `key`, unchanged and not suspended.
+  [[nodiscard]] bool has_key(const AccessKey& key) const;
   // Empty until the monitors have imported the documents of release 0.2.0.
   [[nodiscard]] const std::optional<Documents>& get_documents() const { return documents_; }
 
@@ -60,6 +66,9 @@ class ConfigurationCache {
  private:
   friend class DeferredCheck;
 
+  // As Dispatcher::AuthorizationSource.
+  std::optional<uint64_t> find_authorization_version();
+  void request_refresh();
   void schedule_refresh();
   void start_refresh();
   void watch_refresh();
@@ -84,7 +93,7 @@ class ConfigurationCache {
   TimePoint start_time_;    // Of the latest attempt.
   TimePoint refresh_time_;  // The start of the latest attempt that succeeded.
   bool is_refreshing_ = false;
-  bool is_refresh_requested_ = false;  // By the lease.
+  bool is_refresh_requested_ = false;  // By the lease or by a write.
   // Since the last success, a refresh has failed or was late while this thread was running.
   bool are_monitors_silent_ = false;
   TimerId timer_{};  // Starts the next refresh, or watches the current one.

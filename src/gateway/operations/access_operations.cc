@@ -32,8 +32,9 @@ Task<DocumentPointer> find_document(Exchange& exchange, proto::DocumentKind kind
   co_return document;
 }
 
-Task<> authorize_lifting_block(Exchange& exchange) {
-  const DocumentPointer document = co_await find_document(exchange, proto::DOCUMENT_POLICY);
+Task<> authorize_lifting_block(Exchange& exchange, BucketId bucket) {
+  const DocumentPointer document =
+      co_await exchange.services.configuration.get_document(bucket, proto::DOCUMENT_POLICY);
   if (document->is_blocked) require_publish_rights(exchange, document->policy);
 }
 
@@ -93,14 +94,13 @@ Task<> get_public_access_block(Exchange& exchange) {
 Task<> put_public_access_block(Exchange& exchange) {
   const std::string text = co_await receive_text(exchange, kMaxSmallDocumentBytes);
   const PublicAccessBlock block = parse_public_access_block(text);
-  if (!block.restricts_public_buckets) co_await authorize_lifting_block(exchange);
+  const Authorizer authorize = block.restricts_public_buckets ? nullptr : authorize_lifting_block;
   const std::string normalized_text = format_public_access_block(block);
-  co_await store_text(exchange, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK, normalized_text);
+  co_await store_text(exchange, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK, normalized_text, authorize);
 }
 
 Task<> delete_public_access_block(Exchange& exchange) {
-  co_await authorize_lifting_block(exchange);
-  co_await delete_document(exchange, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK);
+  return delete_document(exchange, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK, authorize_lifting_block);
 }
 
 Task<> get_ownership_controls(Exchange& exchange) {

@@ -41,6 +41,7 @@ Task<bool> cancel_deletion(Exchange& exchange) {
   const BucketRecord& record = exchange.client.get_map().buckets.at(*id);
   if (!record.deleting) co_return false;
   proto::AdminRequest request;
+  request.set_author_key_id(exchange.access_key->get_id());
   request.mutable_unmark_bucket()->set_bucket_id(to_number(*id));
   request.mutable_unmark_bucket()->set_mark_epoch(to_number(record.mark_epoch));
   Completion<Result<proto::AdminResult>> command;
@@ -168,7 +169,8 @@ Task<> create_bucket(Exchange& exchange) {
   if (!tags.empty()) require_document_support(exchange.client.get_map(), proto::DOCUMENT_TAGS, {});
   exchange.require_connected_client();
   Completion<Status> creation;
-  exchange.client.create_bucket(bucket, creation.get_callback());
+  exchange.client.create_bucket_with_key(bucket, exchange.access_key->get_id(),
+                                         creation.get_callback());
   const Status status = co_await creation;
   if (status.code() != StatusCode::kAlreadyExists || !tags.empty()) check_status(status);
   if (!tags.empty()) co_await store_creation_tags(exchange, tags);
@@ -183,7 +185,8 @@ Task<> delete_bucket(Exchange& exchange) {
   require_rights(exchange, kConfigureRight, kEveryBucket, "");
   exchange.require_connected_client();
   Completion<Status> deletion;
-  exchange.client.delete_bucket(exchange.request.bucket, deletion.get_callback());
+  exchange.client.delete_bucket_with_key(exchange.request.bucket, exchange.access_key->get_id(),
+                                         deletion.get_callback());
   const Status status = co_await deletion;
   check_status(status, kNoSuchBucket);
   exchange.status = 204;
@@ -218,7 +221,8 @@ Task<> put_bucket_versioning(Exchange& exchange) {
   require_version_support(exchange);
   exchange.require_connected_client();
   Completion<Status> change;
-  exchange.client.set_versioning(bucket, versioning, change.get_callback());
+  exchange.client.set_versioning_with_key(bucket, versioning, exchange.access_key->get_id(),
+                                          change.get_callback());
   const Status status = co_await change;
   check_status(status, kNoSuchBucket);
 }

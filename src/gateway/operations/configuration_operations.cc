@@ -1,7 +1,7 @@
 // The calls that get, put and delete a bucket's CORS rules, lifecycle rules and tags.
 //
 // A document must not give its author a right that it lacks: a lifecycle rule needs the right to
-// delete, purge or abort what it expires.
+// delete, purge or abort what it expires. Removing or replacing the rule needs the same right.
 #include <set>
 
 #include "gateway/auth/authorization.h"
@@ -25,6 +25,21 @@ void assign_rule_ids(LifecycleRules& rules, Runtime& runtime) {
     if (!ids.insert(rule.id).second)
       throw_s3_error(kInvalidArgument, "two rules have the ID {:?}", rule.id);
   }
+}
+
+void require_rule_rights(const Exchange& exchange, const LifecycleRules& rules) {
+  const std::string& bucket = exchange.request.bucket;
+  for (const LifecycleRule& rule : rules) {
+    if (rule.ages.object_days) require_rights(exchange, kDeleteRight, bucket, rule.prefix);
+    if (rule.removes_versions()) require_rights(exchange, kPurgeRight, bucket, rule.prefix);
+    if (rule.ages.upload_days) require_rights(exchange, kPutRight, bucket, rule.prefix);
+  }
+}
+
+Task<> authorize_replacing_rules(Exchange& exchange, BucketId bucket) {
+  const DocumentPointer document = co_await exchange.services.configuration.get_stored_document(
+      bucket, proto::DOCUMENT_LIFECYCLE);
+  require_rule_rights(exchange, document->lifecycle_rules);
 }
 
 }  // namespace
@@ -63,19 +78,15 @@ Task<> put_bucket_lifecycle(Exchange& exchange) {
   const std::string text = co_await receive_text(exchange, kMaxLifecycleBytes);
   LifecycleRules rules = parse_lifecycle_rules(text);
   assign_rule_ids(rules, exchange.services.runtime);
-  const std::string& bucket = exchange.request.bucket;
-  for (const LifecycleRule& rule : rules) {
-    if (rule.ages.object_days) require_rights(exchange, kDeleteRight, bucket, rule.prefix);
-    if (rule.removes_versions()) require_rights(exchange, kPurgeRight, bucket, rule.prefix);
-    if (rule.ages.upload_days) require_rights(exchange, kPutRight, bucket, rule.prefix);
-  }
+  require_rule_rights(exchange, rules);
   const std::string normalized_text = format_lifecycle_rules(rules);
-  co_await store_text(exchange, proto::DOCUMENT_LIFECYCLE, normalized_text, is_varying);
+  co_await store_text(exchange, proto::DOCUMENT_LIFECYCLE, normalized_text,
+                      authorize_replacing_rules, is_varying);
   exchange.add_header(kTransitionSizeHeader, transition_size);
 }
 
 Task<> delete_bucket_lifecycle(Exchange& exchange) {
-  return delete_document(exchange, proto::DOCUMENT_LIFECYCLE);
+  return delete_document(exchange, proto::DOCUMENT_LIFECYCLE, authorize_replacing_rules);
 }
 
 Task<> get_bucket_tagging(Exchange& exchange) {

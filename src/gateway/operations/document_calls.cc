@@ -34,19 +34,21 @@ Task<std::string> receive_text(Exchange& exchange, size_t max_bytes) {
 }
 
 Task<> store_text(Exchange& exchange, proto::DocumentKind kind, const std::string& text,
-                  bool has_varying_transition_size) {
+                  Authorizer authorize, bool has_varying_transition_size) {
   const BucketId id = co_await resolve_bucket(exchange);
-  const BucketConfiguration::Write write{{id, kind},
-                                         text,
-                                         exchange.access_key->get_id(),
-                                         exchange.make_write_options(),
-                                         has_varying_transition_size};
+  BucketConfiguration::Write write{{id, kind},
+                                   text,
+                                   exchange.access_key->get_id(),
+                                   exchange.make_write_options(),
+                                   has_varying_transition_size};
+  if (authorize != nullptr)
+    write.authorize = [&exchange, authorize, id] { return authorize(exchange, id); };
   co_await exchange.services.configuration.write_document(write);
 }
 
-Task<> delete_document(Exchange& exchange, proto::DocumentKind kind) {
+Task<> delete_document(Exchange& exchange, proto::DocumentKind kind, Authorizer authorize) {
   const std::string no_text;
-  co_await store_text(exchange, kind, no_text);
+  co_await store_text(exchange, kind, no_text, authorize);
   exchange.status = 204;
 }
 

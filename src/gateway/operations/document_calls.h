@@ -12,9 +12,12 @@ Task<DocumentPointer> load_document(Exchange& exchange, proto::DocumentKind kind
                                     const ErrorKind& not_found);
 Task<> send_xml_document(Exchange& exchange, proto::DocumentKind kind, const ErrorKind& not_found);
 Task<std::string> receive_text(Exchange& exchange, size_t max_bytes);
+// Checks the rights that depend on the stored documents of `bucket`, before each attempt to write.
+using Authorizer = Task<> (*)(Exchange& exchange, BucketId bucket);
 // Empty `text` deletes the document.
 Task<> store_text(Exchange& exchange, proto::DocumentKind kind, const std::string& text,
-                  bool has_varying_transition_size = false);
-Task<> delete_document(Exchange& exchange, proto::DocumentKind kind);
+                  Authorizer authorize = nullptr, bool has_varying_transition_size = false);
+Task<> delete_document(Exchange& exchange, proto::DocumentKind kind,
+                       Authorizer authorize = nullptr);
 
 }  // namespace picket::gateway

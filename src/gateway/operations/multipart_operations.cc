@@ -158,7 +158,9 @@ Task<> create_multipart_upload(Exchange& exchange) {
   store_tags(tags, metadata);
   exchange.require_connected_client();
   Completion<Result<UploadInfo>> creation;
-  exchange.client.create_upload(request.bucket, request.key, metadata, creation.get_callback());
+  exchange.client.create_upload_unless_cancelled(request.bucket, request.key, metadata,
+                                                 exchange.make_write_options().is_cancelled,
+                                                 creation.get_callback());
   Result<UploadInfo> result = co_await creation;
   const UploadInfo upload = take_value(std::move(result));
   if (plan.kind != nullptr) {
@@ -305,7 +307,9 @@ Task<> complete_multipart_upload(Exchange& exchange) {
 Task<> abort_multipart_upload(Exchange& exchange) {
   exchange.require_connected_client();
   Completion<Status> abortion;
-  exchange.client.abort_upload(get_upload(exchange.request), abortion.get_callback());
+  exchange.client.abort_upload_unless_cancelled(get_upload(exchange.request),
+                                                exchange.make_write_options().is_cancelled,
+                                                abortion.get_callback());
   const Status status = co_await abortion;
   check_status(status, kNoSuchUpload);
   exchange.status = 204;

@@ -139,11 +139,23 @@ bool Exchange::may_client_have_closed() const {
 
 WriteOptions Exchange::make_write_options() const {
   return {.is_cancelled = [this] {
-    return get_wall_time() > last_commit_time || may_client_have_closed();
+    return get_wall_time() > last_commit_time || is_key_withdrawn() || may_client_have_closed();
   }};
 }
 
+bool Exchange::is_key_withdrawn() const {
+  return access_key &&
+         (!services.cache.has_key(*access_key) || access_key->is_expired(get_wall_time()));
+}
+
+void Exchange::require_valid_key() const {
+  if (!is_key_withdrawn()) return;
+  throw_s3_error(kAccessDenied, "access key {} was revoked or expired during the request",
+                 access_key->get_id());
+}
+
 void Exchange::require_connected_client() const {
+  require_valid_key();
   if (!may_client_have_closed()) return;
   throw_s3_error(kRequestTimeout, "the client closed its output before the write was committed");
 }

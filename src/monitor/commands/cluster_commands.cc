@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/feature_version.h"
 #include "monitor/commands/admin_commands.h"
 #include "monitor/erasure/erasure_setting.h"
 
@@ -69,6 +70,12 @@ Status validate_access_key(const proto::AccessKey& key) {
     if (Status status = validate_bucket_pattern(permission.bucket()); !status.ok()) return status;
   }
   return validate_grants(key);
+}
+
+// Primaries then refuse the writes that a gateway has authorized by earlier keys.
+void record_revocation(Draft& draft) {
+  if (draft.get_map().feature_version < kRevocationFenceFeatureVersion) return;
+  draft.edit_globals().revocation_epoch = to_number(draft.get_next_epoch());
 }
 
 }  // namespace
@@ -142,6 +149,7 @@ CommandResult put_access_key(ClusterView& view, const proto::AccessKey& key) {
         fmt::format("the access keys have {} bytes in total and this one {}, and the limit is {}",
                     total_bytes, key.ByteSizeLong(), kMaxTotalAccessKeyBytes));
   }
+  if (keys.contains(key.id())) record_revocation(view.get_draft());
   view.get_draft().put_access_key(key);
   return log_and_report(view, fmt::format("stored access key {:?}", key.id()));
 }
@@ -154,6 +162,7 @@ CommandResult revoke_access_key(ClusterView& view, const std::string& id) {
   proto::AccessKey revoked;
   revoked.set_id(id);
   view.get_draft().put_access_key(revoked);
+  record_revocation(view.get_draft());
   return log_and_report(view, fmt::format("revoked access key {:?}", id));
 }
 

@@ -55,6 +55,17 @@ bool exceeds_total_size(const MonitorTables& tables, const proto::BucketDocument
          count_other_bytes(tables, key) + document.text().size() > kMaxTotalDocumentBytes;
 }
 
+// The rights that a change of a public-access block needs depend on the policy too.
+bool is_change_outdated(const MonitorTables& tables, const DocumentKey& key, uint64_t known_epoch) {
+  const auto is_newer = [&](proto::DocumentKind kind) {
+    const auto stored = tables.documents.find({key.first, kind});
+    return stored != tables.documents.end() && stored->second.epoch() > known_epoch;
+  };
+  return is_newer(key.second) ||
+         (key.second == proto::DOCUMENT_PUBLIC_ACCESS_BLOCK && is_newer(proto::DOCUMENT_POLICY) &&
+          !PICKET_WEAKENED("block_change_ignores_policy"));
+}
+
 std::string describe_change(const proto::DocumentChange& change, const std::string& bucket) {
   const proto::BucketDocument& document = change.document();
   const bool is_deleted =
@@ -132,7 +143,7 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
   if (change.is_import()) {
     if (is_stored && stored->second.text() == document.text()) return proto::AdminResult();
     document.set_is_suspended(is_suspendable(key.second) && !tables.trusts_document_objects);
-  } else if (is_stored && stored->second.epoch() > change.known_epoch()) {
+  } else if (is_change_outdated(tables, key, change.known_epoch())) {
     return Status(StatusCode::kConditionFailed, "another change of the document came first");
   } else if (exceeds_total_size(tables, document)) {
     return Status(

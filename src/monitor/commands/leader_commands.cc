@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "monitor/commands/access_key_queries.h"
+#include "monitor/commands/command_author.h"
 #include "monitor/commands/command_reply.h"
 #include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
@@ -160,6 +161,7 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
 CommandResult Leader::run_change(const proto::AdminRequest& request) {
   if (request.has_rebuild()) return rebuilder_.rebuild(request.rebuild(), backup_transfers_);
   if (view_.get_draft().get_latest_epoch() == Epoch{}) return make_missing_cluster_error();
+  if (Status status = check_command_author(view_.get_draft(), request); !status.ok()) return status;
   if (Status status = check_state_growth(view_.get_draft(), context_.log, request); !status.ok()) {
     return status;
   }

@@ -43,7 +43,7 @@ class GatewayTest : public ClusterTest {
 
   void write_document(proto::DocumentKind kind, const std::string& text) {
     const BucketConfiguration::Write write{
-        {bucket_id, kind}, text, "id", {.is_cancelled = [] { return false; }}};
+        {bucket_id, kind}, text, "", {.is_cancelled = [] { return false; }}};
     finish_task(writer->configuration.write_document(write));
   }
 
