@@ -1,9 +1,10 @@
 // Returns the objects of a prefix to their state at an earlier time.
 //
 // No step destroys an object: it removes delete markers, or adds a version on the condition that
-// the key is still as it was listed. Each step leaves the key either as it was or restored, and
-// keeps no state outside the key, so a restore may be interrupted and repeated. A key that was
-// written after `until` stays as it is, as if the restore had finished at that time.
+// the key is still as it was listed and versioning is still enabled. Each step leaves the key
+// either as it was or restored, and keeps no state outside the key, so a restore may be interrupted
+// and repeated. A key that was written after `until` stays as it is, as if the restore had finished
+// at that time.
 #pragma once
 
 #include <chrono>
@@ -18,6 +19,7 @@ struct RestoreOptions {
   std::chrono::system_clock::time_point time;
   std::chrono::system_clock::time_point until;
   bool deletes_newer = false;
+  bool allows_gaps = false;  // Restores a version although the one that replaced it is gone.
   bool is_dry_run = false;
   KeyJobOptions jobs;
 };

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/restore.h"
+#include "client/objects/validation.h"
 #include "client/records/version_id.h"
 
 namespace picket {
@@ -25,6 +26,7 @@ struct VersionArguments {
   std::string time;
   std::optional<std::string> until;
   bool deletes_newer = false;
+  bool allows_gaps = false;
   bool is_dry_run = false;
   bool allows_whole_bucket = false;
   KeyJobOptions jobs;
@@ -124,6 +126,7 @@ void restore_versions(Session& session, const VersionArguments& arguments) {
       .time = parse_time("--time", arguments.time),
       .until = arguments.until ? parse_time("--until", *arguments.until) : now,
       .deletes_newer = arguments.deletes_newer,
+      .allows_gaps = arguments.allows_gaps,
       .is_dry_run = arguments.is_dry_run,
       .jobs = arguments.jobs};
   const std::string until = format_exact_time(options.until);
@@ -137,6 +140,9 @@ void restore_versions(Session& session, const VersionArguments& arguments) {
                 "the versioning of bucket {:?} is {}; a restore needs it enabled, so that it "
                 "destroys no object",
                 scope.bucket, format_versioning(versioning));
+  }
+  if (!arguments.is_dry_run) {
+    throw_if_failed(check_condition_support(session.fetch_map(), {.is_versioning_enabled = true}));
   }
   if (!arguments.until && !arguments.is_dry_run) {
     fmt::print(stderr, "to repeat this restore and keep later writes, add --until {}\n", until);
@@ -246,7 +252,9 @@ void add_version_commands(Command& program, Command& bucket, Session& session) {
       .require_option()
       .add("--until", arguments->until, "Leave the keys that were written later (default: now)")
       .add("--delete-newer", arguments->deletes_newer,
-           "Also delete the objects whose key had none at that time");
+           "Also delete the objects whose key had none at that time")
+      .add("--allow-gaps", arguments->allows_gaps,
+           "Also restore a version whose successor was removed, and may predate that time");
   add_job_options(restore, *arguments);
   restore.set_action(bind(restore_versions));
 

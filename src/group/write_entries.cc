@@ -28,7 +28,7 @@ std::string make_target_key(const proto::WriteRequest& request) {
 }
 
 bool is_target_acceptable(const proto::WriteRequest& request,
-                          const std::optional<VersionPosition>& target) {
+                          const std::optional<VersionPosition>& target, Versioning versioning) {
   if (!target) return false;
   if (target->record.version_state().is_delete_marker()) {
     // A marker can be removed by its id or be followed by a put. It is no current object.
@@ -40,10 +40,13 @@ bool is_target_acceptable(const proto::WriteRequest& request,
   }
   const proto::VersionCondition& condition = request.version_condition();
   const Version change_version{Epoch{condition.change_epoch()}, condition.change_sequence()};
+  const Version promoted_version{Epoch{condition.promoted_epoch()}, condition.promoted_sequence()};
   return PICKET_WEAKENED("ignore_version_condition") ||
          ((change_version == Version{} || change_version == get_change_version(target->record)) &&
           (!condition.is_noncurrent() || !target->is_newest) &&
           (!condition.is_only_version() || target->is_only_version) &&
+          (!condition.is_versioning_enabled() || versioning == Versioning::kEnabled) &&
+          (promoted_version == Version{} || promoted_version == target->previous_object) &&
           target->newer_count >= condition.min_newer_count());
 }
 

@@ -13,9 +13,10 @@ namespace picket {
 bool needs_version_position(const proto::WriteRequest& request);
 // The history key that names the version of such a write.
 std::string make_target_key(const proto::WriteRequest& request);
-// Whether that version exists, and meets the write's conditions on it.
+// Whether that version exists, and meets the write's conditions on it and on `versioning`, the
+// state of its bucket.
 bool is_target_acceptable(const proto::WriteRequest& request,
-                          const std::optional<VersionPosition>& target);
+                          const std::optional<VersionPosition>& target, Versioning versioning);
 
 // These set the entry's type and record, but no time. `versioning` is that of the key's bucket.
 void fill_put(const proto::WriteRequest& request, Versioning versioning, proto::LogEntry& entry);
