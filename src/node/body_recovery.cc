@@ -127,6 +127,7 @@ void BodyRecovery::check_requests() {
   for (Fetch* fetch : abandoned) {
     add_request(*fetch).set_is_cancelled(true);
     fetch->request_id = 0;
+    fetch->has_silent_source = true;
     is_needed(*fetch) ? continue_fetch(*fetch) : finish_fetch(*fetch);
   }
 }
@@ -234,8 +235,8 @@ void BodyRecovery::fetch_urgently(GroupId group, const proto::ObjectRecord& reco
 }
 
 void BodyRecovery::fetch_copy(GroupId group, const proto::ObjectRecord& record,
-                              std::function<void(std::optional<Buffer>)> done) {
-  if (!context_.map.is_live(group)) return done(std::nullopt);
+                              std::function<void(Result<Buffer>)> done) {
+  if (!context_.map.is_live(group)) return done(Status(StatusCode::kUnavailable, "the group has split"));
   Fetch& fetch = add_fetch(group, true);
   fetch.records.push_back(record);
   fetch.records.back().clear_coding();
@@ -478,7 +479,11 @@ void BodyRecovery::continue_fetch(Fetch& fetch) {
 }
 
 void BodyRecovery::finish_fetch(Fetch& fetch) {
-  if (fetch.on_copy) context_.runtime.defer(std::bind_front(fetch.on_copy, std::nullopt));
+  if (fetch.on_copy) {
+    const Status status(fetch.has_silent_source ? StatusCode::kUnavailable : StatusCode::kNotFound,
+                        "no replica has sent the body");
+    context_.runtime.defer(std::bind_front(fetch.on_copy, status));
+  }
   if (!fetch.is_urgent) {
     if (fetch.has_restored) {
       stalled_groups_.erase(fetch.group);

@@ -46,9 +46,10 @@ class BodyRecovery {
 
   // Fetches one body that a client waits for, outside the slots and the budget.
   void fetch_urgently(GroupId group, const proto::ObjectRecord& record);
-  // Likewise, but passes the body to `done` instead of storing it, or nothing if no replica has it.
+  // Likewise, but passes the body to `done` instead of storing it. It fails with kNotFound if
+  // every replica that is up has answered without it.
   void fetch_copy(GroupId group, const proto::ObjectRecord& record,
-                  std::function<void(std::optional<Buffer>)> done);
+                  std::function<void(Result<Buffer>)> done);
   void on_request(NodeId sender, GroupId group, const proto::BodyRequest& request) {
     server_.on_request(sender, group, request);
   }
@@ -82,7 +83,8 @@ class BodyRecovery {
     std::optional<TimePoint> reread_start_time;  // Of the first batch that had no space.
     uint64_t released_segment = 0;  // If not 0, `records` are unreadable bodies of this segment.
     bool is_assembling = false;
-    std::function<void(std::optional<Buffer>)> on_copy;  // Only for fetch_copy().
+    bool has_silent_source = false;
+    std::function<void(Result<Buffer>)> on_copy;  // Only for fetch_copy().
     Lifetime lifetime;
   };
 

@@ -56,6 +56,7 @@ struct BodyAssembler::Assembly {
   std::vector<Buffer> fragments;  // By index.
   uint32_t fragment_count = 0;
   Status last_failure = make_failure("the map names too few holders");
+  bool has_silent_source = false;  // It has failed, and may have its fragment.
   TimerId timer{};
   bool has_ended = false;  // It takes no further fragments.
   std::vector<Done> callbacks;
@@ -173,7 +174,9 @@ void BodyAssembler::request_fragments(const AssemblyPointer& assembly) {
   for (const Assembly::Source source : state.sources) possible_indexes.insert(source.index);
   if (possible_indexes.size() < std::max(state.code.data_count, 1U)) {
     PICKET_COVER("coded_body_is_unavailable");
-    finish_assembly(state, state.last_failure);
+    const bool is_definite = state.is_background && !state.has_silent_source;
+    finish_assembly(state, Status(is_definite ? StatusCode::kNotFound : StatusCode::kUnavailable,
+                                  state.last_failure.message()));
   }
 }
 
@@ -189,6 +192,7 @@ void BodyAssembler::on_fragment(const AssemblyPointer& assembly, uint32_t index,
   Assembly& state = *assembly;
   if (state.has_ended) return;
   if (!fragment.ok()) {
+    state.has_silent_source |= fragment.status().code() != StatusCode::kNotFound;
     state.last_failure =
         make_failure(fmt::format("fragment {}: {}", index, fragment.status().message()));
     return request_fragments(assembly);

@@ -5,7 +5,8 @@
 // takes any k fragments, data fragments first, and each one that fails or is late is replaced by
 // another. A node with a late request is asked last until it answers.
 //
-// No `done` runs at once. Failures are kUnavailable, and never mean that the object is absent.
+// No `done` runs at once. A client's read fails with kUnavailable, and no failure means that the
+// object is absent.
 #pragma once
 
 #include <deque>
@@ -26,7 +27,8 @@ class BodyAssembler {
   BodyAssembler(Runtime& runtime, const ClusterMap& map, FragmentClient& client)
       : runtime_(runtime), map_(map), client_(client) {}
 
-  // Reads the whole body for background work. The caller bounds the bytes in flight.
+  // Reads the whole body for background work. The caller bounds the bytes in flight. It fails with
+  // kNotFound if every source that has failed has answered that it lacks its fragment.
   void assemble_body(const proto::ObjectRecord& record, Done done);
   // For a client. The result is the part of `range` within the object, or else the whole body.
   // Concurrent reads of one whole body share its fragments.

@@ -13,6 +13,19 @@ constexpr double kFullAvailableShare = 0.15;
 
 }  // namespace
 
+SourceBoots list_source_boots(const ClusterMap& map, GroupId group) {
+  SourceBoots sources;
+  const auto add_source = [&](Member member) {
+    const NodeRecord& node = map.get_node(member.node);
+    sources.emplace_back(member.node, node.up ? node.boot_id : BootId{});
+  };
+  const SetRecord& set = *find_set(map, group);
+  std::ranges::for_each(set.holders, add_source);
+  std::ranges::for_each(set.former_holders, add_source, &FormerHolder::member);
+  std::ranges::for_each(list_holders(map.get_group(group)), add_source);
+  return sources;
+}
+
 void HolderState::record_answer(const Result<HolderAnswer>& answer, Version base) {
   boot_id = answer.ok() ? answer->boot_id : BootId{};
   if (!answer.ok()) return;
@@ -79,9 +92,12 @@ Result<Buffer> GroupCoding::get_undecodable_list(const ClusterMap& map) const {
                               "declare them lost and let other nodes replace them",
                               fmt::join(silent_nodes, ", ")));
   }
-  if (get_answers() != undecodable_answers) {
+  if (get_answers() != undecodable_answers ||
+      (list_source_boots(map, group) != undecodable_sources &&
+       !PICKET_WEAKENED("list_ignores_new_source"))) {
     return Status(StatusCode::kUnavailable,
-                  "its repair has not ended: try again later, and resume a paused recovery");
+                  "its repair has no answer from every node that may have them yet: try again "
+                  "later, and resume a paused recovery");
   }
   return undecodable_list;
 }

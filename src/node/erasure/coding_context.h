@@ -59,6 +59,11 @@ struct HolderState {
   }
 };
 
+// The nodes that may have a fragment or a full copy of a group's bodies, each with the boot id of
+// its process, or 0 if it is down.
+using SourceBoots = std::vector<std::pair<NodeId, BootId>>;
+SourceBoots list_source_boots(const ClusterMap& map, GroupId group);
+
 // It lasts for one interval.
 struct GroupCoding {
   GroupId group{};
@@ -69,10 +74,11 @@ struct GroupCoding {
   proto::CodingReport totals;        // Without the fields that describe holders.
   bool has_report = false;           // The holders have been asked in this interval.
 
-  // One fragment of each body that over m holders have said they lack, and that a repair found
-  // nowhere else. It is exact while get_answers() equals `undecodable_answers`.
+  // One fragment of each body that over m holders have said they lack, and that no other source
+  // has by its own answer. It is exact while get_answers() and list_source_boots() equal these two.
   Buffer undecodable_list;
   std::vector<std::pair<BootId, uint64_t>> undecodable_answers;
+  SourceBoots undecodable_sources;
 
   // The results of the last scan.
   uint64_t row_count = 0;

@@ -169,7 +169,7 @@ void CodingRound::send_former_lists() {
   }
 }
 
-// A repair that failed may only have timed out, so the holders' answers decide.
+// A repair that failed may only have timed out, so only the sources' answers decide.
 void CodingRound::list_undecodable_bodies() {
   state_.undecodable_answers.clear();
   if (!has_every_answer_) return;
@@ -178,6 +178,7 @@ void CodingRound::list_undecodable_bodies() {
     const proto::ObjectRecord& record = (*scanned_.rows)[row_index].record;
     if (fragment_indexes.size() <= map_.erasure_code.parity_count) continue;
     if (repair_ && repair_->get_unavailable_rows().contains(row_index)) {
+      if (!repair_->is_lost(row_index)) return;
       fragments.push_back(get_fragment_id(record, 0));
     } else if (is_coded(record)) {
       return;
@@ -186,6 +187,7 @@ void CodingRound::list_undecodable_bodies() {
   state_.undecodable_list =
       fragments.empty() ? Buffer() : encode_fragment_list(std::move(fragments));
   state_.undecodable_answers = state_.get_answers();
+  state_.undecodable_sources = start_sources_;
 }
 
 void CodingRound::finish_listing() {

@@ -89,6 +89,7 @@ class CodingRound {
   const RoundKind kind_;
   std::function<void()> on_finished_;
   const Epoch start_epoch_ = map_.epoch;
+  const SourceBoots start_sources_ = list_source_boots(map_, state_.group);
   Phase phase_ = Phase::kStarting;
   TimePoint phase_start_time_ = runtime_.get_time();
   Version base_;  // Of the scrub point.

@@ -3,6 +3,7 @@
 #include "base/coding_state.h"
 #include "base/log.h"
 #include "base/numbers.h"
+#include "base/test_hooks.h"
 #include "erasure/codec.h"
 #include "map/fragment_sets.h"
 
@@ -108,14 +109,14 @@ void FragmentRepair::read_local_body(const JobPointer& job) {
 void FragmentRepair::decode_body(const JobPointer& job) {
   context_.assembler.assemble_body(
       job->record, lifetime_.guard_callback([this, job](const Result<Buffer>& body) {
-        if (!body.ok()) return fetch_body(job);
+        if (!body.ok()) return fetch_body(job, body.status().code() == StatusCode::kNotFound);
         context_.counters.decoded_bytes += body->size();
         compute_fragments(job, *body);
       }));
 }
 
 // A version that has been deleted since the scan is not unavailable.
-void FragmentRepair::fetch_body(const JobPointer& job) {
+void FragmentRepair::fetch_body(const JobPointer& job, bool are_fragments_lost) {
   const auto on_lookup = [this, job](const Result<ReadResult>& result) {
     if (!result.ok() ||
         (result->record && get_version(*result->record) == get_version(job->record))) {
@@ -124,10 +125,14 @@ void FragmentRepair::fetch_body(const JobPointer& job) {
     }
     finish_step(job);
   };
-  const auto on_fetched = [this, job, on_lookup](const std::optional<Buffer>& body) {
-    if (body) {
+  const auto on_fetched = [this, job, on_lookup, are_fragments_lost](const Result<Buffer>& body) {
+    if (body.ok()) {
       PICKET_COVER("fragments_from_remote_copy");
       return compute_fragments(job, *body);
+    }
+    if ((are_fragments_lost && body.status().code() == StatusCode::kNotFound) ||
+        PICKET_WEAKENED("silent_source_lacks_body")) {
+      lost_rows_.insert(job->row_index);
     }
     const std::string& key = job->record.key();
     context_.node.store.read(state_.group,

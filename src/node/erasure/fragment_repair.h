@@ -28,6 +28,8 @@ class FragmentRepair {
   [[nodiscard]] uint64_t get_stored_count() const { return stored_count_; }
   // E9: the indexes of the rows whose body no source could supply.
   [[nodiscard]] const std::set<size_t>& get_unavailable_rows() const { return unavailable_rows_; }
+  // Whether that holds for the row although every source has answered.
+  [[nodiscard]] bool is_lost(size_t row_index) const { return lost_rows_.contains(row_index); }
 
  private:
   struct Task {
@@ -53,7 +55,7 @@ class FragmentRepair {
   void finish_copy(const JobPointer& job);
   void read_local_body(const JobPointer& job);
   void decode_body(const JobPointer& job);
-  void fetch_body(const JobPointer& job);
+  void fetch_body(const JobPointer& job, bool are_fragments_lost);
   void compute_fragments(const JobPointer& job, const Buffer& body);
   void store_fragment(const JobPointer& job, uint32_t index, Buffer bytes);
   static void finish_step(const JobPointer& job);
@@ -66,6 +68,7 @@ class FragmentRepair {
   std::set<uint32_t> failed_indexes_;  // Their holders get no more fragments in this round.
   std::set<NodeId> failed_sources_;    // Former holders that have not answered.
   std::set<size_t> unavailable_rows_;
+  std::set<size_t> lost_rows_;
   uint64_t stored_count_ = 0;
   JobPipeline pipeline_;
   Lifetime lifetime_;

@@ -55,6 +55,7 @@ void BodyRelinker::on_tick() {
 
 // The orphans go first: most bodies of the other files still have their rows.
 void BodyRelinker::start_pass() {
+  context_.is_searching_bodies = true;
   pass_start_time_ = context_.runtime.get_time();
   first_file_index_ = file_index_ = linked_count_ = 0;
   for (const FileInfo& orphan : directory_.get_files().get_orphans()) {
@@ -78,6 +79,7 @@ void BodyRelinker::finish_pass() {
   if (linked_count_ != 0) {
     log(LogLevel::kWarning, "found {} missing bodies in the files of body_dir", linked_count_);
   }
+  context_.is_searching_bodies = false;
   missing_count_after_pass_ = count_missing_bodies();
   retry_time_ = now + kStallTime + (kRetryPauseFactor * (now - pass_start_time_));
   groups_.set_needs_body_scan(file_index_ < files_.size() ||

@@ -62,9 +62,12 @@ void FragmentTables::write_fragment(FragmentTableId table, const FragmentId& fra
 // The cache keeps no row of a fragment table, so a merge need not update it.
 void FragmentTables::read_fragment(FragmentTableId table, const FragmentId& fragment,
                                    BodyRange range, bool is_background, Store::Done<Buffer> done) {
-  auto on_read = [done = std::move(done)](Result<ReadResult> result) {
+  auto on_read = [done = std::move(done), is_searching = context_.is_searching_bodies](Result<ReadResult> result) {
     if (!result.ok()) return done(result.status());
     std::optional<Buffer>& bytes = result->body;
+    if (!bytes && is_searching) {
+      return done(Status(StatusCode::kUnavailable, "the holder still searches its body_dir"));
+    }
     if (!bytes) return done(Status(StatusCode::kNotFound, "the fragment is missing"));
     done(std::move(*bytes));
   };
