@@ -236,7 +236,8 @@ void BodyRecovery::fetch_urgently(GroupId group, const proto::ObjectRecord& reco
 
 void BodyRecovery::fetch_copy(GroupId group, const proto::ObjectRecord& record,
                               std::function<void(Result<Buffer>)> done) {
-  if (!context_.map.is_live(group)) return done(Status(StatusCode::kUnavailable, "the group has split"));
+  if (!context_.map.is_live(group))
+    return done(Status(StatusCode::kUnavailable, "the group has split"));
   Fetch& fetch = add_fetch(group, true);
   fetch.records.push_back(record);
   fetch.records.back().clear_coding();

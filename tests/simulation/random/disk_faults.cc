@@ -98,6 +98,7 @@ bool FaultInjector::claim_disk_damage(Server& server) {
     return false;
   }
   damaged = endpoint;
+  server_states_[endpoint].unmounted_image.reset();
   return true;
 }
 

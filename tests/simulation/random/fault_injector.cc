@@ -112,6 +112,8 @@ void FaultInjector::draw_fault_kinds() {
   if (plan_.cluster.body_directory_mask != 0) {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,
                         {"one device of two", &Self::damage_one_device});
+    fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 10 + 1,
+                        {"unmounted body directories", &Self::unmount_body_directories});
   }
   if (plan_.splits_groups) {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,

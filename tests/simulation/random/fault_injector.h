@@ -73,6 +73,7 @@ class FaultInjector {
     int outage_count = 0;  // While positive, the server is not restarted.
     bool has_disk_fault = false;
     std::vector<ServerImage> images;
+    std::optional<ServerImage> unmounted_image;  // Its body directory is to return.
   };
 
   // fault_injector.cc
@@ -148,6 +149,11 @@ class FaultInjector {
   void corrupt_files(Server& server);
   bool fail_quorum_while_one_lags(const Target& target);
 
+  // directory_faults.cc
+  bool unmount_body_directories(const Target& target);
+  void unmount_next_directory(std::vector<NodeServer*> nodes);
+  void mount_body_directories();
+
   // loss_faults.cc
   bool lose_node(const Target& target);
   void declare_lost_repeatedly(NodeId node);
@@ -204,6 +210,7 @@ class FaultInjector {
   ConvergenceOptions convergence_;
   size_t fault_count_ = 0;
   uint32_t split_count_ = 0;
+  bool is_unmounting_ = false;
   bool is_stopped_ = false;
   std::vector<std::string> violations_;
 };

@@ -1,0 +1,144 @@
+// E9: an operator deletes the bodies that a primary lists, so it lists one only on definite
+// answers.
+#include "map/members.h"
+#include "simulation/scenarios/erasure_scenario.h"
+
+namespace picket::sim {
+namespace {
+
+class UndecodableLists : public ErasureScenario {
+ protected:
+  // Returns three holders of 2+2, which are down and have been replaced.
+  std::vector<NodeServer*> replace_three_holders() {
+    options.node_racks = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+    start_with_coded_objects();
+    std::vector<NodeServer*> nodes;
+    for (const Member holder : get_set().holders) {
+      if (nodes.size() == 3 || contains_node(get_record().members, holder.node)) continue;
+      nodes.push_back(&cluster->get_node(holder.node));
+    }
+    for (NodeServer* node : nodes) node->kill();
+    for (NodeServer* node : nodes) wait_until([&] { return !is_up(*node); });
+    for (NodeServer* node : nodes) change_node(*node, proto::NODE_MARK_OUT);
+    wait_until([&] { return get_set().former_holders.size() == 3; });
+    wait_until([&] { return count_undecodable_bodies() == kObjectCount; });
+    return nodes;
+  }
+
+  uint64_t count_undecodable_bodies() {
+    return cluster->find_leader()->get_monitor().get_status().erasure().undecodable_count();
+  }
+
+  // As `check-chunks` asks. Empty if the primary cannot tell.
+  std::optional<size_t> count_listed_bodies() {
+    std::optional<size_t> count;
+    bool is_answered = false;
+    const uint64_t request_id = ++last_request_id_;
+    const auto scenario_observer = cluster->on_message;
+    cluster->on_message = [&](const MessageView& message) {
+      const proto::FragmentReply& reply = message.envelope.fragment_reply();
+      if (reply.request_id() != request_id) return;
+      is_answered = true;
+      if (!reply.has_state()) return;
+      count = message.bodies.empty() ? 0 : decode_fragment_list(message.bodies[0].view())->size();
+    };
+    proto::Envelope envelope;
+    proto::FragmentRequest& request = *envelope.mutable_fragment_request();
+    request.set_request_id(request_id);
+    set_fragment_table(*request.mutable_table(), {cluster->get_map().erasure_code});
+    request.mutable_list_undecodable()->set_group(to_number(kGroup));
+    NodeServer& sender = &get_primary() == b ? *c : *b;
+    sender.get_host().get_process()->send(get_primary().get_endpoint(), Lane::kData, envelope, {});
+    wait_until([&] { return is_answered; });
+    cluster->on_message = scenario_observer;
+    return count;
+  }
+
+  void expect_no_listed_body(Duration duration) {
+    size_t max_count = 0;
+    for (const Duration end_time = get_time() + duration; get_time() < end_time; run_for(200ms)) {
+      max_count = std::max(max_count, count_listed_bodies().value_or(0));
+    }
+    EXPECT_EQ(max_count, 0);
+  }
+
+  void set_recovery_paused(bool is_paused) {
+    proto::AdminRequest request;
+    request.set_set_recovery_paused(is_paused);
+    ASSERT_TRUE(client->run_command(request).ok());
+  }
+
+ private:
+  uint64_t last_request_id_ = 0;
+};
+
+TEST_F(UndecodableLists, SilentFormerHolderMayHaveTheFragments) {
+  const std::vector<NodeServer*> nodes = replace_three_holders();
+  for (NodeServer* node : nodes) {
+    drop_messages({.to = node, .condition = is_fragment_read});
+    node->start();
+  }
+  expect_no_listed_body(2min);
+  clear_message_rules();
+  wait_until_settled();
+  expect_values(values);
+}
+
+// The nodes answer the repair from empty body directories, and then return with their own.
+TEST_F(UndecodableLists, ListFromBeforeTheRestartOfASourceIsNotExact) {
+  options.body_directory_mask = UINT64_MAX;
+  options.settings["store_body_dir_min_bytes"] = "1000";
+  const std::vector<NodeServer*> nodes = replace_three_holders();
+  std::map<NodeServer*, DiskImage> images;
+  for (NodeServer* node : nodes) {
+    images[node] = node->get_body_disk().get_image();
+    node->get_body_disk().wipe();
+    node->start();
+  }
+  wait_until([&] { return count_listed_bodies() == kObjectCount; }, 2min);
+  set_recovery_paused(true);
+  for (NodeServer* node : nodes) {
+    node->kill();
+    node->get_body_disk().restore_image(images[node]);
+    node->start();
+  }
+  for (NodeServer* node : nodes) wait_until_booted(*node);
+  run_for(1s);
+  expect_no_listed_body(20s);
+  set_recovery_paused(false);
+  wait_until_settled();
+  expect_values(values);
+}
+
+// Their search takes minutes, and the primary's repair asks them meanwhile.
+TEST_F(UndecodableLists, HolderThatSearchesItsBodyDirectoryMayHaveTheFragments) {
+  options.body_directory_mask = UINT64_MAX;
+  options.settings["store_body_dir_min_bytes"] = "1000";
+  start_with_coded_objects();
+  const std::vector<NodeServer*> nodes{&get_holder(0), &get_holder(1), &get_holder(2)};
+  std::map<NodeServer*, DiskImage> images;
+  for (NodeServer* node : nodes) {
+    run_for(2s);
+    node->kill();
+    images[node] = node->get_body_disk().get_image();
+    node->get_body_disk().wipe();
+    node->start();
+    wait_until_booted(*node);
+    wait_until_settled();
+  }
+  for (NodeServer* node : nodes) {
+    node->kill();
+    node->get_body_disk().restore_image(images[node]);
+    node->get_body_disk().conditions.read_latency = {20s, 20s};
+    node->start();
+  }
+  for (NodeServer* node : nodes) wait_until_booted(*node);
+  wait_until([&] { return count_undecodable_bodies() == kObjectCount; });
+  expect_no_listed_body(10s);
+  for (NodeServer* node : nodes) node->get_body_disk().conditions = {};
+  wait_until_settled();
+  expect_values(values);
+}
+
+}  // namespace
+}  // namespace picket::sim
