@@ -66,6 +66,7 @@ struct GroupLoss {
   // A discard raises only `version`. Without this, a server before release 0.4.0 has recorded or
   // forwarded the loss, and `is_lower_bound` is unknown too.
   std::optional<Version> original_version = std::nullopt;
+  bool is_discarded = false;  // `discard-copies` has run since, while no disk was absent.
 
   bool operator==(const GroupLoss&) const = default;
 };

@@ -253,6 +253,7 @@ Status visit_groups(const proto::MapDelta& delta, const Visitor& visit) {
     for (; loss != delta.losses().end() && loss->group() == group; ++loss) {
       record.losses.push_back(
           {Epoch{loss->loss_epoch()}, get_version(*loss), loss->is_lower_bound()});
+      record.losses.back().is_discarded = loss->is_discarded();
       if (loss->has_original_version()) {
         record.losses.back().original_version =
             Version{Epoch{loss->original_epoch()}, loss->original_sequence()};
@@ -442,6 +443,7 @@ std::string encode_map_delta(const ClusterMap& map, Epoch base_epoch, const MapC
       encoded.set_loss_epoch(to_number(loss.epoch));
       set_version(encoded, loss.version);
       encoded.set_is_lower_bound(loss.is_lower_bound);
+      encoded.set_is_discarded(loss.is_discarded);
       if (!loss.original_version) continue;
       encoded.set_has_original_version(true);
       encoded.set_original_epoch(to_number(loss.original_version->epoch));
