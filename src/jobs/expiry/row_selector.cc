@@ -121,7 +121,8 @@ void RowSelector::add_noncurrent_row(const proto::ObjectRecord& row) {
       is_marker ? state_.successor.value_or(kCurrentVersionSelector) : get_state_version(row);
   std::optional<uint32_t> retained_count;
   for (const RuleLimits& limits : limits_) {
-    const uint32_t count = limits.rule->ages.retained_count;
+    // A marker goes only after every older object, which protects the retained ones.
+    const uint32_t count = is_marker ? 0 : limits.rule->ages.retained_count;
     if (start_version <= limits.noncurrent_version && count <= state_.newer_count &&
         matches_filter(limits, row)) {
       retained_count = std::min(retained_count.value_or(count), count);

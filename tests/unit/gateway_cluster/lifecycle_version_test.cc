@@ -162,6 +162,19 @@ TEST_F(LifecycleVersionTest, NullVersionsExpireLikeOthers) {
   EXPECT_EQ(calls->get_usage()->history_count, 0);
 }
 
+TEST_F(LifecycleVersionTest, RetainedCountKeepsOnlyTheMarkersAboveAnObject) {
+  for (int index = 0; index < 3; ++index) add_marker();
+  store_rule({.noncurrent_days = 1, .retained_count = 1, .expires_markers = true});
+  world.run_for(2 * (kDay + kMaxLateness));
+  EXPECT_EQ(describe_versions(), "");
+
+  put("a");
+  add_marker();
+  add_marker();
+  world.run_for(2 * (kDay + kMaxLateness));
+  EXPECT_EQ(describe_versions(), "--a");
+}
+
 TEST_F(LifecycleVersionTest, HistoryOfSeveralPagesKeepsItsNewestVersions) {
   for (int index = 0; index < 1200; ++index) index % 3 == 0 ? add_marker() : put("x");
   for (const char* name : {"a", "b", "c"}) put(name);
