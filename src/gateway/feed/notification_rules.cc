@@ -41,8 +41,9 @@ void parse_filter(const XmlElement& filter, Subscription& subscription) {
                      rule.get_text("Name"));
     }
     const std::string_view value = rule.get_text("Value");
-    if (value.size() > kMaxKeyBytes) {
-      throw_s3_error(kInvalidArgument, "the {} exceeds {} bytes", name, kMaxKeyBytes);
+    if (value.size() > kMaxKeyBytes || !is_xml_text(value)) {
+      throw_s3_error(kInvalidArgument, "the {} exceeds {} bytes, or has a control character", name,
+                     kMaxKeyBytes);
     }
     (name == "prefix" ? subscription.prefix : subscription.suffix) = value;
   }
@@ -58,8 +59,9 @@ Subscription parse_rule(const XmlElement& rule) {
   std::vector<std::string> s3_names{std::string(rule.get_text("Queue"))};
   Subscription subscription{.name = std::string(rule.find_text("Id").value_or("")),
                             .destination = parse_destination(s3_names.front())};
-  if (subscription.name.size() > kMaxSubscriptionNameBytes) {
-    throw_s3_error(kInvalidArgument, "an Id exceeds {} bytes", kMaxSubscriptionNameBytes);
+  if (subscription.name.size() > kMaxSubscriptionNameBytes || !is_xml_text(subscription.name)) {
+    throw_s3_error(kInvalidArgument, "an Id exceeds {} bytes, or has a control character",
+                   kMaxSubscriptionNameBytes);
   }
   for (const XmlElement& child : rule.children) {
     if (child.name == "Filter") parse_filter(child, subscription);

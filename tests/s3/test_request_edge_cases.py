@@ -1,0 +1,60 @@
+"""Requests at the limits of their fields, and requests that the gateway refuses early."""
+
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import wait_until
+from known_issues import check_promise, mark_known_issue
+from s3_harness import MIB, read_metrics, send_form, start_small_cluster
+from webhook_harness import SETTINGS, add_destination, format_rule, put_rules
+
+
+def test_notification_configuration_refuses_control_characters(start_cluster, receiver):
+    cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
+    add_destination(cluster, "hook", receiver.url)
+    for field in ("rule_id", "prefix", "suffix"):
+        wait_until(lambda: put_rules(gateway, "bucket", format_rule("hook", **{field: "&#65;"}))
+                   .status == 200, "the gateway accepts a letter")
+        response = put_rules(gateway, "bucket", format_rule("hook", **{field: "&#1;"}))
+        assert response.code == "InvalidArgument", field
+
+
+@mark_known_issue("a form expands ${filename} only in its key")
+def test_form_expands_the_file_name_in_every_field(s3, bucket):
+    fields = {"x-amz-meta-name": "${filename}"}
+    form = s3.generate_presigned_post(bucket, "${filename}", fields,
+                                      [["starts-with", "$x-amz-meta-name", ""]])
+    assert send_form(form, b"image", "cat.jpg").status == 204
+    metadata = s3.head_object(Bucket=bucket, Key="cat.jpg")["Metadata"]
+    check_promise(metadata == {"name": "cat.jpg"}, f"the form stored {metadata}")
+
+
+@mark_known_issue("a completion holds its part list outside gateway_buffer_bytes")
+def test_completion_needs_memory_for_its_part_list(start_cluster):
+    cluster, gateway = start_small_cluster(
+        start_cluster, gateway_buffer_bytes=32 * MIB, gateway_transfer_timeout_ms=3_600_000)
+    creation = gateway.send_request("POST", "/bucket/video?uploads")
+    target = "/bucket/video?uploadId=" + re.search(rb"<UploadId>(\w+)", creation.body)[1].decode()
+
+    def put_part(number):
+        wait_until(lambda: gateway.send_request("PUT", f"{target}&partNumber={number}", b"x")
+                   .status == 200, f"part {number} is stored")
+
+    def try_completion():
+        response = gateway.send_request(
+            "POST", target, b"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber>"
+            b"<ETag>other</ETag></Part></CompleteMultipartUpload>")
+        is_refused = response.code == "SlowDown" and re.search(b"memory|buffer", response.body)
+        return (is_refused or response.code == "InvalidPart") and response
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(put_part, range(1, 1501)))
+    process = cluster.get_process("gateway", 0)
+    # The document of an unfinished request takes the bucket's whole share of the budget.
+    with gateway.connect() as stalled:
+        stalled.sendall(gateway.sign_header("POST", target, {"content-length": 3 * MIB + 2})
+                        + bytes(3 * MIB + 1))
+        wait_until(lambda: read_metrics(process)["picket_gateway_reserved_bytes"] > 24 * MIB,
+                   "the budget is exhausted")
+        response = wait_until(try_completion, "the completion does not time out")
+    check_promise(response.code == "SlowDown", "the gateway read 1,500 parts without memory")
