@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "monitor/health/link_delays.h"
 #include "monitor/placement/node_lifecycle.h"
+#include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
 #include "proto/envelope.pb.h"
 
@@ -515,7 +516,8 @@ void HealthEvaluator::drain_node(NodeId id) {
   auto& times = histories_[to_number(id)].slow_disk_times;
   times = {times && now - times->second <= kMaxSlowDiskGap ? times->first : now, now};
   if (delay > 0s && now - times->first >= delay && view_.get_map().get_node(id).in &&
-      !view_.is_in_maintenance(id) && check_spare_capacity(view_, {&id, 1}).ok()) {
+      !view_.is_in_maintenance(id) && check_separation(view_, {&id, 1}).ok() &&
+      check_spare_capacity(view_, {&id, 1}).ok()) {
     mark_node_out(view_, id, proto::OUT_SLOW,
                   fmt::format("its disk has been slow for {} s", delay / 1s));
   }

@@ -6,6 +6,7 @@
 
 #include "base/median.h"
 #include "monitor/commands/destination_commands.h"
+#include "monitor/erasure/former_holders.h"
 #include "monitor/erasure/holder_state.h"
 #include "monitor/health/failure_detector.h"
 #include "monitor/placement/separation.h"
@@ -519,13 +520,14 @@ CommandResult StatusReporter::describe_scrub() const {
   scrub.set_scrub_id(view_.get_map().scrub_id);
   const GroupLayout layout = view_.get_map().get_layout();
   double skipped_size = layout.initial_count;
+  const std::vector<uint32_t> range_counts = count_held_ranges(view_);
   for (const NodeId id : view_.get_node_ids()) {
     const NodeRecord& record = view_.get_map().get_node(id);
     const proto::ScrubReport& report = view_.get_node(id).scrub;
     const bool is_finished =
         view_.get_node(id).has_reported && report.scrub_id() >= scrub.scrub_id();
     if (!is_finished && (!record.up || to_number(record.boot_id) >= scrub.scrub_id())) {
-      if (record.in || is_group_member(view_, id)) {
+      if (record.in || is_group_member(view_, id) || range_counts[to_number(id)] > 0) {
         scrub.set_skipped_node_count(scrub.skipped_node_count() + 1);
       }
       continue;
