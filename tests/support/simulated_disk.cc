@@ -205,6 +205,7 @@ void SimulatedDisk::erase_ranges(const std::string& name, std::vector<FileRange>
                                  Done done) {
   submit_atomic(
       [this, name, ranges = std::move(ranges)] {
+        if (!conditions.can_punch_holes) return Status(StatusCode::kIoError, "cannot punch holes");
         const auto entry = files_.find(name);
         if (entry == files_.end()) return make_missing_file_error(name);
         SimulatedFile& file = entry->second;

@@ -39,6 +39,7 @@ struct DiskConditions {
   uint64_t capacity_bytes = uint64_t{64} << 30;
   // If not 0, it serves one operation at a time, each after a seek and at 200 MB/s.
   Duration seek_time{};
+  bool can_punch_holes = true;  // Otherwise erase_ranges() fails.
 };
 
 class SimulatedDisk final : public Disk {

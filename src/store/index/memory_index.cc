@@ -108,7 +108,7 @@ class MemoryIndex final : public KeyValueIndex {
     return std::make_shared<MemoryReader>(state_, entries_);
   }
 
-  [[nodiscard]] uint64_t get_disk_bytes() const override { return 0; }
+  [[nodiscard]] uint64_t get_disk_bytes() const override { return state_.disk_bytes; }
   [[nodiscard]] bool is_space_short() const override { return state_.is_space_short; }
 
  private:

@@ -22,6 +22,7 @@ struct MemoryIndexState {
   bool shortens_every_scan = false;  // The scans outside snapshots end there too.
   bool is_space_short = false;       // The result of KeyValueIndex::is_space_short().
   bool is_journal_full = false;      // Makes flush() fail with kNoSpace.
+  uint64_t disk_bytes = 0;           // The result of KeyValueIndex::get_disk_bytes().
 };
 
 // flush() updates `durable_state`, which must outlive the index. Other writes are lost with it.

@@ -1,0 +1,64 @@
+// The bounds on a node's queues, index space and idle work.
+#include <gtest/gtest-spi.h>
+
+#include "base/test_hooks.h"
+#include "simulation/scenarios/feed_scenario.h"
+#include "store/index/index_rows.h"
+
+namespace picket::sim {
+namespace {
+
+using ResourceBounds = FeedScenario;
+
+TEST_F(ResourceBounds, KnownIssueMetadataThatWaitsForAHungDiskIsBounded) {
+  constexpr uint64_t kQueueBytes = 200'000;
+  constexpr uint64_t kMetadataBytes = 7000;
+  start_with_bucket({.settings = {{"write_queue_bytes", std::to_string(kQueueBytes)}}});
+  c->get_disk().set_hung(true);
+  const uint64_t durable_sequence = get_replica(*c).last_version.sequence;
+  const WriteOptions options{.metadata = {{"exif", std::string(kMetadataBytes, 'm')}}};
+  for (int index = 0; index < 500; ++index) ASSERT_TRUE(calls->put("key", "", options).ok());
+  const uint64_t queued_bytes =
+      kMetadataBytes * (get_replica(*c).last_version.sequence - durable_sequence);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued_bytes, 4 * kQueueBytes), "queued_bytes");
+}
+
+// The file system has space, but less than the reserve for an index that the archive has enlarged.
+TEST_F(ResourceBounds, KnownIssueStoreThatRefusesPutsRemovesItsDeadArchive) {
+  start_cluster({.settings = {{"log_retention_entries", "4"}}});
+  const auto count_archive_rows = [&] {
+    write_checkpoint(*b);
+    return std::ranges::count_if(b->get_index().entries, [](const auto& row) {
+      return RowKind{row.first.front()} == RowKind::kArchive;
+    });
+  };
+  c->kill();
+  wait_until([&] { return !is_up(*c); });
+  put_objects("key", 100);
+  ASSERT_GT(count_archive_rows(), 0);
+  b->get_index().disk_bytes = 4 * b->get_disk().conditions.capacity_bytes;
+  run_for(2s);
+  c->start();
+  wait_until_clean();
+  run_for(1min);
+  ASSERT_EQ(b->get_store().get_available_bytes(), 0);
+  const auto row_count = count_archive_rows();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 0), "row_count");
+  b->get_index().disk_bytes = 0;
+}
+
+// V8: a promotion writes a whole row, and the journal's remaining space is for deletes.
+TEST_F(ResourceBounds, KnownIssuePromotionIsRefusedWhileTheBackupsJournalsAreShort) {
+  start_with_bucket();
+  ASSERT_TRUE(calls->set_versioning(Versioning::kEnabled).ok());
+  calls->put_version("key", "older");
+  const std::string newest_id = calls->put_version("key", "newest");
+  for (NodeServer* node : {b, c}) node->get_index().is_space_short = true;
+  run_for(5s);
+  const StatusCode code = calls->remove_version("key", newest_id).status().code();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNoSpace), "code");
+  for (NodeServer* node : {b, c}) node->get_index().is_space_short = false;
+}
+
+}  // namespace
+}  // namespace picket::sim

@@ -1,0 +1,158 @@
+// Moves, coding and conversions are refused, or leave space for puts.
+#include "map/members.h"
+#include "simulation/scenarios/operator_scenario.h"
+
+namespace picket::sim {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr size_t kPhotoBytes = 100'000;
+
+class SpaceGuard : public OperatorScenario {
+ protected:
+  SpaceGuard() { use_small_segments(); }
+
+  // Sets the size of each node's data directory. The weights stay equal.
+  void set_capacities(const std::vector<uint64_t>& capacities_mib) {
+    for (uint32_t id = 0; id < capacities_mib.size(); ++id) {
+      change_node(get_node(id), proto::NODE_SET_WEIGHT, 1);
+      get_node(id).get_disk().conditions.capacity_bytes = capacities_mib[id] * kMebibyte;
+    }
+    run_for(5s);
+  }
+
+  // Counts the refusals among puts that are too small to be coded.
+  size_t count_refused_puts() {
+    size_t count = 0;
+    for (int index = 0; index < 200; ++index) {
+      count += client->put("small" + std::to_string(index), {999}).code == StatusCode::kNoSpace;
+      run_for(50ms);
+    }
+    return count;
+  }
+
+  bool has_left(const NodeServer& node) {
+    const proto::NodeStatus status = get_status().nodes(static_cast<int>(to_number(node.get_id())));
+    return status.replica_count() + status.fragment_range_count() == 0;
+  }
+};
+
+// Each remaining node needs a replica of every group, and node 3 lacks the space for that.
+TEST_F(SpaceGuard, KnownIssueAcceptedDrainFinishes) {
+  options.node_racks = {0, 1, 2, 3};
+  options.group_count = 32;
+  start_cluster(options);
+  set_capacities({200, 200, 200, 32});
+  put_objects("photo", 300, kPhotoBytes);
+  run_for(5s);
+  const bool is_accepted = try_drain(get_node(0));
+  run_for(2min);
+  const bool is_stuck = is_accepted && !has_left(get_node(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stuck), "is_stuck");
+  skip_final_checks();
+}
+
+// The only node that can take the fragments is too small.
+TEST_F(SpaceGuard, KnownIssueAcceptedDrainOfAHolderFinishes) {
+  options.node_racks = {0, 1, 2, 3};
+  start_with_coded_objects();
+  put_objects("photo", 200, kPhotoBytes);
+  wait_until_settled();
+  NodeServer& spare = cluster->add_node(4);
+  spare.get_disk().conditions.capacity_bytes = 8 * kMebibyte;
+  spare.start();
+  run_for(20s);
+  NodeServer& holder = get_outside_holder();
+  const bool is_accepted = try_drain(holder);
+  run_for(2min);
+  const bool is_stuck = is_accepted && !has_left(holder);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stuck), "is_stuck");
+  skip_final_checks();
+}
+
+TEST_F(SpaceGuard, KnownIssueDrainLeavesSpaceInTheDataDirectoryBesideABodyDirectory) {
+  options.node_racks = {0, 1, 2, 0};
+  options.group_count = 16;
+  options.body_directory_mask = UINT64_MAX;
+  start_cluster(options);
+  set_capacities({64, 200, 200, 64});
+  put_objects("thumbnail", 1400, 50'000);
+  ASSERT_EQ(count_refused_puts(), 0);
+  try_drain(get_node(0));
+  run_for(1min);
+  const size_t refused_count = count_refused_puts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  skip_final_checks();
+}
+
+// Each node must hold a fragment of every body, and node 3 lacks the space for that.
+TEST_F(SpaceGuard, KnownIssueCodingLeavesASmallNodeSpaceForPuts) {
+  options.node_racks = {0, 1, 2, 3};
+  options.group_count = 32;
+  start_cluster(options);
+  set_capacities({200, 200, 200, 16});
+  change_node(get_node(3), proto::NODE_SET_WEIGHT, 0.1);
+  run_for(5s);
+  wait_until_clean();
+  put_objects("photo", 400, kPhotoBytes);
+  ASSERT_EQ(count_refused_puts(), 0);
+  std::ignore = run_command(make_erasure_command("2+2"));
+  run_for(1min);
+  const size_t refused_count = count_refused_puts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  skip_final_checks();
+}
+
+TEST_F(SpaceGuard, KnownIssueConvertingBackLeavesSpaceForPuts) {
+  options.group_count = 12;
+  start_cluster(options);
+  set_capacities({16, 16, 16, 16, 16, 16});
+  set_erasure_code("4+2");
+  for (int batch = 0; batch < 12; ++batch) {
+    put_objects(std::to_string(batch) + "/", 28, kPhotoBytes);
+    wait_until_settled();
+    run_for(5s);
+  }
+  ASSERT_EQ(count_refused_puts(), 0);
+  std::ignore = run_command(make_erasure_command("replicas"));
+  size_t refused_count = 0;
+  for (int round = 0; round < 3; ++round) refused_count += count_refused_puts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  skip_final_checks();
+}
+
+// The old files fill the space that the refill has left, and are protected while any group is down.
+TEST_F(SpaceGuard, KnownIssueRefilledNodeTakesPutsWhileAnotherGroupIsDown) {
+  options.node_racks = {0, 1, 2, 0, 1, 2};
+  options.group_count = 32;
+  options.settings["store_reserve_bytes"] = std::to_string(2 * kMebibyte);
+  options.body_directory_mask = UINT64_MAX;
+  start_cluster(options);
+  set_capacities(std::vector<uint64_t>(6, 200));
+  NodeServer& node = get_node(2);
+  node.get_body_disk().conditions.capacity_bytes = 16 * kMebibyte;
+  put_objects("photo", 200, kPhotoBytes);
+  run_for(2s);
+  node.kill();
+  node.restore_image({.body_files = node.save_image().body_files});
+  node.start();
+  run_for(10s);
+  wait_until_clean();
+  ASSERT_EQ(count_refused_puts(), 0);
+  for (const uint32_t id : {0, 1}) stop_node(get_node(id));
+  run_for(15s);
+  ASSERT_FALSE(cluster->are_all_groups_active());
+  const auto has_running_members = [&](const std::string& key) {
+    const auto& members = cluster->get_map().get_group(cluster->find_group(key)).members;
+    return std::ranges::all_of(std::array{2U, 3U, 4U},
+                               [&](uint32_t id) { return contains_node(members, NodeId{id}); });
+  };
+  std::string key = "key";
+  while (!has_running_members(key) && key.size() < kMaxKeyBytes) key += 'x';
+  ASSERT_TRUE(has_running_members(key));
+  const bool is_refused = client->put(key, {kMebibyte}).code == StatusCode::kNoSpace;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+}
+
+}  // namespace
+}  // namespace picket::sim
