@@ -133,7 +133,9 @@ bool FailureDetector::update_nodes() {
   unconfirmed_times_.resize(view_.get_map().nodes.size(), view_.get_time());
   for (const NodeId id : view_.get_node_ids()) {
     NodeObservation& node = view_.get_node(id);
-    if (check_unheard_node(id)) mark_node_up(view_, id);
+    // Only a boot gives it a disk again. A late report of its last process does not.
+    const bool is_lost = is_declared_lost(view_, id);
+    if (check_unheard_node(id) && !is_lost) mark_node_up(view_, id);
     if (!view_.is_heard(id) || !misses_healthy_peers(view_, id)) {
       reception_times_[to_number(id)] = view_.get_time();
     }
@@ -147,7 +149,7 @@ bool FailureDetector::update_nodes() {
         has_crashed_primary |= node.is_refusing && node.primary_count > 0;
       }
     } else if (node.has_reported && node.heard_time > node.transition_time && view_.is_heard(id) &&
-               !is_held_down(id) && !find_failure(id)) {
+               !is_lost && !is_held_down(id) && !find_failure(id)) {
       mark_node_up(view_, id);
     }
   }

@@ -158,7 +158,8 @@ Status wait_for_repair(Cluster& cluster, const ConvergenceOptions& options) {
              : make_violation("the cluster did not become clean" + describe_state(cluster));
 }
 
-// A node that finds its index corrupt restarts and leaves the scrub, which is then repeated.
+// A node that finds its index corrupt restarts and leaves the scrub, which is then repeated. As
+// `picket scrub` advises, that waits until every node is up or out.
 Status run_scrub(Cluster& cluster, const ConvergenceOptions& options) {
   constexpr int kMaxAttempts = 3;
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
@@ -178,6 +179,13 @@ Status run_scrub(Cluster& cluster, const ConvergenceOptions& options) {
     if (!status.ok() || result->scrub().skipped_node_count() == 0) {
       return status;
     }
+    const auto are_nodes_up_or_out = [&] {
+      start_servers(cluster, options);
+      return std::ranges::all_of(cluster.get_map().nodes, [](const NodeRecord& node) {
+        return node.up || !node.in || node.incarnation == 0;
+      });
+    };
+    if (!cluster.wait_until(are_nodes_up_or_out, options.timeout, 100ms)) break;
   }
   return make_violation("no scrub covered every node " + describe_state(cluster));
 }
