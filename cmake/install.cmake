@@ -12,7 +12,7 @@ set_target_properties(picket_shared PROPERTIES
   EXPORT_NAME client
   LINKER_LANGUAGE CXX
   VERSION ${PROJECT_VERSION}
-  SOVERSION 3)
+  SOVERSION 4)
 target_compile_features(picket_shared INTERFACE cxx_std_20)
 target_include_directories(picket_shared INTERFACE
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
