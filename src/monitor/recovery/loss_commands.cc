@@ -30,13 +30,17 @@ struct Choice {
   proto::ReplicaPosition replica;
 };
 
-// Narrower than a blocked group of the status, which may also be copying its log or activating.
+// Narrower than a blocked group of the status, which may also be copying its log or activating. A
+// member with a kept copy answers the query, but stores no activation entry.
 bool lacks_peering_quorum(const ClusterView& view, GroupId group, Duration delay) {
   const GroupRecord& record = view.get_map().get_group(group);
   const GroupObservation& observation = view.get_group(group);
+  const auto is_kept = [&](Member member) { return view.has_kept_copy(group, member.node); };
+  const bool is_blocked =
+      observation.phase == proto::GROUP_QUERYING || (observation.phase == proto::GROUP_ACTIVATING &&
+                                                     std::ranges::any_of(record.members, is_kept));
   return !view.has_available_majority(record.members) ||
-         (observation.interval_epoch == record.interval_epoch &&
-          observation.phase == proto::GROUP_QUERYING &&
+         (observation.interval_epoch == record.interval_epoch && is_blocked &&
           view.get_time() - observation.interval_start_time >= delay);
 }
 
@@ -263,7 +267,7 @@ size_t count_damaged_members(const ClusterView& view, GroupId group) {
   const auto& members = view.get_map().get_group(group).members;
   return kReplicaCount - members.size() + std::ranges::count_if(members, [&](Member member) {
            const proto::ReplicaPosition* replica = view.find_idle_replica(group, member.node);
-           return view.get_map().is_retired(member) ||
+           return view.get_map().is_retired(member) || view.has_kept_copy(group, member.node) ||
                   (replica != nullptr && replica->rolled_back());
          });
 }

@@ -22,7 +22,7 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
 // Adds the blocked groups and the kept copies, each with the command that resolves it.
 void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status);
 
-// S15: those that are missing, retired or reported as rolled back.
+// S15: those that are missing, retired, reported as rolled back, or hold a kept copy.
 size_t count_damaged_members(const ClusterView& view, GroupId group);
 // As `node` last reported them, without those that have been discarded since.
 size_t count_kept_copies(const ClusterView& view, NodeId node);
