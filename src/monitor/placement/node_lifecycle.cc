@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "map/losses.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
@@ -21,6 +22,15 @@ constexpr int kFlapMemoryFactor = 60;
 // A disk that returns after this many others were used in its place is not reinstated, unless a
 // group still names it.
 constexpr int kMaxRememberedDiskCount = 8;
+
+// A rebuild skips kRebuildEpochGap epochs, and thus the 4,096 incarnations that follow those of its
+// map. The lost monitors may have given them to disks that are still absent.
+uint32_t choose_incarnation(const Draft& draft, uint32_t last_incarnation) {
+  constexpr uint64_t kEpochsPerIncarnation = kRebuildEpochGap / 4096;
+  if (PICKET_WEAKENED("rebuild_repeats_incarnations")) return last_incarnation + 1;
+  return std::max<uint64_t>(last_incarnation + 1,
+                            to_number(draft.get_next_epoch()) / kEpochsPerIncarnation);
+}
 
 void set_up(ClusterView& view, NodeId id) {
   NodeRecord& record = view.get_draft().edit_node(id);
@@ -200,7 +210,8 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
   const bool has_same_disk = is_known_disk && request.incarnation() == old.incarnation;
   const uint32_t last_incarnation =
       std::max({details.last_incarnation(), old.incarnation, request.incarnation()});
-  record.incarnation = is_known_disk ? request.incarnation() : last_incarnation + 1;
+  record.incarnation =
+      is_known_disk ? request.incarnation() : choose_incarnation(draft, last_incarnation);
   if (!has_same_disk) {
     record.slow = false;
     details.set_flap_count(0);
@@ -232,6 +243,7 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
   details.set_host(request.host());
   details.set_configured_weight(request.weight());
   details.set_last_incarnation(std::max(last_incarnation, record.incarnation));
+  details.clear_diskless_incarnation();
   details.set_feature_version(request.feature_version());
   update_previous_boot(details, old.boot_id, record.boot_id,
                        has_same_disk ? request.start_token() : 0);
@@ -325,7 +337,8 @@ void retire_disk(ClusterView& view, NodeId id) {
   remember_disk_position(view, id);
   NodeRecord& record = view.get_draft().edit_node(id);
   proto::NodeDetails& details = view.get_draft().edit_details(id);
-  record.incarnation = std::max(details.last_incarnation(), record.incarnation) + 1;
+  record.incarnation = choose_incarnation(view.get_draft(),
+                                          std::max(details.last_incarnation(), record.incarnation));
   details.set_last_incarnation(record.incarnation);
   details.set_diskless_incarnation(record.incarnation);
   view.mark_groups_dirty(id);
