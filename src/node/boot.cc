@@ -61,6 +61,7 @@ void Boot::send_request() {
   request.set_cluster_id(recovered_.boot.cluster_id);
   request.set_incarnation(recovered_.boot.incarnation);
   request.set_feature_version(kFeatureVersion);
+  request.set_stored_feature_version(recovered_.feature_version);
   request.set_last_boot_id(to_number(recovered_.boot.boot_id));
   request.set_last_map_epoch(to_number(recovered_.map_epoch));
   for (const NodeId peer : recovered_.peers) request.add_peers(to_number(peer));
@@ -192,7 +193,8 @@ void Boot::record_boot(const proto::BootReply& reply) {
   log(LogLevel::kInfo, "node {} boots as incarnation {} in epoch {}: {} replicas, {} verified",
       to_number(identity_.id), boot_.incarnation, reply.boot_id(), recovered_.groups.size(),
       verified_groups_.size());
-  boot_position_ = store_.write_boot_record(boot_, recovered_.peers, 0);
+  boot_position_ =
+      store_.write_boot_record(boot_, recovered_.peers, 0, monitors_.get_map().feature_version);
 }
 
 // A group that the map assigns to this node, but that the disk lacks, may have been lost whole.

@@ -171,8 +171,8 @@ void HostedGroups::on_map(const std::vector<GroupId>& changed_groups) {
   context_.store.set_map_epoch(context_.map.epoch, may_have_kept_copy);
 }
 
-// S17: if the monitors are lost, this tells their successors where the groups may have moved. It
-// precedes every entry of the map's intervals on the disk.
+// S17: if the monitors are lost, this tells their successors where the groups may have moved,
+// and the feature version. It precedes every entry of the map's intervals on the disk.
 void HostedGroups::store_peers(const std::vector<GroupId>& held_groups) {
   std::vector<NodeId> peers;
   for (const GroupId id : held_groups) {
@@ -186,12 +186,16 @@ void HostedGroups::store_peers(const std::vector<GroupId>& held_groups) {
   const ClusterMap& map = context_.map;
   const bool has_splits = map.split_count != 0 || map.split_target != 0;
   const uint32_t group_count = has_splits ? map.get_layout().initial_count : 0;
-  if (peers == stored_peers_ && group_count == stored_group_count_) return;
+  if (peers == stored_peers_ && group_count == stored_group_count_ &&
+      map.feature_version == stored_feature_version_) {
+    return;
+  }
+  stored_feature_version_ = map.feature_version;
   stored_group_count_ = group_count;
   stored_peers_ = std::move(peers);
   context_.store.write_boot_record(
       {context_.map.cluster_id, context_.self.node, context_.self.incarnation, context_.boot_id},
-      stored_peers_, group_count);
+      stored_peers_, group_count, map.feature_version);
 }
 
 // S17: three members were complete in the released interval. That is not enough if one has failed

@@ -122,6 +122,7 @@ class HostedGroups {
   std::set<GroupId> echo_waiters_;
   std::vector<NodeId> stored_peers_;
   uint32_t stored_group_count_ = 0;
+  uint32_t stored_feature_version_ = 0;
   std::optional<GroupId> prepared_group_;  // Its copy in advance is complete.
   bool has_report_change_ = true;
 };

@@ -104,7 +104,7 @@ void HolderCluster::restart_node(NodeId node, bool is_disk_behind) {
   if (recovered.damaged || is_disk_behind) {
     mark_tables_rolled_back(holder.store->get_fragments(), map, {node, 1}, is_disk_behind);
   }
-  const StorePosition position = holder.store->write_boot_record({1, node, 1, boot_id}, {}, 1);
+  const StorePosition position = holder.store->write_boot_record({1, node, 1, boot_id}, {}, 1, 0);
   holder.server = &process
                        .adopt(std::make_unique<HolderProcess>(
                            HolderContext{process, *holder.store, holder.map, {node, 1}, boot_id}))

@@ -101,7 +101,7 @@ TEST_F(BodyEraserTest, KeepsTheBodiesOfRetainedRowsAndOfASplitsCopy) {
   proto::LogBase base;
   set_version(base, {Epoch{1}, 20});
   wait_for_call([&](auto done) { store->install_snapshot(kGroup, base, {}, done); });
-  wait_for_position(store->write_boot_record({7, NodeId{3}, 1, BootId{5}}, {}, 2));
+  wait_for_position(store->write_boot_record({7, NodeId{3}, 1, BootId{5}}, {}, 2, 0));
   wait_until([&] { return store->prepare_split(kGroup).has_value(); });
   body_disk.conditions.capacity_bytes = body_disk.get_used_bytes();
   world.run_for(1s);

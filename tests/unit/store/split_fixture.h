@@ -26,7 +26,7 @@ class SplitStore : public SimulatedStore {
     settings.index_batch_entries = 8;
     listener.allows_reordering = true;
     restart();
-    wait_for_position(store->write_boot_record({.cluster_id = 1}, {}, kLayout.initial_count));
+    wait_for_position(store->write_boot_record({.cluster_id = 1}, {}, kLayout.initial_count, 0));
   }
 
   static void require(bool condition, const std::string& description) {
