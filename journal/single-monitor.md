@@ -25,7 +25,7 @@ the reply, any two hosts sufficed as witnesses, and each uncommitted log entry w
 - `kAlreadyExists` and `kNotFound` wait too. They are what the repetition of an unconfirmed command gets.
 - At its start, the monitor applies the uncommitted entries to a copy of its state. That gives the exact last epoch and the nodes to count.
 - A node with an empty disk is no witness. One that has restarted [may have an old disk](bugs/sole-monitor-restored-with-a-node.md).
-- Boots, failovers, and commands about nodes, losses, settings and monitors do not wait. An operator needs them while most nodes are down.
+- Boots and failovers do not wait. Commands about nodes, losses and settings wait only for the nodes that are up, because an operator needs them while most are down.
 
 `SoleMonitorTest` has both former expected failures as passing tests, and shows each loss with one of the two rules weakened.
 
@@ -37,5 +37,5 @@ the reply, any two hosts sufficed as witnesses, and each uncommitted log entry w
   could then lead with its own nodes, if those had been down ever since, and deny every bucket. Now each first boot counts
   (`first_boot_epoch`). The cost: if a cluster's first node dies before it hears of the second, it must be removed before the first bucket.
 - A disk from before the first node has nobody to wait for. Its map has no groups, and clients take no map without groups as proof that a bucket is absent.
-- An old disk can still lack an exempt command that no node had stored.
+- An old disk can still lack such a command if most nodes were down. Its reply says so.
 - The replies wait only from feature version 5.

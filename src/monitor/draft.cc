@@ -1,12 +1,26 @@
 #include "monitor/draft.h"
 
 #include "base/log.h"
+#include "base/test_hooks.h"
 #include "base/utf8.h"
 #include "map/map_codec.h"
 #include "map/placement.h"
 #include "map/split_record.h"
 
 namespace picket {
+namespace {
+
+// Omits the progress within a phase. A sync that forgets it only repeats some work.
+std::string encode_without_progress(proto::ReplicationState state) {
+  state.clear_revision();
+  state.clear_cursor();
+  state.clear_key_count();
+  state.clear_error();
+  state.clear_owner_id();
+  return state.SerializeAsString();
+}
+
+}  // namespace
 
 Draft::Draft(Runtime& runtime, ClusterMap map, MonitorTables tables)
     : runtime_(runtime),
@@ -127,6 +141,12 @@ void Draft::put_destination(const proto::Destination& destination) {
 }
 
 void Draft::put_replication(const proto::ReplicationState& state) {
+  const auto stored = tables_.replications.find(SubscriptionId{state.subscription()});
+  if ((stored == tables_.replications.end() ||
+       encode_without_progress(stored->second) != encode_without_progress(state)) &&
+      !PICKET_WEAKENED("replication_state_without_epoch")) {
+    edit_globals();
+  }
   tables_.put_replication(state);
   *change_.add_replications() = state;
   has_table_changes_ = true;

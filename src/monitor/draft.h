@@ -45,6 +45,10 @@ class Draft {
   ClusterMap& edit_globals();
   // The same, for an edit that creates, changes or deletes bucket `id`.
   ClusterMap& edit_bucket(BucketId id);
+  void put_access_key(const proto::AccessKey& key);
+  // S16: only an epoch protects a change from a single monitor's old disk. This issues none for the
+  // progress of a sync.
+  void put_replication(const proto::ReplicationState& state);
   void put_document(const proto::BucketDocument& document);
   void put_destination(const proto::Destination& destination);
   void create_groups(size_t group_count);
@@ -58,8 +62,6 @@ class Draft {
   // Edits that issue none.
   proto::NodeDetails& edit_details(NodeId node);
   void set_preferred_primary(GroupId group, NodeId node);
-  void put_access_key(const proto::AccessKey& key);
-  void put_replication(const proto::ReplicationState& state);
   void set_document_import(proto::DocumentImport state);
   void trust_document_objects();
   void set_gateways(const proto::GatewayList& gateways);

@@ -48,18 +48,19 @@ Status check_replica_count(const ClusterView& view, uint32_t group_count) {
 
 }  // namespace
 
-void record_old_client(ClusterView& view, const std::string& address) {
+bool record_old_client(ClusterView& view, const std::string& address) {
   const std::optional<proto::OldClient>& previous = view.get_draft().get_tables().old_client;
   const std::chrono::seconds now = get_wall_time(view);
   if (view.get_map().groups.empty() || view.get_map().split_count != 0 ||
       (previous && !previous->address().empty() &&
        now - std::chrono::seconds(previous->wall_time_s()) < kOldClientRecordInterval)) {
-    return;
+    return false;
   }
   proto::OldClient client;
   client.set_wall_time_s(now.count());
   client.set_address(address);
   view.get_draft().set_old_client(client);
+  return true;
 }
 
 Status check_old_clients(const ClusterView& view) {

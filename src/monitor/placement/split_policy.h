@@ -15,7 +15,8 @@ namespace picket {
 inline constexpr uint32_t kSplitFeatureVersion = 5;
 
 // Notes that a client below kSplitFeatureVersion is in use. An empty `address` stands for any.
-void record_old_client(ClusterView& view, const std::string& address);
+// Returns whether that has changed the stored record.
+bool record_old_client(ClusterView& view, const std::string& address);
 // Fails, with the cause, if such a client has pinged within a day, and can still read the map.
 Status check_old_clients(const ClusterView& view);
 

@@ -1,5 +1,7 @@
 #include "monitor/recovery/epoch_replicator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -12,14 +14,19 @@ namespace {
 
 constexpr uint32_t kEpochSyncFeatureVersion = 5;
 constexpr Duration kTimeout = std::chrono::seconds(5);
+constexpr Duration kExemptTimeout = std::chrono::seconds(2);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
+
+// Forgetting these loses nothing.
+bool is_transient(const proto::AdminRequest& request) {
+  return request.has_start_scrub() || request.has_forget_gateways() ||
+         request.has_renew_bucket_mark() || request.has_split_groups();
+}
 
 bool is_exempt(const proto::AdminRequest& request) {
   return request.has_change_nodes() || request.has_accept_loss() || request.has_discard_copies() ||
-         request.has_start_scrub() || request.has_set_recovery_paused() ||
-         request.has_change_setting() || request.has_set_settings() || request.has_rebuild() ||
-         request.has_change_monitor() || request.has_forget_gateways() ||
-         request.has_renew_bucket_mark() || request.has_split_groups();
+         request.has_set_recovery_paused() || request.has_change_setting() ||
+         request.has_set_settings() || request.has_rebuild() || request.has_change_monitor();
 }
 
 }  // namespace
@@ -64,17 +71,27 @@ bool EpochReplicator::is_confirmed(Epoch epoch) const {
 
 ReplySender EpochReplicator::delay_reply(const proto::AdminRequest& request,
                                          ReplySender send_reply) {
-  if (!is_active() || is_exempt(request)) return send_reply;
-  return [this, send_reply = std::move(send_reply)](const proto::CommandReply& reply) {
+  if (!is_active() || is_transient(request)) return send_reply;
+  return [this, send_reply = std::move(send_reply),
+          is_exempt = is_exempt(request)](const proto::CommandReply& reply) {
     // Any other error may reveal the effect of an earlier command that was not confirmed.
     const auto code = static_cast<StatusCode>(reply.status_code());
-    if (code == StatusCode::kInvalidArgument || code == StatusCode::kUnavailable) {
+    if (code == StatusCode::kInvalidArgument || code == StatusCode::kUnavailable ||
+        (is_exempt && code != StatusCode::kOk)) {
       return send_reply(reply);
     }
-    const PendingReply pending{reply, send_reply, view_.get_runtime().get_time() + kTimeout};
+    const TimePoint deadline =
+        view_.get_runtime().get_time() + (is_exempt ? kExemptTimeout : kTimeout);
+    const PendingReply pending{reply, send_reply, deadline, is_exempt};
     // A retry may come from a new connection.
     replies_.try_emplace(reply.command_id(), pending).first->second.send_reply = send_reply;
   };
+}
+
+void EpochReplicator::protect_tables() {
+  if (!is_active()) return;
+  view_.get_draft().edit_globals();
+  table_epoch_ = view_.get_draft().get_next_epoch();
 }
 
 void EpochReplicator::on_synced_epoch(uint64_t node, Epoch epoch) {
@@ -90,30 +107,46 @@ void EpochReplicator::send_due_messages() {
   if (is_active()) request_syncs();
 }
 
-void EpochReplicator::send_due_replies() {
-  const TimePoint now = view_.get_runtime().get_time();
-  std::erase_if(replies_, [&](const auto& entry) {
-    const PendingReply& pending = entry.second;
-    if (!is_active() || is_confirmed(Epoch{pending.reply.epoch()})) {
-      pending.send_reply(pending.reply);
-      return true;
-    }
-    if (now < pending.deadline) return false;
-    pending.send_reply(encode_reply(
-        entry.first,
-        Status(
-            StatusCode::kOutcomeUnknown,
-            "the only monitor has the change, but most nodes have not confirmed it, or only those "
-            "of one host have, so an old copy of the monitor's disk could undo it; repeat this "
-            "when they are up or removed")));
-    return true;
+bool EpochReplicator::awaits_running_node(Epoch epoch) const {
+  return std::ranges::any_of(view_.get_node_ids(), [&](NodeId id) {
+    return view_.get_map().get_node(id).up && get_synced_epoch(id) < epoch;
   });
+}
+
+bool EpochReplicator::send_reply_if_due(const PendingReply& pending) const {
+  constexpr std::string_view kRisk =
+      "most nodes have not confirmed it, or only those of one host have, so an old copy of the "
+      "monitor's disk could undo it";
+  const Epoch epoch{pending.reply.epoch()};
+  if (!is_active() || is_confirmed(epoch)) {
+    pending.send_reply(pending.reply);
+    return true;
+  }
+  const bool can_progress = !pending.is_exempt || awaits_running_node(epoch);
+  if (can_progress && view_.get_runtime().get_time() < pending.deadline) return false;
+  proto::CommandReply reply = pending.reply;
+  if (pending.is_exempt) {
+    std::string& message = *reply.mutable_result()->mutable_message();
+    message += fmt::format("{}The change is in force, but {}.", message.empty() ? "" : "\n", kRisk);
+  } else {
+    reply = encode_reply(reply.command_id(),
+                         Status(StatusCode::kOutcomeUnknown,
+                                fmt::format("the only monitor has the change, but {}; repeat this "
+                                            "when they are up or removed",
+                                            kRisk)));
+  }
+  pending.send_reply(reply);
+  return true;
+}
+
+void EpochReplicator::send_due_replies() {
+  std::erase_if(replies_, [this](const auto& entry) { return send_reply_if_due(entry.second); });
 }
 
 // Every node also stores the epoch in which the last one joined. Otherwise the nodes of a smaller,
 // earlier map would be needed for every later reply.
 void EpochReplicator::request_syncs() {
-  Epoch required_epoch{};
+  Epoch required_epoch = std::min(table_epoch_, view_.get_map().epoch);
   for (const NodeId id : view_.get_node_ids()) {
     required_epoch = std::max(required_epoch, get_join_epoch(id));
   }
