@@ -69,3 +69,24 @@ Counting copies missed one case: two members had moved to nodes that the backup 
 erased their copies yet. Each node now repeats its boot record with the replicas of its groups whenever they change.
 That needs no extra wait: the record precedes the joint interval's activation entry in the log, and a majority of the
 old members holds that entry. The count stays, for disks that release 0.1 wrote last.
+
+## What an outdated table can do
+
+| State | Outdated entry | Missing entry |
+| --- | --- | --- |
+| Feature version | Raised by the disks | |
+| Buckets | Returns empty. A reused name is released. | Recovered from the disks, also from late ones |
+| Versioning | Enabled if it ever was | The same |
+| Access keys | Suspended until named | Denied |
+| Policies, CORS and lifecycle rules | Suspended until put | No effect |
+| Public-access blocks | Suspended, which forbids public policies | The same |
+| Destinations | Suspended until added | Events wait |
+| Webhooks | Suspended until put | Events are lost, and the output says so |
+| Replications and their states | Suspended until a sync | The same, and the second site stops changing |
+| Settings | In force, and the output says so. Each was valid once. | The default |
+| Disks' positions and stop records | Positions are lower bounds. Stop records are dropped. | A restarted disk is unverified anyway |
+| Incarnations, epochs, and the ids of buckets and subscriptions | Skipped | Skipped |
+| Gateways | Waited for until forgotten | Known from their next ping |
+| Old clients | Assumed for a day | The same |
+| Losses and kept copies | Recorded again from the copies | The same |
+| Tags, affinities, events and replies | Harmless | Harmless |

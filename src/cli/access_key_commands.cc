@@ -22,6 +22,7 @@ constexpr std::chrono::seconds kMaxAttemptLifetime{5};
 
 struct AccessKeyArguments {
   std::string id;
+  std::vector<std::string> confirmed_ids;
   std::string secret_file;
   std::string description;
   std::optional<std::string> expiry;
@@ -221,9 +222,11 @@ void revoke_key(Session& session, const AccessKeyArguments& arguments) {
   session.print_result(get_or_throw(result));
 }
 
-void confirm_keys(Session& session, const AccessKeyArguments& /*arguments*/) {
+void confirm_keys(Session& session, const AccessKeyArguments& arguments) {
   proto::AdminRequest request;
-  request.mutable_confirm_access_keys();
+  for (const std::string& id : arguments.confirmed_ids) {
+    request.mutable_confirm_named_keys()->add_ids(id);
+  }
   session.run_and_report(request);
 }
 
@@ -246,7 +249,8 @@ void add_access_key_commands(Command& program, Session& session) {
   session.add_command(keys, "revoke", "Revoke a key")
       .add("ID", arguments->id, "The key's id")
       .set_action(bind(revoke_key));
-  session.add_command(keys, "confirm", "Put the keys in force that `monitor rebuild` suspended")
+  session.add_command(keys, "confirm", "Put keys in force that `monitor rebuild` suspended")
+      .add("ID", arguments->confirmed_ids, "The ids of those that are still valid")
       .set_action(bind(confirm_keys));
 }
 

@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "config/connection_config.h"
 #include "config/small_file.h"
+#include "monitor/recovery/backup_file.h"
 #include "monitor_client/command_kind.h"
 
 namespace picket {
@@ -87,18 +88,6 @@ void run_transfer(const std::function<void(uint64_t)>& transfer) {
   }
 }
 
-std::string download_backup(Session& session, uint64_t transfer_id) {
-  proto::AdminRequest request;
-  request.mutable_get_backup()->set_transfer_id(transfer_id);
-  std::string backup;
-  while (true) {
-    request.mutable_get_backup()->set_offset(backup.size());
-    const proto::AdminResult result = session.run_command(request);
-    backup += result.backup();
-    if (backup.size() >= result.backup_size()) return backup;
-  }
-}
-
 void upload_backup(Session& session, uint64_t transfer_id, const std::string& backup) {
   proto::AdminRequest request;
   proto::BackupPage& page = *request.mutable_upload_backup();
@@ -123,7 +112,10 @@ void save_backup(Session& session, const MonitorArguments& arguments) {
                 arguments.backup_path);
   }
   std::string backup;
-  run_transfer([&](uint64_t transfer_id) { backup = download_backup(session, transfer_id); });
+  run_transfer([&](uint64_t transfer_id) {
+    backup = get_or_throw(download_backup(
+        transfer_id, [&](const proto::AdminRequest& page) { return session.run_command(page); }));
+  });
   throw_if_failed(write_small_file(arguments.backup_path, backup, kSecretFileMode));
   if (session.is_json()) print_json({{"file", arguments.backup_path}, {"size", backup.size()}});
 }

@@ -38,6 +38,7 @@ void encode_subscription(const Subscription& subscription, proto::Subscription& 
   output.set_creation_epoch(to_number(subscription.creation_epoch));
   output.set_gap_epoch(to_number(subscription.gap_epoch));
   output.set_s3_names(subscription.s3_names);
+  output.set_is_suspended(subscription.is_suspended);
 }
 
 Subscription decode_subscription(const proto::Subscription& input) {
@@ -52,7 +53,8 @@ Subscription decode_subscription(const proto::Subscription& input) {
           .event_mask = input.event_mask(),
           .creation_epoch = Epoch{input.creation_epoch()},
           .gap_epoch = Epoch{input.gap_epoch()},
-          .s3_names = input.s3_names()};
+          .s3_names = input.s3_names(),
+          .is_suspended = input.is_suspended()};
 }
 
 }  // namespace picket

@@ -35,6 +35,7 @@ struct Subscription {
   Epoch creation_epoch{};
   Epoch gap_epoch{};
   std::string s3_names;
+  bool is_suspended = false;
 
   bool operator==(const Subscription&) const = default;
   [[nodiscard]] bool is_replication() const { return kind == SubscriptionKind::kReplication; }

@@ -9,6 +9,7 @@
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/orphan_files.h"
 #include "monitor/placement/stray_replicas.h"
+#include "monitor/recovery/suspended_subscriptions.h"
 
 namespace picket {
 namespace {
@@ -179,7 +180,18 @@ void Leader::on_change_applied() {
 
 void Leader::store_gateways() {
   if (view_.get_draft().get_latest_epoch() == Epoch{}) return;
-  view_.get_draft().set_gateways(context_.servers.list_gateways(withdrawals_.get_max_rack_epoch()));
+  const proto::GatewayList list = context_.servers.list_gateways(withdrawals_.get_max_rack_epoch());
+  const auto& stored = view_.get_draft().get_tables().gateways.gateways();
+  const auto is_new = [&](const proto::GatewayStatus& gateway) {
+    return std::ranges::count(stored, gateway.process_token(),
+                              &proto::GatewayStatus::process_token) == 0;
+  };
+  if (std::ranges::any_of(list.gateways(), is_new)) epoch_replicator_.protect_tables();
+  view_.get_draft().set_gateways(list);
+}
+
+void Leader::on_old_client(const std::string& address) {
+  if (record_old_client(view_, address)) epoch_replicator_.protect_tables();
 }
 
 void Leader::wait_for_commit(std::function<void()> callback) {
@@ -307,7 +319,7 @@ void Leader::on_boot_request(const Endpoint& sender, const proto::BootRequest& r
     if (Epoch{boot_id} == draft.get_next_epoch()) return;
     const Result<bool> is_admitted = admit_boot(view_, request);
     if (!is_admitted.ok()) return refuse_boot(sender, request, is_admitted.status());
-    if (!*is_admitted) return;
+    if (!*is_admitted || late_disks_.awaits_buckets(request)) return;
     if (token != boot_id && !PICKET_WEAKENED("boot_without_token")) {
       reply.mutable_boot_challenge()->set_nonce(request.nonce());
       reply.mutable_boot_challenge()->set_token(boot_id);
@@ -321,6 +333,7 @@ void Leader::on_boot_request(const Endpoint& sender, const proto::BootRequest& r
           std::min<uint64_t>(request.feature_version(), context_.settings.max_feature_version);
       skip_document_import(draft);
     }
+    late_disks_.follow_disk(request);
     split_policy_.follow_disk(request);
     boot_node(view_, request);
   }
@@ -358,6 +371,7 @@ const proto::ClusterStatus& Leader::get_status() {
     }
     split_policy_.fill_status(*status_.mutable_splits());
     add_suspension_problem(view_, status_);
+    add_suspended_webhook_problem(view_.get_map(), status_);
     add_replication_status(view_.get_draft(), status_);
     context_.complete_status(status_);
     status_time_ = view_.get_time();

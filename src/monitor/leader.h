@@ -20,6 +20,7 @@
 #include "monitor/placement/membership_policy.h"
 #include "monitor/placement/split_policy.h"
 #include "monitor/recovery/epoch_replicator.h"
+#include "monitor/recovery/late_disks.h"
 #include "monitor/recovery/rebuilder.h"
 #include "monitor/status/server_registry.h"
 #include "monitor/status/status_reporter.h"
@@ -60,7 +61,7 @@ class Leader {
   void on_change_applied();
   // Replicates the list of gateways, so that they are known after all monitors have restarted.
   void store_gateways();
-  void on_old_client(const std::string& address) { record_old_client(view_, address); }
+  void on_old_client(const std::string& address);
   void on_unheard_nodes() { rebuilder_.on_unheard_nodes(); }
 
  private:
@@ -123,6 +124,7 @@ class Leader {
   StatusReporter status_reporter_{view_, planner_};
   BackupTransfers backup_transfers_{view_};
   Rebuilder rebuilder_{view_};
+  LateDisks late_disks_{view_};
 
   std::vector<PeriodicTask> periodic_tasks_;
   TimerId step_timer_{};

@@ -32,6 +32,7 @@ struct MonitorTables {
   bool trusts_document_objects = false;
   proto::GatewayList gateways;
   std::optional<proto::OldClient> old_client;
+  std::optional<proto::ForcedRebuild> forced_rebuild;
   std::deque<proto::Event> events;                  // The newest ones.
   std::map<uint64_t, proto::CommandReply> replies;  // The newest ones, by command id.
   std::deque<uint64_t> reply_order;

@@ -334,7 +334,7 @@ def test_rebuild_finds_buckets_created_after_the_backup(start_cluster, tmp_path,
     for name in ("videos", "photos"):
         cluster.run("monitor", "restore-bucket", name)
     assert {path: cluster.get(path) for path in bodies} == bodies
-    cluster.run("access-key", "confirm")
+    cluster.run("access-key", "confirm", cluster.read_record()["s3"]["access_key"])
     cluster.wait_until_healthy()
 
 

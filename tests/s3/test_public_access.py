@@ -127,10 +127,13 @@ def test_rebuild_of_the_monitors_lifts_no_block(clients, start_cluster, tmp_path
     cluster.inject_fault("restart", "monitor:0")
     cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
     cluster.inject_fault("restart", "gateway:0")
-    cluster.run("access-key", "confirm")
+    cluster.run("access-key", "confirm", gateway.access_key)
     wait_until(lambda: gateway.send_request("GET", "/bucket/a").status == 200, "the key works")
     assert get_read_status(gateway.host) == 503
+    response = gateway.send_request("PUT", "/bucket?policy", policy.encode())
+    assert response.status == 503 and b"put that block again" in response.body
     if is_block_in_backup:
+        put_block(s3, "bucket", "RestrictPublicBuckets")
         s3.put_bucket_policy(Bucket="bucket", Policy=policy)
         assert get_read_status(gateway.host) == 403
 

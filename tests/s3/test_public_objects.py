@@ -125,13 +125,14 @@ def test_rebuild_suspends_the_documents_of_an_old_backup(start_cluster, tmp_path
         wait_until(lambda: b"suspended" in get_anonymously(gateway, "a").body, "it has the backup")
         response = gateway.send_request("GET", "/bucket/a")
         assert response.status == 503 and b"access-key confirm" in response.body
-        cluster.run("access-key", "confirm")
+        cluster.run("access-key", "confirm", gateway.access_key)
     wait_until(lambda: gateway.send_request("GET", "/bucket?lifecycle").status == 200,
                "the running gateway has the backup's documents")
     assert gateway.send_request("PUT", "/bucket/new/a").status == 200
     if is_outdated:
         wait_until(lambda: b"suspended" in get_anonymously(gateway, "a").body, "it is suspended")
         assert 'the policy of "bucket"' in " ".join(cluster.get_status()["problems"])
+        assert gateway.send_request("DELETE", "/bucket?publicAccessBlock").status == 204
         assert put_policy(gateway, "a").status == 204
         # Younger objects expire twice under the same rule, where that is not suspended.
         assert gateway.send_request("PUT", "/control").status == 200
@@ -163,7 +164,7 @@ def test_name_of_a_recovered_bucket_gets_503_until_it_is_restored(start_cluster,
     for target in ("monitor:0", "node:0", "node:1", "node:2"):
         cluster.inject_fault("restart", target)
     cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
-    cluster.run("access-key", "confirm")
+    cluster.run("access-key", "confirm", gateway.access_key)
     cluster.inject_fault("restart", "gateway:0")
     cluster.wait_until_clean()
     wait_until(lambda: send_unsigned_request("GET", f"{gateway.endpoint}/other/a").status == 403,

@@ -142,6 +142,10 @@ class Consumer final : public FeedConsumer {
     }
   }
 
+  [[nodiscard]] size_t get_concurrency(const BucketSubscription& subscription) const {
+    return subscription.is_suspended ? 0 : options_.get_concurrency(subscription);
+  }
+
   // Returns whether a subscription takes events again, which the waiting polls do not ask for.
   bool update_queues() {
     const ClusterMap& map = dispatcher_.get_map();
@@ -157,7 +161,7 @@ class Consumer final : public FeedConsumer {
     }
     bool has_new_limit = false;
     for (auto& [id, queue] : queues_) {
-      const size_t prefetch_count = kPrefetchFactor * options_.get_concurrency(*queue.subscription);
+      const size_t prefetch_count = kPrefetchFactor * get_concurrency(*queue.subscription);
       const size_t limit = std::max(prefetch_count / std::max<size_t>(map.nodes.size(), 1),
                                     std::min(prefetch_count / 4, kMinLeaseLimit));
       has_new_limit = has_new_limit || (queue.lease_limit == 0 && limit != 0);
@@ -346,7 +350,7 @@ class Consumer final : public FeedConsumer {
   void start_deliveries(Queue& queue) {
     if (std::exchange(queue.is_starting, true)) return;
     while (!queue.waiting.empty() && leases_.at(queue.waiting.front().id).map_epoch <= map_epoch_ &&
-           queue.running_count < options_.get_concurrency(*queue.subscription)) {
+           queue.running_count < get_concurrency(*queue.subscription)) {
       FeedDelivery delivery = std::move(queue.waiting.front());
       queue.waiting.pop_front();
       if (leases_.at(delivery.id).renewal_time <= runtime_.get_time()) {

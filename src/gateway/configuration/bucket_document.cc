@@ -42,6 +42,7 @@ DocumentPointer parse_document(const proto::BucketDocument& stored) {
     document->age_origins = resolve_age_origins(stored, document->lifecycle_rules);
     if (stored.is_suspended()) {
       for (LifecycleRule& rule : document->lifecycle_rules) rule.is_enabled = false;
+      document->cors_rules.clear();
     }
   } catch (const S3Error& error) {
     document->parse_error = error.what();

@@ -96,13 +96,17 @@ void invalidate_checks(Draft& draft, const std::string& destination_name) {
     const auto stored = states.find(id);
     if (subscription.destination != destination_name || stored == states.end()) continue;
     proto::ReplicationState state = stored->second;
-    if (!state.checked_url().empty()) state.set_checked_url(kInvalidatedUrl);
+    invalidate_check(state);
     state.set_revision(state.revision() + 1);
     draft.put_replication(state);
   }
 }
 
 }  // namespace
+
+void invalidate_check(proto::ReplicationState& state) {
+  if (!state.checked_url().empty()) state.set_checked_url(kInvalidatedUrl);
+}
 
 CommandResult put_destination(ClusterView& view, proto::Destination destination) {
   Draft& draft = view.get_draft();

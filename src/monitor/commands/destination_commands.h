@@ -15,6 +15,9 @@ proto::AdminResult list_destinations(const MonitorTables& tables,
 Status check_destination(const MonitorTables& tables, const std::string& name,
                          const std::string& bucket_name);
 
+// No gateway then delivers an event of that replication until a sync has checked its destination.
+void invalidate_check(proto::ReplicationState& state);
+
 // For a rebuild from a backup that may be outdated. Returns a clause for its message.
 std::string suspend_destinations(MonitorTables& tables);
 // Names the destinations that subscriptions need, and that are missing or suspended.

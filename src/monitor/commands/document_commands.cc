@@ -45,6 +45,11 @@ bool is_suspendable(proto::DocumentKind kind) {
   return kind == proto::DOCUMENT_POLICY || kind == proto::DOCUMENT_LIFECYCLE;
 }
 
+// A suspended public-access block needs no operator unless its bucket is to be public.
+bool needs_confirmation(proto::DocumentKind kind) {
+  return is_suspendable(kind) || kind == proto::DOCUMENT_CORS;
+}
+
 // Like the deletion of a policy, a public-access block must succeed at the limit. It is small.
 bool exceeds_total_size(const MonitorTables& tables, const proto::BucketDocument& document) {
   const DocumentKey key(BucketId{document.bucket_id()}, document.kind());
@@ -203,7 +208,7 @@ void record_document_trust(Draft& draft) {
 std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
   size_t count = 0;
   for (auto& [key, document] : tables.documents) {
-    if (document.text().empty() || !is_suspendable(key.second)) continue;
+    if (document.text().empty() || !needs_confirmation(key.second)) continue;
     document.set_is_suspended(true);
     if (document.epoch_before_suspension() == 0) {
       document.set_epoch_before_suspension(document.epoch());
@@ -212,8 +217,8 @@ std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
     ++count;
   }
   if (count == 0) return "";
-  return fmt::format("; {} bucket policies and lifecycle rules may be outdated, and are suspended",
-                     count);
+  return fmt::format(
+      "; {} bucket policies, CORS and lifecycle rules may be outdated, and are suspended", count);
 }
 
 void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& status) {
@@ -221,7 +226,10 @@ void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& statu
   std::vector<std::string> examples;
   size_t count = 0;
   for (const auto& [key, document] : view.get_draft().get_tables().documents) {
-    if (!document.is_suspended() || !view.get_map().buckets.contains(key.first)) continue;
+    if (!document.is_suspended() || !needs_confirmation(key.second) ||
+        !view.get_map().buckets.contains(key.first)) {
+      continue;
+    }
     if (count++ >= kMaxExampleCount) continue;
     examples.push_back(fmt::format("the {} of {:?}", get_kind_name(key.second),
                                    view.get_map().buckets.at(key.first).name));

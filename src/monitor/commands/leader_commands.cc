@@ -214,7 +214,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
     case Command::kChangeReplication:
       return change_replication(view_.get_draft(), request.change_replication());
     case Command::kConfirmAccessKeys:
-      return confirm_access_keys(view_);
+    case Command::kConfirmNamedKeys:
+      return confirm_access_keys(view_, request.confirm_named_keys());
     case Command::kChangeDocument:
       return change_document(view_, request.change_document());
     case Command::kAdvanceDocumentImport:

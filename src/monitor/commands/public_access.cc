@@ -23,9 +23,35 @@ bool is_public_policy(const proto::BucketDocument& document) {
 Status check_public_access(const MonitorTables& tables, const proto::BucketDocument& document) {
   const proto::BucketDocument& block =
       get_document(tables, BucketId{document.bucket_id()}, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK);
-  if (!block.blocks_public_policy() || !is_public_policy(document)) return {};
+  if (!is_public_policy(document)) return {};
+  if (block.is_suspended()) {
+    return {StatusCode::kPermissionDenied,
+            "the policy is public, and a rebuild of the monitors may have lost the bucket's "
+            "public-access block: first put that block again, or delete it"};
+  }
+  if (!block.blocks_public_policy()) return {};
   return {StatusCode::kPermissionDenied,
           "the policy is public, and the bucket has BlockPublicPolicy"};
+}
+
+proto::BucketDocument make_suspended_block(const MonitorTables& tables, BucketId bucket,
+                                           Epoch epoch) {
+  proto::BucketDocument block = get_document(tables, bucket, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK);
+  block.set_bucket_id(to_number(bucket));
+  block.set_kind(proto::DOCUMENT_PUBLIC_ACCESS_BLOCK);
+  block.set_epoch(to_number(epoch));
+  block.set_is_suspended(true);
+  return block;
+}
+
+std::string close_buckets(const ClusterMap& map, Epoch epoch, MonitorTables& tables) {
+  constexpr uint32_t kBlockFeatureVersion = 5;
+  if (map.buckets.empty() || map.feature_version < kBlockFeatureVersion) return "";
+  for (const auto& [id, bucket] : map.buckets) {
+    tables.put_document(make_suspended_block(tables, id, epoch));
+  }
+  return "; no bucket accepts a public policy until its public-access block is put again or "
+         "deleted";
 }
 
 void apply_public_access_block(Draft& draft, BucketId bucket) {

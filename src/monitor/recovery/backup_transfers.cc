@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "monitor/recovery/rebuilder.h"
+#include "monitor/recovery/backup_file.h"
 #include "monitor_client/command_kind.h"
 
 namespace picket {

@@ -11,6 +11,7 @@
 #include "map/split_record.h"
 #include "monitor/cluster_view.h"
 #include "monitor/placement/membership_change.h"
+#include "monitor/placement/split_policy.h"
 #include "monitor/recovery/disk_layout.h"
 
 namespace picket {
@@ -226,16 +227,41 @@ void RebuildEvidence::protect_older_copies(size_t group, GroupRecord& record) co
   }
 }
 
-std::set<BucketId> RebuildEvidence::list_stored_buckets(bool needs_versions) const {
+// A lower id that the map lacks belongs to a deleted bucket, in an outdated copy. But if the disk
+// has been through a rebuild that the map predates, that one may have started from lower ids.
+std::set<BucketId> RebuildEvidence::list_newer_buckets() const {
   std::set<BucketId> buckets;
   for (const auto& [node, request] : contacts_.booting) {
     if (request.cluster_id() != map_.cluster_id) continue;
-    for (const uint64_t id :
-         needs_versions ? request.versioned_bucket_ids() : request.bucket_ids()) {
-      buckets.insert(BucketId{id});
+    const bool has_later_rebuild =
+        request.last_boot_id() > to_number(map_.epoch) + kRebuildEpochGap / 2;
+    for (const uint64_t number : request.bucket_ids()) {
+      const BucketId id{number};
+      const bool may_be_newer = id > map_.last_bucket_id ||
+                                (has_later_rebuild && get_serial_number(id) >= kMinBucketIdGap);
+      if (may_be_newer && !map_.buckets.contains(id)) buckets.insert(id);
     }
   }
   return buckets;
+}
+
+std::set<BucketId> RebuildEvidence::list_versioned_buckets() const {
+  std::set<BucketId> buckets;
+  for (const auto& [node, request] : contacts_.booting) {
+    if (request.cluster_id() != map_.cluster_id) continue;
+    for (const uint64_t id : request.versioned_bucket_ids()) buckets.insert(BucketId{id});
+  }
+  return buckets;
+}
+
+uint32_t RebuildEvidence::get_feature_version() const {
+  uint32_t version = map_.feature_version;
+  if (map_.split_count != 0) version = std::max(version, kSplitFeatureVersion);
+  for (const auto& [node, request] : contacts_.booting) {
+    if (request.cluster_id() != map_.cluster_id) continue;
+    version = std::max(version, get_min_feature_version(request));
+  }
+  return version;
 }
 
 ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {

@@ -17,6 +17,9 @@ struct NodeContacts {
   std::map<NodeId, proto::BootRequest> booting;
 };
 
+// The bucket serial numbers that a rebuild skips at least.
+inline constexpr uint64_t kMinBucketIdGap = uint64_t{1} << 30;
+
 class RebuildEvidence {
  public:
   // `map` is the newest one that a node or the backup has. `contacts` must outlive the object.
@@ -30,7 +33,11 @@ class RebuildEvidence {
   // Returns the map with the disks that have called, and each group at its newest copies.
   [[nodiscard]] ClusterMap make_map(Epoch next_epoch) const;
   // Of every disk that has called, retired ones included: `accept-loss` may choose their copies.
-  [[nodiscard]] std::set<BucketId> list_stored_buckets(bool needs_versions = false) const;
+  // The first returns the buckets that may have been created after `map`.
+  [[nodiscard]] std::set<BucketId> list_newer_buckets() const;
+  [[nodiscard]] std::set<BucketId> list_versioned_buckets() const;
+  // The highest that `map` or a disk shows.
+  [[nodiscard]] uint32_t get_feature_version() const;
 
  private:
   struct Copy {

@@ -2,15 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "base/checksum.h"
 #include "base/storage_key.h"
 #include "map/losses.h"
 #include "monitor/commands/destination_commands.h"
 #include "monitor/commands/document_commands.h"
+#include "monitor/commands/public_access.h"
 #include "monitor/commands/subscription_commands.h"
 #include "monitor/placement/split_policy.h"
+#include "monitor/recovery/backup_file.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
+#include "monitor/recovery/suspended_subscriptions.h"
 #include "proto/envelope.pb.h"
 
 namespace picket {
@@ -18,38 +20,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int64_t kMinBucketIdGap = int64_t{1} << 30;
 constexpr Duration kContactLifetime = 10s;
 constexpr Duration kMapRequestInterval = 300ms;
 // A node pings every monitor at least every 5 s, and so finds a new leader.
 constexpr Duration kNodeContactTimeout = 6s;
 
-Status load_backup(std::string_view bytes, MonitorState& state) {
-  proto::MonitorBackup backup;
-  if (!backup.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      backup.checksum() != compute_checksum(backup.state())) {
-    return {StatusCode::kCorruption, "the backup is damaged, or is not a monitor backup"};
-  }
-  if (Status status = state.load_snapshot(backup.state()).status(); !status.ok()) return status;
-  if (!state.get_map().groups.empty()) return {};
-  return {StatusCode::kInvalidArgument,
-          "the backup is of empty monitors: give an earlier one, or omit --backup"};
-}
-
 }  // namespace
-
-Result<std::string> make_backup(const MonitorState& state) {
-  if (state.get_map().groups.empty()) {
-    return Status(StatusCode::kUnavailable,
-                  "the cluster has no groups yet, so a rebuild could not use its backup");
-  }
-  proto::MonitorBackup backup;
-  proto::StateChange encoded = encode_state(state.get_map(), state.get_tables());
-  encoded.clear_replies();
-  backup.set_state(encoded.SerializeAsString());
-  backup.set_checksum(compute_checksum(backup.state()));
-  return backup.SerializeAsString();
-}
 
 bool Rebuilder::hears_existing_cluster() const {
   return contact_time_ && view_.get_time() - *contact_time_ < kContactLifetime;
@@ -59,6 +35,8 @@ void Rebuilder::on_boot_request(const proto::BootRequest& request) {
   contacts_.running.erase(NodeId{request.node()});
   contacts_.booting[NodeId{request.node()}] = request;
   if (request.cluster_id() != 0) contact_time_ = view_.get_time();
+  listing_times_.erase(NodeId{request.node()});
+  if (request.is_listing_buckets()) listing_times_[NodeId{request.node()}] = view_.get_time();
 }
 
 void Rebuilder::on_node_report(const proto::NodeReport& report) {
@@ -100,7 +78,7 @@ Epoch Rebuilder::choose_next_epoch(const ClusterMap& map) const {
 // further.
 void Rebuilder::skip_bucket_ids(ClusterMap& map) const {
   const int64_t wall_time_s = view_.get_runtime().get_wall_time().time_since_epoch() / 1s;
-  const uint64_t step = std::max(wall_time_s, kMinBucketIdGap);
+  const uint64_t step = std::max<int64_t>(wall_time_s, kMinBucketIdGap);
   map.last_bucket_id = make_bucket_id({}, map.last_bucket_id, step).value_or(BucketId{UINT64_MAX});
 }
 
@@ -165,6 +143,12 @@ Status Rebuilder::check_force(Epoch source_epoch) const {
             "another monitor hears more nodes than the leader: restore the leader's links to the "
             "nodes, and repeat the command"};
   }
+  for (const auto& [node, time] : listing_times_) {
+    if (view_.get_time() - time >= kNodeContactTimeout) continue;
+    return {StatusCode::kUnavailable,
+            fmt::format("node {} is still listing its buckets: repeat the command, or stop it",
+                        to_number(node))};
+  }
   return check_map_arrival(source_epoch, StatusCode::kUnavailable);
 }
 
@@ -204,29 +188,74 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   Status status = evidence.check_completeness();
   // Only the nodes' own map shows that the backup is current, and that it is of their cluster.
   if (status.ok()) status = check_map_arrival(node_map.epoch, StatusCode::kConditionFailed);
-  if (!status.ok() && request.force()) status = check_force(source_map.epoch);
+  const bool is_forced = !status.ok() && request.force();
+  if (is_forced) status = check_force(source_map.epoch);
   if (!status.ok()) return status;
-
-  const Epoch source_epoch = source_map.epoch;
-  const Epoch next_epoch = choose_next_epoch(source_map);
-  ClusterMap map = evidence.make_map(next_epoch);
-  std::string bucket_text = add_recovered_buckets(evidence.list_stored_buckets(),
-                                                  view_.get_runtime().get_wall_time(), map);
-  if (!evidence.is_map_confirmed()) {
-    bucket_text += restore_versioning(evidence.list_stored_buckets(/*needs_versions=*/true), map);
+  if (evidence.get_feature_version() > kFeatureVersion) {
+    return Status(StatusCode::kInvalidArgument,
+                  fmt::format("the cluster had feature version {}, and this monitor implements {}: "
+                              "upgrade the monitors",
+                              evidence.get_feature_version(), kFeatureVersion));
   }
+  std::string text = fmt::format(
+      "rebuilt the monitors from the map of epoch {}{}", to_number(source_map.epoch),
+      backup_map.groups.empty() ? ", without access keys, bucket policies and rules" : "");
+  text += restore_state(source_map, evidence, is_forced);
+  backup_ = {};
+  view_.get_draft().add_event(text);
+  return make_message_result(text);
+}
+
+std::string Rebuilder::update_buckets(const RebuildEvidence& evidence, Epoch epoch,
+                                      ClusterMap& map) const {
+  const std::set<BucketId> newer_buckets = evidence.list_newer_buckets();
+  std::string text = add_recovered_buckets(newer_buckets, view_.get_runtime().get_wall_time(), map);
+  text += release_reused_names(newer_buckets, map);
   const auto has_new_loss = [&](const GroupRecord& group) {
-    return !group.losses.empty() && group.losses.back().epoch == next_epoch;
+    return !group.losses.empty() && group.losses.back().epoch == epoch;
   };
   if (!evidence.is_map_confirmed() || std::ranges::any_of(map.groups, has_new_loss)) {
-    bucket_text += record_feed_gaps(next_epoch, map);
+    text += record_feed_gaps(epoch, map);
+  }
+  if (!evidence.is_map_confirmed()) {
+    text += restore_versioning(evidence.list_versioned_buckets(), map);
+    text += "; check `picket settings list`, which may have changed after that map";
   }
   skip_bucket_ids(map);
   for (auto& [id, bucket] : map.buckets) {
     bucket.deleting = false;
     bucket.mark_epoch = {};
   }
-  map.access_key_version = to_number(next_epoch);
+  return text;
+}
+
+// Whatever an outdated entry could delete, admit or send waits for the operator.
+std::string Rebuilder::suspend_tables(const ClusterMap& map, Epoch epoch,
+                                      MonitorTables& tables) const {
+  std::string text = suspend_documents(tables, epoch);
+  // The gateways delete the objects of release 0.2.0 after their import.
+  if (!backup_.get_map().groups.empty() && tables.document_import != proto::IMPORT_FINISHED) {
+    text +=
+        "; the backup predates the import of the bucket policies and rules: put the missing ones "
+        "again";
+  }
+  text += close_buckets(map, epoch, tables);
+  text += suspend_access_keys(tables);
+  text += suspend_destinations(tables);
+  return text + suspend_replications(map, epoch, tables);
+}
+
+std::string Rebuilder::restore_state(const ClusterMap& source_map, const RebuildEvidence& evidence,
+                                     bool is_forced) {
+  const ClusterMap& node_map = newest_map_.get_map();
+  const ClusterMap& backup_map = backup_.get_map();
+  const Epoch epoch = choose_next_epoch(source_map);
+  ClusterMap map = evidence.make_map(epoch);
+  map.feature_version = evidence.get_feature_version();
+  map.access_key_version = to_number(epoch);
+  if (map.feature_version >= kRevocationFenceFeatureVersion)
+    map.revocation_epoch = to_number(epoch);
+  std::string text = update_buckets(evidence, epoch, map);
   MonitorTables tables = backup_.get_tables();
   update_node_details(map, tables);
   for (uint32_t group = tables.preferred_primaries.size(); group < map.groups.size(); ++group) {
@@ -235,28 +264,21 @@ CommandResult Rebuilder::rebuild(const proto::RebuildRequest& request, BackupTra
   const bool is_backup_current = node_map.epoch >= backup_map.epoch &&
                                  node_map.access_key_version == backup_map.access_key_version &&
                                  evidence.is_map_confirmed();
-  const std::string key_text =
-      is_backup_current ? "" : suspend_access_keys(tables) + suspend_destinations(tables);
-  std::string document_text = is_backup_current ? "" : suspend_documents(tables, next_epoch);
-  // The gateways delete the objects of release 0.2.0 after their import.
-  if (!is_backup_current && !backup_map.groups.empty() &&
-      tables.document_import != proto::IMPORT_FINISHED) {
-    document_text +=
-        "; the backup predates the import of the bucket policies and rules: put the missing ones "
-        "again";
+  if (!is_backup_current) text += suspend_tables(map, epoch, tables);
+  if (is_forced) {
+    uint64_t last_id = to_number(source_map.last_bucket_id);
+    if (tables.forced_rebuild) last_id = std::min(last_id, tables.forced_rebuild->last_bucket_id());
+    tables.forced_rebuild.emplace().set_epoch(to_number(epoch));
+    tables.forced_rebuild->set_last_bucket_id(last_id);
+    tables.forced_rebuild->set_last_skipped_serial_number(get_serial_number(map.last_bucket_id));
   }
-  view_.get_draft().restore(std::move(map), std::move(tables), next_epoch);
+  Draft& draft = view_.get_draft();
+  draft.restore(std::move(map), std::move(tables), epoch);
   view_.rebuild_indexes();
   record_old_client(view_, "");  // The lost monitors may have heard one after their backup.
-  if (backup_map.groups.empty()) skip_document_import(view_.get_draft());
-  record_document_trust(view_.get_draft());
-  const std::string text = fmt::format(
-      "rebuilt the monitors from the map of epoch {}{}{}{}{}", to_number(source_epoch),
-      backup_map.groups.empty() ? ", without access keys, bucket policies and rules" : "",
-      bucket_text, document_text, key_text);
-  backup_ = {};
-  view_.get_draft().add_event(text);
-  return make_message_result(text);
+  if (backup_map.groups.empty()) skip_document_import(draft);
+  record_document_trust(draft);
+  return text;
 }
 
 }  // namespace picket

@@ -15,8 +15,6 @@
 
 namespace picket {
 
-Result<std::string> make_backup(const MonitorState& state);
-
 // Acts only while the monitors have no map.
 class Rebuilder {
  public:
@@ -45,6 +43,11 @@ class Rebuilder {
   [[nodiscard]] Status check_map_arrival(Epoch known_epoch, StatusCode code) const;
   [[nodiscard]] Epoch choose_next_epoch(const ClusterMap& map) const;
   void skip_bucket_ids(ClusterMap& map) const;
+  // These three return the clauses of the rebuild's message.
+  std::string update_buckets(const RebuildEvidence& evidence, Epoch epoch, ClusterMap& map) const;
+  std::string suspend_tables(const ClusterMap& map, Epoch epoch, MonitorTables& tables) const;
+  std::string restore_state(const ClusterMap& source_map, const RebuildEvidence& evidence,
+                            bool is_forced);
 
   ClusterView& view_;
   TimePoint start_time_;
@@ -57,6 +60,7 @@ class Rebuilder {
   std::optional<TimePoint> contact_time_;
   std::optional<TimePoint> request_time_;
   std::optional<TimePoint> unheard_time_;
+  std::map<NodeId, TimePoint> listing_times_;  // Of the last request, while it lacks the buckets.
 };
 
 }  // namespace picket

@@ -35,25 +35,13 @@ void rename_bucket(ClusterMap& map, BucketId id, const std::string& name) {
   map.bucket_ids[name] = id;
 }
 
-// Renames each bucket that one of `recovered_ids` may have replaced, so that it does not answer for
-// its successor. A hash can collide, so only an operator assigns the name. Returns a clause for
-// each.
-std::string release_reused_names(const std::vector<BucketId>& recovered_ids, ClusterMap& map) {
-  std::string text;
-  for (const auto& [id, bucket] : map.buckets) {
-    const std::string name = bucket.name;
-    const std::string new_name = make_recovered_name(id, kReplacedPrefix);
-    if (recovered_ids.empty() || id >= recovered_ids.front()) break;
-    if (map.bucket_ids.contains(new_name) ||
-        std::ranges::none_of(recovered_ids,
-                             [&](BucketId other) { return matches_name(other, name); })) {
-      continue;
-    }
-    rename_bucket(map, id, new_name);
-    text += fmt::format("; the name {:?} was used again, and its earlier bucket is now {}", name,
-                        new_name);
-  }
-  return text;
+std::string mark_as_replaced(ClusterMap& map, BucketId id) {
+  const std::string new_name = make_recovered_name(id, kReplacedPrefix);
+  if (map.bucket_ids.contains(new_name)) return "";
+  const std::string name = map.buckets.at(id).name;
+  rename_bucket(map, id, new_name);
+  return fmt::format("; {:?} was an earlier bucket with the same name, and is now {}", name,
+                     new_name);
 }
 
 }  // namespace
@@ -63,10 +51,8 @@ std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
   if (PICKET_WEAKENED("rebuild_without_stored_buckets")) return {};
   std::vector<BucketId> ids;
   size_t omitted_count = 0;
-  // A lower id that the map lacks belongs to a deleted bucket, in an outdated copy.
-  for (const BucketId id : std::ranges::subrange(stored_buckets.upper_bound(map.last_bucket_id),
-                                                 stored_buckets.end())) {
-    map.last_bucket_id = id;
+  for (const BucketId id : stored_buckets) {
+    map.last_bucket_id = std::max(map.last_bucket_id, id);
     const std::string name = make_recovered_name(id);
     if (map.buckets.size() < kMaxBucketCount && map.bucket_ids.emplace(name, id).second) {
       map.buckets[id] = {.name = name, .creation_time = time};
@@ -76,10 +62,21 @@ std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
     }
   }
   std::string text = ids.empty() ? "" : "; " + describe_recovered_buckets(ids);
-  text += release_reused_names(ids, map);
   if (omitted_count != 0) {
     text += fmt::format("; {} further buckets were omitted, because a map holds at most {}",
                         omitted_count, kMaxBucketCount);
+  }
+  return text;
+}
+
+// A hash can collide, so only an operator assigns the name.
+std::string release_reused_names(const std::set<BucketId>& stored_buckets, ClusterMap& map) {
+  std::string text;
+  for (const auto& [id, bucket] : map.buckets) {
+    const auto is_successor = [&](BucketId other) {
+      return other != id && map.buckets.contains(other) && matches_name(other, bucket.name);
+    };
+    if (std::ranges::any_of(stored_buckets, is_successor)) text += mark_as_replaced(map, id);
   }
   return text;
 }
@@ -103,27 +100,34 @@ std::string restore_versioning(const std::set<BucketId>& versioned_buckets, Clus
 // If the name was used several times since the backup, the newest bucket had it last.
 CommandResult restore_bucket_name(ClusterView& view, const std::string& name) {
   if (Status status = check_bucket_name(name); !status.ok()) return status;
-  std::vector<BucketId> ids = list_recovered_buckets(view.get_map());
-  if (!view.get_map().bucket_ids.contains(name)) {
-    const std::vector<BucketId> replaced_ids =
-        list_recovered_buckets(view.get_map(), kReplacedPrefix);
-    ids.insert(ids.begin(), replaced_ids.begin(), replaced_ids.end());
-  }
-  std::erase_if(ids, [&](BucketId id) { return !matches_name(id, name); });
+  Draft& draft = view.get_draft();
+  const ClusterMap& map = view.get_map();
+  const auto list_candidates = [&](std::string_view prefix) {
+    std::vector<BucketId> ids = list_recovered_buckets(map, prefix);
+    std::erase_if(ids, [&](BucketId id) { return !matches_name(id, name); });
+    return ids;
+  };
+  const bool is_name_used = map.bucket_ids.contains(name);
+  std::vector<BucketId> ids = list_candidates(kRecoveredPrefix);
+  if (ids.empty() && !is_name_used) ids = list_candidates(kReplacedPrefix);
   if (ids.empty()) {
     return Status(StatusCode::kNotFound,
                   fmt::format("no recovered bucket had the name {:?}", name));
   }
-  const BucketId id = ids.back();
-  const std::string old_name = view.get_map().buckets.at(id).name;
-  if (view.get_map().bucket_ids.contains(name)) {
-    return Status(
-        StatusCode::kAlreadyExists,
-        fmt::format("bucket {:?} exists: delete it, so that {} can have its name", name, old_name));
+  if (is_name_used && map.bucket_ids.at(name) < ids.back()) {
+    return Status(StatusCode::kAlreadyExists,
+                  fmt::format("an earlier bucket has the name {:?}: move its objects to {} and "
+                              "delete it, then repeat the command",
+                              name, map.buckets.at(ids.back()).name));
   }
-  rename_bucket(view.get_draft().edit_bucket(id), id, name);
-  const std::string text = fmt::format("bucket {} has its name {:?} again", old_name, name);
-  view.get_draft().add_event(text);
+  std::string text = fmt::format("bucket {:?} exists, and keeps its name", name);
+  if (!is_name_used) {
+    text = fmt::format("bucket {} has its name {:?} again", map.buckets.at(ids.back()).name, name);
+    rename_bucket(draft.edit_bucket(ids.back()), ids.back(), name);
+    ids.pop_back();
+  }
+  for (const BucketId id : ids) text += mark_as_replaced(draft.edit_bucket(id), id);
+  draft.add_event(text);
   return make_message_result(text);
 }
 

@@ -10,10 +10,13 @@
 
 namespace picket {
 
-// Adds those of `stored_buckets` that were created after `map`. Returns the text to append to
-// the rebuild's message, which is empty if there is no such bucket.
+// Adds `stored_buckets`, which `map` lacks. Returns the text to append to the rebuild's message,
+// which is empty if there is no such bucket.
 std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
                                   std::chrono::system_clock::time_point time, ClusterMap& map);
+// Renames each bucket that one of `stored_buckets` may have replaced, so that it does not answer
+// for its successor. Returns a clause for each.
+std::string release_reused_names(const std::set<BucketId>& stored_buckets, ClusterMap& map);
 // V3: for a map that may be outdated. Enables the versioning of each bucket that has ever had it.
 // Returns a clause for the operator.
 std::string restore_versioning(const std::set<BucketId>& versioned_buckets, ClusterMap& map);

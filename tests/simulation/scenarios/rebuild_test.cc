@@ -44,5 +44,64 @@ TEST_F(Rebuild, GroupWhosePrimaryKeptRunningRepairsItsFragments) {
   expect_values(values);
 }
 
+TEST_F(Rebuild, KeepsTheFeatureVersionWhileANodeIsGone) {
+  start_cluster({.settings = {{"max_feature_version", "4"}}});
+  take_backup();
+  cluster->get_settings().monitor.max_feature_version = kFeatureVersion;
+  wait_until([&] { return cluster->get_map().feature_version == kFeatureVersion; });
+  values = put_objects("key", 3);
+  c->cut_power();
+  rebuild_monitors({p, b}, /*force=*/true);
+  EXPECT_EQ(cluster->get_map().feature_version, kFeatureVersion);
+}
+
+TEST_F(Rebuild, GroupWithAKeptMemberContinuesAfterAnAcceptedLoss) {
+  start_cluster();
+  values = put_objects("key", 3);
+  take_backup();
+  run_for(1s);
+  p->kill();
+  put_objects("lost", 3);
+  for (NodeServer* node : {b, c}) node->cut_power();
+  c->wipe_disk();
+  p->start();
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_all(true);
+  wait_until([&] { return run_command(request).ok(); });
+  b->start();
+  wait_until([&] { return get_problems().find("1 kept copies") != std::string::npos; });
+  rebuild_monitors({p, b}, /*force=*/true);
+  c->start();
+  wait_until([&] { return run_command(request).ok(); }, 1min);
+  wait_until_active();
+  expect_values(values);
+  wait_until([&] { return get_problems().find("1 kept copies") != std::string::npos; });
+  cluster.reset();  // The history has lost writes.
+}
+
+// The rebuild cannot tell an unacknowledged entry from one that an accepted loss has omitted.
+TEST_F(Rebuild, GroupWithADivergedMemberContinuesAfterAnAcceptedLoss) {
+  start_cluster();
+  take_backup();
+  values = put_objects("key", 3);
+  for (const NodeServer* node : {b, c}) stop_replication_to(*node);
+  client->start_put("unacknowledged");
+  run_for(100ms);
+  p->kill();
+  clear_message_rules();
+  wait_for_failover(*p);
+  values.merge(put_objects("later", 3));
+  c->cut_power();
+  rebuild_monitors({p, b}, /*force=*/true);
+  wait_until(
+      [&] { return run_command(make_node_command(c->get_id(), proto::NODE_DECLARE_LOST)).ok(); });
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_all(true);
+  wait_until([&] { return run_command(request).ok(); }, 1min);
+  wait_until_active();
+  expect_values(values);
+  cluster.reset();  // No third node is left.
+}
+
 }  // namespace
 }  // namespace picket::sim

@@ -66,6 +66,25 @@ class SoleMonitorTest : public CommandTest {
     return leads_within(1min);
   }
 
+  bool leads_without_replication_gap() {
+    proto::AdminRequest request;
+    proto::ReplicationState& state = *request.mutable_change_replication() = add_replication();
+    const sim::DiskImage image = get_host().get_disk().get_image();
+    state.set_phase(proto::SYNC_NONE);
+    EXPECT_TRUE(run_command(request).ok());
+    reboot_all_hosts(image);
+    return leads_within(1min);
+  }
+
+  void receive_client_ping(const proto::MonitorPing& ping) {
+    get_host().get_process()->defer([this, ping] {
+      proto::Envelope envelope;
+      *envelope.mutable_monitor()->mutable_ping() = ping;
+      monitors.at(0)->on_message({.role = Role::kClient, .is_gateway = true}, envelope, {});
+    });
+    world.run_for(3s);
+  }
+
   void add_six_nodes() {
     for (uint32_t index = 0; index < 6; ++index) add_node(index % 3).start();
     world.run_for(5s);
@@ -183,6 +202,41 @@ TEST_F(SoleMonitorTest, DoesNotLeadWithoutTheLastChangeIfEveryNodeRestartsToo) {
   EXPECT_FALSE(leads_without_last_change());
 }
 
+TEST_F(SoleMonitorTest, DoesNotLeadWithoutTheLastCommandAboutANode) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  ASSERT_TRUE(change_node(5, proto::NODE_MARK_OUT).ok());
+  reboot_all_hosts(image);
+  EXPECT_FALSE(leads_within(1min));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadWithoutTheLastGateway) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  proto::MonitorPing ping;
+  ping.set_feature_version(kFeatureVersion);
+  ping.mutable_server()->set_kind(proto::ServerReport::KIND_GATEWAY);
+  receive_client_ping(ping);
+  reboot_all_hosts(image);
+  EXPECT_FALSE(leads_within(1min));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadWithoutTheLastOldClient) {
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  proto::MonitorPing ping;
+  ping.set_feature_version(kMinFeatureVersion);
+  receive_client_ping(ping);
+  reboot_all_hosts(image);
+  EXPECT_FALSE(leads_within(1min));
+}
+
+TEST_F(SoleMonitorTest, DoesNotLeadWithoutTheGapOfAReplication) {
+  EXPECT_FALSE(leads_without_replication_gap());
+}
+
+TEST_F(SoleMonitorTest, DetectsAGapThatIssuesNoEpoch) {
+  test_hooks.weakened_rule = "replication_state_without_epoch";
+  EXPECT_TRUE(leads_without_replication_gap());
+}
+
 TEST_F(SoleMonitorTest, DetectsAReplyBeforeTheNodesHaveTheEpoch) {
   test_hooks.weakened_rule = "sole_monitor_replies_at_once";
   EXPECT_TRUE(leads_without_last_change());
@@ -221,6 +275,9 @@ TEST_F(SoleMonitorTest, ConfirmsNoBucketWithoutMostNodesButRunsRecoveryCommands)
     EXPECT_THAT(status.message(), HasSubstr("most nodes have not confirmed it"));
   }
   EXPECT_TRUE(change_node(5, proto::NODE_MARK_OUT).ok());
+  proto::AdminRequest request;
+  request.set_set_recovery_paused(true);
+  EXPECT_THAT(run_command(request)->message(), HasSubstr("could undo it"));
   nodes[2].start();
   EXPECT_EQ(create_bucket("photos").code(), StatusCode::kAlreadyExists);
 }

@@ -1,0 +1,255 @@
+// S17: what a rebuild learns from the disks, and what it does not trust in a backup.
+#include "base/bucket_id.h"
+#include "monitor/recovery/backup_file.h"
+#include "rebuild_fixture.h"
+
+namespace picket::test {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+class OutdatedBackupTest : public RebuildTest {
+ protected:
+  // Node 0 has a record of the bucket.
+  BucketId create_stored_bucket(const std::string& name, uint32_t partition_depth = 0) {
+    proto::AdminRequest request;
+    request.mutable_create_bucket()->set_name(name);
+    request.mutable_create_bucket()->set_partition_depth(partition_depth);
+    const uint64_t id = run_command(request)->bucket().bucket_id();
+    nodes[0].boot_request.add_bucket_ids(id);
+    return BucketId{id};
+  }
+
+  // The nodes below `first_id` stay down, and the rebuild is then forced.
+  void rebuild_after_power_loss(const std::string& backup, uint32_t first_id = 0) {
+    for (ScriptedNode& node : nodes) node.boot_request.set_last_boot_id(node.boot->boot_id());
+    lose_power_and_monitors();
+    admin = &add_client(true);
+    start_nodes(first_id, 6);
+    const Status status = rebuild(backup, /*force=*/first_id != 0);
+    EXPECT_TRUE(status.ok()) << status.message();
+    world.run_for(5s);
+  }
+
+  Status change_document(BucketId bucket, proto::DocumentKind kind, const std::string& text) {
+    proto::AdminRequest request;
+    request.mutable_change_document()->set_known_epoch(to_number(map.epoch));
+    proto::BucketDocument& document = *request.mutable_change_document()->mutable_document();
+    document.set_bucket_id(to_number(bucket));
+    document.set_kind(kind);
+    document.set_text(text);
+    return run_command(request).status();
+  }
+
+  Status put_public_policy(BucketId bucket) {
+    return change_document(bucket, proto::DOCUMENT_POLICY, "policy");
+  }
+
+  // Returns whether `node lost` retires a disk that the backup lacks, after that has returned.
+  bool retires_returned_disk() {
+    const std::string backup = get_backup();
+    nodes[0].host.cut_power();
+    nodes[0].boot_request.clear_cluster_id();
+    nodes[0].boot_request.clear_incarnation();
+    start_nodes(0, 1);
+    const uint32_t disk_incarnation = nodes[0].boot->incarnation();
+    rebuild_after_power_loss(backup, 1);
+    const auto declare_lost = [this] {
+      EXPECT_TRUE(
+          wait_until([this] { return change_node(0, proto::NODE_DECLARE_LOST).ok(); }, 60s));
+    };
+    declare_lost();
+    const bool is_repeated = map.nodes[0].incarnation == disk_incarnation;
+    start_nodes(0, 1);
+    nodes[0].host.cut_power();
+    declare_lost();
+    EXPECT_NE(map.nodes[0].incarnation, nodes[0].boot->incarnation());
+    return !is_repeated;
+  }
+
+  // The first page is from a leader that then crashes.
+  Result<std::string> download_across_leaders() {
+    for (int index = 0; index < 600; ++index) {
+      proto::AdminRequest request;
+      request.mutable_put_access_key()->set_id("key" + std::to_string(index));
+      request.mutable_put_access_key()->set_secret("secret");
+      proto::Grant& grant = *request.mutable_put_access_key()->add_grants();
+      grant.set_right(proto::RIGHT_GET);
+      grant.set_bucket("photos");
+      grant.set_prefix(std::string(1000, 'p'));
+      EXPECT_TRUE(run_command(request).ok());
+    }
+    return download_backup(1, [this](const proto::AdminRequest& request) {
+      Result<proto::AdminResult> page = run_command(request);
+      if (request.get_backup().offset() != 0) return page;
+      EXPECT_LT(page->backup().size(), page->backup_size());
+      monitor_hosts[*find_leader()]->kill_process();
+      EXPECT_TRUE(create_bucket("photos").ok());
+      EXPECT_TRUE(run_command(request).ok());
+      return page;
+    });
+  }
+};
+
+TEST_F(OutdatedBackupTest, DownloadFailsIfItsPagesAreOfTwoLeaders) {
+  EXPECT_EQ(download_across_leaders().status().code(), StatusCode::kNotFound);
+  const auto run = [this](const proto::AdminRequest& request) { return run_command(request); };
+  EXPECT_EQ(*download_backup(2, run), get_backup());
+}
+
+TEST_F(OutdatedBackupTest, DetectsADownloadWithoutItsCheck) {
+  test_hooks.weakened_rule = "backup_without_check";
+  MonitorState state;
+  EXPECT_EQ(load_backup(*download_across_leaders(), state).code(), StatusCode::kCorruption);
+}
+
+TEST_F(OutdatedBackupTest, NoIncarnationIsIssuedTwice) { EXPECT_TRUE(retires_returned_disk()); }
+
+TEST_F(OutdatedBackupTest, DetectsARepeatedIncarnation) {
+  test_hooks.weakened_rule = "rebuild_repeats_incarnations";
+  EXPECT_FALSE(retires_returned_disk());
+}
+
+TEST_F(OutdatedBackupTest, SecondRebuildFindsABucketWithALowerIdThanItsBackupHas) {
+  const std::string older_backup = get_backup();
+  create_stored_bucket("albums", /*partition_depth=*/2);
+  nodes[0].boot_request.clear_bucket_ids();
+  const std::string newer_backup = get_backup();
+  rebuild_after_power_loss(older_backup);
+  const BucketId id = create_stored_bucket("photos");
+  rebuild_after_power_loss(newer_backup);
+  ASSERT_TRUE(restore_bucket_name("photos").ok());
+  EXPECT_EQ(map.bucket_ids.at("photos"), id);
+}
+
+TEST_F(OutdatedBackupTest, ForcedRebuildWaitsForANodeThatListsItsBuckets) {
+  const std::string backup = get_backup();
+  const BucketId id = create_stored_bucket("photos");
+  lose_power_and_monitors();
+  nodes[0].boot_request.set_is_listing_buckets(true);
+  start_nodes(0, 5);
+  EXPECT_THAT(rebuild(backup, /*force=*/true).message(), HasSubstr("node 0 is still listing"));
+  nodes[0].boot_request.set_is_listing_buckets(false);
+  world.run_for(1s);
+  ASSERT_TRUE(rebuild(backup, /*force=*/true).ok());
+  EXPECT_TRUE(map.buckets.contains(id));
+}
+
+TEST_F(OutdatedBackupTest, LateDiskBringsItsBucketsAndTheirVersioning) {
+  const BucketId deleted_id = create_stored_bucket("deleted");
+  ASSERT_TRUE(remove_bucket(mark_bucket("deleted")).ok());
+  const BucketId versioned_id = create_stored_bucket("versioned");
+  const std::string backup = get_backup();
+  nodes[0].boot_request.add_versioned_bucket_ids(to_number(versioned_id));
+  const BucketId id = create_stored_bucket("photos");
+  rebuild_after_power_loss(backup, 1);
+  ASSERT_FALSE(map.buckets.contains(id));
+  nodes[0].boot_request.set_is_listing_buckets(true);
+  start_nodes(0, 1);
+  EXPECT_FALSE(nodes[0].boot);
+  nodes[0].boot_request.set_is_listing_buckets(false);
+  ASSERT_TRUE(wait_until([this] { return nodes[0].boot.has_value(); }, 10s));
+  ASSERT_TRUE(restore_bucket_name("photos").ok());
+  EXPECT_EQ(map.bucket_ids.at("photos"), id);
+  EXPECT_EQ(put_public_policy(id).code(), StatusCode::kPermissionDenied);
+  EXPECT_FALSE(map.buckets.contains(deleted_id));
+  EXPECT_EQ(map.buckets.at(versioned_id).versioning, Versioning::kEnabled);
+}
+
+TEST_F(OutdatedBackupTest, LateDiskThatCannotListItsBucketsBoots) {
+  rebuild_after_power_loss(get_backup(), 1);
+  nodes[0].boot_request.set_is_listing_buckets(true);
+  start_nodes(0, 1);
+  EXPECT_TRUE(wait_until([this] { return nodes[0].boot.has_value(); }, 2min));
+}
+
+TEST_F(OutdatedBackupTest, DetectsALateDiskThatIsIgnored) {
+  test_hooks.weakened_rule = "ignore_late_disks";
+  const std::string backup = get_backup();
+  const BucketId id = create_stored_bucket("photos");
+  rebuild_after_power_loss(backup, 1);
+  start_nodes(0, 1);
+  EXPECT_FALSE(map.buckets.contains(id));
+}
+
+TEST_F(OutdatedBackupTest, EachBucketRefusesAPublicPolicyUntilItsBlockIsChanged) {
+  const BucketId opened_id = create_stored_bucket("opened");
+  const BucketId closed_id = create_stored_bucket("closed");
+  ASSERT_TRUE(put_public_policy(opened_id).ok());
+  rebuild_after_power_loss(get_backup());
+  EXPECT_THAT(put_public_policy(opened_id).message(), HasSubstr("put that block again"));
+  ASSERT_TRUE(change_document(opened_id, proto::DOCUMENT_PUBLIC_ACCESS_BLOCK, "").ok());
+  EXPECT_TRUE(put_public_policy(opened_id).ok());
+  EXPECT_EQ(put_public_policy(closed_id).code(), StatusCode::kPermissionDenied);
+  EXPECT_THAT(get_status().problems(), testing::Not(Contains(HasSubstr("suspended"))));
+}
+
+TEST_F(OutdatedBackupTest, CorsRulesAreSuspended) {
+  ASSERT_TRUE(change_document(create_stored_bucket("photos"), proto::DOCUMENT_CORS, "rules").ok());
+  rebuild_after_power_loss(get_backup());
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("the CORS rules of \"photos\"")));
+}
+
+TEST_F(OutdatedBackupTest, ReplicationNeedsANewCheckOfItsDestination) {
+  proto::AdminRequest request;
+  proto::ReplicationState& state = *request.mutable_change_replication() = add_replication();
+  rebuild_after_power_loss(get_backup());
+  ASSERT_TRUE(put_destination().ok());
+  EXPECT_NE(get_replication().checked_url(), kDestinationUrl);
+  // A gateway that kept running may have any of the lost monitors' revisions.
+  for (uint64_t revision = 1; revision <= 3; ++revision) {
+    state.set_revision(revision);
+    EXPECT_EQ(run_command(request).status().code(), StatusCode::kConditionFailed);
+  }
+}
+
+// The backup is from before an upgrade. The parameter adds to a disk what shows the new version.
+using AddEvidence = void (*)(proto::BootRequest&);
+
+class UpgradeBackupTest : public OutdatedBackupTest,
+                          public testing::WithParamInterface<AddEvidence> {
+ protected:
+  void SetUp() override {
+    settings.max_feature_version = kMinFeatureVersion;
+    OutdatedBackupTest::SetUp();
+    backup = get_backup();
+    GetParam()(nodes[0].boot_request);
+  }
+
+  std::string backup;
+};
+
+TEST_P(UpgradeBackupTest, RebuildKeepsTheVersionAndRefusesAnOlderNode) {
+  nodes[5].boot_request.set_feature_version(kMinFeatureVersion);
+  rebuild_after_power_loss(backup);
+  EXPECT_EQ(map.feature_version, kVersioningFeatureVersion);
+  EXPECT_FALSE(nodes[5].boot);
+}
+
+TEST_P(UpgradeBackupTest, LateDiskRaisesTheVersion) {
+  rebuild_after_power_loss(backup, 1);
+  start_nodes(0, 1);
+  EXPECT_EQ(map.feature_version, kVersioningFeatureVersion);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, UpgradeBackupTest,
+                         testing::Values<AddEvidence>(
+                             [](proto::BootRequest& disk) { disk.set_stored_feature_version(5); },
+                             [](proto::BootRequest& disk) { disk.add_versioned_bucket_ids(1); },
+                             [](proto::BootRequest& disk) { disk.set_max_base_group(0); },
+                             [](proto::BootRequest& disk) {
+                               disk.add_bucket_ids(to_number(
+                                   *make_bucket_id("photos", {}, 1, /*partition_depth=*/1)));
+                             }));
+
+TEST_F(OutdatedBackupTest, MonitorRefusesARebuildAboveItsFeatureVersion) {
+  const std::string backup = get_backup();
+  lose_power_and_monitors();
+  nodes[0].boot_request.set_stored_feature_version(kFeatureVersion + 1);
+  start_nodes(0, 6);
+  EXPECT_THAT(rebuild(backup).message(), HasSubstr("upgrade the monitors"));
+}
+
+}  // namespace
+}  // namespace picket::test
