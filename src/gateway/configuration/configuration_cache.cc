@@ -64,7 +64,9 @@ Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view i
     Completion<Status> refresh;
     next_waiters_.emplace_back(refresh.get_callback());
     schedule_refresh();
-    static_cast<void>(co_await refresh);
+    const Status status = co_await refresh;
+    // A first load that began before this call may have finished meanwhile, and is unverified.
+    if (!status.ok() && !PICKET_WEAKENED("key_of_unverified_first_load")) co_await verify_copy();
     found = keys_.find(id);
     if (found != keys_.end() && found->second && is_loaded()) co_return found->second;
   }

@@ -37,6 +37,7 @@ class ConfigurationCache {
   ConfigurationCache(Runtime& runtime, ClientCore& client);
 
   // Throws S3Error unless a loaded copy has every withdrawal that was confirmed before the call.
+  // If it returns while nothing is loaded, a copy that is loaded later needs a check of its own.
   Task<> verify_copy();
   // Verifies the copy. Throws S3Error for an unknown id. `id` must stay valid.
   Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);

@@ -95,6 +95,30 @@ class CommitRightsTest : public GatewayTest {
     });
   }
 
+  // Returns whether a starting gateway accepts the key, which is revoked while the reply to its
+  // first query is delayed. The monitors are unreachable after that reply.
+  bool use_key_of_delayed_first_load() {
+    sim::Network& network = cluster.get_network();
+    network.set_filter([](const sim::MessageView& message) {
+      const bool has_keys =
+          message.envelope.monitor().command_reply().result().access_keys_size() > 0;
+      return has_keys ? sim::Verdict::kHold : sim::Verdict::kDeliver;
+    });
+    starting_gateway.emplace(cluster.add_client());
+    EXPECT_TRUE(world.run_until([&] { return network.get_held_count() > 0; }, 1s));
+    disconnect_from_monitors(*starting_gateway);
+    revoke_key(kKeyId);
+    world.run_for(ConfigurationCache::kLifetime);
+    Task<std::shared_ptr<AccessKey>> lookup = starting_gateway->cache.find_key(kKeyId);
+    network.set_filter({});
+    network.release_held_messages();
+    try {
+      return finish_task(std::move(lookup)) != nullptr;
+    } catch (const S3Error&) {
+      return false;
+    }
+  }
+
   // The key has checked the bucket's webhooks before one with the prefix "a/" was added.
   Status remove_concurrent_webhook() {
     proto::AdminRequest request;
@@ -159,6 +183,7 @@ class CommitRightsTest : public GatewayTest {
   }
 
   std::optional<SimulatedGateway> gateway;
+  std::optional<SimulatedGateway> starting_gateway;
   std::shared_ptr<AccessKey> key;
 };
 
@@ -181,6 +206,15 @@ TEST_F(CommitRightsTest, GatewayWithoutALeaseCommitsNothing) { EXPECT_FALSE(put_
 TEST_F(CommitRightsTest, DetectsAWriteWithoutALease) {
   test_hooks.weakened_rule = "write_without_lease";
   EXPECT_TRUE(put_in_partition());
+}
+
+TEST_F(CommitRightsTest, StartingGatewayVerifiesItsFirstLoad) {
+  EXPECT_FALSE(use_key_of_delayed_first_load());
+}
+
+TEST_F(CommitRightsTest, DetectsAnUnverifiedFirstLoad) {
+  test_hooks.weakened_rule = "key_of_unverified_first_load";
+  EXPECT_TRUE(use_key_of_delayed_first_load());
 }
 
 TEST_F(CommitRightsTest, MonitorsRefuseACommandOfARevokedKey) {
