@@ -12,6 +12,7 @@
 #include "base/metrics.h"
 #include "base/runtime.h"
 #include "client/client_settings.h"
+#include "client/command_author.h"
 #include "client/records/client_counters.h"
 #include "map/cluster_map.h"
 #include "picket/client.h"
@@ -60,12 +61,12 @@ class ClientCore : public Client, public MessageHandler {
 
   // Like the calls of Client, for an S3 request. They fail with kPermissionDenied unless the access
   // key is in force when the monitors execute them.
-  virtual void create_bucket_with_key(std::string bucket, std::string access_key_id,
+  virtual void create_bucket_with_key(std::string bucket, CommandAuthor author,
                                       StatusCallback done) = 0;
-  virtual void delete_bucket_with_key(std::string bucket, std::string access_key_id,
+  virtual void delete_bucket_with_key(std::string bucket, CommandAuthor author,
                                       StatusCallback done) = 0;
   virtual void set_versioning_with_key(std::string bucket, Versioning versioning,
-                                       std::string access_key_id, StatusCallback done) = 0;
+                                       CommandAuthor author, StatusCallback done) = 0;
   // Like the calls of Client, with `is_cancelled` as in WriteOptions.
   virtual void create_upload_unless_cancelled(std::string bucket, std::string key,
                                               std::map<std::string, std::string> metadata,

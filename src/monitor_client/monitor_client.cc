@@ -79,8 +79,9 @@ class MonitorClientImpl final : public MonitorClient {
     }
   }
 
-  void run_command(const proto::AdminRequest& request, Duration timeout,
-                   std::function<void(Result<proto::AdminResult>)> done) override {
+  void run_cancellable_command(const proto::AdminRequest& request, Duration timeout,
+                               std::function<bool()> is_cancelled,
+                               std::function<void(Result<proto::AdminResult>)> done) override {
     Status status = validate_request(request);
     if (commands_.size() >= kMaxPendingCommandCount) {
       status = {StatusCode::kOverloaded,
@@ -99,6 +100,7 @@ class MonitorClientImpl final : public MonitorClient {
           split_into_bodies(Buffer::from_string(std::exchange(*rebuild.mutable_backup(), {})));
     }
     command.deadline = runtime_.get_time() + timeout;
+    command.is_cancelled = std::move(is_cancelled);
     command.done = std::move(done);
     send_command(id, command);
   }
@@ -133,6 +135,7 @@ class MonitorClientImpl final : public MonitorClient {
     proto::MonitorMessage message;
     std::vector<Buffer> bodies;
     TimePoint deadline;
+    std::function<bool()> is_cancelled;
     std::function<void(Result<proto::AdminResult>)> done;
     TimerId timer{};
     bool was_sent = false;
@@ -272,6 +275,11 @@ class MonitorClientImpl final : public MonitorClient {
     if (reply.has_fencing_token()) {
       proto::CommandRequest& request = *found->second.message.mutable_command_request();
       if (request.fencing_token() == reply.fencing_token()) return;
+      if (found->second.is_cancelled && found->second.is_cancelled() &&
+          !PICKET_WEAKENED("cancelled_command_takes_token")) {
+        return complete_command(found->first, Status(StatusCode::kUnavailable,
+                                                     "the command was cancelled by its caller"));
+      }
       request.set_fencing_token(reply.fencing_token());
       if (!request.has_earlier_command_id()) {
         request.set_earlier_command_id(reply.earlier_command_id());

@@ -42,8 +42,15 @@ class MonitorClient {
   virtual void send_to_all_monitors(const proto::MonitorMessage& message) = 0;
   // Retries until the leader answers or `timeout` passes. A command is applied at most once. When
   // `done` reports success, get_map() includes the command's effect.
-  virtual void run_command(const proto::AdminRequest& request, Duration timeout,
-                           std::function<void(Result<proto::AdminResult>)> done) = 0;
+  void run_command(const proto::AdminRequest& request, Duration timeout,
+                   std::function<void(Result<proto::AdminResult>)> done) {
+    run_cancellable_command(request, timeout, {}, std::move(done));
+  }
+  // Calls `is_cancelled`, unless it is empty, before it uses a fencing token. So the command cannot
+  // follow one on its subject that began after the cancellation. It then fails with kUnavailable.
+  virtual void run_cancellable_command(const proto::AdminRequest& request, Duration timeout,
+                                       std::function<bool()> is_cancelled,
+                                       std::function<void(Result<proto::AdminResult>)> done) = 0;
 
   // The owner passes on every MonitorMessage but BootReply, and every lost connection.
   virtual void on_message(const Endpoint& sender, const proto::MonitorMessage& message,

@@ -29,8 +29,9 @@ class SharedMap final : public MonitorClient {
   }
   void send_to_leader(const proto::MonitorMessage& /*message*/) override {}
   void send_to_all_monitors(const proto::MonitorMessage& /*message*/) override {}
-  void run_command(const proto::AdminRequest& /*request*/, Duration /*timeout*/,
-                   std::function<void(Result<proto::AdminResult>)> /*done*/) override {
+  void run_cancellable_command(const proto::AdminRequest& /*request*/, Duration /*timeout*/,
+                               std::function<bool()> /*is_cancelled*/,
+                               std::function<void(Result<proto::AdminResult>)> /*done*/) override {
     PICKET_CHECK(false);
   }
   void on_message(const Endpoint& /*sender*/, const proto::MonitorMessage& /*message*/,

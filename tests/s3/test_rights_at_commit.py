@@ -77,7 +77,7 @@ def test_no_write_commits_after_its_key_is_revoked(s3_cluster, s3, gateway, buck
     for connection, (method, path, body, *_) in zip(connections, writes):
         # The gateway may not know the cause yet if the monitors refuse the write.
         assert finish_request(connection, body).code in (
-            "AccessDenied", "ServiceUnavailable", "RequestTimeout"), (method, path)
+            "AccessDenied", "ServiceUnavailable"), (method, path)
     assert read_state() == initial_state
 
 

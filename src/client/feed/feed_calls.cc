@@ -13,23 +13,28 @@ void change_subscriptions(ClientCore& client, const proto::SubscriptionChange& c
                           StatusCallback done) {
   proto::AdminRequest request;
   *request.mutable_change_subscriptions() = change;
-  change_subscriptions(client, request, std::move(done));
+  change_subscriptions(client, request, {}, std::move(done));
 }
 
 void change_subscriptions(ClientCore& client, const proto::AdminRequest& request,
-                          StatusCallback done) {
-  client.run_command(request, [&client, bucket = request.change_subscriptions().bucket(),
-                               done = std::move(done)](const Result<proto::AdminResult>& result) {
-    if (!result.ok() || PICKET_WEAKENED("subscription_without_fence")) return done(result.status());
-    // V3: a primary answers this only once it has the client's map.
-    client.get_bucket_usage(bucket, [done](const Result<BucketUsage>& usage) {
-      if (usage.ok() || usage.status().code() == StatusCode::kNoBucket) return done(usage.status());
-      done({StatusCode::kOutcomeUnknown,
-            "the subscriptions are stored, but some groups may not follow them yet; repeat the "
-            "call: " +
-                usage.status().message()});
-    });
-  });
+                          std::function<bool()> is_cancelled, StatusCallback done) {
+  client.get_dispatcher().run_command(
+      request,
+      [&client, bucket = request.change_subscriptions().bucket(),
+       done = std::move(done)](const Result<proto::AdminResult>& result) {
+        if (!result.ok() || PICKET_WEAKENED("subscription_without_fence"))
+          return done(result.status());
+        // V3: a primary answers this only once it has the client's map.
+        client.get_bucket_usage(bucket, [done](const Result<BucketUsage>& usage) {
+          if (usage.ok() || usage.status().code() == StatusCode::kNoBucket)
+            return done(usage.status());
+          done({StatusCode::kOutcomeUnknown,
+                "the subscriptions are stored, but some groups may not follow them yet; repeat the "
+                "call: " +
+                    usage.status().message()});
+        });
+      },
+      std::move(is_cancelled));
 }
 
 void enqueue_key(ClientCore& client, BucketId bucket, SubscriptionId subscription,

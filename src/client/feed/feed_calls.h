@@ -15,9 +15,10 @@ namespace picket {
 // kOutcomeUnknown, repeat it.
 void change_subscriptions(ClientCore& client, const proto::SubscriptionChange& change,
                           StatusCallback done);
-// The same, for a request with the command change_subscriptions.
+// The same, for a request with the command change_subscriptions. `is_cancelled` is as in
+// CommandAuthor.
 void change_subscriptions(ClientCore& client, const proto::AdminRequest& request,
-                          StatusCallback done);
+                          std::function<bool()> is_cancelled, StatusCallback done);
 
 // Durably adds an event for `key` to a replication's outbox. `type` is FEED_COPY_KEY or
 // FEED_COMPARE_KEY. It is one small write, so keep many in flight. Fails with kOverloaded while the

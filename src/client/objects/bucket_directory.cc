@@ -86,16 +86,17 @@ void BucketDirectory::send_sync() {
 }
 
 void BucketDirectory::create_bucket(const std::string& name, uint32_t partition_depth,
-                                    const std::string& author_key_id, StatusCallback done) {
+                                    const CommandAuthor& author, StatusCallback done) {
   if (Status status = check_bucket_name(name); !status.ok()) {
     return dispatcher_.defer_result(std::move(done), std::move(status));
   }
   proto::AdminRequest request;
-  request.set_author_key_id(author_key_id);
+  request.set_author_key_id(author.access_key_id);
   request.mutable_create_bucket()->set_name(name);
   request.mutable_create_bucket()->set_partition_depth(partition_depth);
-  const auto send_command = [this, request, done] {
-    dispatcher_.run_command(request, [done](const auto& result) { done(result.status()); });
+  const auto send_command = [this, request, author, done] {
+    dispatcher_.run_command(
+        request, [done](const auto& result) { done(result.status()); }, author.is_cancelled);
   };
   if (partition_depth == 0) return send_command();
   // A monitor of release 0.4.0 would ignore the depth.
@@ -209,33 +210,31 @@ void BucketDirectory::wait_for_events(const std::string& name,
 }
 
 // The first listing keeps a mistaken delete of a bucket in use from interrupting its puts.
-void BucketDirectory::delete_bucket(const std::string& name, const std::string& author_key_id,
+void BucketDirectory::delete_bucket(const std::string& name, const CommandAuthor& author,
                                     StatusCallback done) {
   // Unlike the lookup that found no bucket, a command fences a creation that has timed out.
-  StatusCallback on_result = [this, name, author_key_id,
-                              done = std::move(done)](const Status& status) {
-    status.code() == StatusCode::kNoBucket ? mark_and_remove(name, author_key_id, done)
-                                           : done(status);
+  StatusCallback on_result = [this, name, author, done = std::move(done)](const Status& status) {
+    status.code() == StatusCode::kNoBucket ? mark_and_remove(name, author, done) : done(status);
   };
-  run_in_bucket(
-      name, {}, std::move(on_result),
-      [this, name, author_key_id](BucketId id, TimePoint, auto callback) {
-        check_empty(name, id, [this, name, author_key_id, callback](const Status& status) {
-          status.ok() ? mark_and_remove(name, author_key_id, callback) : callback(status);
-        });
-      });
+  run_in_bucket(name, {}, std::move(on_result),
+                [this, name, author](BucketId id, TimePoint, auto callback) {
+                  check_empty(name, id, [this, name, author, callback](const Status& status) {
+                    status.ok() ? mark_and_remove(name, author, callback) : callback(status);
+                  });
+                });
 }
 
-void BucketDirectory::mark_and_remove(const std::string& name, const std::string& author_key_id,
+void BucketDirectory::mark_and_remove(const std::string& name, const CommandAuthor& author,
                                       StatusCallback done) {
   proto::AdminRequest request;
-  request.set_author_key_id(author_key_id);
+  request.set_author_key_id(author.access_key_id);
   request.mutable_mark_bucket()->set_name(name);
-  dispatcher_.run_command(request, [this, name, author_key_id,
-                                    done = std::move(done)](Result<proto::AdminResult> result) {
-    result.ok() ? remove_marked(name, result->bucket(), author_key_id, done)
-                : done(result.status());
-  });
+  dispatcher_.run_command(
+      request,
+      [this, name, author, done = std::move(done)](Result<proto::AdminResult> result) {
+        result.ok() ? remove_marked(name, result->bucket(), author, done) : done(result.status());
+      },
+      author.is_cancelled);
 }
 
 void BucketDirectory::schedule_mark_renewal(const proto::BucketMark& mark,
@@ -256,17 +255,17 @@ void BucketDirectory::schedule_mark_renewal(const proto::BucketMark& mark,
 // The listing is stamped with a map that has the mark. Every primary that answers it refuses puts
 // from then on, so a bucket that it shows empty stays empty while the mark is in force.
 void BucketDirectory::remove_marked(const std::string& name, const proto::BucketMark& mark,
-                                    const std::string& author_key_id, StatusCallback done) {
+                                    const CommandAuthor& author, StatusCallback done) {
   const auto is_checking = std::make_shared<bool>(true);
   schedule_mark_renewal(mark, is_checking);
-  auto on_checked = [this, name, mark, author_key_id, is_checking,
+  auto on_checked = [this, name, mark, author, is_checking,
                      done = std::move(done)](const Status& check) {
     *is_checking = false;
     proto::AdminRequest request;
     *(check.ok() ? request.mutable_remove_bucket() : request.mutable_unmark_bucket()) = mark;
     if (check.ok()) {
       request.mutable_remove_bucket()->set_has_checked_history(true);
-      request.set_author_key_id(author_key_id);
+      request.set_author_key_id(author.access_key_id);
     }
     const BucketId id{mark.bucket_id()};
     dispatcher_.run_command(request, [this, name, id, check, done,

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client/command_author.h"
 #include "client/records/dispatcher.h"
 
 namespace picket {
@@ -36,11 +37,9 @@ class BucketDirectory {
     id ? start_call(call, *id) : resolve_call(call, std::nullopt);
   }
 
-  // `author_key_id` is as in AdminRequest.
-  void create_bucket(const std::string& name, uint32_t partition_depth,
-                     const std::string& author_key_id, StatusCallback done);
-  void delete_bucket(const std::string& name, const std::string& author_key_id,
+  void create_bucket(const std::string& name, uint32_t partition_depth, const CommandAuthor& author,
                      StatusCallback done);
+  void delete_bucket(const std::string& name, const CommandAuthor& author, StatusCallback done);
   void list_buckets(Callback<std::vector<BucketInfo>> done);
   void stat_bucket(const std::string& name, Callback<BucketInfo> done);
 
@@ -95,10 +94,9 @@ class BucketDirectory {
   // V8: fails with kNotEmpty if one of `subscriptions` still has pending events at `deadline`.
   void wait_for_events(const std::string& name, const std::vector<Subscription>& subscriptions,
                        TimePoint deadline, const StatusCallback& done);
-  void mark_and_remove(const std::string& name, const std::string& author_key_id,
-                       StatusCallback done);
+  void mark_and_remove(const std::string& name, const CommandAuthor& author, StatusCallback done);
   void remove_marked(const std::string& name, const proto::BucketMark& mark,
-                     const std::string& author_key_id, StatusCallback done);
+                     const CommandAuthor& author, StatusCallback done);
   // Renews `mark` periodically while `*is_checking`.
   void schedule_mark_renewal(const proto::BucketMark& mark,
                              const std::shared_ptr<bool>& is_checking);

@@ -100,20 +100,22 @@ Result<std::string> make_version_key(const ClusterMap& map, BucketId bucket, con
 }
 
 void set_bucket_versioning(ClientContext& context, const std::string& bucket, Versioning versioning,
-                           const std::string& author_key_id, StatusCallback done) {
+                           const CommandAuthor& author, StatusCallback done) {
   Dispatcher& dispatcher = context.dispatcher;
   if (Status status = check_bucket_name(bucket); !status.ok()) {
     return dispatcher.defer_result(std::move(done), std::move(status));
   }
   proto::AdminRequest request;
-  request.set_author_key_id(author_key_id);
+  request.set_author_key_id(author.access_key_id);
   request.mutable_set_versioning()->set_name(bucket);
   request.mutable_set_versioning()->set_versioning(
       static_cast<proto::BucketVersioning>(versioning));
-  dispatcher.run_command(request, [&context, bucket, done = std::move(done)](
-                                      const Result<proto::AdminResult>& result) {
-    result.ok() ? publish_versioning(context, bucket, done) : done(result.status());
-  });
+  dispatcher.run_command(
+      request,
+      [&context, bucket, done = std::move(done)](const Result<proto::AdminResult>& result) {
+        result.ok() ? publish_versioning(context, bucket, done) : done(result.status());
+      },
+      author.is_cancelled);
 }
 
 void remove_object_version(ClientContext& context, std::string bucket, std::string key,

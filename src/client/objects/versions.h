@@ -13,7 +13,7 @@ Result<std::string> make_version_key(const ClusterMap& map, BucketId bucket, con
                                      const std::string& version_id);
 
 void set_bucket_versioning(ClientContext& context, const std::string& bucket, Versioning versioning,
-                           const std::string& author_key_id, StatusCallback done);
+                           const CommandAuthor& author, StatusCallback done);
 void remove_object_version(ClientContext& context, std::string bucket, std::string key,
                            const std::string& version_id, VersionWriteOptions options,
                            Callback<WriteInfo> done);

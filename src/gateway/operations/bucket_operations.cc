@@ -13,6 +13,10 @@
 namespace picket::gateway {
 namespace {
 
+CommandAuthor make_author(const Exchange& exchange) {
+  return {exchange.access_key->get_id(), exchange.make_write_options().is_cancelled};
+}
+
 // Clients probe a bucket before they use it, so the nodes answer while the monitors are
 // unreachable.
 Task<Status> probe_bucket(Exchange& exchange) {
@@ -169,8 +173,7 @@ Task<> create_bucket(Exchange& exchange) {
   if (!tags.empty()) require_document_support(exchange.client.get_map(), proto::DOCUMENT_TAGS, {});
   exchange.require_connected_client();
   Completion<Status> creation;
-  exchange.client.create_bucket_with_key(bucket, exchange.access_key->get_id(),
-                                         creation.get_callback());
+  exchange.client.create_bucket_with_key(bucket, make_author(exchange), creation.get_callback());
   const Status status = co_await creation;
   if (status.code() != StatusCode::kAlreadyExists || !tags.empty()) check_status(status);
   if (!tags.empty()) co_await store_creation_tags(exchange, tags);
@@ -185,7 +188,7 @@ Task<> delete_bucket(Exchange& exchange) {
   require_rights(exchange, kConfigureRight, kEveryBucket, "");
   exchange.require_connected_client();
   Completion<Status> deletion;
-  exchange.client.delete_bucket_with_key(exchange.request.bucket, exchange.access_key->get_id(),
+  exchange.client.delete_bucket_with_key(exchange.request.bucket, make_author(exchange),
                                          deletion.get_callback());
   const Status status = co_await deletion;
   check_status(status, kNoSuchBucket);
@@ -221,7 +224,7 @@ Task<> put_bucket_versioning(Exchange& exchange) {
   require_version_support(exchange);
   exchange.require_connected_client();
   Completion<Status> change;
-  exchange.client.set_versioning_with_key(bucket, versioning, exchange.access_key->get_id(),
+  exchange.client.set_versioning_with_key(bucket, versioning, make_author(exchange),
                                           change.get_callback());
   const Status status = co_await change;
   check_status(status, kNoSuchBucket);

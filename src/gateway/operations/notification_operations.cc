@@ -55,7 +55,8 @@ Task<> put_bucket_notification(Exchange& exchange) {
         make_change(exchange, text, map.buckets.at(id).subscriptions);
     exchange.require_connected_client();
     Completion<Status> completion;
-    change_subscriptions(exchange.client, request, completion.get_callback());
+    change_subscriptions(exchange.client, request, exchange.make_write_options().is_cancelled,
+                         completion.get_callback());
     const Status status = co_await completion;
     if (status.code() != StatusCode::kConditionFailed)
       co_return check_status(status, kNoSuchBucket);

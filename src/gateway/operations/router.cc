@@ -238,8 +238,10 @@ Task<> run_request(Exchange& exchange, const Route*& route) {
     co_await route->handler(exchange);
   } catch (const S3Error& error) {
     // A write that was cancelled for its key has had no effect, and a retry would not help.
-    if (!is_read(request) && error.get_kind().code == kServiceUnavailable.code)
+    const std::string_view code = error.get_kind().code;
+    if (!is_read(request) && (code == kServiceUnavailable.code || code == kRequestTimeout.code)) {
       exchange.require_valid_key();
+    }
     throw;
   }
 }

@@ -91,8 +91,32 @@ class CommitRightsTest : public GatewayTest {
   Status create_bucket_after_revocation() {
     revoke_key(kKeyId);
     return run_call<Status>(world, [&](auto done) {
-      gateway->client.get_core().create_bucket_with_key("other", kKeyId, done);
+      gateway->client.get_core().create_bucket_with_key("other", {kKeyId}, done);
     });
+  }
+
+  // The gateway's client abandons a suspension while the monitors' first reply is delayed, and then
+  // enables versioning through another gateway. Returns the final state.
+  Versioning enable_after_abandoned_suspension() {
+    sim::Network& network = cluster.get_network();
+    network.set_filter([](const sim::MessageView& message) {
+      const bool has_token = message.envelope.monitor().command_reply().has_fencing_token();
+      return has_token ? sim::Verdict::kHold : sim::Verdict::kDeliver;
+    });
+    bool is_abandoned = false;
+    const auto suspension = start_call<Status>(world, [&](auto done) {
+      gateway->client.get_core().set_versioning_with_key(
+          sim::kBucket, Versioning::kSuspended, {kKeyId, [&] { return is_abandoned; }}, done);
+    });
+    EXPECT_TRUE(world.run_until([&] { return network.get_held_count() > 0; }, 1s));
+    is_abandoned = true;
+    network.set_filter({});
+    EXPECT_TRUE(run_call<Status>(world, [&](auto done) {
+                  calls->core.set_versioning(sim::kBucket, Versioning::kEnabled, done);
+                }).ok());
+    network.release_held_messages();
+    static_cast<void>(finish_call(world, suspension));
+    return cluster.get_map().buckets.at(bucket_id).versioning;
   }
 
   // Returns whether a starting gateway accepts the key, which is revoked while the reply to its
@@ -224,6 +248,15 @@ TEST_F(CommitRightsTest, MonitorsRefuseACommandOfARevokedKey) {
 TEST_F(CommitRightsTest, DetectsACommandOfARevokedKey) {
   test_hooks.weakened_rule = "command_of_revoked_key";
   EXPECT_TRUE(create_bucket_after_revocation().ok());
+}
+
+TEST_F(CommitRightsTest, AbandonedCommandDoesNotUndoALaterOne) {
+  EXPECT_EQ(enable_after_abandoned_suspension(), Versioning::kEnabled);
+}
+
+TEST_F(CommitRightsTest, DetectsAnAbandonedCommandThatTakesANewToken) {
+  test_hooks.weakened_rule = "cancelled_command_takes_token";
+  EXPECT_EQ(enable_after_abandoned_suspension(), Versioning::kSuspended);
 }
 
 TEST_F(CommitRightsTest, MonitorsKeepAWebhookThatTheGatewayHasNotChecked) {
