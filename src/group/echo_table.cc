@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kMaxEchoAge = std::chrono::minutes(1);
 constexpr Duration kWallOffsetLifetime = std::chrono::milliseconds(100);
-// A former peer's clock may have been set since.
-constexpr Duration kWallSampleLifetime = std::chrono::seconds(3);
 constexpr Duration kMinClockStep = std::chrono::milliseconds(200);
 constexpr Duration kLateEchoDelay = std::chrono::milliseconds(5);
 constexpr Duration kLostEchoDelay = std::chrono::milliseconds(100);

@@ -16,6 +16,9 @@ namespace picket {
 
 class EchoTable {
  public:
+  // A former peer's clock may have been set since.
+  static constexpr Duration kWallSampleLifetime = std::chrono::seconds(3);
+
   EchoTable(const ClusterMap& map, BootId boot_id) : map_(map), boot_id_(boot_id) {}
 
   // Returns `now`, or just after the previous stamp if the clock has not advanced.

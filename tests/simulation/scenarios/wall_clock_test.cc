@@ -70,5 +70,27 @@ TEST_F(FormerPeers, SamplesOfSlowClocksThatWereSetSinceDateNothing) {
   expect_current_time();
 }
 
+using WallClock = Scenario;
+
+// The writer's clock is ahead too, so only the peers bound the time, as they do for a marker.
+TEST_F(WallClock, StepWhileAWriteWaitsPutsNoTimeIntoTheFuture) {
+  start_cluster({.settings = {{"store_cache_bytes", "0"}}});
+  SimulatedClient& writer = add_client();
+  writer.get_host().wall_clock_offset = 24h;
+  p->get_host().get_process()->background_latency = {20ms, 20ms};
+  const Call& put = writer.start_put("key", {.expected_value = kAbsent});
+  run_for(10ms);
+  hold_messages({.to = p, .condition = [](const MessageView& message) {
+                   return message.envelope.has_peer();
+                 }});
+  p->get_host().wall_clock_offset = 24h;
+  run_for(50ms);
+  clear_message_rules();
+  get_network().release_held_messages();
+  ASSERT_TRUE(writer.wait_for(put).is_ok());
+  BucketCalls calls{cluster->get_world(), client->get_core(), kBucket};
+  EXPECT_LE(calls.stat("key")->modified_time, client->get_process().get_wall_time() + 1s);
+}
+
 }  // namespace
 }  // namespace picket::sim
