@@ -1,12 +1,41 @@
 """Requests at the limits of their fields, and requests that the gateway refuses early."""
 
+import base64
 import re
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness import wait_until
 from known_issues import check_promise, mark_known_issue
 from s3_harness import MIB, read_metrics, send_form, start_small_cluster
 from webhook_harness import SETTINGS, add_destination, format_rule, put_rules
+
+
+@pytest.mark.parametrize("entries", [
+    {b"%03d" % index: b"v" for index in range(256)}, {b"k": b"v" * 8191}], ids=["count", "bytes"])
+def test_copy_keeps_the_largest_metadata(gateway, bucket, entries):
+    fields = [len(text).to_bytes(2, "big") + text for entry in entries.items() for text in entry]
+    metadata = base64.b64encode(b"".join(fields)).decode()
+    headers = {"x-amz-picket-metadata": metadata}
+    response = gateway.send_request("PUT", f"/{bucket}/a", b"x", headers)
+    assert response.status == 200, response.body
+    response = gateway.send_request("PUT", f"/{bucket}/b",
+                                    headers={"x-amz-copy-source": f"{bucket}/a"})
+    assert response.status == 200, response.body
+    response = gateway.send_request("HEAD", f"/{bucket}/b",
+                                    headers={"x-picket-metadata-mode": "native"})
+    assert response.headers["x-amz-picket-metadata"] == metadata
+
+
+def test_refusal_without_100_continue_closes_the_connection(gateway, bucket):
+    """Otherwise botocore 1.29 reports that refusal for the connection's next put."""
+    headers = {"content-length": 0, "expect": "100-continue"}
+    request = gateway.sign_header("PUT", f"/{bucket}/a", headers)
+    response = gateway.send_bytes(request.replace(b"/a ", b"/b ", 1))
+    assert (response.status, response.headers["connection"]) == (403, "close")
+    response = gateway.send_bytes(request)
+    assert (response.status, response.headers["connection"]) == (200, None)
 
 
 def test_notification_configuration_refuses_control_characters(start_cluster, receiver):

@@ -10,6 +10,7 @@
 #include "base/feature_version.h"
 #include "base/types.h"
 #include "base/utf8.h"
+#include "client/objects/gateway_metadata.h"
 #include "client/records/version_id.h"
 
 namespace picket {
@@ -70,12 +71,17 @@ Status validate_key(std::string_view key) {
 
 Status validate_metadata(const std::map<std::string, std::string>& metadata,
                          std::string_view etag) {
-  if (metadata.size() > kMaxMetadataEntryCount) {
-    return reject("the metadata has {} entries; the limit is {}", metadata.size(),
+  size_t entry_count = 0;
+  size_t bytes = etag.size();
+  for (const auto& [name, value] : metadata) {
+    if (name == kCallName) continue;
+    ++entry_count;
+    bytes += name.size() + value.size();
+  }
+  if (entry_count > kMaxMetadataEntryCount) {
+    return reject("the metadata has {} entries; the limit is {}", entry_count,
                   kMaxMetadataEntryCount);
   }
-  size_t bytes = etag.size();
-  for (const auto& [name, value] : metadata) bytes += name.size() + value.size();
   if (bytes > kMaxMetadataBytes) {
     return reject("the metadata and etag have {} bytes; the limit is {}", bytes, kMaxMetadataBytes);
   }

@@ -19,6 +19,10 @@ void append_header(std::string& headers, std::string_view name, std::string_view
   headers.append(name).append(": ").append(value).append("\r\n");
 }
 
+bool expects_continue(const Request& request) {
+  return to_lower_case(request.headers.get_value("expect")) == "100-continue";
+}
+
 }  // namespace
 
 void SharedState::count_spool_write(const Status& status, uint64_t byte_count) {
@@ -78,7 +82,7 @@ std::string_view Exchange::take_body_bytes() {
 Task<std::string_view> Exchange::read_body_bytes() {
   if (!std::exchange(has_started_body_, true)) {
     if (request.is_chunked) chunk_decoder_.emplace();
-    if (to_lower_case(request.headers.get_value("expect")) == "100-continue") {
+    if (expects_continue(request)) {
       const std::string_view interim_response = "HTTP/1.1 100 Continue\r\n\r\n";
       co_await connection_.send_bytes(interim_response, {});
     }
@@ -289,6 +293,8 @@ std::string Exchange::format_header(std::optional<uint64_t> content_length) {
   } else {
     request.keep_alive = false;
   }
+  // Otherwise botocore 1.29 reports this status for the connection's next put.
+  if (!has_started_body_ && expects_continue(request)) request.keep_alive = false;
   if (services.shared.is_draining) request.keep_alive = false;
   if (!request.keep_alive) add_header("Connection", "close");
   if (content_length && status != 204 && status != 304) {
