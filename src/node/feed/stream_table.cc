@@ -181,6 +181,7 @@ void StreamTable::update_dirty_slots() {
 }
 
 void StreamTable::update_slot(const std::shared_ptr<Slot>& slot) {
+  PICKET_COVER("feed_stream_updated");
   slot->is_dirty = false;
   if (find_interval(slot->group) != slot->interval_epoch) return;
   OutboxStream& stream = slot->stream;

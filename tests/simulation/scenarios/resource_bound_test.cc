@@ -60,5 +60,18 @@ TEST_F(ResourceBounds, KnownIssuePromotionIsRefusedWhileTheBackupsJournalsAreSho
   for (NodeServer* node : {b, c}) node->get_index().is_space_short = false;
 }
 
+// A node may have a stream for each subscription and group, so 66,000 with the default groups.
+TEST_F(ResourceBounds, KnownIssueStreamsWithoutAConsumerAreNotUpdatedAtEachTick) {
+  constexpr uint64_t kStreamCount = 16;
+  start_with_bucket({.group_count = kStreamCount});
+  ASSERT_TRUE(subscribe(make_subscription(kFeedBucket, proto::SUBSCRIPTION_WEBHOOK, "hook")).ok());
+  put_keys("key", 100);
+  run_for(10s);
+  uint64_t& update_count = test_hooks.coverage_counts["feed_stream_updated"];
+  ASSERT_GT(std::exchange(update_count, 0), 0);
+  run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(update_count, 10 * kStreamCount), "update_count");
+}
+
 }  // namespace
 }  // namespace picket::sim
