@@ -8,9 +8,10 @@ constexpr Duration kFallbackDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Resolver::Resolver(Reactor& reactor, Lookup lookup)
+Resolver::Resolver(Reactor& reactor, Lookup lookup, Fallback fallback)
     : reactor_(reactor),
       lookup_(std::move(lookup)),
+      fallback_(fallback),
       workers_(reactor, "picket-dns", kThreadCount) {}
 
 void Resolver::resolve(const std::string& address, Callback done) {
@@ -25,9 +26,11 @@ void Resolver::resolve(const std::string& address, Callback done) {
   name.callbacks.push_back(std::move(done));
   if (std::exchange(name.is_resolving, true)) return;
   workers_.submit_work([this, result, address] { *result = lookup_(address); },
-                       [&name, result] {
+                       [this, &name, result] {
                          name.is_resolving = false;
-                         if (result->ok()) name.last_addresses = **result;
+                         if (result->ok() && fallback_ == Fallback::kLastAddresses) {
+                           name.last_addresses = **result;
+                         }
                          run_callbacks(name,
                                        name.last_addresses.empty() ? *result : name.last_addresses);
                        });

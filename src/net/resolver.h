@@ -1,4 +1,4 @@
-// Resolves host names without blocking the loop. When DNS fails or is slow, it answers with the
+// Resolves host names without blocking the loop. When DNS fails or is slow, it can answer with the
 // name's last known addresses, so that an outage of DNS is not one of the cluster.
 #pragma once
 
@@ -18,9 +18,11 @@ class Resolver {
   using Addresses = Result<std::vector<SocketAddress>>;
   using Lookup = std::function<Addresses(const std::string& address)>;
   using Callback = std::function<void(Addresses)>;
+  // Another server may have a former address, so only a peer that authenticates can have one.
+  enum class Fallback : uint8_t { kLastAddresses, kNone };
 
   // `lookup` runs on worker threads, and may block.
-  Resolver(Reactor& reactor, Lookup lookup);
+  Resolver(Reactor& reactor, Lookup lookup, Fallback fallback = Fallback::kLastAddresses);
 
   // `done` runs before this returns if the host is numeric, or `address` is invalid.
   void resolve(const std::string& address, Callback done);
@@ -39,6 +41,7 @@ class Resolver {
 
   Reactor& reactor_;
   Lookup lookup_;
+  Fallback fallback_;
   std::map<std::string, Name> names_;
   WorkerPool workers_;
 };

@@ -36,9 +36,12 @@ class BeastContext final : public HttpContext {
   BeastContext(IoLoop& loop, std::vector<IpRange> permitted_networks)
       : loop_(loop),
         permitted_networks_(std::move(permitted_networks)),
-        resolver_(loop.get_reactor(), [](const std::string& address) {
-          return resolve_address(address, NameLookup::kAllowDns);
-        }) {}
+        resolver_(
+            loop.get_reactor(),
+            [](const std::string& address) {
+              return resolve_address(address, NameLookup::kAllowDns);
+            },
+            Resolver::Fallback::kNone) {}
   ~BeastContext() override { stop_threads(); }
 
   Result<std::unique_ptr<HttpClient>> create_client(const HttpUrl& url,
