@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "group/reservation.h"
 #include "jobs/expiry/range_scan.h"
 
 namespace picket::expiry {
@@ -107,18 +108,13 @@ Task<> Expirer::update_age_row(GroupPointer group) {
 }
 
 Task<> Expirer::run_queued_scans() {
-  ++running_scan_count_;
+  const Reservation running_scan(running_scan_count_, 1);
   while (!scan_queue_.empty()) {
     const GroupPointer group = scan_queue_.front();
     scan_queue_.pop_front();
-    try {
-      co_await scan_group(*group);
-    } catch (const S3Error& error) {
-      context_.count_failure(error.what());
-    }
+    co_await scan_group(*group);
     group->has_pending_scan = false;
   }
-  --running_scan_count_;
 }
 
 Task<> Expirer::scan_group(Group& group) {
@@ -128,7 +124,12 @@ Task<> Expirer::scan_group(Group& group) {
   for (const std::shared_ptr<BucketRules>& bucket : buckets | std::views::values) {
     for (RuleRange& range : bucket->ranges) {
       const ScanScope scope{context_, rules_, *progress, group.id, group.ages, *bucket, range};
-      co_await scan_range(scope);
+      try {
+        co_await scan_range(scope);
+      } catch (const S3Error& error) {
+        // It may concern only this range, such as a full backlog of its bucket's webhook.
+        context_.count_failure(error.what());
+      }
     }
   }
 }

@@ -58,7 +58,7 @@ class Expirer {
   std::map<GroupId, GroupPointer> groups_;
   Epoch groups_epoch_{};
   std::deque<GroupPointer> scan_queue_;
-  size_t running_scan_count_ = 0;
+  uint64_t running_scan_count_ = 0;
   std::list<Task<>> tasks_;
   Task<> ticks_;
 };
