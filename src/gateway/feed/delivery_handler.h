@@ -24,6 +24,8 @@ struct DeliveryResult {
   std::string error;  // For an operator, without secrets.
   // The destination gave no response or is overloaded, so other events would fail too.
   bool is_destination_down = false;
+  // That is only likely: a proxy gives the same status if its server fails on this one event.
+  bool may_concern_only_event = false;
 };
 
 // Such as "https://example.com answered with status 500". It quotes no part of the response.

@@ -43,6 +43,11 @@ size_t FeedDispatcher::get_concurrency(const BucketSubscription& subscription) {
 }
 
 void FeedDispatcher::start_delivery(FeedDelivery delivery) {
+  const BucketSubscription& subscription = *delivery.subscription;
+  if (delivery.failure_count > 0 && !states_[subscription.destination].limiter.admit_retry(
+                                        subscription.id, services_.loop.get_time())) {
+    return consumer_->finish_delivery(delivery.id, proto::FEED_FAILED, kDownProbeInterval);
+  }
   RunningDelivery& running = deliveries_[delivery.id];
   running.delivery = std::move(delivery);
   running.task.emplace(run_delivery(running));
@@ -88,10 +93,14 @@ Task<> FeedDispatcher::run_delivery(RunningDelivery& running) {
 void FeedDispatcher::record_failure(DestinationState& state, const BucketSubscription& subscription,
                                     const DeliveryResult& result) {
   ++state.failure_count;
-  Duration interval = result.is_destination_down ? kDownProbeInterval : kRejectionProbeInterval;
-  if (services_.settings.outbound_networks.empty()) interval = kNoNetworkProbeInterval;
-  state.limiter.on_failure(subscription.id, interval);
+  ProbeIntervals intervals{.any_event = kRejectionProbeInterval};
+  if (result.is_destination_down) {
+    (result.may_concern_only_event ? intervals.failed_event : intervals.any_event) =
+        kDownProbeInterval;
+  }
+  if (services_.settings.outbound_networks.empty()) intervals.any_event = kNoNetworkProbeInterval;
   const TimePoint now = services_.loop.get_time();
+  state.limiter.on_failure(subscription.id, intervals, now);
   if (now < state.next_log_time) return;
   state.next_log_time = now + kLogInterval;
   log(LogLevel::kWarning,

@@ -99,16 +99,33 @@ TEST(DeliveryLimiterTest, ProbesAFailingDestinationEvenWhileAProbeHangs) {
   for (uint32_t index = 0; index < DeliveryLimiter::kMaxFailureCount; ++index) {
     EXPECT_EQ(limiter.get_concurrency(kFirst, kLimit, now), kLimit);
     limiter.on_start(kFirst, now);
-    limiter.on_failure(kFirst, 1s);
+    limiter.on_failure(kFirst, {.any_event = 1s}, now);
   }
   EXPECT_EQ(limiter.get_concurrency(kFirst, kLimit, now + 999ms), 0);
   EXPECT_EQ(limiter.get_concurrency(kFirst, kLimit, now += 1min), 1);
   limiter.on_start(kFirst, now);
-  EXPECT_EQ(limiter.get_concurrency(kSecond, kLimit, now), 0);
+  EXPECT_EQ(limiter.get_concurrency(kFirst, kLimit, now), 1);
   EXPECT_EQ(limiter.get_concurrency(kFirst, kLimit, now += 1s), 2);
   limiter.on_start(kFirst, now);
   limiter.on_success(kFirst);
   EXPECT_EQ(limiter.get_concurrency(kFirst, kLimit, now), kLimit);
+}
+
+TEST(DeliveryLimiterTest, OnlyFailingSubscriptionsShareTheProbes) {
+  DeliveryLimiter limiter;
+  const TimePoint now(1h);
+  const auto fail_deliveries = [&](SubscriptionId subscription) {
+    for (uint32_t index = 0; index < DeliveryLimiter::kMaxFailureCount; ++index) {
+      limiter.on_start(subscription, now);
+      limiter.on_failure(subscription, {.any_event = 1s}, now);
+    }
+  };
+  fail_deliveries(kFirst);
+  EXPECT_EQ(limiter.get_concurrency(kSecond, kLimit, now), kLimit);
+  fail_deliveries(kSecond);
+  limiter.on_start(kFirst, now + 1s);
+  EXPECT_EQ(limiter.get_concurrency(kSecond, kLimit, now + 1999ms), 0);
+  EXPECT_EQ(limiter.get_concurrency(kSecond, kLimit, now + 2s), 1);
 }
 
 std::string format_rule(std::string_view elements) {

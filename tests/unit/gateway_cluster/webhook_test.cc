@@ -8,14 +8,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Every URL gives `response`.
+// Every URL gives `response`, except to the event of the key "accepted".
 struct SimulatedWebhooks final : HttpContext {
   struct Client final : HttpClient {
     Client(SimulatedWebhooks& owner, HttpUrl server_url)
         : webhooks(owner), url(std::move(server_url)) {}
 
     [[nodiscard]] const HttpUrl& get_url() const override { return url; }
-    Task<Result<HttpResponse>> send_request(const HttpRequest& /*request*/) override {
+    Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
+      if (request.body.front().view().find("accepted") != std::string_view::npos) {
+        ++webhooks.accepted_count;
+        co_return HttpResponse{.status = 200};
+      }
       ++webhooks.request_counts[url.host];
       co_return webhooks.response;
     }
@@ -32,6 +36,7 @@ struct SimulatedWebhooks final : HttpContext {
 
   Result<HttpResponse> response = HttpResponse{.status = 200};
   std::map<std::string, size_t> request_counts;  // By host.
+  size_t accepted_count = 0;
 };
 
 struct WebhookSite {
@@ -71,9 +76,9 @@ struct WebhookSite {
     }
   }
 
-  void put_object() {
+  void put_object(const std::string& key = "key") {
     UploadCalls calls{{world, cluster.get_admin().get_core(), sim::kBucket}};
-    EXPECT_TRUE(calls.put("key", "body").ok());
+    EXPECT_TRUE(calls.put(key, "body").ok());
   }
 
   sim::Cluster cluster{{.group_count = 2}};
@@ -127,6 +132,20 @@ TEST(WebhookRules, LostResponseIsNoDelivery) {
 
 TEST(WebhookRules, GatewayWithOutdatedDestinationsSendsNothing) {
   check_rule("feed_uses_outdated_destinations", sends_nothing_to_an_outdated_destination);
+}
+
+TEST(WebhookFailures, KeysThatGetAProxyErrorAreThrottledAndDelayNoOtherKey) {
+  WebhookSite site;
+  site.webhooks.response = HttpResponse{.status = 502};
+  for (int index = 0; index < 300; ++index) site.put_object(std::to_string(index));
+  site.run_for(10s);
+  site.webhooks.request_counts.clear();
+  site.run_for(20s);
+  EXPECT_GE(site.webhooks.request_counts["first"], 15);
+  EXPECT_LE(site.webhooks.request_counts["first"], 21);
+  site.put_object("accepted");
+  site.run_for(5s);
+  EXPECT_EQ(site.webhooks.accepted_count, 1);
 }
 
 }  // namespace
