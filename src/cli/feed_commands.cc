@@ -24,7 +24,7 @@ void show_feeds(Session& session, const FeedArguments& /*arguments*/) {
   if (status.feeds().empty()) return fmt::print("No bucket has a webhook or a replication.\n");
   std::vector<TableRow> rows{{"BUCKET", "KIND", "NAME", "DESTINATION", "PENDING", "LAG", "STATE"}};
   for (const proto::FeedStatus& feed : status.feeds()) {
-    std::ranges::transform(summarize_feed(feed), std::back_inserter(rows.emplace_back()),
+    std::ranges::transform(summarize_feed(feed, true), std::back_inserter(rows.emplace_back()),
                            escape_text);
   }
   print_table(rows);

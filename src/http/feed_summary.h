@@ -9,6 +9,7 @@
 namespace picket {
 
 // Returns the bucket, kind, name, destination, pending count, lag and state. They are not escaped.
-std::vector<std::string> summarize_feed(const proto::FeedStatus& feed);
+// The state omits its cause, which may have object keys, unless `includes_cause`.
+std::vector<std::string> summarize_feed(const proto::FeedStatus& feed, bool includes_cause = false);
 
 }  // namespace picket

@@ -51,15 +51,40 @@ Status validate_puts(const proto::SubscriptionChange& change) {
 
 // A replication's copy is complete only for the keys and the bucket that it was made for.
 bool keeps_backlog(const Subscription& old, const Subscription& put) {
-  return old.destination == put.destination &&
-         (!put.is_replication() || (old.remote_bucket == put.remote_bucket &&
-                                    old.prefix == put.prefix && old.suffix == put.suffix));
+  return !put.is_replication() ||
+         (old.destination == put.destination && old.remote_bucket == put.remote_bucket &&
+          old.prefix == put.prefix && old.suffix == put.suffix);
+}
+
+// Gives a webhook that `change` would remove the name of a new one with its destination, so that
+// its pending events remain.
+void rename_replaced_webhooks(const proto::SubscriptionChange& change,
+                              std::vector<Subscription>& subscriptions) {
+  if (!change.removes_others() || change.kind() != proto::SUBSCRIPTION_WEBHOOK) return;
+  for (const bool needs_equal_filter : {true, false}) {
+    for (const proto::Subscription& put : change.puts()) {
+      const auto has_name = [&](const Subscription& old) {
+        return !old.is_replication() && old.name == put.name();
+      };
+      const auto is_replaced = [&](const Subscription& old) {
+        return !old.is_replication() && old.destination == put.destination() &&
+               std::ranges::count(change.puts(), old.name, &proto::Subscription::name) == 0 &&
+               (!needs_equal_filter || (old.prefix == put.prefix() && old.suffix == put.suffix() &&
+                                        old.event_mask == put.event_mask()));
+      };
+      const auto old = std::ranges::find_if(subscriptions, is_replaced);
+      if (old != subscriptions.end() && std::ranges::none_of(subscriptions, has_name)) {
+        old->name = put.name();
+      }
+    }
+  }
 }
 
 // The new subscriptions of the result have no id.
 std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
                                        std::vector<Subscription> subscriptions) {
   const auto kind = static_cast<SubscriptionKind>(change.kind());
+  rename_replaced_webhooks(change, subscriptions);
   std::erase_if(subscriptions, [&](const Subscription& old) {
     return old.kind == kind &&
            (std::ranges::count(change.removed_names(), old.name) != 0 ||

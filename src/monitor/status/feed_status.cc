@@ -21,6 +21,7 @@ bool has_gap(const proto::FeedStatus& feed) {
   return is_webhook(feed) && feed.subscription().gap_epoch() != 0;
 }
 
+// The status page shows it without authentication, so it omits the error, which may have keys.
 std::string describe_problem(const proto::FeedStatus& feed, Duration lag_limit) {
   const proto::FeedBacklog& backlog = feed.backlog();
   if (backlog.is_full()) {
@@ -32,7 +33,7 @@ std::string describe_problem(const proto::FeedStatus& feed, Duration lag_limit) 
     return fmt::format("is {} s behind, with {} pending events: {}", lag / std::chrono::seconds(1),
                        backlog.pending_count(),
                        backlog.last_error().empty() ? "check the gateways and its destination"
-                                                    : backlog.last_error());
+                                                    : "`picket feed status` shows the error");
   }
   if (!has_gap(feed)) return {};
   return fmt::format(

@@ -147,7 +147,7 @@ TEST_F(Feed, SubscribingWaitsForAnEarlierEntryToCommit) {
   EXPECT_EQ(get_backlog().pending_count(), 0);
 }
 
-TEST_F(Feed, ChangeKeepsTheBacklogOfAnUnchangedName) {
+TEST_F(Feed, ChangeKeepsTheBacklogOfAnUnchangedNameOrDestination) {
   start_with_subscription(kWebhook);
   receiver->concurrency = 0;
   const SubscriptionId id = get_subscription().id;
@@ -159,6 +159,18 @@ TEST_F(Feed, ChangeKeepsTheBacklogOfAnUnchangedName) {
   EXPECT_EQ(get_subscription().id, id);
   EXPECT_EQ(get_backlog().pending_count(), 1);
   change.mutable_puts(0)->set_name("second");
+  ASSERT_TRUE(subscribe(change).ok());
+  EXPECT_EQ(get_subscription().name, "second");
+  EXPECT_EQ(get_backlog().pending_count(), 1);
+  proto::AdminRequest request = make_destination_command();
+  request.mutable_put_destination()->set_name("moved");
+  ASSERT_TRUE(client->run_command(request).ok());
+  const std::string destination = change.puts(0).destination();
+  change.mutable_puts(0)->set_destination("moved");
+  ASSERT_TRUE(subscribe(change).ok());
+  EXPECT_EQ(get_backlog().pending_count(), 1);
+  change.mutable_puts(0)->set_name("third");
+  change.mutable_puts(0)->set_destination(destination);
   ASSERT_TRUE(subscribe(change).ok());
   EXPECT_GT(get_subscription().id, id);
   EXPECT_EQ(get_backlog().pending_count(), 0);
@@ -325,7 +337,9 @@ TEST_F(Feed, FailingKeysBlockOnlyThemselves) {
   wait_until([&] { return list_first_deliveries().contains("good"); }, 5s);
   for (const auto& [key, versions] : list_first_deliveries()) EXPECT_EQ(versions.size(), 1) << key;
   run_for(35s);
-  EXPECT_THAT(get_problems(), HasSubstr("s behind, with 600 pending events: refused"));
+  EXPECT_THAT(get_problems(), HasSubstr("s behind, with 600 pending events"));
+  EXPECT_THAT(get_problems(), testing::Not(HasSubstr("refused")));
+  EXPECT_EQ(get_feed_status().backlog().last_error(), "refused");
   receiver->choose_outcome = [](const FeedDelivery&) { return proto::FEED_DELIVERED; };
   wait_until_trimmed();
   EXPECT_EQ(list_first_deliveries(), expected);
