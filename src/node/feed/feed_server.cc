@@ -23,6 +23,12 @@ constexpr Duration kGrantInterval = milliseconds(10);
 constexpr Duration kExpiryInterval = milliseconds(200);
 constexpr Duration kConsumerTimeout = std::chrono::minutes(1);
 
+// What the consumer is told. The node keeps the lease for all of feed_lease_ms.
+Duration get_granted_time(const GroupSettings& settings) {
+  if (PICKET_WEAKENED("feed_grants_long_lease")) return settings.feed_lease;
+  return std::min(settings.feed_lease, settings.max_granted_feed_lease);
+}
+
 }  // namespace
 
 struct FeedServer::PendingReply {
@@ -111,7 +117,7 @@ void FeedServer::on_update(const Call& call, uint64_t consumer_id,
   }
   const auto pending = std::make_shared<PendingReply>(call);
   const Duration duration = context_.settings.feed_lease;
-  pending->reply.set_lease_ms(duration / milliseconds(1));
+  pending->reply.set_lease_ms(get_granted_time(context_.settings) / milliseconds(1));
   for (const uint64_t id : update.renewed_lease_ids()) {
     Lease* lease = find_lease(id);
     if (lease == nullptr) {
@@ -176,7 +182,7 @@ void FeedServer::answer_poll(uint64_t consumer_id, Consumer& consumer) {
   const auto pending = std::make_shared<PendingReply>(consumer.poll);
   proto::FeedReply& reply = pending->reply;
   const TimePoint now = context_.runtime.get_time();
-  reply.set_lease_ms((now - consumer.poll.arrival_time + context_.settings.feed_lease) /
+  reply.set_lease_ms((now - consumer.poll.arrival_time + get_granted_time(context_.settings)) /
                      milliseconds(1));
   // Each round takes one row of each subscription.
   std::vector<std::pair<SubscriptionId, uint32_t>> limits(consumer.lease_limits.begin(),

@@ -20,6 +20,15 @@ OutboxStream::OutboxStream(StreamContext& context, SubscriptionId id, Kind kind,
                            Epoch interval_epoch)
     : context_(context), id_(id), kind_(kind), interval_epoch_(interval_epoch) {}
 
+// A primary of release 0.5.0 grants all of feed_lease_ms.
+Duration OutboxStream::get_inherited_lease_time() const {
+  const GroupSettings& settings = context_.settings;
+  const Duration duration = PICKET_WEAKENED("feed_waits_for_current_lease")
+                                ? settings.feed_lease
+                                : std::max(settings.feed_lease, settings.max_granted_feed_lease);
+  return duration + get_drift_margin(duration);
+}
+
 void OutboxStream::on_write(const OutboxWrite& write) {
   if (write.event && write.key.is_gap()) {
     add_gap(write.key.placement_hash, write.version);

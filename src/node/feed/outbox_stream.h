@@ -122,6 +122,7 @@ class OutboxStream {
   };
 
   [[nodiscard]] TimePoint get_time() const { return context_.runtime.get_time(); }
+  [[nodiscard]] Duration get_inherited_lease_time() const;
   [[nodiscard]] size_t get_window_count() const { return rows_.size() - parked_count_; }
   [[nodiscard]] bool has_room() const { return get_window_count() < context_.window_size; }
   [[nodiscard]] bool has_due_row() const {
@@ -157,8 +158,7 @@ class OutboxStream {
   const Kind kind_;
   const Epoch interval_epoch_;
   // Every lease of an earlier primary has ended by then.
-  const TimePoint inherited_lease_end_ =
-      get_time() + context_.settings.feed_lease + get_drift_margin(context_.settings.feed_lease);
+  const TimePoint inherited_lease_end_ = get_time() + get_inherited_lease_time();
   const TimePoint inherited_hold_end_ = inherited_lease_end_ + context_.settings.feed_recheck_delay;
 
   std::map<Version, Row> rows_;

@@ -53,6 +53,8 @@ FeedWorkload::FeedWorkload(Cluster& cluster, const SeedPlan& plan)
     : cluster_(cluster), plan_(plan) {
   // Below the setting's minimum, so that leases end within a seed.
   cluster.get_settings().node.group.feed_lease = random_.draw_choice<Duration>({1s, 3s});
+  cluster.get_settings().node.group.max_granted_feed_lease =
+      cluster.get_settings().node.group.feed_lease;
   for (const auto& [id, bucket] : cluster.get_map().buckets) {
     buckets_.push_back(bucket.name);
     cluster.get_write_recorder().watch_bucket(id);

@@ -117,6 +117,34 @@ TEST_F(ReplicationFeed, NewPrimaryWaitsForTheEarlierLeases) {
   EXPECT_FALSE(receiver->feed->find_lease_end(id));
 }
 
+TEST_F(ReplicationFeed, LoweredSettingShortensNoWaitForEarlierLeases) {
+  start_with_lease();
+  const DeliveryId id = receiver->started[0].id;
+  drop_messages({.to = p, .condition = is_feed_request});
+  cluster->get_settings().node.group.feed_lease = 6s;
+  b->kill();
+  b->start();
+  ASSERT_TRUE(cluster->wait_until_clean());
+  move_primary_to(*b);
+  wait_for_deliveries(2, 2 * kLease);
+  EXPECT_FALSE(receiver->feed->find_lease_end(id));
+}
+
+// `replication remove` waits that long.
+TEST_F(ReplicationFeed, LongSettingGrantsNoLeaseBeyondTheLimit) {
+  start({.settings = {{"feed_lease_ms", "180000"}}});
+  receiver->choose_outcome = keep_running;
+  put_key("a");
+  wait_for_deliveries(1);
+  const auto get_remaining_time = [&] {
+    return receiver->feed->find_lease_end(receiver->started[0].id).value() -
+           receiver->client.get_process().get_time();
+  };
+  EXPECT_LE(get_remaining_time(), kMaxGrantedFeedLease);
+  run_for(70s);
+  EXPECT_LE(get_remaining_time(), kMaxGrantedFeedLease);
+}
+
 // A known issue: each new primary waits for a whole lease again.
 TEST_F(ReplicationFeed, EarlierRowIsDeliveredWhileThePrimaryKeepsChanging) {
   start();
