@@ -8,14 +8,18 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/unsent_deletes.h"
-#include "client/feed/feed_calls.h"
+#include "client/feed/pending_page_wait.h"
 #include "config/config_file.h"
-#include "gateway/replication/remote_bucket.h"
+#include "gateway/replication/bucket_sync.h"
+#include "group/group_settings.h"
 
 namespace picket {
 namespace {
 
 constexpr double kCheckTimeoutS = 60;
+// Gateways of release 0.5.0 ignore ReplicationState.protection_epoch.
+constexpr uint32_t kProtectedSyncFeatureVersion = 6;
+constexpr double kAbortTimeoutS = 120;
 constexpr std::chrono::milliseconds kPollInterval{250};
 
 struct ReplicationArguments {
@@ -24,6 +28,8 @@ struct ReplicationArguments {
   std::string remote_config_path;
   std::string failover_time;
   bool overwrite = false;
+  bool confirms_data_loss = false;
+  bool force = false;
   bool wait = false;
   double timeout_s = 0;
 };
@@ -50,7 +56,8 @@ proto::Subscription parse_target(const std::string& target) {
   return subscription;
 }
 
-SubscriptionId find_replication(Session& session, const ReplicationArguments& arguments) {
+std::optional<SubscriptionId> find_replication_id(Session& session,
+                                                  const ReplicationArguments& arguments) {
   parse_target(arguments.target);
   for (const auto& [id, subscription] : list_subscriptions(session.fetch_map())) {
     if (subscription.is_replication() && subscription.bucket_name == arguments.bucket &&
@@ -58,19 +65,25 @@ SubscriptionId find_replication(Session& session, const ReplicationArguments& ar
       return id;
     }
   }
+  return std::nullopt;
+}
+
+SubscriptionId find_replication(Session& session, const ReplicationArguments& arguments) {
+  if (const auto id = find_replication_id(session, arguments)) return *id;
   throw_error(StatusCode::kNotFound, "bucket {:?} has no replication to {:?}", arguments.bucket,
               arguments.target);
 }
 
-void change_subscription(Session& session, const ReplicationArguments& arguments, bool is_removal) {
+// Even kNone returns only once every primary has the session's map.
+enum class SubscriptionAction : uint8_t { kNone, kPut, kRemove };
+
+void change_subscription(Session& session, const ReplicationArguments& arguments,
+                         SubscriptionAction action) {
   proto::SubscriptionChange change;
   change.set_bucket(arguments.bucket);
   change.set_kind(proto::SUBSCRIPTION_REPLICATION);
-  if (is_removal) {
-    change.add_removed_names(arguments.target);
-  } else {
-    *change.add_puts() = parse_target(arguments.target);
-  }
+  if (action == SubscriptionAction::kRemove) change.add_removed_names(arguments.target);
+  if (action == SubscriptionAction::kPut) *change.add_puts() = parse_target(arguments.target);
   throw_if_failed(call_client<Status>(
       session, [&](ClientCore& core, auto done) { change_subscriptions(core, change, done); }));
 }
@@ -86,28 +99,55 @@ Result<proto::FeedBacklog> fetch_backlog(Session& session, SubscriptionId id) {
       session, [&](ClientCore& core, auto done) { read_backlog(core, id, done); });
 }
 
-// A running sync may have compared a key before its copy was damaged, so it starts again. Every
-// primary must already have the subscription.
-void start_sync(Session& session, SubscriptionId id, bool overwrite) {
+// Returns the state of the last check, in SYNC_NONE.
+proto::ReplicationState reset_state(const proto::ReplicationState& old) {
+  proto::ReplicationState state;
+  state.set_subscription(old.subscription());
+  state.set_revision(old.revision());
+  state.set_checked_url(old.checked_url());
+  state.set_key_limits(old.key_limits());
+  state.set_remote_cluster_id(old.remote_cluster_id());
+  state.set_start_epoch(old.start_epoch());
+  state.set_protection_epoch(old.protection_epoch());
+  return state;
+}
+
+// Replaces the state with what `make_state` returns for the stored one.
+void change_state(
+    Session& session, SubscriptionId id,
+    const std::function<proto::ReplicationState(const proto::ReplicationState&)>& make_state) {
   while (true) {
-    const Epoch epoch = session.fetch_map().epoch;
-    const proto::ReplicationState old = session.run_command(make_state_query(id)).replication();
-    if (old.has_source_loss() && !overwrite) {
-      throw StatusError({StatusCode::kConditionFailed, old.incomplete_reason()});
-    }
     proto::AdminRequest request;
-    proto::ReplicationState& state = *request.mutable_change_replication();
-    state.set_subscription(old.subscription());
-    state.set_revision(old.revision());
-    state.set_checked_url(old.checked_url());
-    state.set_key_limits(old.key_limits());
-    state.set_remote_cluster_id(old.remote_cluster_id());
-    state.set_phase(proto::SYNC_CHECK);
-    state.set_start_epoch(to_number(epoch));
-    state.set_may_overwrite(overwrite);
+    *request.mutable_change_replication() =
+        make_state(session.run_command(make_state_query(id)).replication());
     const Status status = session.get_threaded_client().run_command(request).status();
     if (status.code() != StatusCode::kConditionFailed) return throw_if_failed(status);
   }
+}
+
+// A running sync may have compared a key before its copy was damaged, so it starts again. Every
+// primary must already have the subscription.
+void start_sync(Session& session, SubscriptionId id, const ReplicationArguments& arguments) {
+  const ClusterMap map = session.fetch_map();
+  change_state(session, id, [&](const proto::ReplicationState& old) {
+    if (old.is_being_removed()) throw StatusError({StatusCode::kIoError, old.incomplete_reason()});
+    proto::ReplicationState state = reset_state(old);
+    state.set_phase(proto::SYNC_CHECK);
+    state.set_start_epoch(to_number(map.epoch));
+    state.set_may_overwrite(arguments.overwrite);
+    if (arguments.confirms_data_loss) {
+      state.clear_protection_epoch();
+    } else if (old.has_source_loss() && old.protection_epoch() == 0) {
+      if (map.feature_version < kProtectedSyncFeatureVersion) {
+        throw_error(StatusCode::kConditionFailed,
+                    "the source may have lost objects, and only feature version {} keeps their "
+                    "copies in a sync: finish the upgrade",
+                    kProtectedSyncFeatureVersion);
+      }
+      state.set_protection_epoch(std::max<uint64_t>(old.start_epoch(), 1));
+    }
+    return state;
+  });
 }
 
 struct ReplicationStatus {
@@ -121,7 +161,7 @@ struct ReplicationStatus {
   [[nodiscard]] std::string get_gap_reason() const {
     if (!state.incomplete_reason().empty()) return state.incomplete_reason();
     if (!backlog.ok()) return "a group cannot be read: " + backlog.status().message();
-    return backlog->has_gap() ? "its backlog reached feed_max_bytes, and events were dropped" : "";
+    return backlog->has_gap() ? std::string(gateway::kGapError) : "";
   }
 
   Result<proto::FeedBacklog> backlog;
@@ -185,12 +225,13 @@ void require_running_sync(const proto::ReplicationState& state) {
 }
 
 void create_replication(Session& session, const ReplicationArguments& arguments) {
-  change_subscription(session, arguments, false);
+  const bool is_new = !find_replication_id(session, arguments);
+  change_subscription(session, arguments, SubscriptionAction::kPut);
   const SubscriptionId id = find_replication(session, arguments);
   const proto::AdminRequest query = make_state_query(id);
   if (session.run_command(query).replication().checked_url().empty()) {
     try {
-      start_sync(session, id, arguments.overwrite);
+      start_sync(session, id, arguments);
       const proto::AdminResult result =
           session.wait_until(query, kCheckTimeoutS, "a gateway has checked the destination",
                              [](const proto::AdminResult& reply) {
@@ -198,7 +239,7 @@ void create_replication(Session& session, const ReplicationArguments& arguments)
                              });
       require_running_sync(result.replication());
     } catch (const StatusError&) {
-      change_subscription(session, arguments, true);
+      if (is_new) change_subscription(session, arguments, SubscriptionAction::kRemove);
       throw;
     }
   }
@@ -209,13 +250,21 @@ void sync_replication(Session& session, const ReplicationArguments& arguments) {
   const SubscriptionId id = find_replication(session, arguments);
   // An interrupted `create` may not have reached every primary.
   if (session.run_command(make_state_query(id)).replication().revision() == 0) {
-    change_subscription(session, arguments, false);
+    change_subscription(session, arguments, SubscriptionAction::kPut);
   }
-  // A gap that is still in the backlog would end the sync.
-  wait_for_status(session, id, arguments.timeout_s, [](const ReplicationStatus& status) {
-    return status.backlog.ok() && !status.backlog->has_gap();
-  });
-  start_sync(session, id, arguments.overwrite);
+  // A gap that is still in the backlog would end the sync. It leaves only after enough deliveries,
+  // which may need a check of the destination.
+  const auto is_readable = [](const ReplicationStatus& status) { return status.backlog.ok(); };
+  if (wait_for_status(session, id, arguments.timeout_s, is_readable).backlog->has_gap()) {
+    start_sync(session, id, arguments);
+    wait_for_status(session, id, arguments.timeout_s, [](const ReplicationStatus& status) {
+      if (status.state.error() != gateway::kGapError) require_running_sync(status.state);
+      return status.backlog.ok() && !status.backlog->has_gap();
+    });
+  }
+  start_sync(session, id, arguments);
+  const proto::ReplicationState state = session.run_command(make_state_query(id)).replication();
+  if (state.protection_epoch() != 0) fmt::print(stderr, "{}\n", state.incomplete_reason());
   const auto is_complete = [](const ReplicationStatus& status) {
     require_running_sync(status.state);
     return status.get_incomplete_reason().empty();
@@ -233,14 +282,16 @@ void show_status(Session& session, const ReplicationArguments& arguments) {
   print_status(session, arguments, wait_for_status(session, id, arguments.timeout_s, is_done));
 }
 
+PendingPage fetch_pending_page(Session& session, SubscriptionId id, const std::string& cursor) {
+  return get_or_throw(call_client<Result<PendingPage>>(
+      session, [&](ClientCore& core, auto done) { list_pending_events(core, id, cursor, done); }));
+}
+
 // A backlog may not fit in memory, so a key may repeat in later pages.
 void visit_pending_keys(Session& session, SubscriptionId id,
                         const std::function<void(const std::string&)>& visit_key) {
   for (std::optional<std::string> cursor = ""; cursor;) {
-    const PendingPage page =
-        get_or_throw(call_client<Result<PendingPage>>(session, [&](ClientCore& core, auto done) {
-          list_pending_events(core, id, *cursor, done);
-        }));
+    const PendingPage page = fetch_pending_page(session, id, *cursor);
     std::set<std::string> keys;
     for (const PendingEvent& pending : page.events) {
       const proto::FeedEvent& event = pending.event;
@@ -279,7 +330,9 @@ void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   const SubscriptionId id = find_replication(session, arguments);
   const ReplicationStatus status = fetch_status(session, id);
   // An absent object may be a lost one.
-  if (status.state.has_source_loss()) require_running_sync(status.state);
+  if (status.state.has_source_loss() || status.state.protection_epoch() != 0) {
+    throw StatusError({StatusCode::kIoError, status.state.incomplete_reason()});
+  }
   SiteBucket source{session.get_client(), arguments.bucket};
   SiteBucket destination{connect_to_destination(session, arguments.remote_config_path,
                                                 status.state.remote_cluster_id()),
@@ -311,13 +364,47 @@ void list_pending_keys(Session& session, const ReplicationArguments& arguments) 
   fmt::print(stderr, "warning: other keys may differ too, because {}\n", escape_text(reason));
 }
 
+// F8: another store accepts a late completion until its upload is aborted. The key of each such
+// upload has a pending event, whose next delivery does that.
+void abort_open_uploads(Session& session, SubscriptionId id,
+                        const ReplicationArguments& arguments) {
+  change_state(session, id, [](const proto::ReplicationState& old) {
+    proto::ReplicationState state = reset_state(old);
+    state.set_is_being_removed(true);
+    return state;
+  });
+  // After this, the gateway of each new lease knows the state.
+  session.fetch_map();
+  change_subscription(session, arguments, SubscriptionAction::kNone);
+  const double timeout_s = arguments.timeout_s > 0 ? arguments.timeout_s : kAbortTimeoutS;
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    PendingPageWait wait;
+    PendingPage page;
+    const auto deadline =
+        std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout_s);
+    while (!wait.is_delivered(page = fetch_pending_page(session, id, *cursor))) {
+      if (std::chrono::steady_clock::now() >= deadline) {
+        throw_error(StatusCode::kUnavailable,
+                    "the replication has stopped, but no gateway could abort its open uploads in "
+                    "{} s, so one may still replace an object: see `picket replication status`, "
+                    "and repeat this command, with --force if the destination is gone",
+                    timeout_s);
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    cursor = page.next_cursor;
+  }
+}
+
 void remove_replication(Session& session, const ReplicationArguments& arguments) {
-  find_replication(session, arguments);
-  change_subscription(session, arguments, true);
+  const SubscriptionId id = find_replication(session, arguments);
+  const proto::ReplicationState state = session.run_command(make_state_query(id)).replication();
+  if (!arguments.force && !state.checked_url().empty() && state.remote_cluster_id() == 0) {
+    abort_open_uploads(session, id, arguments);
+  }
+  change_subscription(session, arguments, SubscriptionAction::kRemove);
   // F8: a request under one of its leases must not overtake those of a later replication.
-  const std::string lease_text = session.fetch_map().settings["feed_lease_ms"];
-  const std::chrono::milliseconds lease(parse_unsigned<uint32_t>(lease_text).value_or(UINT32_MAX));
-  std::this_thread::sleep_for(std::min<Duration>(lease, gateway::kMaxReplicaWriteTime));
+  std::this_thread::sleep_for(kMaxGrantedFeedLease);
   if (session.is_json()) return print_json({{"bucket", arguments.bucket}, {"removed", true}});
   fmt::print("Removed the replication. The destination keeps its objects.\n");
 }
@@ -342,7 +429,9 @@ void add_replication_commands(Command& program, Session& session) {
   add_command("sync", "Compare every key, make the destination equal, and wait for the end",
               sync_replication)
       .add("--overwrite", arguments->overwrite,
-           "Also after a loss at the source, or with a new URL of the destination")
+           "Accept a destination that has objects under a new URL")
+      .add("--confirm-data-loss", arguments->confirms_data_loss,
+           "After a loss at the source, DELETE or REPLACE copies that may be the only ones")
       .add("--timeout", arguments->timeout_s, "Seconds to wait (default: no limit)");
   add_command("status", "Show the lag, and whether the replication is complete", show_status)
       .add("--wait", arguments->wait, "Wait until it is complete, and no event is pending")
@@ -355,7 +444,9 @@ void add_replication_commands(Command& program, Session& session) {
       .require_option()
       .add("--failover-time", arguments->failover_time, "Objects written there since then are kept")
       .require_option();
-  add_command("remove", "Stop replicating, and discard the pending events", remove_replication);
+  add_command("remove", "Stop replicating, and discard the pending events", remove_replication)
+      .add("--force", arguments->force, "Do not abort the open uploads at another store")
+      .add("--timeout", arguments->timeout_s, "Seconds to wait for those aborts (default: 120)");
 }
 
 }  // namespace picket

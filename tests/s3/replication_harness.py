@@ -17,6 +17,8 @@ SOURCE_SETTINGS = {"gateway_outbound_networks": "127.0.0.1/32", "gateway_threads
                    "feed_lease_ms": 10000, "feed_trim_delay_ms": 1000}
 CONTENT_FIELDS = ("Metadata", "ContentType", "CacheControl", "ContentDisposition",
                   "ContentEncoding", "ContentLanguage")
+UNAVAILABLE_RESPONSE = (b"HTTP/1.0 503 Busy\r\nContent-Length: 36\r\n\r\n"
+                        b"<Error><Code>SlowDown</Code></Error>")
 
 
 class MinioServer:
@@ -46,6 +48,10 @@ class MinioServer:
     def kill(self):
         self.process.kill()
         self.process.wait()
+
+
+def is_object_write(request):
+    return request.command != "GET" and "X-Amz-Expires" in request.path
 
 
 def list_keys(s3, bucket):

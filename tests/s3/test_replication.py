@@ -13,8 +13,8 @@ import pytest
 
 from harness import (EXIT_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, IS_SANITIZED,
                      PICKET, REPOSITORY, TIMEOUT_S, Cluster, find_free_ports, wait_until)
-from replication_harness import (CONTENT_FIELDS, SOURCE_SETTINGS, MinioServer, Replication,
-                                 list_keys, read_objects)
+from replication_harness import (CONTENT_FIELDS, SOURCE_SETTINGS, UNAVAILABLE_RESPONSE, MinioServer,
+                                 Replication, is_object_write, list_keys, read_objects)
 from s3_harness import (AWKWARD_KEYS, MIB, Gateway, create_key, make_bytes, read_peak_rss_mib,
                         read_response)
 
@@ -25,8 +25,6 @@ HEADERS = {"ContentType": "image/jpeg", "CacheControl": "max-age=60,  public",
 MINIO_REFUSED_KEYS = ["a//b", "../up", "./here", "/lead", "k" * 1024]
 MINIO_REFUSED_UPLOAD_KEYS = [*MINIO_REFUSED_KEYS, "directory/"]
 PICKET_FIELDS = (*CONTENT_FIELDS, "ETag", "ChecksumCRC32", "ChecksumSHA256", "ChecksumType")
-UNAVAILABLE_RESPONSE = (b"HTTP/1.0 503 Busy\r\nContent-Length: 36\r\n\r\n"
-                        b"<Error><Code>SlowDown</Code></Error>")
 with_both_stores = pytest.mark.parametrize("store", ["picket", "minio"])
 
 
@@ -68,10 +66,6 @@ def replication(request, clusters, store):
     remote = (request.getfixturevalue("minio").gateway if store == "minio"
               else Gateway.from_cluster(clusters[1]))
     return Replication(clusters[0], remote, f"replica-{next(BUCKET_NUMBERS)}")
-
-
-def is_object_write(request):
-    return request.command != "GET" and "X-Amz-Expires" in request.path
 
 
 @with_both_stores
@@ -637,8 +631,6 @@ def test_manual_fails_over_and_returns(clients, start_cluster, tmp_path):
             keys = list_keys(s3, "photos")
             assert {key: cluster.get(f"photos/{key}") for key in keys} == expected
 
-    for cluster in (east, west):
-        cluster.run("settings", "set", "feed_lease_ms=10000")  # `remove` waits this long.
     east.run("bucket", "create", "photos")
     for key in ("kept", "deleted", "replaced", "conflict", "tagged", "removed", "rewritten"):
         east.put(f"photos/{key}", b"1")

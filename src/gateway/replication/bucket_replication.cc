@@ -1,7 +1,9 @@
 #include "gateway/replication/bucket_replication.h"
 
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "config/status_error.h"
+#include "group/reservation.h"
 
 namespace picket::gateway {
 namespace {
@@ -14,6 +16,23 @@ bool is_key_error(StatusCode code) {
   return code == StatusCode::kInvalidArgument || code == StatusCode::kConditionFailed;
 }
 
+struct LastCopyError : StatusError {
+  LastCopyError()
+      : StatusError({StatusCode::kConditionFailed,
+                     "the destination may have the only copy of a lost object: copy it back, or "
+                     "delete it there"}) {}
+};
+
+// Whether a client has deleted the key since `epoch`, whatever the key had before.
+bool is_delete_since(const FeedDelivery& delivery, Epoch epoch) {
+  const proto::FeedEvent& event = delivery.event;
+  const bool removes_older_version =
+      event.target_epoch() != 0 && Epoch{event.target_epoch()} < epoch;
+  return delivery.version.epoch >= epoch &&
+         (event.type() == proto::FEED_DELETE_MARKER ||
+          (event.type() == proto::FEED_DELETE && !removes_older_version));
+}
+
 }  // namespace
 
 BucketReplication::BucketReplication(Runtime& runtime, ClientCore& client,
@@ -24,9 +43,10 @@ BucketReplication::BucketReplication(Runtime& runtime, ClientCore& client,
       client_(client),
       consumer_(consumer),
       destination_(std::move(destination)),
+      bucket_name_(subscription.bucket_name),
       remote_(runtime, *destination_->http, destination_->signer, subscription.remote_bucket),
       copier_(runtime, client, subscription.bucket_name, remote_),
-      sync_(runtime, client, subscription, destination_->record, remote_, std::move(owner)) {}
+      sync_(runtime, client, subscription, *destination_, remote_, std::move(owner)) {}
 
 Task<> BucketReplication::wait_for_check() {
   const TimePoint deadline = runtime_.get_time() + kCheckTimeout;
@@ -41,30 +61,62 @@ Task<> BucketReplication::wait_for_check() {
   }
 }
 
-// After `accept-loss`, the destination may have the only copy of an object. An event from before
-// the loss, or from a sync, would replace it with the source's older state.
-Task<bool> BucketReplication::may_destroy_last_copy(const FeedDelivery& delivery) {
+TimePoint BucketReplication::get_write_deadline(const FeedDelivery& delivery) const {
+  if (sync_.get_state().is_being_removed()) return {};
+  return consumer_.find_lease_end(delivery.id).value_or(TimePoint());
+}
+
+bool BucketReplication::has_loss_after(const FeedDelivery& delivery, uint64_t epoch) const {
   const BucketSubscription& subscription = *delivery.subscription;
-  const auto has_new_loss = [&] {
-    const Subscription* current =
-        find_subscription(client_.get_map(), subscription.bucket_id, subscription.id);
-    return current != nullptr && to_number(current->gap_epoch) > sync_.get_state().start_epoch();
-  };
-  if (!has_new_loss() || PICKET_WEAKENED("replica_follows_loss")) co_return false;
-  if (!is_sync_event(delivery.event)) {
-    Completion<Result<Location>> lookup;
-    client_.locate(subscription.bucket_name, delivery.event.key(), lookup.get_callback());
-    Result<Location> location = co_await lookup;
-    const GroupId group{get_or_throw(std::move(location)).group};
-    if (std::ranges::none_of(client_.get_map().get_group(group).losses, [&](const GroupLoss& loss) {
-          return loss.epoch > delivery.version.epoch;
-        })) {
-      co_return false;
+  const Subscription* current =
+      find_subscription(client_.get_map(), subscription.bucket_id, subscription.id);
+  return current != nullptr && to_number(current->gap_epoch) > epoch;
+}
+
+// F9: only a client's put or delete after the loss shows that the copy is no longer needed. An
+// expiry, a change of tags and a promotion all follow from the older version that the loss has
+// left.
+std::optional<Epoch> BucketReplication::find_possible_loss(const FeedDelivery& delivery,
+                                                           const SourceObject* source) const {
+  const proto::ReplicationState& state = sync_.get_state();
+  const uint64_t resolved_epoch =
+      state.protection_epoch() != 0 ? state.protection_epoch() : state.start_epoch();
+  if (!has_loss_after(delivery, resolved_epoch) || PICKET_WEAKENED("replica_follows_loss")) {
+    return std::nullopt;
+  }
+  const ClusterMap& map = client_.get_map();
+  // A rebuild can return a whole bucket empty, without a loss in any group.
+  if (source == nullptr && is_sync_event(delivery.event)) return map.epoch;
+  const std::string key =
+      make_storage_key(KeySpace::kObject, delivery.subscription->bucket_id, delivery.event.key());
+  const auto& losses = map.get_group(map.find_group(get_placement_hash(key))).losses;
+  if (losses.empty()) return std::nullopt;
+  const Epoch epoch = std::ranges::max(losses, {}, &GroupLoss::epoch).epoch;
+  if (to_number(epoch) <= resolved_epoch || is_delete_since(delivery, epoch) ||
+      (source != nullptr && source->get_info().version.epoch >= epoch) ||
+      (delivery.version.epoch >= epoch && PICKET_WEAKENED("replica_follows_expiry_after_loss"))) {
+    return std::nullopt;
+  }
+  return epoch;
+}
+
+Task<> BucketReplication::require_replaceable_copy(const FeedDelivery& delivery,
+                                                   SourceObject* source) {
+  const std::optional<Epoch> loss_epoch = find_possible_loss(delivery, source);
+  if (!loss_epoch) co_return;
+  const KeyPresence presence = co_await remote_.find_key(delivery.event.key());
+  if (presence != KeyPresence::kPresent) co_return;
+  if (source != nullptr) {
+    const CopyComparison comparison = co_await compare_copy(*source, remote_);
+    const bool has_new_tags = source->get_info().change_version.epoch >= *loss_epoch;
+    if (comparison.state == CopyState::kEqual ||
+        (comparison.state == CopyState::kHasOtherTags && has_new_tags)) {
+      co_return;
     }
   }
-  // A new sync may have accepted the loss, and needs its events.
-  co_await sync_.fetch_state();
-  co_return has_new_loss();
+  // A sync may have started, and then needs its events.
+  if (has_loss_after(delivery, sync_.get_state().start_epoch())) co_await sync_.fetch_state();
+  if (find_possible_loss(delivery, source)) throw LastCopyError();
 }
 
 Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delivery) {
@@ -73,11 +125,12 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
                .may_be_equal = delivery.may_be_repeat || delivery.failure_count > 0 ||
                                delivery.event.is_recheck() || type == proto::FEED_COMPARE_KEY ||
                                type == proto::FEED_PUT_TAGS || type == proto::FEED_DELETE_TAGS};
-  copy.lease.get_end_time = [&] {
-    return consumer_.find_lease_end(delivery.id).value_or(TimePoint());
+  copy.lease.get_end_time = [&] { return get_write_deadline(delivery); };
+  copy.check_source = [&](SourceObject* source) {
+    return require_replaceable_copy(delivery, source);
   };
   DeliveryResult result;
-  ++active_count_;
+  const Reservation activity(active_count_, 1);
   try {
     if (type == proto::FEED_GAP) {
       co_await sync_.record_gap();
@@ -86,8 +139,7 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
       copy.is_from_sync = is_sync_event(delivery.event);
       copy.limits = sync_.get_state().key_limits();
       if (delivery.may_be_repeat) co_await copier_.abort_earlier_uploads(copy);
-      const bool is_skipped = co_await may_destroy_last_copy(delivery);
-      if (!is_skipped) co_await copier_.copy_key(copy);
+      if (!sync_.get_state().is_being_removed()) co_await copier_.copy_key(copy);
     }
   } catch (const std::runtime_error& error) {
     const auto* status_error = dynamic_cast<const StatusError*>(&error);
@@ -95,8 +147,12 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
         copy.lease.has_unknown_outcome ? proto::FEED_OUTCOME_UNKNOWN : proto::FEED_FAILED;
     result.is_destination_down = status_error != nullptr && !is_key_error(status_error->get_code());
     result.error = fmt::format("{}, for key {:?}", error.what(), copy.key);
+    // The replication is incomplete until a sync, which finds this key again.
+    if (dynamic_cast<const LastCopyError*>(&error) != nullptr &&
+        has_loss_after(delivery, sync_.get_state().start_epoch())) {
+      result = {};
+    }
   }
-  --active_count_;
   co_return result;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gateway/operations/native_metadata.h"
+#include "gateway/protocol/text.h"
 
 namespace picket::gateway {
 namespace {
@@ -23,6 +24,7 @@ std::optional<std::string> find_standard_header(const std::string& name, const s
       (is_content_header && std::ranges::count(kContentHeaders, header) == 0) ||
       header == kEncodedEntriesHeader || value.empty() || !is_printable ||
       value != trim_whitespace(value) ||
+      (header == "expires" && !parse_http_time(value)) ||  // MinIO would drop it.
       (header == "content-encoding" && value.find("aws-chunked") != std::string::npos)) {
     return std::nullopt;
   }
@@ -57,13 +59,16 @@ bool has_same_metadata(const ObjectInfo& info, bool is_picket, const FieldList& 
   if (is_picket) {
     return expected.get_value(kNativeMetadataHeader) == response.get_value(kNativeMetadataHeader);
   }
-  const auto is_stored = [&](const Field& field) {
-    return response.get_value(field.name) == field.value;
-  };
   const auto is_unexpected = [&](const Field& field) {
     return is_metadata_header(field.name) && !expected.contains(field.name);
   };
-  return std::ranges::all_of(expected, is_stored) && std::ranges::none_of(response, is_unexpected);
+  return contains_metadata(info, response) && std::ranges::none_of(response, is_unexpected);
+}
+
+bool contains_metadata(const ObjectInfo& info, const FieldList& response) {
+  return std::ranges::all_of(make_metadata_headers(info, false), [&](const Field& field) {
+    return response.get_value(field.name) == field.value;
+  });
 }
 
 std::string get_copy_etag(const ObjectInfo& info) {

@@ -11,6 +11,8 @@ namespace picket::gateway {
 FieldList make_metadata_headers(const ObjectInfo& info, bool is_picket);
 // Whether `response`, the headers of a copy, has the metadata of `info` and no other.
 bool has_same_metadata(const ObjectInfo& info, bool is_picket, const FieldList& response);
+// For another store, which may add defaults: whether `response` has the metadata of `info`.
+bool contains_metadata(const ObjectInfo& info, const FieldList& response);
 // An object without an etag gives its copy the ETag that S3 shows for it.
 std::string get_copy_etag(const ObjectInfo& info);
 // Returns the value of x-amz-tagging.

@@ -79,11 +79,17 @@ Task<bool> compare_tags(RemoteBucket& remote, const ObjectInfo& info, const Fiel
 
 }  // namespace
 
-Task<> require_attributes(const ObjectInfo& info, RemoteBucket& remote) {
+Task<bool> read_back_copy(const ObjectInfo& info, const std::string& etag, RemoteBucket& remote) {
   const ByteRange no_range;
   const HttpResponse response = co_await stat_copy(remote, info.key, no_range);
-  if (has_same_attributes(info, remote.is_picket(), response)) co_return;
-  throw_error(StatusCode::kInvalidArgument, "the destination drops the body or the metadata");
+  const FieldList& headers = response.headers;
+  if (!response.is_success() || get_object_size(headers) != fmt::to_string(info.size) ||
+      remove_quotes(headers.get_value("etag")) != remove_quotes(etag)) {
+    throw_error(StatusCode::kInvalidArgument,
+                "the destination has accepted the object, but a HEAD got {} without it",
+                response.status);
+  }
+  co_return contains_metadata(info, headers);
 }
 
 Task<> require_tags(const ObjectInfo& info, RemoteBucket& remote) {
@@ -92,7 +98,7 @@ Task<> require_tags(const ObjectInfo& info, RemoteBucket& remote) {
   if (!has_same_tags) throw_error(StatusCode::kInvalidArgument, "the destination drops the tags");
 }
 
-Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
+Task<CopyComparison> compare_copy(SourceObject& source, RemoteBucket& remote) {
   const ObjectInfo& info = source.get_info();
   const ByteRange first_range{0, std::min(info.size, kMaxDigestBytes)};
   HttpResponse response = co_await stat_copy(remote, info.key, first_range);
@@ -102,7 +108,7 @@ Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
   const bool is_picket = remote.is_picket();
   if (!has_same_attributes(info, is_picket, response) ||
       (is_picket && is_printable_etag(expected_etag) && etag != expected_etag)) {
-    co_return CopyState::kDifferent;
+    co_return CopyComparison();
   }
   bool has_same_bytes = false;
   if (PICKET_WEAKENED("replica_compared_by_etag")) {
@@ -112,9 +118,10 @@ Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote) {
   } else {
     has_same_bytes = co_await compare_computed_etag(source, etag);
   }
-  if (!has_same_bytes) co_return CopyState::kDifferent;
+  if (!has_same_bytes) co_return CopyComparison();
   const bool has_same_tags = co_await compare_tags(remote, info, headers);
-  co_return has_same_tags ? CopyState::kEqual : CopyState::kHasOtherTags;
+  co_return CopyComparison{has_same_tags ? CopyState::kEqual : CopyState::kHasOtherTags,
+                           remote.find_age(response), headers.contains("x-amz-expiration")};
 }
 
 }  // namespace picket::gateway

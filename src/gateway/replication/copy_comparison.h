@@ -11,10 +11,17 @@ namespace picket::gateway {
 
 enum class CopyState : uint8_t { kDifferent, kHasOtherTags, kEqual };
 
+struct CopyComparison {
+  CopyState state = CopyState::kDifferent;
+  std::optional<Duration> copy_age;
+  bool has_expiry = false;  // A lifecycle rule of the destination applies to the copy.
+};
+
 // A copy that is absent, or that cannot be compared, is different. Throws StatusError.
-Task<CopyState> compare_copy(SourceObject& source, RemoteBucket& remote);
-// Fails unless the copy has the size and the metadata of `info`.
-Task<> require_attributes(const ObjectInfo& info, RemoteBucket& remote);
+Task<CopyComparison> compare_copy(SourceObject& source, RemoteBucket& remote);
+// For another store. Fails unless the copy has `etag` and the size of `info`, and returns whether
+// it also has the metadata.
+Task<bool> read_back_copy(const ObjectInfo& info, const std::string& etag, RemoteBucket& remote);
 // Fails unless the copy in another store has the tags of `info`.
 Task<> require_tags(const ObjectInfo& info, RemoteBucket& remote);
 

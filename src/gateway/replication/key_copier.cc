@@ -20,6 +20,23 @@ constexpr Duration kSlowPartTime = std::chrono::seconds(45);
 constexpr Duration kPutLimitLifetime = std::chrono::minutes(10);
 // With a key and the signature, this still fits in a gateway's limit for a request's header.
 constexpr size_t kMaxAttributeHeaderBytes = size_t{8} << 10;
+// It covers the whole seconds of HTTP's dates, and the offsets among the clocks of each site.
+constexpr Duration kMaxAgeError = std::chrono::seconds(5);
+constexpr Duration kRejectionLifetime = std::chrono::hours(1);
+constexpr size_t kMaxRejectionCount = 65'536;
+
+// Returns "a" and "a/b" for "a/b/c".
+std::vector<std::string> list_parent_keys(const std::string& key) {
+  std::vector<std::string> parent_keys;
+  for (size_t end = key.find('/', 1); end != std::string::npos; end = key.find('/', end + 1)) {
+    parent_keys.push_back(key.substr(0, end));
+  }
+  return parent_keys;
+}
+
+[[noreturn]] void throw_metadata_error() {
+  throw_error(StatusCode::kInvalidArgument, "the destination drops or changes the metadata");
+}
 
 [[noreturn]] void throw_nesting_error(const std::string& other_key) {
   throw_error(StatusCode::kInvalidArgument, "the destination cannot hold both this key and {:?}",
@@ -79,6 +96,7 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   std::optional<SourceObject> source =
       co_await SourceObject::find(runtime_, client_, bucket_, copy.key);
   const bool is_preserved = !is_key_renamed(copy.key, copy.limits);
+  if (is_preserved) co_await copy.check_source(source ? &*source : nullptr);
   if (!source) {
     if (is_preserved) co_await delete_copy(copy);
     co_return;
@@ -92,13 +110,28 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   co_await write_copy(copy, *source);
   // A parent that was created meanwhile may not have seen this copy.
   co_await require_no_parent(copy.key);
+  co_await require_no_remote_parent(copy.key);
 }
 
 Task<> KeyCopier::require_no_parent(const std::string& key) {
-  for (size_t end = key.find('/', 1); end != std::string::npos; end = key.find('/', end + 1)) {
-    const std::string parent_key = key.substr(0, end);
+  const std::vector<std::string> parent_keys = list_parent_keys(key);
+  for (const std::string& parent_key : parent_keys) {
     const auto parent = co_await SourceObject::find(runtime_, client_, bucket_, parent_key);
     if (parent) throw_nesting_error(parent_key);
+  }
+}
+
+// A listing of `key` itself would prove nothing, because MinIO answers that from the object.
+Task<> KeyCopier::require_no_remote_parent(const std::string& key) {
+  if (PICKET_WEAKENED("replica_hidden_by_marker")) co_return;
+  const std::vector<std::string> parent_keys = list_parent_keys(key);
+  for (const std::string& parent_key : parent_keys) {
+    const KeyPresence presence = co_await remote_.find_key(parent_key);
+    if (presence == KeyPresence::kPresent) throw_nesting_error(parent_key);
+    if (presence == KeyPresence::kAbsent) continue;
+    throw_error(StatusCode::kInvalidArgument,
+                "the destination does not list this key until you remove its versions of {:?}",
+                parent_key);
   }
 }
 
@@ -111,11 +144,25 @@ Task<> KeyCopier::require_no_child(const std::string& key) {
   if (!page.keys.empty()) throw_nesting_error(page.keys.front());
 }
 
+// Lifecycle rules count from the last upload, even if that had the same bytes.
+bool KeyCopier::needs_new_age(const KeyCopy& copy, const ObjectInfo& info,
+                              const CopyComparison& comparison) const {
+  // After a failover, the source's objects are newer than the destination's even if they are their
+  // copies. A sync must not send them all again without need.
+  if (!comparison.copy_age || (copy.is_from_sync && !comparison.has_expiry) ||
+      PICKET_WEAKENED("replica_keeps_old_age")) {
+    return false;
+  }
+  return *comparison.copy_age > runtime_.get_wall_time() - info.modified_time + kMaxAgeError;
+}
+
 Task<> KeyCopier::write_copy(KeyCopy& copy, SourceObject& source) {
-  CopyState state = CopyState::kDifferent;
-  if (copy.may_be_equal) state = co_await compare_copy(source, remote_);
-  if (state == CopyState::kEqual) co_return;
   const ObjectInfo& info = source.get_info();
+  CopyComparison comparison;
+  if (copy.may_be_equal) comparison = co_await compare_copy(source, remote_);
+  const CopyState state =
+      needs_new_age(copy, info, comparison) ? CopyState::kDifferent : comparison.state;
+  if (state == CopyState::kEqual) co_return;
   // F8: PutObjectTagging has a body, so another store gets new tags with the whole object.
   const bool sends_object_for_tags =
       copy.is_picket ? copy.is_from_sync
@@ -130,6 +177,14 @@ Task<> KeyCopier::write_copy(KeyCopy& copy, SourceObject& source) {
 
 Task<> KeyCopier::write_foreign_copy(KeyCopy& copy, SourceObject& source, CopyState state) {
   const ObjectInfo& info = source.get_info();
+  if (runtime_.get_time() >= rejection_end_time_) {
+    rejected_versions_.clear();
+    rejection_end_time_ = runtime_.get_time() + kRejectionLifetime;
+  }
+  if (const auto rejected = rejected_versions_.find(copy.key);
+      rejected != rejected_versions_.end() && rejected->second == info.version) {
+    throw_metadata_error();
+  }
   try {
     co_await send_object(copy, source);
   } catch (const ResponseError& error) {
@@ -142,8 +197,11 @@ Task<> KeyCopier::write_foreign_copy(KeyCopy& copy, SourceObject& source, CopySt
   }
   if (copy.omits_tags) co_await send_object(copy, source);
   if (PICKET_WEAKENED("replica_copy_not_read_back")) co_return;
-  // A store that maps keys to paths may create only a directory.
-  if (copy.key.ends_with('/')) co_await require_attributes(info, remote_);
+  const bool has_metadata = co_await read_back_copy(info, copy.stored_etag, remote_);
+  if (!has_metadata) {
+    if (rejected_versions_.size() < kMaxRejectionCount) rejected_versions_[copy.key] = info.version;
+    throw_metadata_error();
+  }
   if (!info.tags.empty()) co_await require_tags(info, remote_);
 }
 
@@ -156,14 +214,22 @@ Task<bool> KeyCopier::send_object(KeyCopy& copy, SourceObject& source) {
   return is_multipart ? upload_copy(copy, source) : put_copy(copy, source);
 }
 
+// For an absent key, another store may delete "a" instead of "a/" or the reverse, or add a marker
+// that hides "a/b".
 Task<> KeyCopier::delete_copy(KeyCopy& copy) {
+  const bool needs_lookups = !copy.is_picket && !PICKET_WEAKENED("replica_deletes_absent_key");
+  if (needs_lookups) {
+    const KeyPresence presence = co_await remote_.find_key(copy.key);
+    if (presence != KeyPresence::kPresent) co_return;
+  }
   HttpRequest request = remote_.make_request("DELETE", copy.key);
   const HttpResponse response = co_await remote_.send_write(request, copy.lease);
-  if (response.is_success() || is_invalid_key_error(response) ||
-      find_response_text(response, "Code") == "NoSuchKey") {
-    co_return;
-  }
   remote_.require_success(request, response);
+  if (!needs_lookups) co_return;
+  const KeyPresence presence = co_await remote_.find_key(copy.key);
+  if (presence != KeyPresence::kPresent) co_return;
+  throw_error(StatusCode::kInvalidArgument,
+              "the destination has accepted the delete, but keeps the object");
 }
 
 bool KeyCopier::add_attributes(FieldList& headers, const KeyCopy& copy,
@@ -172,8 +238,10 @@ bool KeyCopier::add_attributes(FieldList& headers, const KeyCopy& copy,
   std::string tags = format_tagging_header(info.tags);
   size_t byte_count = tags.size() + info.etag.size() * 2;
   for (const Field& header : headers) byte_count += header.value.size();
-  if (tags.empty() || copy.omits_tags || (copy.is_picket && byte_count > kMaxAttributeHeaderBytes))
-    return false;
+  // Picket keeps the tags of an upload in one more entry of its metadata.
+  const bool exceeds_limit =
+      byte_count > kMaxAttributeHeaderBytes || info.metadata.size() + 1 >= kMaxMetadataEntryCount;
+  if (tags.empty() || copy.omits_tags || (copy.is_picket && exceeds_limit)) return false;
   headers.add_field("x-amz-tagging", std::move(tags));
   return true;
 }
@@ -207,6 +275,7 @@ Task<bool> KeyCopier::put_copy(KeyCopy& copy, SourceObject& source) {
     const HttpResponse response = co_await remote_.send_write(request, copy.lease);
     window_->record_request(byte_count, start_time, kSlowPutTime);
     remote_.require_success(request, response);
+    copy.stored_etag = response.headers.get_value("etag");
   } catch (const StatusError&) {
     if (runtime_.get_time() < request.deadline) throw;
     window_->record_request(byte_count, start_time, kSlowPutTime);
@@ -231,6 +300,11 @@ Task<> KeyCopier::put_tags(KeyCopy& copy, const Tags& tags) {
 
 Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source, const SourceRange* body) {
   const ObjectInfo& info = source.get_info();
+  if (!copy.is_picket && copy.key.ends_with('/') && (copy.limits & kDirectoryBodySupport) == 0 &&
+      !PICKET_WEAKENED("replica_uploads_directory_body")) {
+    throw_error(StatusCode::kInvalidArgument,
+                "the destination is not known to hold a body under a key that ends with '/'");
+  }
   PartLayout layout = co_await source.plan_parts();
   PICKET_CHECK(body == nullptr || layout.ranges.size() == 1);
   Upload upload{copy, source, std::move(layout), body};
@@ -291,9 +365,7 @@ Task<std::string> KeyCopier::upload_part(Upload& upload, size_t index) {
   }
   SourceRange body = upload.body != nullptr ? *upload.body : SourceRange();
   if (upload.body == nullptr) body = co_await upload.source.read_range(range);
-  HttpRequest request = remote_.make_request("PUT", upload.copy.key);
-  request.head.query.add_field("partNumber", fmt::to_string(index + 1));
-  request.head.query.add_field("uploadId", upload.id);
+  HttpRequest request = remote_.make_part_request(upload.copy.key, upload.id, index + 1);
   set_body(request, std::move(body));
   const TimePoint start_time = runtime_.get_time();
   const HttpResponse response = co_await remote_.send_request(request);
@@ -303,19 +375,11 @@ Task<std::string> KeyCopier::upload_part(Upload& upload, size_t index) {
 }
 
 Task<> KeyCopier::complete_upload(Upload& upload, bool has_checksum) {
-  XmlWriter document("CompleteMultipartUpload");
-  for (size_t index = 0; index < upload.etags.size(); ++index) {
-    document.open_element("Part")
-        .add_number("PartNumber", index + 1)
-        .add_element("ETag", upload.etags[index])
-        .close_element();
-  }
-  HttpRequest request = remote_.make_request("POST", upload.copy.key);
-  request.head.query.add_field("uploadId", upload.id);
-  request.body = {Buffer::from_string(document.finish_document())};
+  HttpRequest request = remote_.make_completion_request(upload.copy.key, upload.id, upload.etags);
   add_body_attributes(request, upload.copy, upload.source.get_info(), has_checksum);
   const HttpResponse response = co_await remote_.send_write(request, upload.copy.lease);
   remote_.require_success(request, response);
+  upload.copy.stored_etag = find_response_text(response, "ETag").value_or("");
 }
 
 }  // namespace picket::gateway

@@ -19,6 +19,10 @@ struct KeyCopy {
   bool omits_tags = false;  // The destination has refused the object with its tags.
   KeyLimits limits = 0;
   WriteLease lease;
+  // Runs after each read of the key's state, which is null for an absent key. It throws if that
+  // state must not be sent.
+  std::function<Task<>(SourceObject*)> check_source;
+  std::string stored_etag;  // In the response to the last write of the object.
 };
 
 class KeyCopier {
@@ -35,10 +39,13 @@ class KeyCopier {
  private:
   Task<> copy_present_state(KeyCopy& copy);
   Task<> write_copy(KeyCopy& copy, SourceObject& source);
+  [[nodiscard]] bool needs_new_age(const KeyCopy& copy, const ObjectInfo& info,
+                                   const CopyComparison& comparison) const;
   // For a store that is not Picket. If that refuses the tags, it still gets the bytes, and the call
   // fails.
   Task<> write_foreign_copy(KeyCopy& copy, SourceObject& source, CopyState state);
   Task<> require_no_parent(const std::string& key);
+  Task<> require_no_remote_parent(const std::string& key);
   Task<> require_no_child(const std::string& key);
   Task<> delete_copy(KeyCopy& copy);
   // These three return whether the request also carried the tags.
@@ -64,6 +71,10 @@ class KeyCopier {
   // Until `limit_end_time_`, Picket gets a larger object as parts, which have no deadline.
   uint64_t put_limit_bytes_ = 0;
   TimePoint limit_end_time_;
+  // The version of each key whose metadata the store has dropped. Until `rejection_end_time_`, a
+  // retry does not send it again, which could add a version at the store each time.
+  std::map<std::string, Version> rejected_versions_;
+  TimePoint rejection_end_time_;
 };
 
 }  // namespace picket::gateway

@@ -20,7 +20,10 @@ constexpr auto kPatterns = std::to_array<KeyPattern>({{kEmptySegmentLimit, "//",
                                                       {16, "/../", "/a/../b"},
                                                       {32, "\\", "/a\\b"},
                                                       // MinIO's name for the key "a/".
-                                                      {64, "__XLDIR__/", "/a__XLDIR__"}});
+                                                      {64, "__XLDIR__/", "/a__XLDIR__"},
+                                                      // SeaweedFS's own directories.
+                                                      {128, "/.uploads/", "/.uploads/a"},
+                                                      {256, ".versions/", "/a.versions/b"}});
 
 // Leaves no version behind, if the key may destroy versions.
 Task<> delete_probe(RemoteBucket& remote, const std::string& key, const std::string& version_id) {
@@ -56,6 +59,45 @@ Task<bool> holds_keys(RemoteBucket& remote, const std::string& prefix,
       (keys.front().starts_with(prefix) ? page.keys == keys : page.keys.empty());
 }
 
+Task<> probe_limit(RemoteBucket& remote, std::string prefix, std::vector<std::string> keys,
+                   KeyLimits limit, KeyLimits& limits) {
+  const bool is_held = co_await holds_keys(remote, prefix, keys);
+  if (!is_held) limits |= limit;
+}
+
+// Returns the response to the completion.
+Task<HttpResponse> upload_probe(RemoteBucket& remote, const std::string& key,
+                                const std::string& upload_id) {
+  HttpRequest part = remote.make_part_request(key, upload_id, 1);
+  part.body = {Buffer::from_string("probe")};
+  const HttpResponse response = co_await remote.send_request(part);
+  if (!response.is_success()) co_return response;
+  const std::vector<std::string> etags{std::string(response.headers.get_value("etag"))};
+  HttpRequest completion = remote.make_completion_request(key, upload_id, etags);
+  co_return co_await remote.send_request(completion);
+}
+
+// A body is sent as a multipart upload. SeaweedFS stores that of "a/" as "a/a".
+Task<> probe_directory_body(RemoteBucket& remote, std::string prefix, KeyLimits& limits) {
+  const std::string key = prefix + "/a/";
+  const FieldList no_headers;
+  std::string upload_id;
+  try {
+    upload_id = co_await remote.create_upload(key, no_headers);
+  } catch (const ResponseError&) {
+    co_return;
+  }
+  const HttpResponse response = co_await upload_probe(remote, key, upload_id);
+  if (!response.is_success()) co_await remote.abort_upload(key, upload_id);
+  const std::string no_token;
+  const RemotePage page = co_await remote.list_keys(no_token, 2, prefix);
+  if (response.is_success() && page.keys == std::vector{key}) limits |= kDirectoryBodySupport;
+  const std::string version_id(response.headers.get_value("x-amz-version-id"));
+  for (const std::string& stored_key : page.keys) {
+    co_await delete_probe(remote, stored_key, version_id);
+  }
+}
+
 }  // namespace
 
 Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote) {
@@ -68,11 +110,12 @@ Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote) {
     probes[pattern.limit] = {fmt::format("{}-{}-{}", name, pattern.limit, pattern.example)};
   }
   KeyLimits limits = 0;
-  for (const auto& probe : probes) {
-    const std::string prefix = fmt::format("{}-{}-", name, probe.first);
-    const bool is_held = co_await holds_keys(remote, prefix, probe.second);
-    if (!is_held) limits |= probe.first;
+  std::vector<Task<>> tasks;
+  for (const auto& [limit, keys] : probes) {
+    tasks.push_back(probe_limit(remote, fmt::format("{}-{}-", name, limit), keys, limit, limits));
   }
+  tasks.push_back(probe_directory_body(remote, name + "-0-", limits));
+  co_await wait_for_all(tasks);
   co_return limits;
 }
 

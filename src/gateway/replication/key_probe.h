@@ -13,6 +13,8 @@ namespace picket::gateway {
 using KeyLimits = uint32_t;
 // The store cannot hold both "a" and "a/b".
 inline constexpr KeyLimits kNestedKeyLimit = 1;
+// This bit is no limit: the store has been seen to hold a key such as "a/" with a body.
+inline constexpr KeyLimits kDirectoryBodySupport = 1U << 16;
 
 // Throws StatusError.
 Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote);

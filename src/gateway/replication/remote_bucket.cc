@@ -7,6 +7,7 @@
 #include "config/config_file.h"
 #include "config/status_error.h"
 #include "gateway/operations/replica_requests.h"
+#include "gateway/protocol/xml.h"
 
 namespace picket::gateway {
 namespace {
@@ -34,6 +35,25 @@ pugi::xml_node parse_response(const HttpResponse& response, pugi::xml_document& 
 std::string parse_listed_key(const pugi::xml_node& root, const std::string& text) {
   return std::string_view(root.child_value("EncodingType")) == "url" ? decode_uri(text, false)
                                                                      : text;
+}
+
+uint64_t parse_cluster_id(const HttpResponse& response) {
+  return parse_unsigned<uint64_t>(response.headers.get_value(kClusterIdHeader)).value_or(0);
+}
+
+bool has_s3_form(const HttpRequest& request, const HttpResponse& response) {
+  const Request& head = request.head;
+  if (response.is_success()) {
+    if (head.method == "DELETE") return response.status == 204;
+    if (head.method == "PUT" || head.method == "HEAD" || head.headers.contains("range")) {
+      return response.headers.contains("etag");
+    }
+  }
+  pugi::xml_document document;
+  const pugi::xml_node root = parse_response(response, document);
+  return std::ranges::any_of(
+      std::to_array<const char*>({"Code", "IsTruncated", "UploadId", "ETag", "TagSet"}),
+      [&](const char* name) { return !root.child(name).empty(); });
 }
 
 // Any other error may come from a proxy that has passed the request on.
@@ -84,6 +104,30 @@ HttpRequest RemoteBucket::make_request(std::string_view method, std::string_view
   return request;
 }
 
+HttpRequest RemoteBucket::make_part_request(std::string_view key, const std::string& upload_id,
+                                            size_t part_number) const {
+  HttpRequest request = make_request("PUT", key);
+  request.head.query.add_field("partNumber", fmt::to_string(part_number));
+  request.head.query.add_field("uploadId", upload_id);
+  return request;
+}
+
+HttpRequest RemoteBucket::make_completion_request(std::string_view key,
+                                                  const std::string& upload_id,
+                                                  const std::vector<std::string>& etags) const {
+  XmlWriter document("CompleteMultipartUpload");
+  for (size_t index = 0; index < etags.size(); ++index) {
+    document.open_element("Part")
+        .add_number("PartNumber", index + 1)
+        .add_element("ETag", etags[index])
+        .close_element();
+  }
+  HttpRequest request = make_request("POST", key);
+  request.head.query.add_field("uploadId", upload_id);
+  request.body = {Buffer::from_string(document.finish_document())};
+  return request;
+}
+
 WallSeconds RemoteBucket::get_remote_time(TimePoint time) const {
   if (!clock_ || PICKET_WEAKENED("replica_expiry_by_local_clock")) {
     return std::chrono::floor<seconds>(runtime_.get_wall_time() + (time - runtime_.get_time()));
@@ -98,6 +142,23 @@ void RemoteBucket::presign_request(HttpRequest& request, WallSeconds last_second
                           last_second - kSignatureLifetime, kSignatureLifetime);
 }
 
+std::optional<Duration> RemoteBucket::find_age(const HttpResponse& response) const {
+  const auto time = parse_http_time(response.headers.get_value("last-modified"));
+  if (!time) return std::nullopt;
+  return get_remote_time(runtime_.get_time()) - *time;
+}
+
+bool RemoteBucket::is_store_response(const HttpRequest& request,
+                                     const HttpResponse& response) const {
+  if (PICKET_WEAKENED("replica_trusts_any_response")) return true;
+  const bool is_picket = response.headers.contains(kReplicationHeader);
+  // Picket adds its headers only after it has authenticated the request.
+  if (expected_cluster_id_ != 0 && (is_picket || response.is_success())) {
+    return parse_cluster_id(response) == expected_cluster_id_;
+  }
+  return is_picket || has_s3_form(request, response);
+}
+
 Task<Result<HttpResponse>> RemoteBucket::exchange_messages(const HttpRequest& request) {
   Result<HttpResponse> response = co_await client_.send_request(request);
   if (!response.ok()) co_return response;
@@ -105,12 +166,21 @@ Task<Result<HttpResponse>> RemoteBucket::exchange_messages(const HttpRequest& re
       runtime_.get_time() - *identification_time_ > kFailureCheckInterval) {
     identification_time_.reset();
   }
+  if (!is_store_response(request, *response)) {
+    const uint64_t cluster_id = parse_cluster_id(*response);
+    if (!response->is_success() && cluster_id == 0) co_return response;
+    identification_time_.reset();
+    co_return Status(
+        StatusCode::kOutcomeUnknown,
+        fmt::format("{} {}", describe_failure(request, *response).message(),
+                    cluster_id == 0 ? "from a server that is not the destination's store"
+                                    : "from another cluster: run `picket replication sync`"));
+  }
   if (const auto time = parse_http_time(response->headers.get_value("date"))) {
     clock_ = {*time, runtime_.get_time()};
     if (response->is_success()) {
       is_picket_ = response->headers.contains(kReplicationHeader);
-      cluster_id_ =
-          parse_unsigned<uint64_t>(response->headers.get_value(kClusterIdHeader)).value_or(0);
+      cluster_id_ = parse_cluster_id(*response);
       identification_time_ = runtime_.get_time();
     }
   }
@@ -206,6 +276,28 @@ Task<RemotePage> RemoteBucket::list_keys(const std::string& token, uint32_t limi
   co_return page;
 }
 
+// The response to a HEAD has no error code, so its 404 may be a proxy's.
+Task<KeyPresence> RemoteBucket::find_key(const std::string& key) {
+  if (key.ends_with('/')) {
+    // A store that maps keys to paths may answer for the directory, or for the key without the '/'.
+    const std::string no_token;
+    const RemotePage page = co_await list_keys(no_token, 1, key);
+    co_return std::ranges::count(page.keys, key) > 0 ? KeyPresence::kPresent : KeyPresence::kAbsent;
+  }
+  HttpRequest request = make_request("GET", key);
+  request.head.headers.add_field("range", "bytes=0-0");
+  const HttpResponse response = co_await send_request(request);
+  const std::string code = find_response_text(response, "Code").value_or("");
+  if (code == "NoSuchKey" || is_invalid_key_error(response)) {
+    co_return response.headers.get_value("x-amz-delete-marker") == "true"
+        ? KeyPresence::kDeleteMarker
+        : KeyPresence::kAbsent;
+  }
+  // These are the answers for an empty object, and for an archived one.
+  if (response.status != 416 && code != "InvalidObjectState") require_success(request, response);
+  co_return KeyPresence::kPresent;
+}
+
 Task<std::string> RemoteBucket::create_upload(const std::string& key, const FieldList& headers) {
   HttpRequest request = make_request("POST", key);
   request.head.query.add_field("uploads", "");
@@ -280,9 +372,7 @@ Task<> RemoteBucket::check_upload_abort(const std::string& key) {
   const FieldList no_headers;
   const std::string upload_id = co_await create_upload(key, no_headers);
   co_await abort_all_uploads(key);
-  HttpRequest request = make_request("PUT", key);
-  request.head.query.add_field("partNumber", "1");
-  request.head.query.add_field("uploadId", upload_id);
+  HttpRequest request = make_part_request(key, upload_id, 1);
   request.body = {Buffer::from_string("probe")};
   const HttpResponse response = co_await send_request(request);
   if (response.status == 404) co_return;

@@ -8,6 +8,9 @@
 // Another store checks the expiry only when the header arrives, and would accept a late body. So a
 // request that changes its objects either has no body, or completes a multipart upload, which the
 // key's next delivery aborts first.
+//
+// F10: a load balancer may answer instead of the store, even with a 2xx status. So a success counts
+// only if it has the destination's cluster id or, from another store, the form that S3 specifies.
 #pragma once
 
 #include <functional>
@@ -41,6 +44,8 @@ struct RemotePage {
   std::string next_token;  // Empty on the last page.
 };
 
+enum class KeyPresence : uint8_t { kAbsent, kDeleteMarker, kPresent };
+
 // Returns the text of a child of the root element of the response's body, if there is one.
 std::optional<std::string> find_response_text(const HttpResponse& response, const char* name);
 // Whether the destination has answered that no object can have the request's key.
@@ -54,11 +59,21 @@ class RemoteBucket {
 
   // An empty `key` addresses the bucket.
   [[nodiscard]] HttpRequest make_request(std::string_view method, std::string_view key) const;
+  // The caller adds the body.
+  [[nodiscard]] HttpRequest make_part_request(std::string_view key, const std::string& upload_id,
+                                              size_t part_number) const;
+  [[nodiscard]] HttpRequest make_completion_request(std::string_view key,
+                                                    const std::string& upload_id,
+                                                    const std::vector<std::string>& etags) const;
   // Learns the destination's time and kind, unless a recent response has shown them.
   Task<> identify_server();
   [[nodiscard]] bool is_picket() const { return is_picket_; }
   // 0 for another store.
   [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
+  // Unless `cluster_id` is 0, only that cluster's responses count from now on.
+  void expect_cluster(uint64_t cluster_id) { expected_cluster_id_ = cluster_id; }
+  // The time since the Last-Modified of `response`, by the destination's clock.
+  [[nodiscard]] std::optional<Duration> find_age(const HttpResponse& response) const;
 
   // For a request that changes no object. Returns a response with any status.
   Task<HttpResponse> send_request(HttpRequest& request);
@@ -69,6 +84,8 @@ class RemoteBucket {
 
   Task<RemotePage> list_keys(const std::string& token, uint32_t limit,
                              std::string_view prefix = {});
+  // Of exactly `key`. It fails unless the store itself has answered.
+  Task<KeyPresence> find_key(const std::string& key);
   // Returns the upload's id.
   Task<std::string> create_upload(const std::string& key, const FieldList& headers);
   // It does not fail, because the destination's own expiry also removes the upload.
@@ -90,6 +107,8 @@ class RemoteBucket {
 
   [[nodiscard]] WallSeconds get_remote_time(TimePoint time) const;
   void presign_request(HttpRequest& request, WallSeconds last_second);
+  [[nodiscard]] bool is_store_response(const HttpRequest& request,
+                                       const HttpResponse& response) const;
   Task<Result<HttpResponse>> exchange_messages(const HttpRequest& request);
   [[nodiscard]] Status describe_failure(const HttpRequest& request,
                                         const HttpResponse& response) const;
@@ -101,6 +120,7 @@ class RemoteBucket {
   std::optional<ClockSample> clock_;
   bool is_picket_ = false;
   uint64_t cluster_id_ = 0;
+  uint64_t expected_cluster_id_ = 0;
   std::optional<TimePoint> identification_time_;
 };
 

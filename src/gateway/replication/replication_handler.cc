@@ -24,12 +24,13 @@ class ReplicationHandler final : public DeliveryHandler {
   }
 
  private:
-  // Replaces one whose destination has changed.
+  // Replaces one whose destination, or whose bucket's name, has changed.
   Result<BucketReplication*> find_replication(const BucketSubscription& subscription) {
     const Result<std::shared_ptr<Destination>> destination = owner_.find_destination(subscription);
     const auto entry = replications_.find(subscription.id);
     if (entry != replications_.end()) {
-      if (destination.ok() && &entry->second->get_destination() == destination->get()) {
+      if (destination.ok() && &entry->second->get_destination() == destination->get() &&
+          entry->second->get_bucket_name() == subscription.bucket_name) {
         return entry->second.get();
       }
       stop_replication(entry);

@@ -9,6 +9,7 @@ namespace picket {
 namespace {
 
 constexpr size_t kMaxStateBytes = size_t{16} << 10;
+constexpr const char* kRebuildError = "the monitors have been rebuilt";
 
 Status make_removal_error() { return {StatusCode::kNotFound, "the replication has been removed"}; }
 
@@ -17,19 +18,29 @@ bool needs_new_sync(const proto::ReplicationState& state, const std::string& url
          (state.phase() != proto::SYNC_CHECK && state.checked_url() != url);
 }
 
-std::string describe_incompleteness(const proto::ReplicationState& state, bool needs_sync) {
-  if (!needs_sync) {
+// A gateway's `error` may have object keys.
+std::string describe_incompleteness(const proto::ReplicationState& state,
+                                    const std::string& error) {
+  if (state.is_being_removed()) return "it has stopped: finish `picket replication remove`";
+  if (!state.needs_sync()) {
     if (state.phase() == proto::SYNC_FINISHED) return "";
-    return state.error().empty() ? "its sync is running" : "its sync is failing: " + state.error();
+    if (!error.empty()) return "its sync is failing: " + error;
+    if (state.protection_epoch() == 0) return "its sync is running";
+    return "its sync is running, and keeps each copy that may be the only one of a lost object: "
+           "copy back the keys that stay in `picket replication pending`, or delete them at the "
+           "destination";
+  }
+  if (state.error() == kRebuildError) {
+    return state.error() +
+           ": if it was removed after their backup, run `picket replication remove --force`, and "
+           "otherwise `picket replication sync --overwrite`";
   }
   if (state.has_source_loss()) {
-    return "the source may have lost objects: restore them from the destination, then run `picket "
-           "replication sync --overwrite`";
+    return "the source may have lost objects: run `picket replication sync`, which keeps their "
+           "copies and names them";
   }
   std::string cause = "the destination's URL has changed";
-  if (state.phase() == proto::SYNC_NONE) {
-    cause = state.error().empty() ? "no sync has started" : state.error();
-  }
+  if (state.phase() == proto::SYNC_NONE) cause = error.empty() ? "no sync has started" : error;
   return cause + ": run `picket replication sync`";
 }
 
@@ -44,7 +55,7 @@ proto::ReplicationState describe_state(const Draft& draft, const Subscription& s
       std::max(state.start_epoch(), to_number(subscription.creation_epoch));
   if (to_number(draft.get_map().epoch) > start_epoch + kRebuildEpochGap / 2) {
     state.set_phase(proto::SYNC_NONE);
-    state.set_error("the monitors have been rebuilt");
+    state.set_error(kRebuildError);
   }
   state.set_has_source_loss(to_number(subscription.gap_epoch) > start_epoch);
   const auto destination = tables.destinations.find(subscription.destination);
@@ -53,7 +64,7 @@ proto::ReplicationState describe_state(const Draft& draft, const Subscription& s
                                          : destination->second;
   state.set_destination_checksum(compute_checksum(record.SerializeAsString()));
   state.set_needs_sync(needs_new_sync(state, record.url()));
-  state.set_incomplete_reason(describe_incompleteness(state, state.needs_sync()));
+  state.set_incomplete_reason(describe_incompleteness(state, state.error()));
   return state;
 }
 
@@ -89,6 +100,10 @@ CommandResult change_replication(Draft& draft, proto::ReplicationState state) {
     removal.set_subscription(to_number(removed_id));
     draft.put_replication(removal);
   }
+  // F8: a gateway then reads the state again before its next delivery.
+  if (state.is_being_removed()) {
+    draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
+  }
   state.set_revision(state.revision() + 1);
   state.clear_incomplete_reason();
   draft.put_replication(state);
@@ -101,10 +116,13 @@ void add_replication_status(const Draft& draft, proto::ClusterStatus& status) {
     if (!subscription.is_replication()) continue;
     const proto::ReplicationState state = describe_state(draft, subscription);
     feed.set_incomplete_reason(state.incomplete_reason());
-    if (!state.needs_sync() && state.error().empty()) continue;
+    if (!state.needs_sync() && state.error().empty() && state.protection_epoch() == 0) continue;
+    // The status page shows the problems without authentication.
+    const std::string reason = describe_incompleteness(
+        state, state.error().empty() ? "" : "`picket feed status` shows the cause");
     status.add_problems(fmt::format("the replication of bucket {:?} to {}/{} is incomplete: {}",
                                     feed.bucket(), subscription.destination,
-                                    subscription.remote_bucket, state.incomplete_reason()));
+                                    subscription.remote_bucket, reason));
   }
 }
 

@@ -2,138 +2,21 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "client/feed/feed_calls.h"
 #include "config/status_error.h"
 #include "gateway/configuration/bucket_document.h"
-#include "gateway/replication/bucket_replication.h"
 #include "support/random.h"
-#include "unit/client/version_calls.h"
-#include "unit/client_cluster/cluster_fixture.h"
-#include "unit/gateway_cluster/simulated_store.h"
+#include "unit/gateway_cluster/replication_fixture.h"
 
 namespace picket::gateway {
+
+TEST_P(ReplicationRule, Holds) { EXPECT_TRUE(GetParam().run()); }
+
+TEST_P(ReplicationRule, IsNeeded) {
+  test_hooks.weakened_rule = GetParam().rule;
+  EXPECT_FALSE(GetParam().run());
+}
+
 namespace {
-
-using namespace std::chrono_literals;
-using Bodies = std::map<std::string, std::string>;
-using Fate = SimulatedStore::Fate;
-
-constexpr size_t kMebibyte = size_t{1} << 20;
-
-struct ReplicatingGateway {
-  ReplicatingGateway(sim::SimulatedClient& simulated_client, SimulatedStore& store,
-                     const BucketSubscription& subscription, const proto::Destination& record)
-      : client(simulated_client),
-        consumer(FeedConsumer::create(client.get_core(),
-                                      {[](const BucketSubscription&) { return 8; },
-                                       [this](FeedDelivery delivery) {
-                                         tasks.push_back(deliver_event(std::move(delivery)));
-                                       }})),
-        replication(client.get_process(), client.get_core(), *consumer, subscription,
-                    std::make_shared<Destination>(record, store.create_client(client.get_process()),
-                                                  RequestSigner("id", "secret", "region")),
-                    {.id = owner_id}) {}
-
-  Task<> deliver_event(FeedDelivery delivery) {
-    const DeliveryResult result = co_await replication.deliver_event(delivery);
-    results.push_back(result);
-    consumer->finish_delivery(delivery.id, result.outcome, 500ms);
-  }
-
-  sim::SimulatedClient& client;
-  uint64_t owner_id = client.get_process().get_random() | 1;
-  std::unique_ptr<FeedConsumer> consumer;
-  BucketReplication replication;
-  std::deque<DeliveryResult> results;
-  std::deque<Task<>> tasks;
-};
-
-class Sites {
- public:
-  explicit Sites(uint64_t seed = 1, const sim::SettingValues& settings = {})
-      : cluster({.seed = seed, .group_count = 2, .settings = settings}) {
-    EXPECT_TRUE(cluster.start().ok());
-    sim::SimulatedClient& client = cluster.add_client();
-    calls.emplace(UploadCalls{{world, client.get_core(), sim::kBucket}});
-    store.start_time = client.get_process().get_wall_time() - world.get_time();
-  }
-
-  void create_replication(size_t gateway_count = 1) {
-    proto::AdminRequest request;
-    record.set_name("west");
-    record.set_url("http://store");
-    record.set_access_key("id");
-    record.set_secret("secret");
-    record.set_region("region");
-    record.add_buckets("*");
-    *request.mutable_put_destination() = record;
-    EXPECT_TRUE(cluster.get_admin().run_command(request).ok());
-    proto::SubscriptionChange change;
-    change.set_bucket(sim::kBucket);
-    change.set_kind(proto::SUBSCRIPTION_REPLICATION);
-    proto::Subscription& put = *change.add_puts();
-    put.set_name("west/copies");
-    put.set_kind(proto::SUBSCRIPTION_REPLICATION);
-    put.set_destination("west");
-    put.set_remote_bucket("copies");
-    ClientCore& core = cluster.get_admin().get_core();
-    EXPECT_TRUE(
-        run_call<Status>(world, [&](auto done) { change_subscriptions(core, change, done); }).ok());
-    subscription = list_subscriptions(core.get_map()).begin()->second;
-    while (gateways.size() < gateway_count) add_gateway();
-    start_sync();
-  }
-
-  void add_gateway() { gateways.emplace_back(cluster.add_client(), store, subscription, record); }
-
-  proto::ReplicationState get_state() {
-    proto::AdminRequest request;
-    request.set_get_replication(to_number(subscription.id));
-    const Result<proto::AdminResult> result = cluster.get_admin().run_command(request);
-    return result.ok() ? result->replication() : proto::ReplicationState();
-  }
-
-  void start_sync() {
-    proto::AdminRequest request;
-    proto::ReplicationState& state = *request.mutable_change_replication() = get_state();
-    state.set_phase(proto::SYNC_CHECK);
-    state.set_start_epoch(to_number(cluster.get_map().epoch));
-    state.clear_error();
-    EXPECT_TRUE(cluster.get_admin().run_command(request).ok());
-  }
-
-  // Returns whether the replication becomes complete, with no pending event.
-  bool wait_until_delivered(Duration timeout = 5min) {
-    for (const Duration end_time = world.get_time() + timeout; world.get_time() < end_time;) {
-      const auto backlog = run_call<Result<proto::FeedBacklog>>(world, [&](auto done) {
-        read_backlog(cluster.get_admin().get_core(), subscription.id, done);
-      });
-      const proto::ReplicationState state = get_state();
-      if (backlog.ok() && backlog->pending_count() == 0 && !backlog->has_gap() &&
-          state.revision() > 0 && state.incomplete_reason().empty()) {
-        return true;
-      }
-      world.run_for(200ms);
-    }
-    return false;
-  }
-
-  void put(const std::string& key, const std::string& body, const WriteOptions& options = {}) {
-    EXPECT_TRUE(calls->put(key, body, options).ok());
-  }
-
-  void set_store_down(bool is_down) {
-    store.choose_fate = [is_down](const auto&) { return is_down ? Fate::kRefused : Fate::kServed; };
-  }
-
-  sim::Cluster cluster;
-  sim::World& world = cluster.get_world();
-  SimulatedStore store{world};
-  std::optional<UploadCalls> calls;
-  proto::Destination record;
-  BucketSubscription subscription;
-  std::deque<ReplicatingGateway> gateways;
-};
 
 // Each scenario returns whether its outcome is right.
 
@@ -156,27 +39,11 @@ bool keeps_delete_after_late_put(Duration store_clock_offset) {
   return sites.store.bodies.empty();
 }
 
-// The store gets the header of the next write. Its sender is paused before it can abort an upload.
-void delay_next_body(Sites& sites, const std::function<void()>& change_source) {
-  sites.store.choose_fate = [](const HttpRequest& request) {
-    return is_object_write(request) ? Fate::kBodyDelayed : Fate::kServed;
-  };
-  change_source();
-  sites.store.get_latency = [&](const HttpRequest&) -> Duration {
-    return sites.store.delayed_requests.empty() ? 20ms : 24h;
-  };
-  EXPECT_TRUE(sites.world.run_until([&] { return !sites.store.delayed_requests.empty(); }, 1min));
-  sites.store.get_latency = [](const auto&) { return 20ms; };
-  sites.set_store_down(false);
-  sites.gateways.back().client.get_process().pause();
-  sites.add_gateway();
-}
-
 bool keeps_delete_after_late_body(bool replaces_primaries) {
   Sites sites;
   sites.create_replication();
   EXPECT_TRUE(sites.wait_until_delivered());
-  delay_next_body(sites, [&] { sites.put("key", "body"); });
+  sites.delay_next_body([&] { sites.put("key", "body"); });
   if (replaces_primaries) {
     for (sim::NodeServer& node : sites.cluster.get_nodes()) node.kill();
     for (sim::NodeServer& node : sites.cluster.get_nodes()) node.start();
@@ -194,7 +61,7 @@ bool keeps_tags_after_late_body() {
   sites.create_replication();
   EXPECT_TRUE(sites.wait_until_delivered());
   VersionCalls calls{*sites.calls};
-  delay_next_body(sites, [&] { EXPECT_TRUE(calls.set_tags("key", "", {{"a", "1"}}).ok()); });
+  sites.delay_next_body([&] { EXPECT_TRUE(calls.set_tags("key", "", {{"a", "1"}}).ok()); });
   EXPECT_TRUE(calls.set_tags("key", "", {{"a", "2"}}).ok());
   EXPECT_TRUE(sites.wait_until_delivered());
   sites.store.serve_delayed_requests();
@@ -339,19 +206,7 @@ bool keeps_copy_of_a_lost_object() {
   Sites sites;
   sites.create_replication();
   EXPECT_TRUE(sites.wait_until_delivered());
-  std::deque<sim::NodeServer>& nodes = sites.cluster.get_nodes();
-  nodes[2].pause();
-  sites.world.run_for(10s);
-  sites.put("lost", "body");
-  EXPECT_TRUE(sites.wait_until_delivered());
-  for (sim::NodeServer& node : nodes) node.kill();
-  for (const int index : {0, 1}) nodes[index].wipe_disk();
-  for (sim::NodeServer& node : nodes) node.start();
-  sites.world.run_for(20s);
-  proto::AdminRequest request;
-  request.mutable_accept_loss()->set_all(true);
-  EXPECT_TRUE(sites.cluster.get_admin().run_command(request).ok());
-  EXPECT_TRUE(sites.cluster.wait_until_clean());
+  sites.lose_writes([&] { sites.put("lost", "body"); });
   // As a sync does that has not heard of the loss.
   EXPECT_TRUE(run_call<Status>(sites.world, [&](auto done) {
                 enqueue_key(sites.cluster.get_admin().get_core(), sites.subscription.bucket_id,
@@ -405,7 +260,7 @@ bool refuses_second_replication_to_one_bucket() {
   BucketSubscription second = sites.subscription;
   second.id = SubscriptionId{to_number(second.id) + 1};
   const DestinationFinder find_destination = [&](const auto&) { return destination; };
-  Task<> check = check_target(process, sites.cluster.get_map(), second, remote, find_destination);
+  Task<> check = check_target(process, gateway.client.get_core(), second, remote, find_destination);
   PICKET_CHECK(sites.world.run_until([&] { return check.await_ready(); }, 1min));
   try {
     check.await_resume();
@@ -413,23 +268,6 @@ bool refuses_second_replication_to_one_bucket() {
     return error.get_code() == StatusCode::kAlreadyExists;
   }
   return false;
-}
-
-struct RuleScenario {
-  std::string rule;
-  std::function<bool()> run;
-};
-
-class ReplicationRule : public testing::TestWithParam<RuleScenario> {
- protected:
-  ~ReplicationRule() override { test_hooks.weakened_rule.clear(); }
-};
-
-TEST_P(ReplicationRule, Holds) { EXPECT_TRUE(GetParam().run()); }
-
-TEST_P(ReplicationRule, IsNeeded) {
-  test_hooks.weakened_rule = GetParam().rule;
-  EXPECT_FALSE(GetParam().run());
 }
 
 INSTANTIATE_TEST_SUITE_P(

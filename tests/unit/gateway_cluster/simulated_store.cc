@@ -24,6 +24,7 @@ class StoreClient final : public HttpClient {
     const SimulatedStore::Fate fate = store_.choose_fate(request);
     if (fate == SimulatedStore::Fate::kServed) co_return store_.serve_request(request);
     if (fate == SimulatedStore::Fate::kForbidden) co_return HttpResponse{.status = 403};
+    if (fate == SimulatedStore::Fate::kIntercepted) co_return store_.intercept_response;
     if (fate == SimulatedStore::Fate::kRefused) co_return Status(StatusCode::kUnavailable, "down");
     store_.delay_request(request, fate == SimulatedStore::Fate::kBodyDelayed);
     co_return Status(StatusCode::kOutcomeUnknown, "the connection was reset");
@@ -37,6 +38,15 @@ class StoreClient final : public HttpClient {
 
 HttpResponse make_document_response(XmlWriter& document) {
   return {.status = 200, .body = document.finish_document()};
+}
+
+HttpResponse make_absence_response(std::string_view code) {
+  XmlWriter document("Error");
+  return {.status = 404, .body = document.add_element("Code", code).finish_document()};
+}
+
+std::string compute_etag(const std::string& body) {
+  return encode_hex(compute_digest(Algorithm::kMd5, body));
 }
 
 }  // namespace
@@ -84,7 +94,16 @@ HttpResponse SimulatedStore::serve_request(const HttpRequest& request) {
   }
   response.headers.add_field("date", format_http_time(get_time()));
   if (is_picket) response.headers.add_field(std::string(kReplicationHeader), "1");
+  if (cluster_id != 0) {
+    response.headers.add_field(std::string(kClusterIdHeader), std::to_string(cluster_id));
+  }
   return response;
+}
+
+bool SimulatedStore::is_hidden(const std::string& key) const {
+  const std::string parent = key.substr(0, key.rfind('/'));
+  return hides_nested_keys && parent != key &&
+         (bodies.contains(parent) || delete_markers.contains(parent));
 }
 
 // A page of uploads has one entry.
@@ -93,7 +112,7 @@ HttpResponse SimulatedStore::serve_listing(const FieldList& query) const {
   const std::string_view prefix = query.get_value("prefix");
   if (!query.contains("uploads")) {
     for (const auto& [key, body] : bodies) {
-      if (key.starts_with(prefix))
+      if (key.starts_with(prefix) && !is_hidden(key))
         listing.open_element("Contents").add_element("Key", key).close_element();
     }
   } else if (lists_uploads) {
@@ -116,10 +135,47 @@ HttpResponse SimulatedStore::serve_tag_request(const Request& head, const std::s
   std::string& text = tags[key];
   if (head.method != "GET")
     text = format_tagging_header(parse_response_tags({.body = body}).value_or(Tags()));
+  if (head.method == "DELETE") return {.status = 204};
   const size_t separator = text.find('=');
   Tags tag_set;
   if (!text.empty()) tag_set[text.substr(0, separator)] = text.substr(separator + 1);
   return {.status = 200, .body = format_tagging(tag_set)};
+}
+
+HttpResponse SimulatedStore::serve_read(const Request& head, const std::string& key) const {
+  const auto object = bodies.find(key);
+  if (object == bodies.end()) {
+    HttpResponse response = make_absence_response("NoSuchKey");
+    if (head.method == "HEAD") response.body.clear();
+    if (delete_markers.contains(key)) response.headers.add_field("x-amz-delete-marker", "true");
+    return response;
+  }
+  HttpResponse response{.status = 200};
+  response.headers.add_field("content-length", std::to_string(object->second.size()));
+  response.headers.add_field("content-type", "binary/octet-stream");
+  response.headers.add_field("etag", compute_etag(object->second));
+  if (modified_times.contains(key)) {
+    response.headers.add_field("last-modified", format_http_time(modified_times.at(key)));
+  }
+  if (has_expiry_rule) response.headers.add_field("x-amz-expiration", "a date");
+  return response;
+}
+
+void SimulatedStore::write_object(std::string key, std::string body, std::string new_tags) {
+  if (maps_keys_to_paths && key.ends_with('/') && !body.empty()) key += 'a';
+  if (on_write) on_write(key, &body);
+  bodies[key] = key.ends_with('/') ? "" : std::move(body);  // It makes that key a directory.
+  tags[key] = std::move(new_tags);
+  modified_times[key] = get_time();
+  delete_markers.erase(key);
+}
+
+void SimulatedStore::delete_object(std::string key) {
+  if (maps_keys_to_paths && key.ends_with('/') && !bodies.contains(key)) key.pop_back();
+  if (on_write) on_write(key, nullptr);
+  bodies.erase(key);
+  tags.erase(key);
+  delete_markers.insert(key);
 }
 
 HttpResponse SimulatedStore::serve_object_request(const Request& head, const std::string& key,
@@ -135,11 +191,10 @@ HttpResponse SimulatedStore::serve_object_request(const Request& head, const std
     return make_document_response(document.add_number("UploadId", upload_count_));
   }
   if (!upload_id.empty()) {
-    if (!uploads_.contains(upload_id)) {
-      return {.status = 404,
-              .body = document.add_element("Code", "NoSuchUpload").finish_document()};
+    if (!uploads_.contains(upload_id)) return make_absence_response("NoSuchUpload");
+    if (head.method == "GET") {
+      return make_document_response(document.add_element("UploadId", upload_id));
     }
-    if (head.method == "GET") return response;
     if (head.method == "PUT") {
       uploads_[upload_id].parts[head.query.find_number("partNumber").value_or(0)] = body;
       response.headers.add_field("etag", "part");
@@ -149,20 +204,16 @@ HttpResponse SimulatedStore::serve_object_request(const Request& head, const std
     for (const auto& [number, part] : uploads_[upload_id].parts) body += part;
     new_tags = uploads_[upload_id].tags;
     uploads_.erase(upload_id);
-    if (head.method == "DELETE") return response;
-    response = make_document_response(document.add_element("ETag", "whole"));
-  } else if (head.method == "HEAD") {
-    if (!bodies.contains(key)) return {.status = 404};
-    response.headers.add_field("content-length", std::to_string(bodies[key].size()));
-    response.headers.add_field("content-type", "binary/octet-stream");
-    response.headers.add_field("etag", encode_hex(compute_digest(Algorithm::kMd5, bodies[key])));
-    return response;
+    if (head.method == "DELETE") return {.status = 204};
+    response = make_document_response(document.add_element("ETag", compute_etag(body)));
+  } else if (head.method == "HEAD" || head.method == "GET") {
+    return serve_read(head, key);
+  } else if (head.method == "DELETE") {
+    delete_object(key);
+    return {.status = 204};
   }
-  const bool is_delete = head.method == "DELETE";
-  if (on_write) on_write(key, is_delete ? nullptr : &body);
-  bodies[key] = key.ends_with('/') ? "" : std::move(body);  // It makes that key a directory.
-  tags[key] = new_tags;
-  if (is_delete) bodies.erase(key);
+  response.headers.add_field("etag", compute_etag(body));
+  write_object(key, std::move(body), std::move(new_tags));
   return response;
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "gateway/feed/http_client.h"
 #include "gateway/protocol/text.h"
@@ -15,6 +16,7 @@ class SimulatedStore {
   enum class Fate : uint8_t {
     kServed,
     kForbidden,
+    kIntercepted,  // A load balancer answers with `intercept_response`.
     kRefused,      // Nothing is sent.
     kDelayed,      // The sender gets no response, and the request joins `delayed_requests`.
     kBodyDelayed,  // The same, but its header arrives at once.
@@ -41,6 +43,15 @@ class SimulatedStore {
   bool is_picket = false;  // It reports that, and checks the expiry after the body too.
   bool lists_uploads = true;
   bool has_tags = true;
+  uint64_t cluster_id = 0;
+  HttpResponse intercept_response;
+  std::map<std::string, WallSeconds> modified_times;
+  bool has_expiry_rule = false;
+  // As SeaweedFS does, it deletes "a" for "a/", and stores an upload of "a/" as "a/a".
+  bool maps_keys_to_paths = false;
+  // As a versioned MinIO does, it lists no "a/b" while "a" has an object or a delete marker.
+  bool hides_nested_keys = false;
+  std::set<std::string> delete_markers;
 
  private:
   struct Upload {
@@ -52,6 +63,10 @@ class SimulatedStore {
   [[nodiscard]] WallSeconds get_time() const;
   [[nodiscard]] bool is_expired(const Request& head) const;
   [[nodiscard]] HttpResponse serve_listing(const FieldList& query) const;
+  [[nodiscard]] bool is_hidden(const std::string& key) const;
+  [[nodiscard]] HttpResponse serve_read(const Request& head, const std::string& key) const;
+  void write_object(std::string key, std::string body, std::string new_tags);
+  void delete_object(std::string key);
   HttpResponse serve_tag_request(const Request& head, const std::string& key,
                                  const std::string& body);
   HttpResponse serve_object_request(const Request& head, const std::string& key, std::string body);

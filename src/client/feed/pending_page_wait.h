@@ -1,0 +1,31 @@
+// Waits for the events that a page has at its first read, although newer ones keep arriving.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "client/feed/feed_calls.h"
+
+namespace picket {
+
+class PendingPageWait {
+ public:
+  // Pass each read of the page. Returns whether none of those events is pending any more.
+  [[nodiscard]] bool is_delivered(const PendingPage& page) {
+    std::set<std::pair<Version, std::string>> events;
+    for (const PendingEvent& pending : page.events) {
+      if (pending.event.is_recheck() || pending.event.type() == proto::FEED_GAP) continue;
+      std::pair event(pending.version, pending.event.key());
+      if (!awaited_events_ || awaited_events_->contains(event)) events.insert(std::move(event));
+    }
+    awaited_events_ = std::move(events);
+    return awaited_events_->empty();
+  }
+
+ private:
+  std::optional<std::set<std::pair<Version, std::string>>> awaited_events_;
+};
+
+}  // namespace picket
