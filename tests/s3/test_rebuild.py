@@ -98,7 +98,10 @@ def test_versions_stay_readable_after_a_rebuild_from_before_the_upgrade(start_cl
                "node 2 is declared lost")
     cluster.wait_until_active()
     confirm_key(cluster, gateway)
-    assert gateway.send_request("GET", f"/bucket/a?versionId={version_ids[0]}").body == b"first"
+    reader = create_key(cluster, "--history", "bucket", "--read", "bucket")
+    wait_until(lambda: reader.send_request("GET", "/bucket/a").status == 200, "the new key works")
+    response = reader.send_request("GET", f"/bucket/a?versionId={version_ids[0]}")
+    assert response.body == b"first", response.body
 
     (tmp_path / "empty").mkdir()
     result = run_picket("node", "--config", cluster.get_process("node", 2)["config"], "--set",
