@@ -11,6 +11,8 @@ namespace picket {
 namespace {
 
 constexpr size_t kMaxMarksPerBatch = 16384;
+// One in each tick, so about 5 s, as for the errors of the index.
+constexpr uint32_t kMaxFailedProbeCount = 10;
 
 // What the data directory knows about one file. A salt of 0 matches any.
 struct KnownFile {
@@ -40,8 +42,8 @@ std::map<uint64_t, KnownFile> list_known_files(const BodyDirectory::FileRows& ro
   return known;
 }
 
-// By file id: the checksum of the body that `log` puts at the start of the file. The records of a
-// store with one directory name no salt, so only this identifies a file that has no row yet.
+// By file id: the checksum of the body that `log` puts at the start of the file. Up to release
+// 0.5.0, a store with one directory logged no salt, so only this identifies a file without a row.
 std::map<uint64_t, uint64_t> list_first_checksums(const std::vector<ScannedItem>& log) {
   std::map<uint64_t, uint64_t> checksums;
   for (const ScannedItem& item : log) {
@@ -126,9 +128,11 @@ Status BodyDirectory::check_moved_files(const disk_format::Checkpoint& checkpoin
   std::map<uint64_t, std::string> foreign_names;
   // Another replica may start with the same body, so that excuses only the files with its id.
   std::vector<uint64_t> matched_ids;
+  const std::map<uint64_t, KnownFile> known_files = list_known_files(rows, log);
   for (const auto& [id, segment] : files) {
-    if (const auto row = rows.find(id); row != rows.end() && row->second.salt() != 0) {
-      if (row->second.salt() == segment.name.salt) return {};
+    if (const auto known = known_files.find(id);
+        known != known_files.end() && known->second.salt != 0) {
+      if (known->second.salt == segment.name.salt) return {};
       foreign_names[id] = segment.file_name;
     } else if (const auto logged = first_checksums.find(id); logged != first_checksums.end()) {
       const auto checksum = read_first_checksum(context_.body_queue->get_disk(), segment);
@@ -330,7 +334,25 @@ void BodyDirectory::on_tick() {
                              (cluster_id != 0 && cluster_id != get_cluster_id()))) {
     write_state([](bool) {});
   }
-  if (state_file_.has_file()) context_.body_queue->probe_if_idle(kBodyStateFileName);
+  if (state_file_.has_file() && !is_probing_ && context_.body_queue->needs_probe()) probe_device();
+}
+
+// A write replaces a bad sector, so only a device that reads nothing keeps failing this.
+void BodyDirectory::probe_device() {
+  is_probing_ = true;
+  const auto on_read = [this](const Result<Buffer>& bytes) {
+    is_probing_ = false;
+    failed_probe_count_ =
+        bytes.status().code() == StatusCode::kIoError ? failed_probe_count_ + 1 : 0;
+    if (failed_probe_count_ == kMaxFailedProbeCount) {
+      PICKET_COVER("store_found_unreadable_body_device");
+      context_.stop_on_failure("read body_dir", bytes.status());
+    } else if (failed_probe_count_ != 0 && !is_writing_state_) {
+      write_state([](bool) {});
+    }
+  };
+  context_.body_queue->read(DiskPriority::kBackground, kBodyStateFileName, 0, kDiskBlockBytes,
+                            on_read);
 }
 
 void BodyDirectory::replace_token(std::function<void(bool)> done) {

@@ -35,8 +35,8 @@ class BodyDirectory {
   // belongs to another cluster, or to another than `node`, which defaults to that of `boot`.
   Status load(std::optional<NodeId> node, const disk_format::Boot& boot, FoundSegments& segments);
   // Directly after a move, neither directory names the other. Fails if a file then contradicts
-  // `rows` or `log`, which must be current, and none has a row's salt. A file that they do not name
-  // proves nothing: it may be dead, or an orphan of a lost index.
+  // `rows` or `log`, which must be current, and none has a salt that they name. A file that they do
+  // not name proves nothing: it may be dead, or an orphan of a lost index.
   Status check_moved_files(const disk_format::Checkpoint& checkpoint, const FileRows& rows,
                            const std::vector<ScannedItem>& log, const FoundSegments& segments);
   // Keeps the extent segments that `rows` or `log` name, and adds those that are absent.
@@ -48,7 +48,8 @@ class BodyDirectory {
   // Whether the directory may lack the body, by its files and its token at the start.
   [[nodiscard]] bool may_lack_body(BodyLocation location, uint64_t size) const;
   [[nodiscard]] uint64_t get_cluster_id() { return state_file_.get_state().boot().cluster_id(); }
-  // Writes the directory's token and owner, if they have changed.
+  // Writes the directory's token and owner, if they have changed. Stops the store once the device
+  // has failed to read the state file for a while, although that was written anew.
   void on_tick();
   // Takes a checkpoint under a new token, and stores that token. `done` learns whether it has.
   void replace_token(std::function<void(bool)> done);
@@ -61,6 +62,7 @@ class BodyDirectory {
  private:
   Result<bool> are_last_bodies_intact();
   Status mark_rows(uint64_t& marked_count);
+  void probe_device();
   void write_state(std::function<void(bool)> done);
 
   StoreContext& context_;
@@ -74,6 +76,8 @@ class BodyDirectory {
   NodeId node_{};
   bool has_other_token_ = false;  // Or has none, and is an older copy of moved files.
   bool is_writing_state_ = false;
+  bool is_probing_ = false;
+  uint32_t failed_probe_count_ = 0;  // Consecutive ones.
 };
 
 }  // namespace picket

@@ -59,9 +59,8 @@ void BodyQueue::change_file(DiskPriority priority, Change change, Disk::Done don
       {.kind = kChange, .change = std::move(change), .done = discard_bytes(std::move(done))});
 }
 
-void BodyQueue::probe_if_idle(const std::string& name) {
-  if (is_busy_ || runtime_.get_time() - end_time_ < kProbeInterval) return;
-  read(DiskPriority::kBackground, name, 0, kDiskBlockBytes, [](const Result<Buffer>&) {});
+bool BodyQueue::needs_probe() const {
+  return has_failed_last_read_ || (!is_busy_ && runtime_.get_time() - end_time_ >= kProbeInterval);
 }
 
 void BodyQueue::add_request(DiskPriority priority, Request request) {
@@ -99,6 +98,7 @@ void BodyQueue::start_request() {
                       operation =
                           latency_.begin_operation(runtime_.get_time())](Result<Buffer> result) {
     end_time_ = runtime_.get_time();
+    if (kind == kRead) has_failed_last_read_ = result.status().code() == StatusCode::kIoError;
     add_sample(kind, std::exchange(running_bytes_, 0),
                latency_.end_operation(operation, end_time_));
     // After a failed append, the next one would leave a gap in its file.

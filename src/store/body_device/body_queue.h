@@ -32,8 +32,10 @@ class BodyQueue {
               Disk::Done done);
   // For the creation, removal or erasure of a file.
   void change_file(DiskPriority priority, Change change, Disk::Done done);
-  // Reads the start of file `name` if the device has been idle, so that a hang is noticed.
-  void probe_if_idle(const std::string& name);
+  // Whether the device has failed its last read, or has been idle for so long that a hang or a
+  // failure would go unnoticed.
+  [[nodiscard]] bool needs_probe() const;
+  [[nodiscard]] bool has_failed_last_read() const { return has_failed_last_read_; }
 
   // How long a healthy hard disk would take until it has served a client's read of `length` bytes.
   [[nodiscard]] Duration estimate_delay(uint64_t length) const;
@@ -72,6 +74,7 @@ class BodyQueue {
   TimePoint end_time_;               // Of the last request.
   uint64_t running_bytes_ = 0;
   bool is_busy_ = false;
+  bool has_failed_last_read_ = false;
 };
 
 }  // namespace picket

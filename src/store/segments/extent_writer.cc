@@ -103,6 +103,12 @@ void ExtentWriter::queue_write(ExtentStream stream, disk_format::Record record, 
 void ExtentWriter::start_writes() {
   for (const ExtentStream id : {ExtentStream::kEntries, ExtentStream::kCopies}) {
     Stream& stream = streams_.at(to_number(id));
+    // A copy repairs nothing on a device that cannot read it. The next probe decides that.
+    if (id == ExtentStream::kCopies && context_.body_queue &&
+        context_.body_queue->has_failed_last_read() &&
+        !PICKET_WEAKENED("store_repair_on_unreadable_device")) {
+      continue;
+    }
     while (
         !stream.queued_writes.empty() && !context_.has_failed &&
         (stream.running_count < context_.settings.max_concurrent_writes || context_.body_queue)) {

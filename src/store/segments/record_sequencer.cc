@@ -83,7 +83,7 @@ void RecordSequencer::write_extent(ExtentStream stream, const RecordPointer& wai
         if (!extent) return on_ready();
         waiting->body = {};
         waiting->record.set_extent_segment(extent->segment.id);
-        if (context_.body_queue) waiting->record.set_extent_salt(extent->segment.salt);
+        waiting->record.set_extent_salt(extent->segment.salt);
         waiting->record.set_extent_offset(extent->offset + kExtentHeaderBytes);
         waiting->done = [this, extent = *extent, done = std::move(waiting->done)] {
           allocator_.finish_extent(extent);

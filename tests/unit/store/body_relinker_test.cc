@@ -173,12 +173,13 @@ TEST_F(BodyRelinkerTest, WithoutTheVerificationADamagedBodyCounts) {
   EXPECT_EQ(return_with_damaged_body(), 0);
 }
 
-TEST_F(BodyRelinkerTest, AFileStaysUntilItsReadsSucceed) {
+TEST_F(BodyRelinkerTest, AFileIsSearchedAgainAfterAReadError) {
   const Entries photos = put_photos(3);
   const sim::DiskImage original_files = repair_into({}, photos);
   restart_with(original_files);
   body_disk.conditions.read_failure_probability = 1;
-  EXPECT_EQ(run_until_erasure(), 3);
+  world.run_for(3s);
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 3);
   body_disk.conditions.read_failure_probability = 0;
   EXPECT_EQ(run_until_erasure(), 0);
   expect_bodies(photos);

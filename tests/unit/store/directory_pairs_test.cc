@@ -3,7 +3,6 @@
 // Each directory is empty, old, as the first start with the other one finds it, torn by a power
 // loss at any operation of that start, or current. The state file of body_dir may be damaged too.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.h"
 #include "unit/store/simulated_store.h"
@@ -327,6 +326,7 @@ INSTANTIATE_TEST_SUITE_P(Origins, DirectoryPairs,
                                          Origin::kIndexLoss));
 
 class MovedFiles : public DirectoryPairs {};
+class IndexedFiles : public DirectoryPairs {};
 
 TEST_P(MovedFiles, AreSweptOnceTheMonitorsReleaseThem) {
   const sim::DiskImage files = run_origin(GetParam()).body_files;
@@ -338,9 +338,10 @@ TEST_P(MovedFiles, AreSweptOnceTheMonitorsReleaseThem) {
   EXPECT_EQ(find_erased_body(files), "the body of new0 is erased");
 }
 
-TEST_P(MovedFiles, LoseLaterBodiesIfTheirEndIsTrusted) {
+// The log has the end of a file that no checkpoint knows.
+TEST_F(IndexedFiles, LoseLaterBodiesIfTheirEndIsTrusted) {
   test_hooks.weakened_rule = "store_trust_moved_file_end";
-  const sim::DiskImage files = run_origin(GetParam()).body_files;
+  const sim::DiskImage files = run_origin(Origin::kMoveAfterCrash).body_files;
   EXPECT_EQ(check_pair(states.at(1), files, Detection::kAtStart), "the body of new0 is erased");
 }
 
@@ -374,29 +375,12 @@ TEST_P(WrongMoves, AnotherNodesFilesAreRefusedAndUnchanged) {
 }
 
 TEST(ReplicaFiles, AreRefusedByTheirSaltsAlthoughTheirBodiesMatchTheLog) {
-  NodeHistory own_node(1);
-  own_node.restore_state(own_node.run_origin(Origin::kMoveAfterCrash),
-                         NodeHistory(2).run_origin(Origin::kMoveAfterCrash).body_files);
-  EXPECT_THAT(own_node.try_open().message(), HasSubstr("data_dir knows none of its files"));
-}
-
-class UnindexedFiles : public DirectoryPairs {};
-
-// Also follows the workaround in docs/known-issues.md.
-TEST_F(UnindexedFiles, KnownIssueAReplicaTakesThemAsItsOwn) {
-  const DirectoryState state = run_origin(Origin::kMoveWithoutCheckpoint);
-  NodeHistory replica(2);
-  replica.restore_state(replica.run_origin(Origin::kMoveWithoutCheckpoint), state.body_files);
-  const bool is_refused = !replica.try_open().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
-  replica.world.run_for(settings.erase_time);
-  replica.stop_process();
-  sim::DiskImage files = replica.body_disk.get_image();
-  ASSERT_EQ(files.erase("body-state"), 1);
-  restore_state(state, files);
-  restart();
-  apply_recovered_entries();
-  EXPECT_EQ(check_objects(state, state.body_files), "");
+  for (const Origin origin : {Origin::kMoveAfterCrash, Origin::kMoveWithoutCheckpoint}) {
+    NodeHistory own_node(1);
+    own_node.restore_state(own_node.run_origin(origin),
+                           NodeHistory(2).run_origin(origin).body_files);
+    EXPECT_THAT(own_node.try_open().message(), HasSubstr("data_dir knows none of its files"));
+  }
 }
 
 // As after a restore into a directory that was not empty.
