@@ -42,6 +42,13 @@ UndecodableBodies list_undecodable_bodies(Session& session, const ClusterMap& ma
       bodies.emplace(fragment.placement_hash, fragment.version);
     }
   }
+  // The map names neither a stray replica nor a stray range until its node has reported it.
+  if (!bodies.empty() && !status.absent_nodes().empty()) {
+    throw_error(StatusCode::kUnavailable,
+                "cannot tell whether {} coded bodies are lost, because nodes {} may have them and "
+                "do not answer: start those nodes, or declare them lost",
+                bodies.size(), fmt::join(status.absent_nodes(), ", "));
+  }
   return bodies;
 }
 

@@ -6,6 +6,7 @@
 #include "client/records/dispatcher.h"
 #include "jobs/part_cleanup.h"
 #include "jobs/reclaimer.h"
+#include "map/losses.h"
 
 namespace picket {
 namespace {
@@ -68,6 +69,7 @@ void GroupJobs::add_found_task(const proto::ObjectRecord& record) {
   Task task{.wait_start = now, .age_time = now};
   if (const auto known = tasks_.find(record.key()); known != tasks_.end()) task = known->second;
   task.attributes = *std::move(attributes);
+  task.version = get_version(record);
   found_tasks_.emplace(record.key(), std::move(task));
 }
 
@@ -188,6 +190,10 @@ bool GroupJobs::start_expiry(const std::string& key, const Upload& upload, Task&
 
 // An upload is abandoned if two checks, stream_expiry apart, find the same records.
 bool GroupJobs::check_progress(const std::string& key, const Upload& upload, Task& task) {
+  const ClusterMap& map = dispatcher_.get_map();
+  if (!map.is_live(group_) || precedes_undiscarded_loss(map.get_group(group_), task.version)) {
+    return false;
+  }
   const Duration check_interval = dispatcher_.get_settings().stream_expiry / kChecksPerExpiry;
   if (dispatcher_.get_time() - task.wait_start < check_interval) return false;
   compute_upload_fingerprint(dispatcher_, upload, [this, &key, &task](Result<uint64_t> result) {

@@ -38,6 +38,7 @@ class GroupJobs {
  private:
   struct Task {
     proto::Attributes attributes;
+    Version version;
     TimePoint wait_start{};
     bool has_ended = false;  // For a reclaim or sweep record: the upload had ended by `wait_start`.
     bool had_manifest = false;  // For a sweep record: the upload's manifest was current then.

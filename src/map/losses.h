@@ -37,6 +37,15 @@ inline bool exceeds_loss(const GroupRecord& record, Version last_version) {
   });
 }
 
+// Whether the group may have lost an entry after the one at `version`, in a copy that may return.
+// An upload with such a record may have been committed there, so it does not expire.
+inline bool precedes_undiscarded_loss(const GroupRecord& record, Version version) {
+  return !PICKET_WEAKENED("expire_lost_upload") &&
+         std::ranges::any_of(record.losses, [&](const GroupLoss& loss) {
+           return !loss.is_discarded && version.epoch < loss.epoch;
+         });
+}
+
 // Whether the entry at `version` predates a rebuild from a map that may have lacked a loss. It may
 // then be lost although exceeds_loss() is false. Such a rebuild records a loss that spans its gap.
 inline bool may_have_unrecorded_loss(const GroupRecord& record, Version version) {

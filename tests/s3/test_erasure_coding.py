@@ -477,6 +477,7 @@ def test_read_copy_saves_coded_bodies_that_the_group_has_lost(start_cluster, tmp
     assert {(item["key"], item["version_id"]): (tmp_path / "saved" / item["file"]).read_bytes()
             for item in listing["objects"]} == photos.bodies
 
+    cluster.run("node", "lost", f"node:{keeper}")
     cluster.run("discard-copies", "--all", "--confirm-data-loss")
     cluster.wait_for_status(
         lambda status: "keep fragments" not in " ".join(status["problems"]) and sum(
@@ -525,4 +526,5 @@ def test_discard_of_an_older_copy_keeps_the_fragments_of_a_newer_one(start_clust
     assert {(item["key"], item["version_id"]): (tmp_path / "saved" / item["file"]).read_bytes()
             for item in listing["objects"]} == photos.bodies
 
+    cluster.run("node", "lost", f"node:{newest}")
     cluster.run("discard-copies", "--all", "--confirm-data-loss")

@@ -46,10 +46,15 @@ struct GroupTallies {
   uint32_t stranded_set_count = 0;
 };
 
+// The indexes that have a complete former holder.
 IndexSet get_source_indexes(const ClusterView& view, SetId set) {
   IndexSet indexes;
   for (const FormerHolder& former : view.get_map().get_set(set).former_holders) {
-    if (former.table.code == view.get_map().erasure_code && is_source(view, set, former)) {
+    const RangeObservation* range =
+        view.get_fragments().find_range(view.get_map(), former.member.node, set, former.table);
+    if (former.table.code == view.get_map().erasure_code && is_source(view, set, former) &&
+        (range == nullptr || range->missing_count == 0 ||
+         PICKET_WEAKENED("count_incomplete_former_holder"))) {
       indexes.set(former.table.index);
     }
   }
@@ -184,6 +189,34 @@ void add_set_problems(const ClusterView& view, const GroupTallies& tallies,
       node_count));
 }
 
+bool keeps_running(const ClusterView& view, NodeId node, std::span<const NodeId> stopped_nodes) {
+  return view.get_map().get_node(node).up && !std::ranges::binary_search(stopped_nodes, node) &&
+         view.has_recent_report(node) && !view.has_hung_disk(node);
+}
+
+// E5: no round repairs kept fragments, so each holder whose disk is replaced leaves one fewer.
+std::string explain_kept_fragment_stop(const ClusterView& view, GroupId group,
+                                       std::span<const NodeId> nodes, size_t required_count) {
+  const auto keeps_fragments = [&](NodeId node) {
+    const HolderObservation* holder = view.get_fragments().find_holder(node);
+    return holder != nullptr && view.get_map().get_node(node).up &&
+           holder->kept_bases.contains(group) && !holder->discarded_bases.contains(group);
+  };
+  if (view.get_map().get_group(group).losses.empty() ||
+      std::ranges::none_of(nodes, keeps_fragments) ||
+      PICKET_WEAKENED("stop_ignores_kept_fragments")) {
+    return {};
+  }
+  const size_t remaining_count = std::ranges::count_if(
+      view.get_fragments().get_holders() | std::views::keys,
+      [&](NodeId node) { return keeps_fragments(node) && keeps_running(view, node, nodes); });
+  if (remaining_count >= required_count) return {};
+  return fmt::format(
+      "would have {} holders of the fragments that it keeps after a loss, and needs {}: save the "
+      "writes with `picket read-copy`, and run `picket discard-copies`",
+      remaining_count, required_count);
+}
+
 }  // namespace
 
 void ErasureReporter::sample_progress(double elapsed_s) {
@@ -227,6 +260,7 @@ void ErasureReporter::add_status(proto::ClusterStatus& status) {
     const GroupTallies tallies = add_sets(view_, erasure);
     add_group_problems(view_, tallies, status);
     add_set_problems(view_, tallies, status);
+    for (const uint32_t node : list_absent_nodes(view_)) erasure.add_absent_nodes(node);
     const std::vector<uint32_t> range_counts = count_held_ranges(view_);
     for (proto::NodeStatus& node : *status.mutable_nodes()) {
       node.set_fragment_range_count(range_counts[node.id()]);
@@ -279,6 +313,11 @@ std::string explain_holder_stop(const ClusterView& view, GroupId group,
                                 std::span<const NodeId> nodes, bool is_whole_zone) {
   const SetRecord* set = find_set(view.get_map(), group);
   if (set == nullptr || PICKET_WEAKENED("stop_ignores_holders")) return {};
+  const size_t required_count = view.get_map().erasure_code.data_count + (is_whole_zone ? 0 : 1);
+  if (std::string reason = explain_kept_fragment_stop(view, group, nodes, required_count);
+      !reason.empty()) {
+    return reason;
+  }
   const auto is_stopped = [&](Member member) {
     return std::ranges::binary_search(nodes, member.node) && view.is_available(member);
   };
@@ -290,13 +329,10 @@ std::string explain_holder_stop(const ClusterView& view, GroupId group,
   const IndexSet complete_indexes = get_complete_indexes(view, group);
   size_t remaining_count = 0;
   for (size_t index = 0; index < set->holders.size(); ++index) {
-    const Member holder = set->holders[index];
-    if (complete_indexes[index] && !is_stopped(holder) && view.has_recent_report(holder.node) &&
-        !view.has_hung_disk(holder.node)) {
+    if (complete_indexes[index] && keeps_running(view, set->holders[index].node, nodes)) {
       ++remaining_count;
     }
   }
-  const size_t required_count = view.get_map().erasure_code.data_count + (is_whole_zone ? 0 : 1);
   if (remaining_count >= required_count) return {};
   const std::string cause = explain_fragments(view, group);
   return fmt::format("would keep {} complete fragment holders, and needs {}{}{}", remaining_count,

@@ -179,13 +179,16 @@ size_t count_kept_fragment_ranges(const ClusterView& view, const proto::GroupSel
 }
 
 size_t discard_kept_fragments(ClusterView& view, const proto::GroupSelector& selector,
-                              const std::map<GroupId, Version>& discarded_versions) {
+                              const std::map<GroupId, Version>& discarded_versions,
+                              bool has_absent_node) {
   size_t count = 0;
   for (HolderObservation& holder : view.get_fragments().get_holders() | std::views::values) {
     for (const auto& [group, base] : holder.kept_bases) {
       if (!selector.all() && to_number(group) != selector.group()) continue;
       const auto discarded = discarded_versions.find(group);
-      if (discarded != discarded_versions.end() && base > discarded->second) continue;
+      if (discarded == discarded_versions.end() ? has_absent_node : base > discarded->second) {
+        continue;
+      }
       count += holder.discarded_bases.emplace(group, base).second ? 1 : 0;
     }
   }

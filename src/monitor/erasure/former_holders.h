@@ -30,9 +30,11 @@ void forget_former_holder(ClusterView& view, NodeId node);
 size_t count_kept_fragment_groups(const ClusterView& view, NodeId node);
 // Lets the holders erase those fragments. Returns the number of pairs of a node and a group.
 // `discarded_versions` has the end of each group's newest copy that is discarded with them. A range
-// with a later base stays, because an absent copy may name its fragments.
+// with a later base stays, because an absent copy may name its fragments. So does each range of the
+// other groups, if the cluster `has_absent_node`.
 size_t discard_kept_fragments(ClusterView& view, const proto::GroupSelector& selector,
-                              const std::map<GroupId, Version>& discarded_versions);
+                              const std::map<GroupId, Version>& discarded_versions,
+                              bool has_absent_node);
 // The ranges that are kept, and not discarded.
 size_t count_kept_fragment_ranges(const ClusterView& view, const proto::GroupSelector& selector);
 

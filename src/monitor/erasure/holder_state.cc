@@ -1,6 +1,7 @@
 #include "monitor/erasure/holder_state.h"
 
 #include "base/test_hooks.h"
+#include "monitor/placement/node_lifecycle.h"
 
 namespace picket {
 
@@ -89,6 +90,18 @@ bool have_all_listed_ranges(const ClusterView& view) {
     return !view.get_map().get_node(id).up || has_listed_ranges(view, id) ||
            view.get_silence(id) >= view.get_group_report_lifetime();
   });
+}
+
+std::vector<uint32_t> list_absent_nodes(const ClusterView& view) {
+  std::vector<uint32_t> nodes;
+  for (const NodeId id : view.get_node_ids()) {
+    if (view.get_map().get_node(id).up
+            ? !has_listed_ranges(view, id) || !view.get_node(id).unsplit_groups.empty()
+            : !is_declared_lost(view, id)) {
+      nodes.push_back(to_number(id));
+    }
+  }
+  return nodes;
 }
 
 bool is_source(const ClusterView& view, SetId set, const FormerHolder& former) {

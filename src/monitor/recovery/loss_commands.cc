@@ -9,6 +9,7 @@
 #include "map/losses.h"
 #include "monitor/commands/subscription_commands.h"
 #include "monitor/erasure/former_holders.h"
+#include "monitor/erasure/holder_state.h"
 #include "monitor/placement/membership_change.h"
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/spare_capacity.h"
@@ -255,6 +256,27 @@ bool has_survivor_position(const ClusterView& view, GroupId group,
   return survivor_count < 2;
 }
 
+std::vector<GroupId> list_undiscarded_groups(const ClusterMap& map,
+                                             const proto::GroupSelector& selector) {
+  std::vector<GroupId> groups;
+  for (const GroupId group : map.get_group_ids()) {
+    if ((selector.all() || to_number(group) == selector.group()) &&
+        !std::ranges::all_of(map.get_group(group).losses, &GroupLoss::is_discarded)) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
+
+// The uploads from before those losses can then expire.
+void discard_losses(ClusterView& view, std::span<const GroupId> groups) {
+  for (const GroupId group : groups) {
+    GroupRecord record = view.get_map().get_group(group);
+    for (GroupLoss& loss : record.losses) loss.is_discarded = true;
+    view.update_group(group, std::move(record));
+  }
+}
+
 std::string format_targets(const std::set<NodeId>& nodes) {
   std::string text;
   for (const NodeId node : nodes) text += fmt::format(" node:{}", to_number(node));
@@ -385,10 +407,27 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
   for (const auto& [group, version] : copies) {
     last_versions[group] = std::max(last_versions[group], version);
   }
-  const size_t fragment_count = discard_kept_fragments(view, selector, last_versions);
+  const std::vector<uint32_t> absent_nodes = list_absent_nodes(view);
+  const bool has_absent_node =
+      !absent_nodes.empty() && !PICKET_WEAKENED("discard_ignores_absent_node");
+  const std::string absence = fmt::format(
+      "nodes {} may have other copies, whose fragments and chunks stay: start those nodes or "
+      "declare them lost, and repeat the command",
+      fmt::join(absent_nodes, ", "));
+  const size_t fragment_count =
+      discard_kept_fragments(view, selector, last_versions, has_absent_node);
+  const std::vector<GroupId> open_groups = list_undiscarded_groups(view.get_map(), selector);
+  const bool awaits_node =
+      has_absent_node && (!open_groups.empty() || count_kept_fragment_ranges(view, selector) != 0);
   if (copies.empty() && fragment_count == 0) {
-    return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
+    if (awaits_node) {
+      return Status(StatusCode::kConditionFailed, "no kept copy is reported, and " + absence);
+    }
+    if (open_groups.empty()) {
+      return Status(StatusCode::kNotFound, "no node has reported such a kept copy");
+    }
   }
+  if (!has_absent_node) discard_losses(view, open_groups);
   for (const auto& [group, version] : copies) {
     GroupRecord record = view.get_map().get_group(group);
     for (GroupLoss& loss : record.losses) {
@@ -404,6 +443,10 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
         "; {} ranges of fragments stay, because a newer copy may name them: repeat the command "
         "once no other disk can return",
         kept_count);
+  }
+  if (awaits_node) text += "; " + absence;
+  if (!has_absent_node && !open_groups.empty()) {
+    text += fmt::format("; abandoned uploads expire again in {} groups", open_groups.size());
   }
   view.get_draft().add_event(text);
   return make_message_result(text);

@@ -228,6 +228,14 @@ void FragmentHolder::answer_merge(FragmentTableId table, GroupId group, const Fr
         };
         run_codec_job(context_.runtime, encode_list, [=, this](auto missing) {
           states_[table].answered_ranges[group].is_merged = true;
+          // A former holder's list includes the fragments that were coded after its time. It
+          // reports the count of its own rows, which shows whether it can supply its successor.
+          if (base.list_checksum == 0) {
+            return query_state(table, group, [done, missing](Result<Answer> answer) {
+              if (answer.ok()) answer->missing_list = missing.second;
+              done(std::move(answer));
+            });
+          }
           done(Answer{record_answer(table, group, base, missing.first), std::move(missing.second)});
         });
       };
