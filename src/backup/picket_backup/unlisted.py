@@ -25,7 +25,7 @@ def check_listings(runner: Runner, source: Location, destination: Location) -> N
     report_unlisted_keys(runner, source, unmatched_keys[1],
                          "so its copy may be outdated, and other keys may be missing")
     report_unlisted_keys(runner, destination, unmatched_keys[0],
-                         "so its copy would outlast a delete")
+                         "so no pass could delete the copy: delete it there, and rename the key")
 
 
 def report_unlisted_keys(runner: Runner, location: Location, keys: Iterable[bytes],
