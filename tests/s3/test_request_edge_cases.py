@@ -48,14 +48,15 @@ def test_notification_configuration_refuses_control_characters(start_cluster, re
         assert response.code == "InvalidArgument", field
 
 
-@mark_known_issue("a form expands ${filename} only in its key")
 def test_form_expands_the_file_name_in_every_field(s3, bucket):
     fields = {"x-amz-meta-name": "${filename}"}
     form = s3.generate_presigned_post(bucket, "${filename}", fields,
                                       [["starts-with", "$x-amz-meta-name", ""]])
     assert send_form(form, b"image", "cat.jpg").status == 204
     metadata = s3.head_object(Bucket=bucket, Key="cat.jpg")["Metadata"]
-    check_promise(metadata == {"name": "cat.jpg"}, f"the form stored {metadata}")
+    assert metadata == {"name": "cat.jpg"}
+    response = send_form(form, b"image", "n" * 1000, **{"x-ignore-name": "${filename}" * 100})
+    assert response.code == "MalformedPOSTRequest"
 
 
 @mark_known_issue("a completion holds its part list outside gateway_buffer_bytes")

@@ -1,6 +1,4 @@
 // PostObject: an upload from an HTML form, authorized by a signed policy.
-#include <boost/algorithm/string/replace.hpp>
-
 #include "client/objects/gateway_metadata.h"
 #include "gateway/auth/authorization.h"
 #include "gateway/auth/form_policy.h"
@@ -96,17 +94,27 @@ Task<> authenticate_form(Exchange& exchange, const FieldList& fields) {
   key->check_expiry(exchange.get_wall_time());
 }
 
-// The policy applies to the key with the file's name filled in.
+// The policy applies to the fields with the file's name filled in.
 FieldList expand_fields(const FormParser& parser) {
+  constexpr std::string_view kVariable = "${filename}";
+  const std::string& file_name = parser.get_file_name();
   FieldList fields;
+  size_t added_bytes = 0;
   for (const auto& [name, value] : parser.get_fields()) {
-    if (name != "key") {
-      fields.add_field(name, value);
-      continue;
+    std::string expanded_value;
+    std::string_view rest = value;
+    for (size_t offset = rest.find(kVariable); offset != std::string_view::npos;
+         offset = rest.find(kVariable)) {
+      check_key_length(file_name);
+      added_bytes += file_name.size();
+      if (added_bytes > FormParser::kMaxFieldBytes) {
+        throw_s3_error(kMalformedForm, "the expansions of {} exceed {} bytes", kVariable,
+                       FormParser::kMaxFieldBytes);
+      }
+      expanded_value.append(rest.substr(0, offset)).append(file_name);
+      rest.remove_prefix(offset + kVariable.size());
     }
-    check_key_length(value);
-    check_key_length(parser.get_file_name());
-    fields.add_field(name, boost::replace_all_copy(value, "${filename}", parser.get_file_name()));
+    fields.add_field(name, expanded_value.append(rest));
   }
   return fields;
 }
