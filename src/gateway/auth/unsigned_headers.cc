@@ -42,7 +42,7 @@ class SignedHeaders {
     if (name == kPayloadHashHeader)
       return value.starts_with("STREAMING-") && contains("content-length");
     if (name.starts_with(kAmazonPrefix)) return !is_cdn_header(name);
-    if (name.starts_with("x-picket-")) return true;
+    if (name.starts_with("x-picket-")) return name != "x-picket-metadata-mode";
     // A comparison reveals the ETag, which the holder of a URL for a write may not read.
     if ((name == "if-match" || name == "if-none-match") && value != "*" && claim_.is_presigned &&
         request_.method != "GET" && request_.method != "HEAD") {
