@@ -93,6 +93,13 @@ Result<MapChange> MonitorState::apply_change(const proto::StateChange& change) {
   return map_change;
 }
 
+void MonitorState::apply_commands(const std::vector<std::string>& commands) {
+  for (const std::string& command : commands) {
+    proto::StateChange change;
+    if (change.ParseFromString(command)) static_cast<void>(apply_change(change));
+  }
+}
+
 Result<MapChange> MonitorState::load_snapshot(std::string_view snapshot) {
   proto::StateChange state;
   if (!state.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size()))) {

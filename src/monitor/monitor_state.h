@@ -56,6 +56,8 @@ class MonitorState {
 
   // Applies all of `change`, or fails and applies nothing.
   Result<MapChange> apply_change(const proto::StateChange& change);
+  // Applies serialized changes, and skips those that every monitor skips.
+  void apply_commands(const std::vector<std::string>& commands);
   // Replaces the state with a serialized result of encode_state(), which must not be older.
   Result<MapChange> load_snapshot(std::string_view snapshot);
 

@@ -67,7 +67,6 @@ class MonitorClientImpl final : public MonitorClient {
       boot_request_ = message.boot_request();
       tracker_.on_boot_request(*boot_request_);
     }
-    if (message.has_node_report()) tracker_.on_node_report();
     send_with_bodies(message, {});
   }
 

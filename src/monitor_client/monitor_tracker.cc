@@ -194,7 +194,6 @@ void MonitorTracker::send_due_pings() {
       const bool has_map = map_.epoch != Epoch{};
       ping.set_cluster_id(has_map ? map_.cluster_id : stored_cluster_id_);
       ping.set_stored_epoch(stored_epoch_);
-      ping.set_has_booted(has_booted_);
       ping.set_monitor_count(links_.size());
       ping.set_subscribe(id == map_source_);
       ping.set_map_source(map_source_);

@@ -38,7 +38,6 @@ class MonitorTracker {
   [[nodiscard]] std::string get_problem() const;
   // Lets monitors answer a node that their map does not have, and compare their log with its disk.
   void on_boot_request(const proto::BootRequest& request);
-  void on_node_report() { has_booted_ = true; }
 
   void on_notice(uint32_t monitor, const proto::MonitorNotice& notice);
   void on_connection_lost(uint32_t monitor);
@@ -82,7 +81,6 @@ class MonitorTracker {
   std::string own_address_;
   uint64_t stored_cluster_id_ = 0;
   uint64_t stored_epoch_ = 0;
-  bool has_booted_ = false;
   std::optional<uint32_t> leader_;
   uint64_t leader_term_ = 0;
   std::optional<uint32_t> forwarder_;

@@ -20,7 +20,7 @@ struct NodeCounts {
 
 void SoleMonitorGuard::on_ping(NodeId node, const proto::MonitorPing& ping) {
   views_[node] = {ping.cluster_id(), std::max(ping.known_epoch(), ping.stored_epoch()),
-                  ping.monitor_count(), ping.has_booted()};
+                  ping.monitor_count(), ping.known_epoch() != 0};
 }
 
 const MonitorState& SoleMonitorGuard::get_last_state() {
@@ -29,10 +29,7 @@ const MonitorState& SoleMonitorGuard::get_last_state() {
     return *last_state_;
   }
   last_state_ = state_;
-  for (const std::string& command : log_.list_unapplied_commands()) {
-    proto::StateChange change;
-    if (change.ParseFromString(command)) static_cast<void>(last_state_->apply_change(change));
-  }
+  last_state_->apply_commands(log_.list_unapplied_commands());
   return *last_state_;
 }
 
@@ -78,7 +75,7 @@ std::string SoleMonitorGuard::explain_missing_nodes(const MonitorState& state,
       ++counts->total_count;
       if (!heard_nodes.contains(node)) continue;
       ++counts->heard_count;
-      if (!views_.at(node).has_booted) ++counts->starting_count;
+      if (!views_.at(node).has_map) ++counts->starting_count;
     }
   }
   if (cluster.total_count == 0 || PICKET_WEAKENED("sole_monitor_without_majority")) return {};
@@ -91,8 +88,10 @@ std::string SoleMonitorGuard::explain_missing_nodes(const MonitorState& state,
                        majority_count, cluster.total_count, cluster.heard_count, kRemedy);
   }
   for (const auto& [name, host] : hosts) {
+    const size_t other_count = cluster.heard_count - host.heard_count;
     if (cluster.heard_count - host.starting_count >= majority_count ||
-        cluster.heard_count - host.heard_count == cluster.total_count - host.total_count ||
+        other_count == cluster.total_count - host.total_count ||
+        (other_count != 0 && log_.is_verified()) ||
         PICKET_WEAKENED("sole_monitor_trusts_starting_nodes")) {
       continue;
     }

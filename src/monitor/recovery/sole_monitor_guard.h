@@ -5,6 +5,7 @@
 //
 // The nodes of one host may have started on old disks too, for example with the monitor. So without
 // the starting nodes of any one host, there must still be a majority, or all other hosts' nodes.
+// If the monitor's marker shows that its disk was not restored, one node of another host suffices.
 #pragma once
 
 #include <cstdint>
@@ -37,7 +38,7 @@ class SoleMonitorGuard {
     uint64_t cluster_id = 0;  // 0 while the node has an empty disk and no map.
     uint64_t epoch = 0;
     uint32_t monitor_count = 0;
-    bool has_booted = false;
+    bool has_map = false;  // A node's first map is from a leader, whatever its disk was.
   };
 
   // Returns the state after the log's last entry, which an election would commit.

@@ -348,6 +348,17 @@ TEST_P(RestoredHostTest, ForgetsNoChangeThatNoOtherHostHas) {
   EXPECT_FALSE(forgets_confirmed_change(2));
 }
 
+TEST_P(RestoredHostTest, CrashOfItsProcessesDoesNotWaitForANodeThatIsDown) {
+  nodes.back().host.cut_power();
+  get_host().kill_process();
+  for (size_t id = 0; id < GetParam(); ++id) {
+    nodes[id].host.kill_process();
+    nodes[id].start();
+  }
+  start_monitor(0);
+  EXPECT_TRUE(leads_within(3s));
+}
+
 TEST_P(RestoredHostTest, DetectsALeaderThatTrustsStartingNodes) {
   test_hooks.weakened_rule = "sole_monitor_trusts_starting_nodes";
   EXPECT_TRUE(forgets_confirmed_change(1));
