@@ -7,8 +7,10 @@
 #include "cli/output.h"
 #include "config/connection_config.h"
 #include "config/small_file.h"
+#include "disk/file_disk.h"
 #include "monitor/recovery/backup_file.h"
 #include "monitor_client/command_kind.h"
+#include "net/event_loop.h"
 
 namespace picket {
 namespace {
@@ -144,10 +146,20 @@ void request_rebuild(Session& session, const MonitorArguments& arguments,
   }
 }
 
+// A monitor that led on an old directory would serve its state, and issue its ids again.
+std::string read_backup(const std::string& path) {
+  if (std::error_code error; !std::filesystem::is_directory(path, error)) {
+    return get_or_throw(read_small_file(path, kMaxBackupBytes));
+  }
+  const auto loop = get_or_throw(EventLoop::create({}));
+  const DiskSettings settings;
+  return get_or_throw(make_backup(*get_or_throw(FileDisk::open(*loop, path, settings))));
+}
+
 void rebuild_monitors(Session& session, const MonitorArguments& arguments) {
   std::string backup;
   if (!arguments.backup_path.empty()) {
-    backup = get_or_throw(read_small_file(arguments.backup_path, kMaxBackupBytes));
+    backup = read_backup(arguments.backup_path);
     if (backup.empty()) {
       throw_error(StatusCode::kInvalidArgument, "--backup {:?} is empty", arguments.backup_path);
     }
@@ -190,7 +202,8 @@ void add_monitor_commands(Command& monitor, Session& session) {
       .add("FILE", arguments->backup_path, "The file to write")
       .set_action(bind(save_backup));
   session.add_command(monitor, "rebuild", "Refill newly bootstrapped monitors from the nodes")
-      .add("--backup", arguments->backup_path, "A file from `picket monitor backup`")
+      .add("--backup", arguments->backup_path,
+           "A file from `picket monitor backup`, or a stopped monitor's data_dir")
       .add("--force", arguments->force, "Proceed without the nodes that do not make contact")
       .add("--timeout", arguments->contact_timeout_s, "Seconds to wait for the nodes' contact")
       .set_action(bind(rebuild_monitors));

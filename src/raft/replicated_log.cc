@@ -13,6 +13,7 @@
 #include "raft/log_recovery.h"
 #include "raft/log_writer.h"
 #include "raft/raft_core.h"
+#include "raft/stored_log.h"
 
 namespace picket {
 namespace {
@@ -31,18 +32,6 @@ raft::MonitorIds get_listed_ids(const ReplicatedLog::Options& options) {
     }
   }
   return ids;
-}
-
-// Returns the command that `entry` completes. `partial_command` holds its earlier fragments.
-std::optional<std::string> assemble_command(const proto::RaftEntry& entry,
-                                            std::string& partial_command) {
-  partial_command += entry.command();
-  if (entry.is_continued()) {
-    return std::nullopt;
-  }
-  // A term starts with a no-op, which discards the fragments of an incomplete command.
-  std::string command = std::exchange(partial_command, {});
-  return entry.has_command() ? std::optional(std::move(command)) : std::nullopt;
 }
 
 class RaftLog final : public ReplicatedLog {
@@ -108,15 +97,8 @@ class RaftLog final : public ReplicatedLog {
   }
   [[nodiscard]] std::vector<std::string> list_unapplied_commands() const override {
     const raft::EntryLog& entries = core_.get_log();
-    std::vector<std::string> commands;
-    std::string partial_command;
-    for (uint64_t index = std::max(applied_index_, entries.get_base_index()) + 1;
-         index <= entries.get_last_index(); ++index) {
-      if (auto command = assemble_command(entries.get_entry(index), partial_command)) {
-        commands.push_back(*std::move(command));
-      }
-    }
-    return commands;
+    return raft::list_commands(entries, std::max(applied_index_, entries.get_base_index()),
+                               entries.get_last_index());
   }
   [[nodiscard]] uint32_t get_min_feature_version() const override {
     return core_.get_min_feature_version();
@@ -264,7 +246,7 @@ class RaftLog final : public ReplicatedLog {
     }
     while (scanned_index_ < core_.get_commit_index()) {
       const proto::RaftEntry& entry = entries.get_entry(++scanned_index_);
-      const std::optional<std::string> command = assemble_command(entry, partial_command_);
+      const std::optional<std::string> command = raft::assemble_command(entry, partial_command_);
       if (!entry.is_continued()) {
         applied_index_ = scanned_index_;
       }

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, SHORT_TIMEOUT,
-                     find_free_ports, run_picket, wait_until)
+from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE,
+                     SHORT_TIMEOUT, find_free_ports, run_picket, wait_until)
 
 pytestmark = pytest.mark.fault
 
@@ -267,10 +267,12 @@ def test_only_monitor_does_not_lead_with_an_old_disk_after_every_node_restarts(s
                                                                                tmp_path):
     cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=1)
     monitor = cluster.get_process("monitor", 0)
+    cluster.run("bucket", "create", "old")
     cluster.inject_fault("kill", "monitor:0", graceful=True)
     shutil.copytree(monitor["data_dir"], tmp_path / "old")
     cluster.inject_fault("restart", "monitor:0")
     cluster.run("bucket", "create", "new")
+    cluster.put("new/key", b"acknowledged")
     cluster.inject_fault("kill", "all", power_loss=True)
     shutil.rmtree(monitor["data_dir"])
     shutil.copytree(tmp_path / "old", monitor["data_dir"])
@@ -279,17 +281,19 @@ def test_only_monitor_does_not_lead_with_an_old_disk_after_every_node_restarts(s
     wait_until(lambda: "has seen the map of epoch" in cluster.run(
         "status", *SHORT_TIMEOUT, expected_code=EXIT_UNAVAILABLE).stderr, "the monitor refuses")
 
-    # The manual's way to a backup, without which restarted nodes allow no rebuild.
-    cluster.inject_fault("kill", "all")
-    cluster.inject_fault("restart", "monitor:0")
-    wait_until(lambda: cluster.run("monitor", "lost", expected_code=None).returncode == 0,
-               "the monitor leads")
-    cluster.run("monitor", "backup", tmp_path / "backup")
+    # Restarted nodes allow no rebuild without a backup. The old monitor never leads.
     cluster.inject_fault("wipe_disk", "monitor:0")
     run_picket("monitor", "bootstrap", "--config", monitor["config"])
-    for target in ("monitor:0", "node:0", "node:1", "node:2"):
-        cluster.inject_fault("restart", target)
-    cluster.run("monitor", "rebuild", "--backup", tmp_path / "backup")
+    cluster.inject_fault("restart", "monitor:0")
+    (tmp_path / "empty").mkdir()
+    result = cluster.run("monitor", "rebuild", "--backup", tmp_path / "empty",
+                         expected_code=EXIT_USAGE)
+    assert "holds no monitor's state" in result.stderr
+    cluster.run("monitor", "rebuild", "--backup", tmp_path / "old")
+    cluster.run("monitor", "restore-bucket", "new")
+    assert [bucket["name"] for bucket in cluster.run_json("bucket", "list")["buckets"]] == [
+        "new", "old"]
+    assert cluster.get("new/key") == b"acknowledged"
     cluster.wait_until_clean()
 
 

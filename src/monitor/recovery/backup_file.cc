@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/test_hooks.h"
+#include "raft/stored_log.h"
 
 namespace picket {
 
@@ -28,6 +29,21 @@ Result<std::string> make_backup(const MonitorState& state) {
   backup.set_state(encoded.SerializeAsString());
   backup.set_checksum(compute_checksum(backup.state()));
   return backup.SerializeAsString();
+}
+
+Result<std::string> make_backup(Disk& disk) {
+  const Result<raft::StoredLog> log = raft::read_stored_log(disk);
+  if (!log.ok()) return log.status();
+  MonitorState state;
+  if (!log->snapshot.view().empty()) {
+    if (Status status = state.load_snapshot(log->snapshot.view()).status(); !status.ok()) {
+      return status;
+    }
+  }
+  state.apply_commands(log->commands);
+  if (!state.get_map().groups.empty()) return make_backup(state);
+  return Status(StatusCode::kInvalidArgument,
+                "the directory of the backup holds no monitor's state, or one without groups");
 }
 
 // A retry of the first page makes a new leader take another backup under the same `transfer_id`,

@@ -5,11 +5,14 @@
 #include <string>
 #include <string_view>
 
+#include "base/disk.h"
 #include "monitor/monitor_state.h"
 
 namespace picket {
 
 Result<std::string> make_backup(const MonitorState& state);
+// From the directory of a monitor that is not running.
+Result<std::string> make_backup(Disk& disk);
 // `state` must be empty.
 Status load_backup(std::string_view bytes, MonitorState& state);
 
