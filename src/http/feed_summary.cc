@@ -13,6 +13,7 @@ std::string describe_state(const proto::FeedStatus& feed, bool is_webhook, bool 
   const auto add_cause = [&](const std::string& state, const std::string& cause) {
     return includes_cause ? state + ": " + cause : state;
   };
+  if (feed.subscription().is_suspended()) return "suspended";
   if (!feed.incomplete_reason().empty()) return add_cause("incomplete", feed.incomplete_reason());
   if (!backlog.last_error().empty()) return add_cause("retrying", backlog.last_error());
   if (is_webhook && feed.subscription().gap_epoch() != 0) return "may have missed events";

@@ -6,6 +6,7 @@ from harness import EXIT_FAILED, EXIT_USAGE, PICKET, run_picket, wait_until
 from replication_harness import SOURCE_SETTINGS, Replication
 from s3_harness import (Gateway, create_key, make_public_policy, send_unsigned_request,
                         start_small_cluster)
+from webhook_harness import SETTINGS, add_destination, format_rule, put_rules, subscribe_bucket
 
 pytestmark = pytest.mark.fault
 
@@ -53,6 +54,27 @@ def test_only_what_the_operator_confirms_admits_a_request(start_cluster, tmp_pat
     assert gateway.send_request("DELETE", "/bucket?publicAccessBlock").status == 204
     assert gateway.send_request("PUT", "/bucket?policy", policy).status == 204
     wait_until(lambda: send_unsigned_request("GET", url).status == 200, "the object is public")
+
+
+def test_removed_webhook_gets_no_event(start_cluster, start_receiver, tmp_path):
+    cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
+    receivers = {name: start_receiver() for name in ("removed", "kept")}
+    for name, receiver in receivers.items():
+        subscribe_bucket(cluster, gateway, name, receiver.url)
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    assert put_rules(gateway, "removed").status == 200
+    output = rebuild_monitor(cluster, tmp_path / "backup", restarted_nodes=range(3))
+    assert "2 webhooks" in output
+    confirm_key(cluster, gateway)
+    for name, receiver in receivers.items():
+        add_destination(cluster, name, receiver.url)
+        cluster.put(f"{name}/waiting", b"")
+    assert put_rules(gateway, "kept", format_rule("kept")).status == 200
+    receivers["kept"].wait_for_keys("waiting")
+    cluster.put("kept/later", b"")
+    receivers["kept"].wait_for_keys("later")
+    assert not receivers["removed"].attempts
+    assert "1 webhooks may have been removed" in " ".join(cluster.get_status()["problems"])
 
 
 def test_removed_replication_deletes_nothing(clients, start_cluster, tmp_path):

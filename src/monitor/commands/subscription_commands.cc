@@ -206,7 +206,6 @@ std::string record_feed_gaps(Epoch epoch, ClusterMap& map) {
     for (Subscription& subscription : bucket.subscriptions) subscription.gap_epoch = epoch;
     subscription_count += bucket.subscriptions.size();
   }
-  if (map.feature_version < kFeedFeatureVersion) return {};
   return fmt::format(
       "{}; create again any webhook or replication that is newer than that map",
       subscription_count == 0

@@ -219,6 +219,7 @@ std::string Rebuilder::update_buckets(const RebuildEvidence& evidence, Epoch epo
   }
   if (!evidence.is_map_confirmed()) {
     text += restore_versioning(evidence.list_versioned_buckets(), map);
+    text += suspend_webhooks(map);
     text += "; check `picket settings list`, which may have changed after that map";
   }
   skip_bucket_ids(map);

@@ -497,6 +497,11 @@ TEST_F(Feed, RebuildFromABackupReportsAGapAndKeepsTheBacklog) {
   wait_until_clean();
   EXPECT_NE(get_subscription().gap_epoch, Epoch{});
   receiver->concurrency = 8;
+  ASSERT_TRUE(client->run_command(make_destination_command()).ok());
+  run_for(30s);
+  EXPECT_THAT(receiver->started, testing::IsEmpty());
+  EXPECT_THAT(get_problems(), HasSubstr("1 webhooks may have been removed"));
+  ASSERT_TRUE(subscribe(make_subscription(kFeedBucket, kWebhook, "first")).ok());
   wait_for_deliveries(1, 30s);
 }
 
