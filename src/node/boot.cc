@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "group/quorum.h"
+#include "map/losses.h"
 #include "node/erasure/fragment_holder.h"
 
 namespace picket {
@@ -37,8 +38,9 @@ Boot::Boot(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& 
       bucket_lister_(store, recovered_.groups),
       listing_start_time_(runtime.get_time() + kBucketListingDelay) {}
 
+// The monitors may be lost after their reply and before its map, and a rebuild needs the request.
 void Boot::send_request() {
-  if (reply_) return;
+  if (boot_position_ || (reply_ && PICKET_WEAKENED("boot_request_ends_at_reply"))) return;
   if (recovered_.boot.incarnation != 0 && recovered_.boot.node != identity_.id) {
     runtime_.stop(fmt::format("cannot start as node {}: the data directory belongs to node {}",
                               to_number(identity_.id), to_number(recovered_.boot.node)));
@@ -102,6 +104,10 @@ void Boot::on_reply(const Endpoint& sender, const proto::BootReply& reply) {
 
 std::optional<BootResult> Boot::advance() {
   if (!reply_ || monitors_.get_map().epoch < Epoch{reply_->boot_id()}) return std::nullopt;
+  if (!boot_position_ && is_reply_of_lost_monitors(*reply_)) {
+    reply_.reset();
+    return std::nullopt;
+  }
   if (const std::string error = find_layout_error(); !error.empty()) {
     runtime_.stop(error);
     return std::nullopt;
@@ -111,6 +117,12 @@ std::optional<BootResult> Boot::advance() {
   // Until now the old marker was the evidence of a rollback. From now on the disk is.
   marker_.reset({boot_, store_.get_durable_position()}, verified_groups_);
   return BootResult{boot_, std::move(recovered_.groups)};
+}
+
+bool Boot::is_reply_of_lost_monitors(const proto::BootReply& reply) const {
+  return to_number(monitors_.get_map().epoch) > reply.boot_id() + kRebuildEpochGap / 2 &&
+         (to_number(identity_.id) >= monitors_.get_map().nodes.size() ||
+          monitors_.get_map().get_node(identity_.id).boot_id != BootId{reply.boot_id()});
 }
 
 std::string Boot::find_layout_error() const {

@@ -44,6 +44,25 @@ TEST_F(Rebuild, GroupWhosePrimaryKeptRunningRepairsItsFragments) {
   expect_values(values);
 }
 
+TEST_F(Rebuild, NodeThatLacksTheMapOfItsBootTakesPart) {
+  start_cluster();
+  values = put_objects("key", 3);
+  take_backup();
+  drop_messages({.condition = is_map_update});
+  const size_t& reply_count = count_messages({.to = c, .condition = [](const MessageView& message) {
+                                                return message.envelope.monitor().has_boot_reply();
+                                              }});
+  c->kill();
+  c->start();
+  wait_until([&] { return reply_count != 0; });
+  run_for(100ms);
+  for (MonitorServer& monitor : cluster->get_monitors()) monitor.cut_power();
+  clear_message_rules();
+  rebuild_monitors({});
+  wait_until_clean();
+  EXPECT_EQ(c->get_error(), "");
+}
+
 TEST_F(Rebuild, KeepsTheFeatureVersionWhileANodeIsGone) {
   start_cluster({.settings = {{"max_feature_version", "4"}}});
   take_backup();
