@@ -94,8 +94,9 @@ def test_sync_from_an_empty_source_deletes_nothing(start_source):
     replication = start_source()
     create_replication(replication)
     replication.remote.put_object(Bucket=replication.bucket, Key="only", Body=b"copy")
-    assert "the source is empty" in replication.run("sync", "--overwrite", "--confirm-data-loss",
-                                                    expected_code=EXIT_FAILED).stderr
+    for option in ("--overwrite", "--confirm-data-loss"):
+        assert "the source is empty" in replication.run("sync", option,
+                                                        expected_code=EXIT_FAILED).stderr
     assert replication.list_remote_keys() == ["only"]
 
 

@@ -18,7 +18,7 @@ bool is_key_error(StatusCode code) {
 
 struct LastCopyError : StatusError {
   LastCopyError()
-      : StatusError({StatusCode::kConditionFailed,
+      : StatusError({StatusCode::kInvalidArgument,
                      "the destination may have the only copy of a lost object: copy it back, or "
                      "delete it there"}) {}
 };
@@ -147,8 +147,11 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
         copy.lease.has_unknown_outcome ? proto::FEED_OUTCOME_UNKNOWN : proto::FEED_FAILED;
     result.is_destination_down = status_error != nullptr && !is_key_error(status_error->get_code());
     result.error = fmt::format("{}, for key {:?}", error.what(), copy.key);
-    // The replication is incomplete until a sync, which finds this key again.
+    // The replication is incomplete until a sync, which finds this key again. But a sync that
+    // protects the copies of an earlier loss must not end without it.
     if (dynamic_cast<const LastCopyError*>(&error) != nullptr &&
+        (sync_.get_state().protection_epoch() == 0 ||
+         PICKET_WEAKENED("second_loss_ends_protection")) &&
         has_loss_after(delivery, sync_.get_state().start_epoch())) {
       result = {};
     }

@@ -13,6 +13,9 @@ struct KeyPattern {
   std::string_view example;  // Follows the probe's prefix.
 };
 
+constexpr int kMaxAttemptCount = 4;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+
 constexpr KeyLimits kLeadingSlashLimit = 2;
 constexpr KeyLimits kEmptySegmentLimit = 4;
 constexpr auto kPatterns = std::to_array<KeyPattern>({{kEmptySegmentLimit, "//", "/a//b"},
@@ -38,16 +41,25 @@ Task<> delete_probe(RemoteBucket& remote, const std::string& key, const std::str
   remote.require_success(request, response);
 }
 
-// Writes `keys`, and returns whether the listing of `prefix` shows exactly those that have it.
-Task<bool> holds_keys(RemoteBucket& remote, const std::string& prefix,
-                      const std::vector<std::string>& keys) {
-  std::vector<std::string> version_ids;
-  for (const std::string& key : keys) {
+// SeaweedFS answers some of the first concurrent writes to a new bucket with 500.
+Task<HttpResponse> put_probe(Runtime& runtime, RemoteBucket& remote, const std::string& key) {
+  for (int attempt = 1;; ++attempt) {
     HttpRequest request = remote.make_request("PUT", key);
     request.body = {Buffer::from_string("probe")};
     const HttpResponse response = co_await remote.send_request(request);
+    if (response.status < 500 || attempt == kMaxAttemptCount) co_return response;
+    co_await sleep_for(runtime, kRetryDelay);
+  }
+}
+
+// Writes `keys`, and returns whether the listing of `prefix` shows exactly those that have it.
+Task<bool> holds_keys(Runtime& runtime, RemoteBucket& remote, const std::string& prefix,
+                      const std::vector<std::string>& keys) {
+  std::vector<std::string> version_ids;
+  for (const std::string& key : keys) {
+    const HttpResponse response = co_await put_probe(runtime, remote, key);
     if (is_invalid_key_error(response) || (!response.is_success() && !version_ids.empty())) break;
-    remote.require_success(request, response);
+    remote.require_success(remote.make_request("PUT", key), response);
     version_ids.emplace_back(response.headers.get_value("x-amz-version-id"));
   }
   const std::string no_token;
@@ -59,9 +71,9 @@ Task<bool> holds_keys(RemoteBucket& remote, const std::string& prefix,
       (keys.front().starts_with(prefix) ? page.keys == keys : page.keys.empty());
 }
 
-Task<> probe_limit(RemoteBucket& remote, std::string prefix, std::vector<std::string> keys,
-                   KeyLimits limit, KeyLimits& limits) {
-  const bool is_held = co_await holds_keys(remote, prefix, keys);
+Task<> probe_limit(Runtime& runtime, RemoteBucket& remote, std::string prefix,
+                   std::vector<std::string> keys, KeyLimits limit, KeyLimits& limits) {
+  const bool is_held = co_await holds_keys(runtime, remote, prefix, keys);
   if (!is_held) limits |= limit;
 }
 
@@ -112,7 +124,8 @@ Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote) {
   KeyLimits limits = 0;
   std::vector<Task<>> tasks;
   for (const auto& [limit, keys] : probes) {
-    tasks.push_back(probe_limit(remote, fmt::format("{}-{}-", name, limit), keys, limit, limits));
+    tasks.push_back(
+        probe_limit(runtime, remote, fmt::format("{}-{}-", name, limit), keys, limit, limits));
   }
   tasks.push_back(probe_directory_body(remote, name + "-0-", limits));
   co_await wait_for_all(tasks);

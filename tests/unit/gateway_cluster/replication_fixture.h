@@ -122,11 +122,15 @@ class Sites {
 
   // The destination gets the writes of `change_source`, and the source then loses them.
   void lose_writes(const std::function<void()>& change_source) {
-    std::deque<sim::NodeServer>& nodes = cluster.get_nodes();
-    nodes[2].pause();
+    cluster.get_nodes()[2].pause();
     world.run_for(10s);
     change_source();
     EXPECT_TRUE(wait_until_delivered());
+    accept_loss_of_two_disks();
+  }
+
+  void accept_loss_of_two_disks() {
+    std::deque<sim::NodeServer>& nodes = cluster.get_nodes();
     for (sim::NodeServer& node : nodes) node.kill();
     for (const int index : {0, 1}) nodes[index].wipe_disk();
     for (sim::NodeServer& node : nodes) node.start();

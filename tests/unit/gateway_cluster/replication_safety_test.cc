@@ -215,6 +215,17 @@ bool protects_copy_whose_sync_row_is_merged() {
   return sites.store.bodies["key"] == "new";
 }
 
+bool protects_copy_through_a_second_loss() {
+  Sites sites;
+  start_replication(sites, {{"key", "old"}});
+  sites.lose_writes([&] { sites.put("key", "new"); });
+  sites.start_sync(true);
+  sites.world.run_for(1min);
+  sites.accept_loss_of_two_disks();
+  sites.world.run_for(2min);
+  return sites.get_state().protection_epoch() != 0;
+}
+
 INSTANTIATE_TEST_SUITE_P(
     SafetyRules, ReplicationRule,
     testing::ValuesIn(std::vector<RuleScenario>{
@@ -226,6 +237,7 @@ INSTANTIATE_TEST_SUITE_P(
         {"replica_keeps_old_age", restarts_age_of_equal_upload},
         {"sync_from_empty_source", keeps_copies_of_an_empty_source},
         {"replica_follows_expiry_after_loss", keeps_lost_version_after_change_of_tags},
+        {"second_loss_ends_protection", protects_copy_through_a_second_loss},
         {"sync_protection_ends_early", protects_copy_whose_sync_row_is_merged}}),
     [](const auto& info) { return info.param.rule; });
 
@@ -249,6 +261,19 @@ TEST(Replication, SlowCheckKeepsItsOwner) {
   sites.store.get_latency = [](const auto&) { return 3s; };
   sites.create_replication(4);
   EXPECT_TRUE(sites.wait_until_delivered());
+}
+
+TEST(Replication, CheckRepeatsAProbeAfterAServerError) {
+  Sites sites;
+  std::set<std::string> paths;
+  sites.store.intercept_response = {.status = 500};
+  sites.store.choose_fate = [&](const HttpRequest& request) {
+    const bool is_put = request.head.method == "PUT" && !request.head.query.contains("uploadId");
+    return is_put && paths.insert(request.head.encoded_path).second ? Fate::kIntercepted
+                                                                    : Fate::kServed;
+  };
+  start_replication(sites);
+  EXPECT_EQ(sites.get_state().key_limits() & kNestedKeyLimit, 0);
 }
 
 TEST(Replication, RemovalAbortsALateCompletionAndCopiesNothing) {
