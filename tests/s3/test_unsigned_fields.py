@@ -12,6 +12,7 @@ import urllib.parse
 import pytest
 
 from harness import REPOSITORY
+from known_issues import check_promise, mark_known_issue
 from s3_harness import (MIB, create_key, format_header, make_public_policy, send_form,
                         send_unsigned_request)
 
@@ -203,3 +204,15 @@ def test_version_2_signature_for_one_version_reads_no_other(s3_cluster, gateway,
                           target.replace("=R%26D.jpg&", "%3DR%26D.jpg%26")):
         assert send_with_signature(gateway, signature, "GET", target,
                                    sent_target=merged_target).code == "InvalidRequest"
+
+
+@mark_known_issue("version 2 signs the same text for both URLs")
+def test_version_2_signature_for_a_file_name_reads_no_version(s3_cluster, gateway, bucket):
+    s3_cluster.run("bucket", "versioning", bucket, "enable")
+    path = f"/{bucket}/key"
+    version_id = gateway.send_request("PUT", path, b"private").headers["x-amz-version-id"]
+    assert gateway.send_request("PUT", path, b"shared").status == 200
+    target = f"{path}?response-content-disposition=name%26versionId%3D{version_id}"
+    response = send_with_signature(gateway, "v2 url", "GET", target,
+                                   sent_target=urllib.parse.unquote(target))
+    check_promise(response.body != b"private", "the URL has read a version that it does not name")
