@@ -44,10 +44,8 @@ def list_outside_holders(cluster):
 
 
 def swap_body_dirs(cluster, node_ids, other_parent):
-    """Stops the nodes, and exchanges each body_dir with the directory `other_parent`/ID."""
-    cluster.scrub()  # No start then waits for the body of an uncommitted entry.
+    """Exchanges the body_dir of each stopped node with the directory `other_parent`/ID."""
     for node_id in node_ids:
-        cluster.inject_fault("kill", f"node:{node_id}", graceful=True)
         directory, other = get_directory(cluster, node_id), other_parent / str(node_id)
         other.mkdir(exist_ok=True)
         directory.rename(other_parent / "swapped")
@@ -74,7 +72,9 @@ def test_bodies_return_after_a_rolling_restart_without_the_disks(start_cluster, 
     if is_coded:
         code_photos(cluster, photos)
         node_ids = list_outside_holders(cluster)
+    cluster.scrub()  # No start then waits for the body of an uncommitted entry.
     for node_id in node_ids:
+        stop_node(cluster, node_id, graceful=True)
         swap_body_dirs(cluster, [node_id], tmp_path)
         restart_nodes(cluster, [node_id])
         cluster.wait_until_clean()
@@ -82,14 +82,16 @@ def test_bodies_return_after_a_rolling_restart_without_the_disks(start_cluster, 
     if is_coded:
         wait_until_coded(cluster, photos | later_photos)
 
+    cluster.scrub()
+    cluster.stop()
     swap_body_dirs(cluster, node_ids, tmp_path)
-    restart_nodes(cluster, node_ids)
+    cluster.start()
     wait_until_readable(cluster, photos)
+    cluster.stop()
     for node_id in node_ids:
-        cluster.inject_fault("kill", f"node:{node_id}", graceful=True)
         for path in (tmp_path / str(node_id)).glob("extents-*"):
             shutil.move(path, get_directory(cluster, node_id))
-    restart_nodes(cluster, node_ids)
+    cluster.start()
     cluster.wait_until_clean()
     check_photos(cluster, photos | later_photos)
 
@@ -110,11 +112,13 @@ def test_fragments_return_after_three_holders_ran_on_another_directory(start_clu
             copy_sparsely(get_directory(cluster, node_id), tmp_path / str(node_id))
             # As after a sweep of the current directory, the token differs.
             (tmp_path / str(node_id) / "body-state").unlink()
+    for node_id in node_ids:
+        stop_node(cluster, node_id, graceful=True)
     swap_body_dirs(cluster, node_ids, tmp_path)
     restart_nodes(cluster, node_ids)
     cluster.wait_until_clean()
-    swap_body_dirs(cluster, node_ids, tmp_path)
     cluster.stop()
+    swap_body_dirs(cluster, node_ids, tmp_path)
     cluster.start()
     cluster.wait_until_clean()
     check_photos(cluster, photos)

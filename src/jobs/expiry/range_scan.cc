@@ -7,6 +7,7 @@
 #include "base/numbers.h"
 #include "base/test_hooks.h"
 #include "jobs/expiry/row_selector.h"
+#include "map/losses.h"
 
 namespace picket::expiry {
 namespace {
@@ -156,6 +157,11 @@ class RangeScan : ScanScope {
   Task<> run_deletion(const Deletion& deletion) {
     while (is_in_force()) {
       const ClusterMap& map = context.get_map();
+      if (deletion.kind == ExpiryKind::kUpload &&
+          precedes_undiscarded_loss(map.get_group(group), deletion.write.if_version.value())) {
+        has_skipped_row_ = true;
+        co_return;
+      }
       const std::string bucket_name = map.buckets.at(bucket.bucket).name;
       const uint64_t version = rules.get_version();
       WriteSpec write = deletion.write;
