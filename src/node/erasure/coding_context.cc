@@ -15,14 +15,16 @@ constexpr double kFullAvailableShare = 0.15;
 
 SourceBoots list_source_boots(const ClusterMap& map, GroupId group) {
   SourceBoots sources;
-  const auto add_source = [&](Member member) {
+  const auto add_source = [&](Member member, std::optional<FragmentTableId> table) {
     const NodeRecord& node = map.get_node(member.node);
-    sources.emplace_back(member.node, node.up ? node.boot_id : BootId{});
+    if (node.up) sources.emplace(member.node, node.boot_id, table);
   };
   const SetRecord& set = *find_set(map, group);
-  std::ranges::for_each(set.holders, add_source);
-  std::ranges::for_each(set.former_holders, add_source, &FormerHolder::member);
-  std::ranges::for_each(list_holders(map.get_group(group)), add_source);
+  for (uint32_t index = 0; index < set.holders.size(); ++index) {
+    add_source(set.holders[index], FragmentTableId{map.erasure_code, index});
+  }
+  for (const FormerHolder& former : set.former_holders) add_source(former.member, former.table);
+  for (const Member member : list_holders(map.get_group(group))) add_source(member, std::nullopt);
   return sources;
 }
 
@@ -93,7 +95,7 @@ Result<Buffer> GroupCoding::get_undecodable_list(const ClusterMap& map) const {
                               fmt::join(silent_nodes, ", ")));
   }
   if (get_answers() != undecodable_answers ||
-      (list_source_boots(map, group) != undecodable_sources &&
+      (!std::ranges::includes(undecodable_sources, list_source_boots(map, group)) &&
        !PICKET_WEAKENED("list_ignores_new_source"))) {
     return Status(StatusCode::kUnavailable,
                   "its repair has no answer from every node that may have them yet: try again "

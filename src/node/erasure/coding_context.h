@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <set>
+#include <tuple>
 #include <vector>
 
 #include "node/body_recovery.h"
@@ -59,9 +61,8 @@ struct HolderState {
   }
 };
 
-// The nodes that may have a fragment or a full copy of a group's bodies, each with the boot id of
-// its process, or 0 if it is down.
-using SourceBoots = std::vector<std::pair<NodeId, BootId>>;
+// The running processes that may have a group's fragments of some table, or its full copies.
+using SourceBoots = std::set<std::tuple<NodeId, BootId, std::optional<FragmentTableId>>>;
 SourceBoots list_source_boots(const ClusterMap& map, GroupId group);
 
 // It lasts for one interval.
@@ -75,7 +76,7 @@ struct GroupCoding {
   bool has_report = false;           // The holders have been asked in this interval.
 
   // One fragment of each body that over m holders have said they lack, and that no other source
-  // has by its own answer. It is exact while get_answers() and list_source_boots() equal these two.
+  // has by its own answer. It is exact while get_answers() is the same, and no source is new.
   Buffer undecodable_list;
   std::vector<std::pair<BootId, uint64_t>> undecodable_answers;
   SourceBoots undecodable_sources;

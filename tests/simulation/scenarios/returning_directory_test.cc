@@ -1,42 +1,21 @@
 // S33 and E11: a directory or a node that returns with the last bytes of a body supplies them.
 #include "map/members.h"
-#include "simulation/scenarios/erasure_scenario.h"
+#include "simulation/scenarios/body_directory_scenario.h"
 
 namespace picket::sim {
 namespace {
 
-class ReturningDirectories : public ErasureScenario {
+class ReturningDirectories : public BodyDirectoryScenario {
  protected:
   ReturningDirectories() {
-    options.body_directory_mask = UINT64_MAX;
-    options.settings["store_body_dir_min_bytes"] = "1000";
     options.settings["store_erase_time_ms"] = "20000";
     options.settings["client_cache_bytes"] = "0";
   }
 
-  std::vector<NodeServer*> list_holder_nodes() {
-    return {&get_holder(0), &get_holder(1), &get_holder(2)};
-  }
-
-  // Restarts `nodes` on empty body directories, in turn, and then all at once on their own.
-  void unmount_in_turn(const std::vector<NodeServer*>& nodes) {
-    std::map<NodeServer*, DiskImage> images;
-    for (NodeServer* node : nodes) {
-      run_for(2s);
-      node->kill();
-      images[node] = node->get_body_disk().get_image();
-      node->get_body_disk().wipe();
-      node->start();
-      wait_until_booted(*node);
-      wait_until_settled();
-    }
+  void expect_return_after_rolling_restart(const std::vector<NodeServer*>& nodes) {
+    const BodyImages images = unmount_in_turn(nodes);
     run_for(20s);
-    for (NodeServer* node : nodes) {
-      node->kill();
-      node->get_body_disk().restore_image(images[node]);
-    }
-    for (NodeServer* node : nodes) node->start();
-    for (NodeServer* node : nodes) wait_until_booted(*node);
+    mount_directories(images);
     wait_until_settled();
     expect_values(values);
   }
@@ -66,12 +45,12 @@ class ReturningDirectories : public ErasureScenario {
 
 TEST_F(ReturningDirectories, RestoreTheReplicasAfterARollingRestartWithoutThem) {
   start_with_objects();
-  unmount_in_turn({p, b, c});
+  expect_return_after_rolling_restart({p, b, c});
 }
 
 TEST_F(ReturningDirectories, RestoreTheFragmentsAfterARollingRestartWithoutThem) {
   start_with_coded_objects();
-  unmount_in_turn(list_holder_nodes());
+  expect_return_after_rolling_restart(list_three_holders());
 }
 
 // The older indexes rebuild the fragments, and erase the locations that the current ones name.
@@ -110,22 +89,19 @@ TEST_F(ReturningDirectories, RestoreTheFragmentsAfterARollingRestartOnOlderDataD
 // The plan gives the node its groups back while their bodies are undecodable.
 TEST_F(ReturningDirectories, StraySuppliesTheLastFullCopiesBeforeItCatchesUp) {
   NodeServer& stray = replace_member_and_code();
-  const std::vector<NodeServer*> nodes = list_holder_nodes();
+  const std::vector<NodeServer*> nodes = list_three_holders();
   for (NodeServer* node : nodes) {
     node->kill();
     node->get_body_disk().wipe();
     node->start();
   }
-  const auto count_undecodable = [&] {
-    return cluster->find_leader()->get_monitor().get_status().erasure().undecodable_count();
-  };
-  wait_until([&] { return count_undecodable() == kObjectCount; });
+  wait_until([&] { return count_undecodable_bodies() == kObjectCount; });
   // The repair's requests are lost for longer than the node would need to catch up.
   drop_messages({.to = &stray, .kind = GroupMessage::kBodyRequest});
   stray.start();
   run_for(20s);
   clear_message_rules();
-  wait_until([&] { return count_undecodable() == kObjectCount - values.size(); }, 2min);
+  wait_until([&] { return count_undecodable_bodies() == kObjectCount - values.size(); }, 2min);
   expect_values(values);
   put_objects("key", kObjectCount, kBodyBytes);
 }

@@ -1,12 +1,12 @@
 // E9: an operator deletes the bodies that a primary lists, so it lists one only on definite
 // answers.
 #include "map/members.h"
-#include "simulation/scenarios/erasure_scenario.h"
+#include "simulation/scenarios/body_directory_scenario.h"
 
 namespace picket::sim {
 namespace {
 
-class UndecodableLists : public ErasureScenario {
+class UndecodableLists : public BodyDirectoryScenario {
  protected:
   // Returns three holders of 2+2, which are down and have been replaced.
   std::vector<NodeServer*> replace_three_holders() {
@@ -23,10 +23,6 @@ class UndecodableLists : public ErasureScenario {
     wait_until([&] { return get_set().former_holders.size() == 3; });
     wait_until([&] { return count_undecodable_bodies() == kObjectCount; });
     return nodes;
-  }
-
-  uint64_t count_undecodable_bodies() {
-    return cluster->find_leader()->get_monitor().get_status().erasure().undecodable_count();
   }
 
   // As `check-chunks` asks. Empty if the primary cannot tell.
@@ -86,10 +82,8 @@ TEST_F(UndecodableLists, SilentFormerHolderMayHaveTheFragments) {
 
 // The nodes answer the repair from empty body directories, and then return with their own.
 TEST_F(UndecodableLists, ListFromBeforeTheRestartOfASourceIsNotExact) {
-  options.body_directory_mask = UINT64_MAX;
-  options.settings["store_body_dir_min_bytes"] = "1000";
   const std::vector<NodeServer*> nodes = replace_three_holders();
-  std::map<NodeServer*, DiskImage> images;
+  BodyImages images;
   for (NodeServer* node : nodes) {
     images[node] = node->get_body_disk().get_image();
     node->get_body_disk().wipe();
@@ -97,12 +91,7 @@ TEST_F(UndecodableLists, ListFromBeforeTheRestartOfASourceIsNotExact) {
   }
   wait_until([&] { return count_listed_bodies() == kObjectCount; }, 2min);
   set_recovery_paused(true);
-  for (NodeServer* node : nodes) {
-    node->kill();
-    node->get_body_disk().restore_image(images[node]);
-    node->start();
-  }
-  for (NodeServer* node : nodes) wait_until_booted(*node);
+  mount_directories(images);
   run_for(1s);
   expect_no_listed_body(20s);
   set_recovery_paused(false);
@@ -112,27 +101,11 @@ TEST_F(UndecodableLists, ListFromBeforeTheRestartOfASourceIsNotExact) {
 
 // Their search takes minutes, and the primary's repair asks them meanwhile.
 TEST_F(UndecodableLists, HolderThatSearchesItsBodyDirectoryMayHaveTheFragments) {
-  options.body_directory_mask = UINT64_MAX;
-  options.settings["store_body_dir_min_bytes"] = "1000";
   start_with_coded_objects();
-  const std::vector<NodeServer*> nodes{&get_holder(0), &get_holder(1), &get_holder(2)};
-  std::map<NodeServer*, DiskImage> images;
-  for (NodeServer* node : nodes) {
-    run_for(2s);
-    node->kill();
-    images[node] = node->get_body_disk().get_image();
-    node->get_body_disk().wipe();
-    node->start();
-    wait_until_booted(*node);
-    wait_until_settled();
-  }
-  for (NodeServer* node : nodes) {
-    node->kill();
-    node->get_body_disk().restore_image(images[node]);
-    node->get_body_disk().conditions.read_latency = {20s, 20s};
-    node->start();
-  }
-  for (NodeServer* node : nodes) wait_until_booted(*node);
+  const std::vector<NodeServer*> nodes = list_three_holders();
+  const BodyImages images = unmount_in_turn(nodes);
+  for (NodeServer* node : nodes) node->get_body_disk().conditions.read_latency = {20s, 20s};
+  mount_directories(images);
   wait_until([&] { return count_undecodable_bodies() == kObjectCount; });
   expect_no_listed_body(10s);
   for (NodeServer* node : nodes) node->get_body_disk().conditions = {};
