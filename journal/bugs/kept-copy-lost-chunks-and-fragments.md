@@ -24,4 +24,4 @@ Ending the wait without that command was rejected: the monitors cannot know whet
 **Limit.** They are still not repaired, so M+1 disk failures destroy them, however far apart. A repair was considered and not built. The size and checksums of a body are only in its row, which is on the absent disk,
 so it needs a second kind of list, from the holders' marks. The health warns for as long as a node keeps fragments.
 
-**Tests.** `LostCommitTest`, `LifecycleLossTest`, and `KeptFragments.SurviveEveryDiskReplacementThatOkToStopApproves`.
+**Tests.** `LostCommitTest`, `LifecycleLossTest`, and `KeptFragments.SurviveEveryDiskReplacementThatOkToStopApproves`. `KeptFragments.KnownIssueAreRepairedAfterEachDiskFailure` is an expected failure for the limit.

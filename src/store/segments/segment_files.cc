@@ -149,7 +149,7 @@ bool SegmentFiles::remove_orphan(std::function<void()> done) {
 void SegmentFiles::adopt_orphan(SegmentName name, uint64_t id, Done done) {
   const auto found = std::ranges::find(orphans_, format_segment_name(name), &FileInfo::name);
   if (found == orphans_.end()) return done(std::nullopt);
-  const FileInfo orphan = *found;
+  const FileInfo orphan = std::move(*found);
   orphans_.erase(found);
   orphaned_bytes_ -= orphan.size;
   file_bytes_ += orphan.size;

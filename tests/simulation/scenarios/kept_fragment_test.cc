@@ -35,6 +35,14 @@ class KeptFragments : public ErasureScenario {
     return absent;
   }
 
+  void replace_disk(NodeServer& node) {
+    node.wipe_disk();
+    node.start();
+    wait_until_booted(node);
+    wait_until_clean();
+    run_for(5s);
+  }
+
   size_t count_keeping_nodes() {
     return std::ranges::count_if(cluster->get_nodes(), [&](NodeServer& node) {
       if (!node.is_running()) return false;
@@ -71,15 +79,20 @@ TEST_F(KeptFragments, SurviveEveryDiskReplacementThatOkToStopApproves) {
     request.mutable_check_stop()->add_nodes(to_number(holder.get_id()));
     const proto::StopCheck check = client->run_command(request)->stop_check();
     reasons += fmt::to_string(fmt::join(check.reasons(), "\n"));
-    if (!check.ok()) continue;
-    holder.wipe_disk();
-    holder.start();
-    wait_until_booted(holder);
-    wait_until_clean();
-    run_for(5s);
+    if (check.ok()) replace_disk(holder);
   }
   ASSERT_GE(count_keeping_nodes(), 3);
   EXPECT_THAT(reasons, HasSubstr("picket read-copy"));
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, KnownIssueAreRepairedAfterEachDiskFailure) {
+  lose_coded_writes();
+  for (uint32_t index = 0; index < get_set().holders.size(); ++index) {
+    replace_disk(get_holder(index));
+  }
+  const bool are_decodable = count_keeping_nodes() >= 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_decodable), "are_decodable");
   cluster.reset();
 }
 
