@@ -1,13 +1,15 @@
 // `picket replication`. The gateways do the work; these commands start it and show its state.
+#include "monitor/commands/replication_commands.h"
+
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 #include <thread>
 
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "cli/unsent_deletes.h"
+#include "cli/unsent_changes.h"
 #include "client/feed/pending_page_wait.h"
 #include "config/config_file.h"
 #include "gateway/replication/bucket_sync.h"
@@ -17,7 +19,7 @@ namespace picket {
 namespace {
 
 constexpr double kCheckTimeoutS = 60;
-// Gateways of release 0.5.0 ignore ReplicationState.protection_epoch.
+// Gateways of release 0.5.0 ignore ReplicationState.protection_epoch and is_being_removed.
 constexpr uint32_t kProtectedSyncFeatureVersion = 6;
 constexpr double kAbortTimeoutS = 120;
 constexpr std::chrono::milliseconds kPollInterval{250};
@@ -26,7 +28,9 @@ struct ReplicationArguments {
   std::string bucket;
   std::string target;
   std::string remote_config_path;
+  std::string failover_path;
   std::string failover_time;
+  bool copies_missing_objects = false;
   bool overwrite = false;
   bool confirms_data_loss = false;
   bool force = false;
@@ -289,25 +293,48 @@ PendingPage fetch_pending_page(Session& session, SubscriptionId id, const std::s
 
 // A backlog may not fit in memory, so a key may repeat in later pages.
 void visit_pending_keys(Session& session, SubscriptionId id,
-                        const std::function<void(const std::string&)>& visit_key) {
+                        const std::function<void(const std::vector<CandidateKey>&)>& visit_page) {
   for (std::optional<std::string> cursor = ""; cursor;) {
     const PendingPage page = fetch_pending_page(session, id, *cursor);
-    std::set<std::string> keys;
-    for (const PendingEvent& pending : page.events) {
-      const proto::FeedEvent& event = pending.event;
-      if (!event.is_recheck() && event.type() != proto::FEED_GAP) keys.insert(event.key());
+    std::map<std::string, Version> first_events;
+    for (const auto& [version, event] : page.events) {
+      if (event.is_recheck() || event.type() == proto::FEED_GAP) continue;
+      first_events.emplace(event.key(), version);
     }
-    std::ranges::for_each(keys, visit_key);
+    std::vector<CandidateKey> keys;
+    keys.reserve(first_events.size());
+    for (const auto& [key, version] : first_events) keys.push_back({key, version});
+    visit_page(keys);
     cursor = page.next_cursor;
   }
 }
 
+void mark_failover(Session& session, const ReplicationArguments& arguments) {
+  save_failover_point(fetch_failover_point(session, arguments.bucket), arguments.failover_path);
+  if (session.is_json()) return print_json({{"path", arguments.failover_path}});
+  fmt::print("Wrote {}. Keep it for the return.\n", escape_text(arguments.failover_path));
+}
+
+Failover parse_failover(const ReplicationArguments& arguments) {
+  if (arguments.failover_path.empty() == arguments.failover_time.empty()) {
+    throw_error(StatusCode::kInvalidArgument, "give either --failover-point or --failover-time");
+  }
+  if (!arguments.failover_path.empty()) return load_failover_point(arguments.failover_path);
+  const auto time = parse_time("--failover-time", arguments.failover_time);
+  if (time > std::chrono::system_clock::now()) {
+    throw_error(StatusCode::kInvalidArgument, "--failover-time {:?} is in the future",
+                arguments.failover_time);
+  }
+  return time;
+}
+
 // Another cluster may have a bucket of the same name, whose objects are no copies.
-BlockingClient connect_to_destination(Session& session, const std::string& config_path,
-                                      uint64_t expected_id) {
-  const std::shared_ptr<ThreadedClient> client = get_or_throw(ThreadedClient::start({config_path}));
+std::shared_ptr<ThreadedClient> connect_to_destination(Session& session,
+                                                       const std::string& config_path,
+                                                       uint64_t expected_id) {
+  std::shared_ptr<ThreadedClient> client = get_or_throw(ThreadedClient::start({config_path}));
   const uint64_t cluster_id = client->copy_map().cluster_id;
-  if (cluster_id == expected_id) return BlockingClient(client);
+  if (cluster_id == expected_id) return client;
   if (expected_id == 0) {
     throw_error(StatusCode::kInvalidArgument,
                 "--remote-config {:?} cannot name the destination: that is not a Picket cluster, "
@@ -322,41 +349,51 @@ BlockingClient connect_to_destination(Session& session, const std::string& confi
 }
 
 void apply_deletes(Session& session, const ReplicationArguments& arguments) {
-  const auto failover_time = parse_time("--failover-time", arguments.failover_time);
-  if (failover_time > std::chrono::system_clock::now()) {
-    throw_error(StatusCode::kInvalidArgument, "--failover-time {:?} is in the future",
-                arguments.failover_time);
-  }
+  Failover failover = parse_failover(arguments);
   const SubscriptionId id = find_replication(session, arguments);
+  const proto::ReplicationState state = fetch_status(session, id).state;
+  const std::shared_ptr<ThreadedClient> remote_client =
+      connect_to_destination(session, arguments.remote_config_path, state.remote_cluster_id());
+  const std::string remote_bucket = parse_target(arguments.target).remote_bucket();
+  ReturnOptions options = fetch_return_options(*remote_client, remote_bucket, std::move(failover));
+  options.copies_missing_objects = arguments.copies_missing_objects;
+  options.may_source_lack_writes =
+      state.has_source_loss() || state.protection_epoch() != 0 || state.error() == kRebuildError;
+  UnsentChanges changes({session.get_client(), arguments.bucket},
+                        {BlockingClient(remote_client), remote_bucket}, std::move(options));
+  visit_pending_keys(session, id, [&](const auto& keys) { changes.apply_to_keys(keys); });
   const ReplicationStatus status = fetch_status(session, id);
-  // An absent object may be a lost one.
-  if (status.state.has_source_loss() || status.state.protection_epoch() != 0) {
-    throw StatusError({StatusCode::kIoError, status.state.incomplete_reason()});
+  throw_if_failed(status.backlog.status());
+  if (!status.get_gap_reason().empty()) {
+    fmt::print(stderr, "Comparing every key, because the replication is incomplete.\n");
+    changes.apply_to_all_keys();
   }
-  SiteBucket source{session.get_client(), arguments.bucket};
-  SiteBucket destination{connect_to_destination(session, arguments.remote_config_path,
-                                                status.state.remote_cluster_id()),
-                         parse_target(arguments.target).remote_bucket()};
-  uint64_t delete_count = 0;
-  visit_pending_keys(session, id, [&](const std::string& key) {
-    if (apply_unsent_delete(source, destination, key, failover_time)) ++delete_count;
-  });
-  if (const std::string reason = fetch_status(session, id).get_gap_reason(); !reason.empty()) {
-    throw_error(StatusCode::kIoError,
-                "applied {} deletes, but other keys may differ too, because {}", delete_count,
-                reason);
+  const ReturnCounts counts = changes.get_counts();
+  if (session.is_json()) {
+    print_json({{"delete_count", counts.delete_count},
+                {"copy_count", counts.copy_count},
+                {"undecided_count", counts.undecided_count}});
+  } else {
+    fmt::print("Applied {} deletes and copied {} objects to the destination.\n",
+               counts.delete_count, counts.copy_count);
   }
-  if (session.is_json()) return print_json({{"delete_count", delete_count}});
-  fmt::print("Applied {} deletes at the destination.\n", delete_count);
+  if (counts.undecided_count == 0) return;
+  throw_error(StatusCode::kIoError,
+              "{} keys are undecided, and are named above: make each one equal at both sites, "
+              "and repeat this command",
+              counts.undecided_count);
 }
 
 void list_pending_keys(Session& session, const ReplicationArguments& arguments) {
   const SubscriptionId id = find_replication(session, arguments);
   const char* separator = "";
   if (session.is_json()) fmt::print(R"({{"keys": [)");
-  visit_pending_keys(session, id, [&](const std::string& key) {
+  const auto print_key = [&](const std::string& key) {
     if (!session.is_json()) return fmt::print("{}\n", escape_text(key));
     fmt::print("{}{}", std::exchange(separator, ", "), Json(key).dump());
+  };
+  visit_pending_keys(session, id, [&](const auto& keys) {
+    std::ranges::for_each(keys, print_key, &CandidateKey::key);
   });
   const std::string reason = fetch_status(session, id).get_gap_reason();
   if (session.is_json()) fmt::print("], \"is_complete\": {}}}\n", reason.empty());
@@ -437,13 +474,20 @@ void add_replication_commands(Command& program, Session& session) {
       .add("--wait", arguments->wait, "Wait until it is complete, and no event is pending")
       .add("--timeout", arguments->timeout_s, kTimeoutHelp);
   add_command("pending", "List the keys whose changes the destination may lack", list_pending_keys);
-  add_command("apply-deletes", "After a failover, apply the deletes that were never sent",
+  session.add_command(replication, "mark-failover", "At the destination, record a failover's point")
+      .add("BUCKET", arguments->bucket, "The bucket that the application is about to use")
+      .add("FILE", arguments->failover_path, "A new file, for `apply-deletes --failover-point`")
+      .set_action(session.bind_action(mark_failover, arguments));
+  add_command("apply-deletes", "After a failover, apply the deletes and uploads that were not sent",
               apply_deletes)
       .add("--remote-config", arguments->remote_config_path,
            "The destination cluster's client.toml")
       .require_option()
-      .add("--failover-time", arguments->failover_time, "Objects written there since then are kept")
-      .require_option();
+      .add("--failover-point", arguments->failover_path, "The file of `mark-failover`")
+      .add("--failover-time", arguments->failover_time,
+           "Without that file. Keys written there within 15 minutes of this time stay undecided")
+      .add("--copy-missing", arguments->copies_missing_objects,
+           "Also copy the objects that the destination may have deleted without a marker");
   add_command("remove", "Stop replicating, and discard the pending events", remove_replication)
       .add("--force", arguments->force, "Do not abort the open uploads at another store")
       .add("--timeout", arguments->timeout_s, "Seconds to wait for those aborts (default: 120)");

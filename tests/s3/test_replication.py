@@ -7,12 +7,11 @@ import re
 import shutil
 import threading
 from dataclasses import replace
-from datetime import datetime, timedelta, timezone
 
 import pytest
 
 from harness import (EXIT_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, IS_SANITIZED,
-                     PICKET, REPOSITORY, TIMEOUT_S, Cluster, find_free_ports, wait_until)
+                     TIMEOUT_S, Cluster, find_free_ports, wait_until)
 from replication_harness import (CONTENT_FIELDS, SOURCE_SETTINGS, UNAVAILABLE_RESPONSE, MinioServer,
                                  Replication, is_object_write, list_keys, read_objects)
 from s3_harness import (AWKWARD_KEYS, MIB, Gateway, create_key, make_bytes, read_peak_rss_mib,
@@ -338,12 +337,12 @@ def test_restored_url_needs_a_new_check(replication, minio):
     assert replication.list_remote_keys() == ["key"]
 
 
-@pytest.mark.parametrize("trigger", ["tags", "future_time", "source_config", "third_cluster",
-                                     "absent_bucket"])
-def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, start_cluster, trigger):
-    def apply_deletes(cluster, time, expected_code):
+@pytest.mark.parametrize("trigger", ["tags", "source_config", "third_cluster", "absent_bucket"])
+def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, start_cluster, trigger,
+                                                     tmp_path):
+    def apply_deletes(cluster, expected_code):
         return replication.run("apply-deletes", "--remote-config", cluster.config,
-                               "--failover-time", time.strftime("%Y-%m-%dT%H:%M:%S.%fZ"),
+                               "--failover-point", tmp_path / "point",
                                expected_code=expected_code).stderr
 
     remote, bucket = replication.remote, replication.bucket
@@ -366,31 +365,27 @@ def test_apply_deletes_removes_only_unchanged_copies(replication, clusters, star
         is_down.set()
         for key in keys:
             replication.delete_object(key)
-        failover_time = datetime.now(timezone.utc)
+        clusters[1].run("replication", "mark-failover", bucket, tmp_path / "point")
         if trigger == "tags":
             remote.put_object_tagging(Bucket=bucket, Key="tagged",
                                       Tagging={"TagSet": [{"Key": "retain", "Value": "yes"}]})
-            warnings = apply_deletes(clusters[1], failover_time, 0)
+            errors = apply_deletes(clusters[1], EXIT_FAILED)
             assert replication.list_remote_keys() == ["tagged"]
-            assert 'kept "tagged"' in warnings
-        elif trigger == "future_time":
-            assert "in the future" in apply_deletes(clusters[1], failover_time + timedelta(days=1),
-                                                    EXIT_USAGE)
-            assert replication.list_remote_keys() == keys
+            assert "tagged: the second site has tagged" in errors
         elif trigger == "source_config":
-            assert "the source cluster" in apply_deletes(clusters[0], failover_time, EXIT_USAGE)
+            assert "the source cluster" in apply_deletes(clusters[0], EXIT_USAGE)
         elif trigger == "third_cluster":
-            assert "another cluster" in apply_deletes(third, failover_time, EXIT_USAGE)
+            assert "another cluster" in apply_deletes(third, EXIT_USAGE)
             assert third.get(f"{bucket}/plain") == b"no copy"
         else:
             for key in keys:
                 remote.delete_object(Bucket=bucket, Key=key)
             remote.delete_bucket(Bucket=bucket)
-            assert "does not exist" in apply_deletes(clusters[1], failover_time, EXIT_NOT_FOUND)
+            assert "does not exist" in apply_deletes(clusters[1], EXIT_NOT_FOUND)
 
 
 def test_apply_deletes_keeps_a_copy_only_if_it_was_promoted_after_the_failover(replication,
-                                                                               clusters):
+                                                                               clusters, tmp_path):
     remote, bucket = replication.remote, replication.bucket
     remote.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
 
@@ -410,14 +405,14 @@ def test_apply_deletes_keeps_a_copy_only_if_it_was_promoted_after_the_failover(r
         for key in keys:
             replication.delete_object(key)
         promote_copy("before")
-        failover_time = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        clusters[1].run("replication", "mark-failover", bucket, tmp_path / "point")
         promote_copy("after")
         replication.run("apply-deletes", "--remote-config", clusters[1].config,
-                        "--failover-time", failover_time)
+                        "--failover-point", tmp_path / "point", expected_code=EXIT_FAILED)
         assert replication.list_remote_keys() == ["after"]
 
 
-def test_apply_deletes_replaces_the_copy_of_a_destroyed_version(replication, clusters):
+def test_apply_deletes_replaces_the_copy_of_a_destroyed_version(replication, clusters, tmp_path):
     s3, bucket = replication.s3, replication.bucket
     s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     version_ids = {}
@@ -432,12 +427,12 @@ def test_apply_deletes_replaces_the_copy_of_a_destroyed_version(replication, clu
         is_down.set()
         for key, version_id in version_ids.items():
             s3.delete_object(Bucket=bucket, Key=key, VersionId=version_id)
-        failover_time = datetime.now(timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        clusters[1].run("replication", "mark-failover", bucket, tmp_path / "point")
         replication.remote.put_object(Bucket=bucket, Key="rewritten", Body=b"second site")
-        for delete_count in (1, 0):
+        for copy_count in (1, 0):
             assert replication.run_json("apply-deletes", "--remote-config", clusters[1].config,
-                                        "--failover-time", failover_time) == {
-                "delete_count": delete_count}
+                                        "--failover-point", tmp_path / "point") == {
+                "delete_count": 0, "copy_count": copy_count, "undecided_count": 0}
         fields = (*CONTENT_FIELDS, "ETag")
         assert read_objects(replication.remote, bucket, fields)["promoted"] == (
             read_objects(s3, bucket, fields)["promoted"])
@@ -607,68 +602,6 @@ def test_full_backlog_stops_no_upload_and_needs_a_sync(start_cluster, clusters):
         replication.wait_until_delivered()
     assert "deleted" not in replication.check_equality()
     cluster.wait_until_healthy()
-
-
-def test_manual_fails_over_and_returns(clients, start_cluster, tmp_path):
-    east, west = (start_cluster(nodes=3, monitors=1, groups=8, settings=SOURCE_SETTINGS)
-                  for _ in range(2))
-    gateways = {name: Gateway.from_cluster(cluster)
-                for name, cluster in (("EAST", east), ("WEST", west))}
-    east_s3, west_s3 = (gateway.create_boto_client() for gateway in gateways.values())
-    (tmp_path / "east.toml").symlink_to(east.config)
-    (tmp_path / "west.toml").symlink_to(west.config)
-    manual = (REPOSITORY / "docs/replication.md").read_text()
-
-    def run_block(title, index):
-        section = manual.partition(f"\n## {title}\n")[2].partition("\n## ")[0]
-        block = re.findall(r"(?:^    \S.*\n)+", section, re.MULTILINE)[index]
-        variables = "".join(f"{name}_URL={item.endpoint}\n" for name, item in gateways.items())
-        gateways["EAST"].run_program("/bin/bash", "-ec", f"PATH=$0:$PATH\n{variables}{block}",
-                                     PICKET.parent, home=tmp_path)
-
-    def check_bodies(expected):
-        for cluster, s3 in ((east, east_s3), (west, west_s3)):
-            keys = list_keys(s3, "photos")
-            assert {key: cluster.get(f"photos/{key}") for key in keys} == expected
-
-    east.run("bucket", "create", "photos")
-    for key in ("kept", "deleted", "replaced", "conflict", "tagged", "removed", "rewritten"):
-        east.put(f"photos/{key}", b"1")
-    run_block("Set it up", 0)
-    run_block("Watch it", 0)
-    run_block("Repair it", 0)
-    run_block("Fail over", 0)
-
-    west.inject_fault("kill", "gateway:0")
-    east.put("photos/unsent", b"east")
-    east.put("photos/conflict", b"east")
-    for key in ("removed", "rewritten"):
-        east.run("delete", f"photos/{key}")
-    tags = [{"Key": "retain", "Value": "yes"}]
-    east_s3.put_object_tagging(Bucket="photos", Key="tagged", Tagging={"TagSet": tags})
-    east.inject_fault("kill", "all")
-    west.start()
-    run_block("Fail over", 1)
-    for key in ("replaced", "conflict", "new", "rewritten"):
-        west.put(f"photos/{key}", b"2")
-    west.run("delete", "photos/deleted")
-
-    east.start()
-    run_block("Return", 0)
-    assert set((tmp_path / "pending.txt").read_text().split()) >= {"conflict", "unsent"}
-    expected = {"kept": b"1", "replaced": b"2", "conflict": b"2", "new": b"2", "tagged": b"1",
-                "rewritten": b"2"}
-    check_bodies(expected)
-    versions = east_s3.list_object_versions(Bucket="photos")["Versions"]
-    assert sorted(item["Key"] for item in versions if not item["IsLatest"]) == [
-        "conflict", "deleted", "replaced", "tagged", "unsent"]
-    assert east_s3.get_object_tagging(Bucket="photos", Key="tagged",
-                                      VersionId="null")["TagSet"] == tags
-
-    run_block("Return", 1)
-    east.put("photos/back", b"3")
-    run_block("Fail over", 0)
-    check_bodies(expected | {"back": b"3"})
 
 
 def test_sync_compares_every_range_of_a_partitioned_bucket(clusters):

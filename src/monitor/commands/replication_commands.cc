@@ -9,7 +9,6 @@ namespace picket {
 namespace {
 
 constexpr size_t kMaxStateBytes = size_t{16} << 10;
-constexpr const char* kRebuildError = "the monitors have been rebuilt";
 
 Status make_removal_error() { return {StatusCode::kNotFound, "the replication has been removed"}; }
 

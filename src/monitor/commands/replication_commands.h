@@ -5,6 +5,8 @@
 
 namespace picket {
 
+inline constexpr const char* kRebuildError = "the monitors have been rebuilt";
+
 CommandResult get_replication(const Draft& draft, SubscriptionId id);
 CommandResult change_replication(Draft& draft, proto::ReplicationState state);
 // Completes `status.feeds`, and adds a problem for each replication that needs an operator.

@@ -1,0 +1,297 @@
+#include "cli/unsent_changes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+
+#include "cli/output.h"
+#include "client/objects/gateway_metadata.h"
+#include "gateway/configuration/bucket_document.h"
+#include "gateway/protocol/digest.h"
+#include "gateway/replication/copy_attributes.h"
+
+namespace picket {
+namespace {
+
+constexpr size_t kThreadCount = 16;
+constexpr int kMaxAttemptCount = 5;
+// Each repeated delivery of a delete adds a marker.
+constexpr uint32_t kMaxVersionCount = 16;
+
+[[noreturn]] void throw_undecided_error(std::string_view reason) {
+  throw_error(StatusCode::kInvalidArgument, "{}", reason);
+}
+
+// The other keys would fail likewise.
+bool is_site_error(StatusCode code) {
+  return code == StatusCode::kUnavailable || code == StatusCode::kOverloaded ||
+         code == StatusCode::kOutcomeUnknown || code == StatusCode::kNoBucket;
+}
+
+// The key has changed since its state was read.
+bool is_conflict(StatusCode code) {
+  return code == StatusCode::kConditionFailed || code == StatusCode::kNotFound;
+}
+
+std::optional<ObjectInfo> find_object(SiteBucket& bucket, const std::string& key) {
+  Result<ObjectInfo> info = bucket.client.stat(bucket.name, key);
+  if (info.status().code() == StatusCode::kNotFound) return std::nullopt;
+  return get_or_throw(std::move(info));
+}
+
+// Returns the key's newest objects and markers.
+std::vector<ObjectInfo> list_newest_versions(SiteBucket& bucket, const std::string& key) {
+  const VersionListOptions options{.prefix = key, .is_whole_key = true, .limit = kMaxVersionCount};
+  return get_or_throw(bucket.client.list_versions(bucket.name, options)).versions;
+}
+
+BlockingClient::ByteSource open_body(SiteBucket& bucket, const ObjectInfo& info) {
+  using ReaderResult = Result<std::shared_ptr<ObjectReader>>;
+  const std::shared_ptr<ObjectReader> reader =
+      get_or_throw(wait_for_result<ReaderResult>([&](auto done) {
+        bucket.client.get_async_client().open_reader(bucket.name, info.key,
+                                                     {.version_id = info.version_id}, done);
+      }));
+  if (reader->get_info().version != info.version) {
+    throw_error(StatusCode::kConditionFailed, "the object has been replaced");
+  }
+  return
+      [reader] { return wait_for_result<Result<Buffer>>([&](auto done) { reader->read(done); }); };
+}
+
+std::string digest_body(SiteBucket& bucket, const ObjectInfo& info) {
+  const BlockingClient::ByteSource read_piece = open_body(bucket, info);
+  gateway::Digest digest(gateway::Algorithm::kSha256);
+  for (Buffer piece; !(piece = get_or_throw(read_piece())).empty();) digest.add_bytes(piece.view());
+  return digest.finish_digest();
+}
+
+WriteOptions make_write_options(const ObjectInfo& info) {
+  WriteOptions options{
+      .etag = gateway::get_copy_etag(info), .metadata = info.metadata, .tags = info.tags};
+  erase_gateway_metadata(options);
+  return options;
+}
+
+gateway::LifecycleRules fetch_lifecycle_rules(ThreadedClient& client, BucketId bucket) {
+  proto::AdminRequest request;
+  request.mutable_list_lifecycle_rules()->mutable_start_after_document()->set_bucket_id(
+      to_number(bucket));
+  const proto::AdminResult result = get_or_throw(client.run_command(request));
+  const auto& documents = result.documents().documents();
+  if (documents.empty() || documents[0].bucket_id() != to_number(bucket)) return {};
+  return gateway::parse_document(proto::DOCUMENT_LIFECYCLE, documents[0].text())->lifecycle_rules;
+}
+
+}  // namespace
+
+ReturnOptions fetch_return_options(ThreadedClient& destination, const std::string& bucket,
+                                   Failover failover) {
+  const ClusterMap map = destination.copy_map();
+  const BucketId id = require_bucket_id(map, bucket);
+  const auto* point = std::get_if<FailoverPoint>(&failover);
+  if (point != nullptr && (point->cluster_id != map.cluster_id || point->bucket != id)) {
+    throw_error(StatusCode::kInvalidArgument,
+                "--failover-point is not that of bucket {:?} in the destination's cluster {:016x}",
+                bucket, map.cluster_id);
+  }
+  const bool is_versioned =
+      point != nullptr ? point->is_versioned : map.buckets.at(id).versioning != Versioning::kOff;
+  return {std::move(failover), is_versioned, fetch_lifecycle_rules(destination, id)};
+}
+
+struct UnsentChanges::KeyState {
+  const CandidateKey& candidate;
+  std::optional<ObjectInfo> original;  // The source's current object.
+  std::vector<ObjectInfo> versions;    // The destination's, newest first.
+
+  // Both return null if the destination has none.
+  [[nodiscard]] const ObjectInfo* find_newest_object() const {
+    const auto object = std::ranges::find(versions, false, &ObjectInfo::is_delete_marker);
+    return object == versions.end() ? nullptr : &*object;
+  }
+  [[nodiscard]] const ObjectInfo* find_current_object() const {
+    return versions.empty() || versions.front().is_delete_marker ? nullptr : &versions.front();
+  }
+};
+
+UnsentChanges::KeyState UnsentChanges::read_state(const CandidateKey& candidate) {
+  return {candidate, find_object(source_, candidate.key),
+          list_newest_versions(destination_, candidate.key)};
+}
+
+// Whether a lifecycle rule of the destination can add a marker to `key`, or remove its last one.
+bool UnsentChanges::may_expire(const std::string& key) const {
+  return std::ranges::any_of(options_.lifecycle_rules, [&](const gateway::LifecycleRule& rule) {
+    return key.starts_with(rule.prefix) && (rule.ages.object_days || rule.expires_sole_markers());
+  });
+}
+
+// Ignores the tags. An etag proves nothing, because the native API does not check it.
+bool UnsentChanges::has_same_content(const ObjectInfo& original, const ObjectInfo& copy) {
+  const WriteOptions expected = make_write_options(original);
+  const WriteOptions actual = make_write_options(copy);
+  return original.size == copy.size && expected.etag == actual.etag &&
+         expected.metadata == actual.metadata &&
+         digest_body(source_, original) == digest_body(destination_, copy);
+}
+
+// An upload of the same bytes restarts the age for lifecycle rules, so an older copy lacks it.
+bool UnsentChanges::is_current_copy(const ObjectInfo& original, const ObjectInfo& copy) {
+  return original.tags == copy.tags &&
+         (copy.modified_time >= original.modified_time || !may_expire(copy.key)) &&
+         has_same_content(original, copy);
+}
+
+// The destination has added a marker since the failover. If that is the expiry of an older object,
+// it must not delete the source's.
+void UnsentChanges::require_client_delete(const KeyState& state) {
+  if (!may_expire(state.candidate.key)) return;
+  const ObjectInfo* deleted = state.find_newest_object();
+  if (deleted != nullptr && (get_write_order(options_.failover, deleted->key, deleted->version,
+                                             deleted->modified_time) == WriteOrder::kAfter ||
+                             is_current_copy(*state.original, *deleted))) {
+    return;
+  }
+  throw_undecided_error("the second site has deleted it, or only expired an older object");
+}
+
+// The destination has no object, and no marker since the failover. Returns false if it may have had
+// the source's object, and destroyed it.
+bool UnsentChanges::is_object_unsent(const KeyState& state) {
+  const std::optional<Version>& first_event = state.candidate.first_event;
+  if (!first_event || options_.may_source_lack_writes) return false;
+  const ObjectInfo& original = *state.original;
+  if (original.version >= *first_event) {
+    return !state.versions.empty() || (options_.is_versioned && !may_expire(original.key));
+  }
+  // After an undelete, the destination still has the object below its marker.
+  const ObjectInfo* deleted = state.find_newest_object();
+  return original.move_version >= *first_event && deleted != nullptr &&
+         has_same_content(original, *deleted);
+}
+
+UnsentChanges::Action UnsentChanges::choose_action(const KeyState& state) {
+  const std::string& key = state.candidate.key;
+  const std::optional<ObjectInfo>& original = state.original;
+  const ObjectInfo* copy = state.find_current_object();
+  if (!original && copy == nullptr) return Action::kKeep;
+  WriteOrder change_order = WriteOrder::kBefore;
+  if (!state.versions.empty()) {
+    const ObjectInfo& latest = state.versions.front();
+    if (get_write_order(options_.failover, key, latest.version, latest.modified_time) ==
+        WriteOrder::kAfter) {
+      if (copy == nullptr) require_client_delete(state);
+      return Action::kKeep;
+    }
+    change_order = get_write_order(options_.failover, key, latest.change_version,
+                                   std::max(latest.modified_time, latest.change_time));
+  }
+  if (original && copy != nullptr) {
+    const bool has_later_tags =
+        change_order == WriteOrder::kAfter && copy->change_version != copy->move_version;
+    if (has_later_tags ? has_same_content(*original, *copy) : is_current_copy(*original, *copy)) {
+      return Action::kKeep;
+    }
+  }
+  if (change_order == WriteOrder::kUnknown) {
+    throw_undecided_error(
+        fmt::format("the second site wrote it within {} minutes of --failover-time",
+                    kMaxFailoverTimeError.count()));
+  }
+  if (change_order == WriteOrder::kAfter) {
+    throw_undecided_error("the second site has tagged or restored an object that the first lacks");
+  }
+  if (copy == nullptr && !options_.copies_missing_objects && !is_object_unsent(state)) {
+    throw_undecided_error(
+        "the second site never got it, or has deleted it and has no marker (see --copy-missing)");
+  }
+  if (copy != nullptr && options_.may_source_lack_writes) {
+    throw_undecided_error("the first site may have lost the second site's object");
+  }
+  return original ? Action::kCopy : Action::kDelete;
+}
+
+void UnsentChanges::copy_object(const KeyState& state) {
+  const std::string& key = state.candidate.key;
+  WriteOptions options = make_write_options(*state.original);
+  options.if_absent = state.versions.empty();
+  if (!options.if_absent) options.if_change_version = state.versions.front().change_version;
+  const WriteInfo write = get_or_throw(destination_.client.put_stream(
+      destination_.name, key, open_body(source_, *state.original), options));
+  // `if_absent` also holds after a concurrent delete, which the copy must not undo.
+  if (options.if_absent) {
+    const std::vector<ObjectInfo> versions = list_newest_versions(destination_, key);
+    if (versions.size() > 1 && versions.front().version == write) {
+      throw_if_failed(destination_.client
+                          .remove_version(destination_.name, key, write.version_id,
+                                          {.condition = {.change_version = write}})
+                          .status());
+      return;
+    }
+  }
+  ++copy_count_;
+}
+
+void UnsentChanges::apply_to_key(const CandidateKey& candidate) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      const KeyState state = read_state(candidate);
+      const Action action = choose_action(state);
+      if (action == Action::kCopy) copy_object(state);
+      if (action != Action::kDelete) return;
+      throw_if_failed(destination_.client.remove(
+          destination_.name, candidate.key,
+          {.if_change_version = state.find_current_object()->change_version}));
+      ++delete_count_;
+      return;
+    } catch (const StatusError& error) {
+      if (is_site_error(error.get_code())) throw;
+      if (is_conflict(error.get_code()) && attempt_count < kMaxAttemptCount) continue;
+      const std::lock_guard lock(mutex_);
+      if (undecided_keys_.insert(candidate.key).second) {
+        fmt::print(stderr, "{}: {}\n", escape_text(candidate.key), error.what());
+      }
+      return;
+    }
+  }
+}
+
+void UnsentChanges::apply_to_keys(const std::vector<CandidateKey>& keys) {
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::future<void>> workers(std::min(kThreadCount, keys.size()));
+  for (auto& worker : workers) {
+    worker = std::async(std::launch::async, [&] {
+      for (size_t index = next_index++; index < keys.size(); index = next_index++) {
+        apply_to_key(keys[index]);
+      }
+    });
+  }
+  for (auto& worker : workers) worker.get();
+}
+
+void UnsentChanges::apply_to_all_keys() {
+  // F9: as in a sync, an empty source deletes nothing.
+  if (get_or_throw(source_.client.get_bucket_usage(source_.name)).object_count == 0) {
+    options_.may_source_lack_writes = true;
+  }
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    const ListOptions options{.start_after = *std::exchange(cursor, std::nullopt)};
+    std::set<std::string> keys;
+    for (SiteBucket* bucket : {&source_, &destination_}) {
+      ListPage page = get_or_throw(bucket->client.list(bucket->name, options));
+      for (ObjectInfo& object : page.objects) keys.insert(std::move(object.key));
+      if (page.next_start_after && (!cursor || *page.next_start_after < *cursor)) {
+        cursor = page.next_start_after;
+      }
+    }
+    std::vector<CandidateKey> candidates;
+    for (const std::string& key : keys) {
+      if (!cursor || key <= *cursor) candidates.push_back({key});
+    }
+    apply_to_keys(candidates);
+  }
+}
+
+}  // namespace picket

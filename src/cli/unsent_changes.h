@@ -1,0 +1,88 @@
+// F11: after a failover, applies at a replication's destination what its source never sent. A
+// replication in the other direction would otherwise undo those writes.
+//
+// A key ends as if the source's writes had preceded the destination's. "Return" in
+// docs/replication.md has the table of the outcomes.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <set>
+
+#include "cli/failover_point.h"
+#include "gateway/lifecycle/lifecycle_rules.h"
+
+namespace picket {
+
+struct SiteBucket {
+  BlockingClient client;
+  std::string name;
+};
+
+struct ReturnOptions {
+  Failover failover;
+  bool is_versioned = false;                // The destination, ever since the failover.
+  gateway::LifecycleRules lifecycle_rules;  // The destination's.
+  bool may_source_lack_writes = false;
+  // Copies an object even if the destination may have deleted it without a marker.
+  bool copies_missing_objects = false;
+};
+
+// Sets the first three fields. Throws StatusError, also for the point of another bucket.
+ReturnOptions fetch_return_options(ThreadedClient& destination, const std::string& bucket,
+                                   Failover failover);
+
+struct CandidateKey {
+  std::string key;
+  std::optional<Version> first_event;  // The version of its oldest pending event.
+};
+
+struct ReturnCounts {
+  uint64_t copy_count = 0;
+  uint64_t delete_count = 0;
+  uint64_t undecided_count = 0;
+};
+
+// It may be repeated, and run while the application writes to the destination. The calls throw
+// StatusError, and print each undecided key on standard error.
+class UnsentChanges {
+ public:
+  UnsentChanges(SiteBucket source, SiteBucket destination, ReturnOptions options)
+      : source_(std::move(source)),
+        destination_(std::move(destination)),
+        options_(std::move(options)) {}
+
+  // `keys` must be distinct.
+  void apply_to_keys(const std::vector<CandidateKey>& keys);
+  // Covers each key that has an object at either site.
+  void apply_to_all_keys();
+  [[nodiscard]] ReturnCounts get_counts() const {
+    return {copy_count_, delete_count_, undecided_keys_.size()};
+  }
+
+ private:
+  enum class Action : uint8_t { kKeep, kCopy, kDelete };
+  struct KeyState;
+
+  void apply_to_key(const CandidateKey& candidate);
+  KeyState read_state(const CandidateKey& candidate);
+  // These throw StatusError with kInvalidArgument for a key that they cannot decide.
+  Action choose_action(const KeyState& state);
+  void require_client_delete(const KeyState& state);
+
+  bool is_object_unsent(const KeyState& state);
+  [[nodiscard]] bool may_expire(const std::string& key) const;
+  bool has_same_content(const ObjectInfo& original, const ObjectInfo& copy);
+  bool is_current_copy(const ObjectInfo& original, const ObjectInfo& copy);
+  void copy_object(const KeyState& state);
+
+  SiteBucket source_;
+  SiteBucket destination_;
+  ReturnOptions options_;
+  std::atomic<uint64_t> copy_count_ = 0;
+  std::atomic<uint64_t> delete_count_ = 0;
+  std::mutex mutex_;  // Guards `undecided_keys_` during a call.
+  std::set<std::string> undecided_keys_;
+};
+
+}  // namespace picket

@@ -1,0 +1,154 @@
+"""Follows the failover and the return of docs/replication.md word for word."""
+
+import re
+from dataclasses import replace
+
+import pytest
+
+from backup_harness import BackupPair
+from harness import PICKET, REPOSITORY
+from replication_harness import SOURCE_SETTINGS, MinioServer, list_keys
+from s3_harness import Gateway
+
+OTHER_STORE_TITLE = "Fail over to another store, and return"
+RETAIN_TAGS = [{"Key": "retain", "Value": "yes"}]
+EXPECTED_BODIES = {"kept": b"1", "replaced": b"2", "conflict": b"2", "new": b"2", "tagged": b"1",
+                   "rewritten": b"2", "unsent": b"east", "reuploaded": b"east"}
+
+
+def read_block(title, index):
+    manual = (REPOSITORY / "docs/replication.md").read_text()
+    section = manual.partition(f"\n## {title}\n")[2].partition("\n## ")[0]
+    return re.findall(r"(?:^    \S.*\n)+", section, re.MULTILINE)[index]
+
+
+def read_bodies(s3):
+    return {key: s3.get_object(Bucket="photos", Key=key)["Body"].read()
+            for key in list_keys(s3, "photos")}
+
+
+def list_noncurrent_keys(s3):
+    versions = s3.list_object_versions(Bucket="photos")["Versions"]
+    return sorted(item["Key"] for item in versions if not item["IsLatest"])
+
+
+@pytest.fixture
+def east(clients, start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, monitors=1, groups=8, settings=SOURCE_SETTINGS)
+    (tmp_path / "east.toml").symlink_to(cluster.config)
+    cluster.run("bucket", "create", "photos")
+    for key in ("kept", "deleted", "replaced", "conflict", "tagged", "removed", "rewritten",
+                "reuploaded"):
+        cluster.put(f"photos/{key}", b"1")
+    return cluster
+
+
+def write_and_fail(east):
+    """The writes are not sent, because the destination is down."""
+    for key in ("removed", "rewritten", "reuploaded"):
+        east.run("delete", f"photos/{key}")
+    for key in ("unsent", "conflict", "reuploaded"):
+        east.put(f"photos/{key}", b"east")
+    Gateway.from_cluster(east).create_boto_client().put_object_tagging(
+        Bucket="photos", Key="tagged", Tagging={"TagSet": RETAIN_TAGS})
+    east.inject_fault("kill", "all")
+
+
+def write_after_failover(s3):
+    for key in ("replaced", "conflict", "new", "rewritten"):
+        s3.put_object(Bucket="photos", Key=key, Body=b"2")
+    s3.delete_object(Bucket="photos", Key="deleted")
+
+
+def test_manual_fails_over_and_returns(east, start_cluster, tmp_path):
+    west = start_cluster(nodes=3, monitors=1, groups=8, settings=SOURCE_SETTINGS)
+    gateways = {name: Gateway.from_cluster(cluster)
+                for name, cluster in (("EAST", east), ("WEST", west))}
+    east_s3, west_s3 = (gateway.create_boto_client() for gateway in gateways.values())
+    (tmp_path / "west.toml").symlink_to(west.config)
+
+    def run_block(title, index):
+        variables = "".join(f"{name}_URL={item.endpoint}\n" for name, item in gateways.items())
+        gateways["EAST"].run_program(
+            "/bin/bash", "-ec", f"PATH=$0:$PATH\n{variables}{read_block(title, index)}",
+            PICKET.parent, home=tmp_path)
+
+    def check_sites(expected):
+        for s3 in (east_s3, west_s3):
+            assert read_bodies(s3) == expected
+            assert s3.get_object_tagging(Bucket="photos", Key="tagged")["TagSet"] == RETAIN_TAGS
+
+    for title in ("Set it up", "Watch it", "Repair it", "Fail over"):
+        run_block(title, 0)
+    west.inject_fault("kill", "gateway:0")
+    write_and_fail(east)
+    west.start()
+    run_block("Fail over", 1)
+    write_after_failover(west_s3)
+
+    east.start()
+    run_block("Return", 0)
+    run_block("Return", 1)
+    check_sites(EXPECTED_BODIES)
+    assert list_noncurrent_keys(east_s3) == ["conflict", "deleted", "replaced"]
+
+    run_block("Return", 2)
+    east.put("photos/back", b"3")
+    run_block("Fail over", 0)
+    check_sites(EXPECTED_BODIES | {"back": b"3"})
+    run_block("Fail over", 1)
+
+
+@pytest.fixture
+def minio(clients, tmp_path):
+    (tmp_path / "minio").mkdir()
+    server = MinioServer(tmp_path / "minio")
+    try:
+        server.start()
+        yield server
+    finally:
+        server.kill()
+
+
+def test_manual_fails_over_to_minio_and_returns(east, minio, tmp_path):
+    pair = BackupPair(east, minio.gateway, "photos", tmp_path)
+    pair.remote = minio.gateway.create_boto_client(request_checksum_calculation="when_required")
+    pair.remote.create_bucket(Bucket="photos")
+    pair.remote.put_bucket_versioning(Bucket="photos",
+                                      VersioningConfiguration={"Status": "Enabled"})
+
+    def create_replication(*options):
+        east.run("destination", "add", "west", minio.gateway.endpoint, "--bucket", "photos",
+                 "--access-key", minio.gateway.access_key, "--secret-file", "-",
+                 input=minio.gateway.secret_key.encode())
+        east.run("replication", "create", "photos", "west/photos", *options)
+        pair.run_script(read_block("Fail over", 0))
+
+    create_replication()
+    minio.kill()
+    write_and_fail(east)
+    # A new secret revokes the replication's key.
+    minio.gateway = pair.remotes["old"] = replace(minio.gateway, secret_key="new-minio-secret")
+    minio.start()
+    remote = minio.gateway.create_boto_client(request_checksum_calculation="when_required")
+    assert "Uploads" not in remote.list_multipart_uploads(Bucket="photos")
+    write_after_failover(remote)
+
+    east.start()
+    pending_keys = set(pair.run_script(read_block(OTHER_STORE_TITLE, 0)).split())
+    assert pending_keys >= {"conflict", "removed", "reuploaded", "rewritten", "tagged", "unsent"}
+    bodies = read_bodies(pair.s3)
+    for key in pending_keys - {"replaced", "conflict", "rewritten", "deleted"}:
+        if key not in bodies:
+            remote.delete_object(Bucket="photos", Key=key)
+            continue
+        tags = pair.s3.get_object_tagging(Bucket="photos", Key=key)["TagSet"]
+        remote.put_object(Bucket="photos", Key=key, Body=bodies[key],
+                          Tagging="&".join(f"{tag['Key']}={tag['Value']}" for tag in tags))
+    pair.run_script(read_block(OTHER_STORE_TITLE, 1))
+    east.put("photos/back", b"3")
+    create_replication("--overwrite")
+    for s3 in (pair.s3, remote):
+        assert read_bodies(s3) == EXPECTED_BODIES | {"back": b"3"}
+        assert s3.get_object_tagging(Bucket="photos", Key="tagged")["TagSet"] == RETAIN_TAGS
+    assert "conflict" in list_noncurrent_keys(pair.s3)
