@@ -401,10 +401,8 @@ void list_pending_keys(Session& session, const ReplicationArguments& arguments) 
   fmt::print(stderr, "warning: other keys may differ too, because {}\n", escape_text(reason));
 }
 
-// F8: another store accepts a late completion until its upload is aborted. The key of each such
-// upload has a pending event, whose next delivery does that.
-void abort_open_uploads(Session& session, SubscriptionId id,
-                        const ReplicationArguments& arguments) {
+// Afterwards, no new lease writes to the destination.
+void stop_copies(Session& session, SubscriptionId id, const ReplicationArguments& arguments) {
   change_state(session, id, [](const proto::ReplicationState& old) {
     proto::ReplicationState state = reset_state(old);
     state.set_is_being_removed(true);
@@ -413,6 +411,19 @@ void abort_open_uploads(Session& session, SubscriptionId id,
   // After this, the gateway of each new lease knows the state.
   session.fetch_map();
   change_subscription(session, arguments, SubscriptionAction::kNone);
+}
+
+// F8: each write that can still take effect has an undelivered or a held row.
+bool may_have_open_writes(Session& session, SubscriptionId id) {
+  if (session.fetch_map().feature_version < kProtectedSyncFeatureVersion) return true;
+  const Result<proto::FeedBacklog> backlog = fetch_backlog(session, id);
+  return !backlog.ok() || backlog->pending_count() > 0 || backlog->recheck_count() > 0;
+}
+
+// F8: another store accepts a late completion until its upload is aborted. The key of each such
+// upload has a pending event, whose next delivery does that.
+void abort_open_uploads(Session& session, SubscriptionId id,
+                        const ReplicationArguments& arguments) {
   const double timeout_s = arguments.timeout_s > 0 ? arguments.timeout_s : kAbortTimeoutS;
   for (std::optional<std::string> cursor = ""; cursor;) {
     PendingPageWait wait;
@@ -436,12 +447,15 @@ void abort_open_uploads(Session& session, SubscriptionId id,
 void remove_replication(Session& session, const ReplicationArguments& arguments) {
   const SubscriptionId id = find_replication(session, arguments);
   const proto::ReplicationState state = session.run_command(make_state_query(id)).replication();
-  if (!arguments.force && !state.checked_url().empty() && state.remote_cluster_id() == 0) {
-    abort_open_uploads(session, id, arguments);
+  bool needs_delay = true;
+  if (!arguments.force && !state.checked_url().empty()) {
+    stop_copies(session, id, arguments);
+    if (state.remote_cluster_id() == 0) abort_open_uploads(session, id, arguments);
+    needs_delay = may_have_open_writes(session, id);
   }
   change_subscription(session, arguments, SubscriptionAction::kRemove);
   // F8: a request under one of its leases must not overtake those of a later replication.
-  std::this_thread::sleep_for(kMaxGrantedFeedLease);
+  if (needs_delay) std::this_thread::sleep_for(kMaxGrantedFeedLease);
   if (session.is_json()) return print_json({{"bucket", arguments.bucket}, {"removed", true}});
   fmt::print("Removed the replication. The destination keeps its objects.\n");
 }
