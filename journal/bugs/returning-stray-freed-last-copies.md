@@ -8,7 +8,10 @@ Found by a model tester of release 0.5.0, on real processes. The journal had it 
 
 **Fix.** While a group cannot spare its full copies (E11), no node that has an old replica of it becomes a learner. That node stays a former member, which the repair asks.
 
+The first version had no exception, and 2 of 8,000 seeds did not converge. After `accept-loss`, both other targets were former members. The group stayed at one member, which acknowledges no write, so the undecodable object could not be deleted.
+A sole member now takes the newest such copy as its second. A group that lacks a member also waits only while a body may be undecodable, and not for a spare holder, because holders erase nothing without three members.
+
 **Cost.** Such a move waits for the group's first report of an interval, and for as long as a body is undecodable. If that node is the plan's third member, the group has two replicas until the operator deletes those objects.
 Choosing another node instead was not built: the condition also holds briefly after each change of primary, and would make the plan flap.
 
-**Tests.** `test_a_returning_node_supplies_the_last_full_copies`, and `ReturningDirectories.StraySuppliesTheLastFullCopiesBeforeItCatchesUp`.
+**Tests.** `test_a_returning_node_supplies_the_last_full_copies`, and in `ReturningDirectories`, `StraySuppliesTheLastFullCopies...`, `SoleMemberGetsASecondOne...` and `ThirdMemberReturns...`.

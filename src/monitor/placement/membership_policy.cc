@@ -145,6 +145,7 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
   const GroupRecord& record = map.get_group(group);
   boost::container::static_vector<Member, kReplicaCount> learners;
   if (!record.next_members.empty()) return learners;
+  boost::container::static_vector<Member, kReplicaCount> strays;
   for (const NodeId node : planner_.get_target(group).nodes) {
     if (node == kNoNode || !has_free_slot(group, node) || view_.has_kept_copy(group, node))
       continue;
@@ -152,9 +153,18 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
     const bool has_room = record.learners.size() + learners.size() < kReplicaCount;
     if (has_room && view_.is_available(member) && view_.has_recent_report(node) &&
         !view_.has_hung_disk(node) && !contains_member(record.members, member) &&
-        !contains_node(record.learners, node) && !may_hold_needed_copies(view_, group, node)) {
-      learners.push_back(member);
+        !contains_node(record.learners, node)) {
+      (may_hold_needed_copies(view_, group, node) ? strays : learners).push_back(member);
     }
+  }
+  // One member acknowledges no write, not even the delete of an undecodable body. The newest copy
+  // is the least likely to have a body that has been coded.
+  if (record.members.size() == 1 && record.learners.empty() && learners.empty() &&
+      !strays.empty() && !PICKET_WEAKENED("sole_member_waits_for_fragments")) {
+    learners.push_back(std::ranges::max(strays, {}, [&](Member stray) {
+      const proto::ReplicaPosition* replica = view_.find_idle_replica(group, stray.node);
+      return replica != nullptr ? get_version(*replica) : Version{};
+    }));
   }
   return learners;
 }

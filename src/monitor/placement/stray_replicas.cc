@@ -18,6 +18,21 @@ bool lacks_holders(const ClusterView& view, GroupId group) {
   return find_current_coding(view, group) != nullptr && !can_spare_full_copies(view, group);
 }
 
+// A group that lacks a member may need it to complete its holders: it neither erases fragments
+// (E4) nor converts rows of another code back. So it waits only while a body may be undecodable.
+bool needs_full_copies(const ClusterView& view, GroupId group) {
+  if (can_spare_full_copies(view, group)) return false;
+  const proto::CodingReport* report = find_current_coding(view, group);
+  const auto is_available = [&](Member member) { return view.is_available(member); };
+  if (report == nullptr || report->unavailable_count() != 0 ||
+      std::ranges::count_if(view.get_map().get_group(group).members, is_available) ==
+          kReplicaCount) {
+    return true;
+  }
+  return report->other_code_count() == 0 &&
+         get_complete_indexes(view, group).count() < view.get_map().erasure_code.data_count;
+}
+
 // Two strays that are up must not keep replacing each other in a full list.
 bool can_add_former_member(const ClusterView& view, const GroupRecord& record) {
   return record.former_members.size() < kMaxFormerMemberCount ||
@@ -36,7 +51,7 @@ bool can_release_copies(const ClusterView& view, GroupId group) {
 }
 
 bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node) {
-  if (can_spare_full_copies(view, group) || PICKET_WEAKENED("stray_frees_needed_copies")) {
+  if (!needs_full_copies(view, group) || PICKET_WEAKENED("stray_frees_needed_copies")) {
     return false;
   }
   const proto::ReplicaPosition* replica = view.find_idle_replica(group, node);

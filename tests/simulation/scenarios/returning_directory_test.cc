@@ -20,6 +20,23 @@ class ReturningDirectories : public BodyDirectoryScenario {
     expect_values(values);
   }
 
+  void start_three_holders() {
+    options.node_racks = {0, 1, 2};
+    options.body_directory_mask = 0;
+    start_with_coded_objects("1+2");
+  }
+
+  // The other two members return as former ones. No other node can receive a replica.
+  void continue_with_one_member() {
+    b->kill();
+    c->kill();
+    proto::AdminRequest request;
+    request.mutable_accept_loss()->set_all(true);
+    wait_until([&] { return client->run_command(request).ok(); });
+    b->start();
+    c->start();
+  }
+
   // Returns a member that has been replaced while it was down, and has every body in full.
   NodeServer& replace_member_and_code() {
     options.node_racks = {0, 1, 2, 3, 4};
@@ -104,6 +121,28 @@ TEST_F(ReturningDirectories, StraySuppliesTheLastFullCopiesBeforeItCatchesUp) {
   wait_until([&] { return count_undecodable_bodies() == kObjectCount - values.size(); }, 2min);
   expect_values(values);
   put_objects("key", kObjectCount, kBodyBytes);
+}
+
+// Both other targets have an old replica. The delete that ends their wait needs a second member.
+TEST_F(ReturningDirectories, SoleMemberGetsASecondOneBesideAnUndecodableBody) {
+  start_three_holders();
+  for (const uint32_t index : {0, 1, 2}) corrupt_fragment("key0", index);
+  scrub_cluster();
+  wait_until([&] { return count_undecodable_bodies() == 1; });
+  continue_with_one_member();
+  wait_until([&] { return get_record().members.size() >= 2; });
+  remove_object("key0");
+}
+
+// The repair of two holders makes no progress.
+TEST_F(ReturningDirectories, ThirdMemberReturnsWhileExactlyKHoldersAreComplete) {
+  start_three_holders();
+  drop_messages({.condition = is_fragment_store});
+  for (const uint32_t index : {0, 1}) corrupt_fragment("key0", index);
+  scrub_cluster();
+  continue_with_one_member();
+  wait_until([&] { return get_record().members.size() == kReplicaCount; });
+  clear_message_rules();
 }
 
 }  // namespace
