@@ -14,7 +14,7 @@ it the first site's present state.
 | Mark each replicated write | Tags, markers and all copies of earlier releases would have no mark. |
 | Let `access-key revoke` record the versions | It does not know that a key belongs to a replication, so it would store a record for every bucket of every revoked key. |
 | Start an outbox at the second site | It would be exact, even for purges. But it needs a reachable destination or a new kind of subscription, and a long failover overflows it. |
-| **Record where each group's log ends** | Chosen. Primaries already report that for listings, so no server changes, and it works with a second site of release 0.5.0. It costs one more command in the failover, which needs every group to be active. |
+| **Record where each group's log ends** | Chosen. Primaries already report that for listings, so no server changes. It relies on `revoke` fencing the copies in flight, which needs feature version 6. It costs one more command in the failover, which needs every group to be active. |
 
 The file is never replaced, because a later point would count the application's writes as copies. The return removes it, because an
 earlier point would count copies as the application's writes.

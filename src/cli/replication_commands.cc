@@ -210,6 +210,7 @@ void print_status(const Session& session, const ReplicationArguments& arguments,
                        {"incomplete_reason", reason},
                        {"lag_ms", has_lag ? Json(backlog->lag_ms()) : Json()},
                        {"pending_count", backlog.ok() ? Json(backlog->pending_count()) : Json()},
+                       {"recheck_count", backlog.ok() ? Json(backlog->recheck_count()) : Json()},
                        {"sync_key_count", status.state.key_count()},
                        {"last_error", error}});
   }
@@ -218,6 +219,8 @@ void print_status(const Session& session, const ReplicationArguments& arguments,
        {"Lag",
         has_lag ? format_duration(static_cast<double>(backlog->lag_ms()) / 1000) : "unknown"},
        {"Pending events", backlog.ok() ? fmt::to_string(backlog->pending_count()) : "unknown"},
+       {"Keys to compare again",
+        backlog.ok() ? fmt::to_string(backlog->recheck_count()) : "unknown"},
        {"Keys of the last sync", fmt::to_string(status.state.key_count())},
        {"Last error", error.empty() ? "-" : escape_text(error)}});
 }
@@ -413,7 +416,7 @@ void stop_copies(Session& session, SubscriptionId id, const ReplicationArguments
   change_subscription(session, arguments, SubscriptionAction::kNone);
 }
 
-// F8: each write that can still take effect has an undelivered or a held row.
+// F8: each write that can still take effect has an undelivered or a held row, unless that is lost.
 bool may_have_open_writes(Session& session, SubscriptionId id) {
   if (session.fetch_map().feature_version < kProtectedSyncFeatureVersion) return true;
   const Result<proto::FeedBacklog> backlog = fetch_backlog(session, id);
@@ -451,7 +454,7 @@ void remove_replication(Session& session, const ReplicationArguments& arguments)
   if (!arguments.force && !state.checked_url().empty()) {
     stop_copies(session, id, arguments);
     if (state.remote_cluster_id() == 0) abort_open_uploads(session, id, arguments);
-    needs_delay = may_have_open_writes(session, id);
+    needs_delay = state.has_source_loss() || may_have_open_writes(session, id);
   }
   change_subscription(session, arguments, SubscriptionAction::kRemove);
   // F8: a request under one of its leases must not overtake those of a later replication.

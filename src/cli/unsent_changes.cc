@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kThreadCount = 16;
 constexpr int kMaxAttemptCount = 5;
+constexpr uint64_t kMaxSiteErrorCount = 2 * kThreadCount;
 // Each repeated delivery of a delete adds a marker.
 constexpr uint32_t kMaxVersionCount = 16;
 
@@ -23,7 +24,7 @@ constexpr uint32_t kMaxVersionCount = 16;
   throw_error(StatusCode::kInvalidArgument, "{}", reason);
 }
 
-// The other keys would fail likewise.
+// The other keys may fail likewise, each after a timeout.
 bool is_site_error(StatusCode code) {
   return code == StatusCode::kUnavailable || code == StatusCode::kOverloaded ||
          code == StatusCode::kOutcomeUnknown || code == StatusCode::kNoBucket;
@@ -247,7 +248,7 @@ void UnsentChanges::apply_to_key(const CandidateKey& candidate) {
       ++delete_count_;
       return;
     } catch (const StatusError& error) {
-      if (is_site_error(error.get_code())) throw;
+      if (is_site_error(error.get_code()) && ++site_error_count_ > kMaxSiteErrorCount) throw;
       if (is_conflict(error.get_code()) && attempt_count < kMaxAttemptCount) continue;
       const std::lock_guard lock(mutex_);
       if (undecided_keys_.insert(candidate.key).second) {

@@ -44,7 +44,7 @@ struct ReturnCounts {
 };
 
 // It may be repeated, and run while the application writes to the destination. The calls throw
-// StatusError, and print each undecided key on standard error.
+// StatusError, and print each undecided or failed key on standard error.
 class UnsentChanges {
  public:
   UnsentChanges(SiteBucket source, SiteBucket destination, ReturnOptions options)
@@ -81,6 +81,7 @@ class UnsentChanges {
   ReturnOptions options_;
   std::atomic<uint64_t> copy_count_ = 0;
   std::atomic<uint64_t> delete_count_ = 0;
+  std::atomic<uint64_t> site_error_count_ = 0;
   std::mutex mutex_;  // Guards `undecided_keys_` during a call.
   std::set<std::string> undecided_keys_;
 };

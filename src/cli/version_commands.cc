@@ -215,6 +215,11 @@ void purge_versions(Session& session, const VersionArguments& arguments) {
                {{"key_count", key_count - pool.get_failure_count()},
                 {"version_count", version_count.load()},
                 {"failed_count", pool.get_failure_count()}});
+  for (const auto& [id, subscription] : list_subscriptions(session.fetch_map())) {
+    if (!subscription.is_replication() || subscription.bucket_name != scope.bucket) continue;
+    fmt::print(stderr, "warning: {} keeps its noncurrent versions: purge them there too\n",
+               escape_text(subscription.name));
+  }
   pool.throw_if_any_failed();
 }
 

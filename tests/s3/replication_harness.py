@@ -50,6 +50,25 @@ class MinioServer:
         self.process.wait()
 
 
+@contextlib.contextmanager
+def run_minio(directory):
+    directory.mkdir()
+    server = MinioServer(directory)
+    try:
+        server.start()
+        yield server
+    finally:
+        server.kill()
+
+
+def accept_losses(cluster):
+    """Returns whether every group continues, and the replication knows of the loss."""
+    cluster.run("accept-loss", "--all", "--confirm-data-loss", expected_code=None)
+    status = cluster.get_status()
+    return (status["groups"]["active"] == status["groups"]["total"]
+            and "may have lost" in str(status["problems"]))
+
+
 def is_object_write(request):
     return request.command != "GET" and "X-Amz-Expires" in request.path
 

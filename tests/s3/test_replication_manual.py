@@ -7,7 +7,7 @@ import pytest
 
 from backup_harness import BackupPair
 from harness import PICKET, REPOSITORY
-from replication_harness import SOURCE_SETTINGS, MinioServer, list_keys
+from replication_harness import SOURCE_SETTINGS, list_keys, run_minio
 from s3_harness import Gateway
 
 OTHER_STORE_TITLE = "Fail over to another store, and return"
@@ -101,13 +101,8 @@ def test_manual_fails_over_and_returns(east, start_cluster, tmp_path):
 
 @pytest.fixture
 def minio(clients, tmp_path):
-    (tmp_path / "minio").mkdir()
-    server = MinioServer(tmp_path / "minio")
-    try:
-        server.start()
+    with run_minio(tmp_path / "minio") as server:
         yield server
-    finally:
-        server.kill()
 
 
 def test_manual_fails_over_to_minio_and_returns(east, minio, tmp_path):

@@ -8,20 +8,15 @@ import urllib.request
 import pytest
 
 from harness import EXIT_FAILED, EXIT_UNAVAILABLE, PICKET, TIMEOUT_S, run_picket, wait_until
-from replication_harness import (SOURCE_SETTINGS, UNAVAILABLE_RESPONSE, MinioServer, Replication,
-                                 is_object_write)
+from replication_harness import (SOURCE_SETTINGS, UNAVAILABLE_RESPONSE, Replication, accept_losses,
+                                 is_object_write, run_minio)
 from s3_harness import read_response
 
 
 @pytest.fixture
 def minio(clients, tmp_path):
-    (tmp_path / "minio").mkdir()
-    server = MinioServer(tmp_path / "minio")
-    try:
-        server.start()
+    with run_minio(tmp_path / "minio") as server:
         yield server.gateway
-    finally:
-        server.kill()
 
 
 @pytest.fixture
@@ -101,11 +96,6 @@ def test_sync_from_an_empty_source_deletes_nothing(start_source):
 
 
 def test_lost_objects_keep_their_copies_until_the_loss_is_confirmed(start_source):
-    def accept_losses():
-        cluster.run("accept-loss", "--all", "--confirm-data-loss", expected_code=None)
-        status = cluster.get_status()
-        return status["groups"]["active"] == 2 and "may have lost" in str(status["problems"])
-
     replication = start_source(gateway_lifecycle_day_ms=500, gateway_lifecycle_interval_ms=200)
     cluster, bucket = replication.cluster, replication.bucket
     create_replication(replication, "expired", "replaced")
@@ -121,7 +111,7 @@ def test_lost_objects_keep_their_copies_until_the_loss_is_confirmed(start_source
         cluster.inject_fault("wipe_disk", f"node:{node_id}")
     for node_id in range(3):
         cluster.inject_fault("restart", f"node:{node_id}")
-    wait_until(accept_losses, "both groups continue after their loss")
+    wait_until(lambda: accept_losses(cluster), "both groups continue after their loss")
     put_expiry_rule(replication.s3, bucket, "expired")
     wait_until(lambda: replication.s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 1
                and replication.run_json("status")["pending_count"] == 0, "the expiry is handled")
@@ -293,3 +283,35 @@ def test_multipart_object_with_the_most_metadata_keeps_its_tags(start_source):
     create_replication(replication)
     assert replication.remote.get_object_tagging(Bucket=replication.bucket, Key="video")[
         "TagSet"] == [{"Key": "album", "Value": "1"}]
+
+
+def hold_first_write(replication, held_requests):
+    """The first write of an object gets no response, and is not forwarded."""
+    def handle_request(request, forward):
+        if not is_object_write(request) or held_requests:
+            return forward()
+        held_requests.append(request.data)
+        return b""
+
+    return replication.intercept_requests(handle_request)
+
+
+def test_status_counts_the_keys_that_a_late_request_may_change(start_source):
+    replication = start_source()
+    with hold_first_write(replication, []):
+        create_replication(replication)
+        replication.put_object("key")
+        replication.wait_until_delivered()
+        assert replication.run_json("status")["recheck_count"] > 0
+    assert "purge them there too" in replication.cluster.run(
+        "purge", f"{replication.bucket}/key").stderr
+
+
+def test_remove_outlasts_a_write_to_picket_with_an_unknown_outcome(start_source):
+    replication, held_requests = start_source(feed_lease_ms=30000), []
+    with hold_first_write(replication, held_requests):
+        create_replication(replication)
+        replication.put_object("key")
+        wait_until(lambda: held_requests, "a write is held")
+        replication.run("remove")
+    assert replication.remote_gateway.send_bytes(held_requests[0], "PUT").status == 403

@@ -10,7 +10,8 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from harness import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, wait_until
-from replication_harness import SOURCE_SETTINGS, Replication, list_keys
+from known_issues import check_promise, mark_known_issue
+from replication_harness import SOURCE_SETTINGS, Replication, accept_losses, list_keys
 from s3_harness import MIB, Gateway, create_key, make_bytes
 
 ACTIONS = ["put"] * 3 + ["delete"] * 2 + ["tag"]
@@ -335,11 +336,6 @@ def test_concurrent_writes_of_the_second_site_are_kept(start_failover):
 
 
 def test_source_that_may_lack_objects_destroys_no_copy(start_failover):
-    def accept_losses():
-        cluster.run("accept-loss", "--all", "--confirm-data-loss", expected_code=None)
-        status = cluster.get_status()
-        return status["groups"]["active"] == 2 and "may have lost" in str(status["problems"])
-
     failover = start_failover()
     cluster = failover.cluster
     for key in ("equal", "replaced"):
@@ -355,7 +351,7 @@ def test_source_that_may_lack_objects_destroys_no_copy(start_failover):
         cluster.inject_fault("wipe_disk", f"node:{node_id}")
     for node_id in range(3):
         cluster.inject_fault("restart", f"node:{node_id}")
-    wait_until(accept_losses, "both groups continue after their loss")
+    wait_until(lambda: accept_losses(cluster), "both groups continue after their loss")
     assert failover.apply_changes() == {"added", "replaced"}
     assert failover.read_remote_bodies() == {"added": b"lost", "equal": b"image",
                                              "replaced": b"lost"}
@@ -371,6 +367,18 @@ def test_empty_source_with_a_gap_deletes_nothing(start_failover):
     failover.mark_failover()
     assert failover.apply_changes() == {"extra"}
     assert failover.list_remote_keys() == ["extra"]
+
+
+@mark_known_issue("a key that the second site has purged looks like one that never arrived")
+def test_purge_at_the_second_site_covers_an_unsent_upload(start_failover):
+    failover = start_failover()
+    failover.put_object("key")
+    failover.stop_deliveries()
+    failover.put_object("key", b"unsent")
+    failover.mark_failover()
+    failover.destination.run("purge", f"{failover.bucket}/key")
+    failover.apply_changes()
+    check_promise(not failover.list_remote_keys(), "the purged key has an object again")
 
 
 def test_wrong_arguments_change_nothing(start_failover, bucket):
