@@ -23,14 +23,13 @@ struct LastCopyError : StatusError {
                      "delete it there"}) {}
 };
 
-// Whether a client has deleted the key since `epoch`, whatever the key had before.
+// Whether a client has deleted the key since `epoch`, whatever the key had before. The removal of
+// one version does not count, even of a new one: that may be the marker of an expiry.
 bool is_delete_since(const FeedDelivery& delivery, Epoch epoch) {
   const proto::FeedEvent& event = delivery.event;
-  const bool removes_older_version =
-      event.target_epoch() != 0 && Epoch{event.target_epoch()} < epoch;
   return delivery.version.epoch >= epoch &&
          (event.type() == proto::FEED_DELETE_MARKER ||
-          (event.type() == proto::FEED_DELETE && !removes_older_version));
+          (event.type() == proto::FEED_DELETE && event.target_epoch() == 0));
 }
 
 }  // namespace

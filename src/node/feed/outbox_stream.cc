@@ -111,7 +111,12 @@ void OutboxStream::merge_last_rows(Key& key) {
   kept.hold_end = std::max(kept.hold_end, trimmed.hold_end);
   kept.block_end = std::max(kept.block_end, trimmed.block_end);
   kept.ready_time = std::max(kept.ready_time, kept.block_end);
-  if (kept.event.type() == proto::FEED_COMPARE_KEY) kept.event.set_type(trimmed.event.type());
+  // F9: the gateway takes the event for a change that is not older than the row.
+  if (kept.event.type() == proto::FEED_COMPARE_KEY && !trimmed.event.is_recheck()) {
+    const int64_t time_us = kept.event.time_us();
+    kept.event = trimmed.event;
+    kept.event.set_time_us(time_us);
+  }
   trim_row(trimmed_version);
   key.versions.pop_back();
   key.versions.back() = kept_version;

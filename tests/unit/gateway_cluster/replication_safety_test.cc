@@ -215,6 +215,54 @@ bool protects_copy_whose_sync_row_is_merged() {
   return sites.store.bodies["key"] == "new";
 }
 
+// The source has the versions "first" and "second". The destination has the lost "new".
+class ProtectedVersion : public testing::Test {
+ protected:
+  ProtectedVersion() {
+    EXPECT_TRUE(calls.set_versioning(Versioning::kEnabled).ok());
+    calls.put_version("key", "first");
+    version_id = calls.put_version("key", "second");
+    sites.put("other", "body");
+    start_replication(sites);
+    sites.world.run_for(1min);  // No row remains, into which later ones would be merged.
+  }
+
+  Sites sites;
+  VersionCalls calls{*sites.calls};
+  std::string version_id;
+};
+
+TEST_F(ProtectedVersion, SurvivesTheRemovalOfAnOlderVersion) {
+  sites.lose_writes([&] { sites.put("key", "new"); });
+  sites.start_sync(true);
+  sites.world.run_for(2min);
+  ASSERT_TRUE(calls.remove_version("key", version_id).ok());
+  EXPECT_FALSE(sites.wait_until_delivered(1min));
+  EXPECT_EQ(sites.store.bodies["key"], "new");
+}
+
+TEST_F(ProtectedVersion, SurvivesTheRemovalOfANewMarker) {
+  sites.lose_writes([&] { sites.put("key", "new"); });
+  sites.world.run_for(1min);
+  const Result<WriteInfo> marker = calls.remove_current("key");
+  ASSERT_TRUE(marker.ok());
+  sites.world.run_for(1min);
+  sites.store.bodies["key"] = "new";  // As if an expiry had added that marker.
+  ASSERT_TRUE(calls.remove_version("key", marker->version_id).ok());
+  sites.world.run_for(1min);
+  EXPECT_EQ(sites.store.bodies["key"], "new");
+}
+
+TEST_F(ProtectedVersion, SurvivesTheRecheckOfADeleteFromBeforeTheLoss) {
+  ASSERT_TRUE(calls.remove("key").ok());
+  ASSERT_TRUE(sites.wait_until_delivered());
+  sites.lose_writes([&] { sites.put("key", "new"); });
+  sites.world.run_for(2min);
+  sites.start_sync(true);
+  sites.world.run_for(40min);
+  EXPECT_EQ(sites.store.bodies["key"], "new");
+}
+
 bool protects_copy_through_a_second_loss() {
   Sites sites;
   start_replication(sites, {{"key", "old"}});
