@@ -28,4 +28,8 @@ proto::AdminRequest make_rebuild_command(const std::string& backup, bool force) 
   return request;
 }
 
+bool is_rebuilt(const Status& status) {
+  return status.ok() || status.message().find("already have a map") != std::string::npos;
+}
+
 }  // namespace picket::sim

@@ -164,12 +164,15 @@ Monitor& MonitorServer::get_monitor() const {
 }
 
 Status MonitorServer::start_program(Process& process) {
-  Result<std::unique_ptr<Monitor>> monitor = Monitor::start(
-      process, get_disk(), get_context().settings.monitor,
-      {.id = static_cast<uint32_t>(get_endpoint().id),
-       .monitor_addresses = get_context().monitor_addresses,
-       .bootstrap = std::exchange(bootstrap_, false),
-       .on_map = [this](const ClusterMap& map) { get_context().on_map(Role::kMonitor, map); }});
+  Result<std::unique_ptr<Monitor>> monitor =
+      Monitor::start(process, get_disk(), get_context().settings.monitor,
+                     {.id = static_cast<uint32_t>(get_endpoint().id),
+                      .monitor_addresses = get_context().monitor_addresses,
+                      .bootstrap = bootstrap_,
+                      .on_map = [this](const ClusterMap& map) {
+                        bootstrap_ = false;
+                        get_context().on_map(Role::kMonitor, map);
+                      }});
   if (monitor.ok()) {
     monitor_ = &process.adopt(std::move(*monitor));
   }

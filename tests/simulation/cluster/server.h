@@ -99,7 +99,7 @@ class MonitorServer final : public Server {
   Status start_program(Process& process) override;
   void shut_down_program() override { monitor_->shut_down(); }
 
-  bool bootstrap_;  // Applies to the next start only.
+  bool bootstrap_;  // Until its first map, like the file of `picket monitor bootstrap`.
   Monitor* monitor_ = nullptr;
 };
 

@@ -40,6 +40,7 @@ FaultInjector::FaultInjector(Cluster& cluster, const SeedPlan& plan)
   cluster.get_network().set_filter(
       [this](const MessageView& message) { return filter_message(message); });
   start_coding();
+  if (plan.rebuilds_monitors) take_monitor_backups();
   schedule_next_fault();
   supervise_servers();
 }
@@ -114,6 +115,15 @@ void FaultInjector::draw_fault_kinds() {
                         {"one device of two", &Self::damage_one_device});
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 10 + 1,
                         {"unmounted body directories", &Self::unmount_body_directories});
+  }
+  if (plan_.rebuilds_monitors) {
+    // After these, a backup would name servers that are gone, and the rebuild would need --force.
+    std::erase_if(fault_kinds_, [](const FaultKind& kind) {
+      return kind.inject == &Self::lose_node || kind.inject == &Self::remove_node ||
+             kind.inject == &Self::replace_monitor;
+    });
+    fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 4 + 1,
+                        {"loss of the monitors", &Self::lose_monitors});
   }
   if (plan_.splits_groups) {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 6 + 1,

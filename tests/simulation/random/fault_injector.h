@@ -2,7 +2,8 @@
 // message of a drawn kind is sent. Each seed uses its own subset of the kinds of fault.
 //
 // There is any number of crashes, pauses, partitions and power losses. The plan's DamageModel
-// limits the damage to the nodes' disks, and only one monitor's disk is ever lost, old or corrupt.
+// limits the damage to the nodes' disks, and only one monitor's disk is ever lost, old or corrupt,
+// unless all are lost and then rebuilt.
 #pragma once
 
 #include <functional>
@@ -183,6 +184,11 @@ class FaultInjector {
   bool inject_holder_fault(const Target& target);
   void aim_at_round(const MessageView& message);
 
+  // rebuild_faults.cc
+  void take_monitor_backups();
+  bool lose_monitors(const Target& target);
+  void request_rebuild();
+
   // split_faults.cc
   bool split_groups(const Target& target);
   void schedule_split(const Target& target);
@@ -206,6 +212,8 @@ class FaultInjector {
   int pending_declaration_count_ = 0;  // `node lost` commands that may yet retire its disk.
   DamageEvidence evidence_;
   RecoveryTasks recovery_tasks_;
+  std::vector<std::string> monitor_backups_;
+  VersioningCall* rebuild_call_ = nullptr;
   std::set<NodeId> out_nodes_;  // May be marked out, now or by a command in flight.
   ConvergenceOptions convergence_;
   size_t fault_count_ = 0;

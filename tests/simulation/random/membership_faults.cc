@@ -58,7 +58,8 @@ NodeServer* FaultInjector::find_spare_node(const Target& target) {
 }
 
 bool FaultInjector::add_node(const Target& target) {
-  if (cluster_.get_nodes().size() >= kMaxNodeCount) {
+  // A node with an empty disk would make empty monitors create a cluster.
+  if (cluster_.get_nodes().size() >= kMaxNodeCount || recovery_tasks_.rebuild_backup) {
     return false;
   }
   const uint32_t rack = random_.draw_bool(0.3)

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "simulation/cluster/rebuild.h"
 
 namespace picket::sim {
 namespace {
@@ -89,6 +90,32 @@ bool has_kept_copies(Cluster& cluster) {
 }
 
 }  // namespace
+
+std::vector<std::string> finish_rebuild(Cluster& cluster, const RecoveryTasks& tasks) {
+  if (!tasks.has_lost_monitors) return {};
+  Status status;
+  for (int round = 0; tasks.rebuild_backup; ++round) {
+    if (round == kMaxRoundCount) return {"S17: the rebuild was refused: " + status.message()};
+    for (Server* server : cluster.get_servers()) server->start();
+    // The power may have failed while an activation entry was on one disk.
+    const bool force = round >= kMaxRoundCount / 2 &&
+                       status.message().find("if all that still exist") != std::string::npos;
+    const auto request = make_rebuild_command(tasks.rebuild_backup.value(), force);
+    status = cluster.get_admin().run_command(request).status();
+    if (is_rebuilt(status)) break;
+    cluster.get_world().run_for(2s);
+  }
+  for (const NodeServer& node : cluster.get_nodes()) {
+    run_command(cluster, make_node_command(node.get_id(), proto::NODE_MARK_IN));
+  }
+  // After a rebuild, the first split waits a day for old clients.
+  const ClusterMap& map = cluster.get_map();
+  if (map.split_count < map.split_target) {
+    run_command(cluster, make_split_command(map.get_layout().initial_count + map.split_target,
+                                            /*force=*/true));
+  }
+  return {};
+}
 
 std::vector<std::string> run_recovery_tasks(Cluster& cluster, const ConvergenceOptions& options,
                                             const RecoveryTasks& tasks) {

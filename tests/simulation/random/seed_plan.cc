@@ -228,6 +228,9 @@ SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding) {
     plan.cluster.settings["store_body_dir_min_bytes"] = random.draw_choice({"1", "100", "200"});
   }
   draw_previous_feature_version(random, plan);
+  // A rebuild also loses events.
+  plan.rebuilds_monitors =
+      seed % 7 < 2 && plan.damage_model == DamageModel::kOneDisk && !plan.has_feed;
   return plan;
 }
 

@@ -34,6 +34,7 @@ struct SeedPlan {
   std::map<uint32_t, Duration> upgrade_delays = {};
   bool adds_clients = false;  // New clients join during the run.
   bool moves_replicas_often = false;
+  bool rebuilds_monitors = false;
   bool splits_groups = false;  // On command, and without `cluster.group_count` by themselves too.
   // The run is long enough for request ids to expire and for chunks to be reclaimed.
   bool is_long = false;

@@ -69,6 +69,8 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   std::ranges::copy(injector.get_violations(), std::back_inserter(result.violations));
   end_faults(cluster, convergence);
   cluster.get_world().run_for(1s);
+  std::ranges::move(finish_rebuild(cluster, injector.get_recovery_tasks()),
+                    std::back_inserter(result.violations));
   if (version_workload && !version_workload->stop())
     result.violations.emplace_back("P5: a call on versions did not finish");
   std::ranges::move(run_recovery_tasks(cluster, convergence, injector.get_recovery_tasks()),
