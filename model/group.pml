@@ -104,8 +104,11 @@ hidden int entry, prefix, other;
 #define EXCEPTION_B(set) \
   (IS_ABSENT_DOWN(set) && IS_SUBSET(OTHER_REPLIERS(set), role[n].replied_after_down))
 #endif
-#define IS_TIMED_OUT(set) \
-  (LONG_DOWN && IS_ABSENT_DOWN(set) && (role[n].replied_rolled_back & (set)) == 0)
+#ifdef WEAK_LONG_DOWN
+#define IS_TIMED_OUT(set) (IS_ABSENT_DOWN(set) && (role[n].replied_rolled_back & (set)) == 0)
+#else
+#define IS_TIMED_OUT(set) 0
+#endif
 /* A member that replied may have been retired since, unknown to this primary. */
 #ifdef WEAK_OUTVOTE_DAMAGE
 #define DAMAGED(set) 0

@@ -21,12 +21,8 @@ bool can_omit_member(const ClusterMap& map, Member absent, const PeeringReply& f
     PICKET_COVER("peering_with_entry_after_down");
     return true;
   }
-  // Only if an operator has set long_down_delay_ms.
-  if (node.long_down && !first.rolled_back && !second.rolled_back) {
-    PICKET_COVER("peering_without_long_down_member");
-    return true;
-  }
-  return false;
+  // No time suffices: a rollback that no record shows would lose the absent member's writes.
+  return PICKET_WEAKENED("long_down_at_once") && !first.rolled_back && !second.rolled_back;
 }
 
 bool has_enough_replies(const ClusterMap& map, std::span<const Member> members,

@@ -50,7 +50,6 @@ struct NodeRecord {
   bool up = false;
   bool in = false;
   bool slow = false;
-  bool long_down = false;
   Epoch down_since_epoch{};      // Set while !up.
   bool is_out_until_up = false;  // It is out as down, full or slow. Only a rebuild reads this.
   std::optional<uint32_t> zone = std::nullopt;

@@ -48,7 +48,6 @@ void encode_node(NodeId node, const NodeRecord& record, proto::NodeRecord& outpu
   output.set_up(record.up);
   output.set_in(record.in);
   output.set_slow(record.slow);
-  output.set_long_down(record.long_down);
   output.set_down_since_epoch(to_number(record.down_since_epoch));
   output.set_is_out_until_up(record.is_out_until_up);
   if (record.zone) output.set_zone(*record.zone);
@@ -63,7 +62,6 @@ NodeRecord decode_node(const proto::NodeRecord& input) {
           .up = input.up(),
           .in = input.in(),
           .slow = input.slow(),
-          .long_down = input.long_down(),
           .down_since_epoch = Epoch{input.down_since_epoch()},
           .is_out_until_up = input.is_out_until_up(),
           .zone = input.has_zone() ? std::optional(input.zone()) : std::nullopt};

@@ -43,10 +43,6 @@ struct MonitorSettings : FailoverTimings {
   // journal/placement.md.
   Duration mark_out_delay = std::chrono::minutes(10);
   Duration zone_mark_out_delay = std::chrono::hours(12);
-  // Ends a wait for a member that never returns without an operator, but loses acknowledged writes
-  // if a disk was rolled back unnoticed, so it is off. Set it where nobody can run `picket node
-  // lost`. See journal/damaged-members.md.
-  Duration long_down_delay{};
   uint64_t max_feature_version = kFeatureVersion;
   uint64_t max_moves_per_node = 8;                      // 0: every move starts at once.
   Duration spread_interval = std::chrono::minutes(10);  // 0: uneven peers stay as they are.

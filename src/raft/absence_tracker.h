@@ -1,4 +1,5 @@
-// Measures how long each other monitor has been silent, so that an election can omit it (S16).
+// Measures how long each other monitor has been silent, so that an operator can declare it lost
+// (S16).
 //
 // Silence counts only while this monitor runs and hears a majority, and only if no monitor that it
 // hears reports the silent one. Otherwise a monitor that was paused or cut off would declare the

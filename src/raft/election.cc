@@ -169,9 +169,6 @@ void RaftCore::grant_vote(uint32_t candidate, uint64_t candidate_boot, bool is_p
   proto::RaftVoteGrant& grant = *add_message(candidate).mutable_vote_grant();
   grant.set_is_pre_vote(is_pre_vote);
   grant.set_requester_boot(candidate_boot);
-  for (const uint32_t id : get_omitted_ids()) {
-    grant.add_absent_ids(id);
-  }
 }
 
 void RaftCore::on_vote_durable() {
@@ -200,11 +197,7 @@ void RaftCore::on_vote_grant(uint32_t sender, const proto::RaftMessage& message)
     PICKET_COVER("raft_vote_from_unknown_boot");
     return;
   }
-  Vote vote{message.boot(), message.trust()};
-  if (settings_.absence_timeout != Duration{}) {
-    vote.absent_ids.insert(grant.absent_ids().begin(), grant.absent_ids().end());
-  }
-  add_vote(sender, std::move(vote));
+  add_vote(sender, {message.boot(), message.trust()});
 }
 
 void RaftCore::add_vote(uint32_t voter, Vote vote) {

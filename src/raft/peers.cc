@@ -260,14 +260,7 @@ Status RaftCore::declare_lost(const MonitorIds& ids) {
 }
 
 MonitorIds RaftCore::get_omitted_ids() const {
-  MonitorIds ids;
-  if (settings_.absence_timeout != Duration{}) {
-    ids = absence_tracker_.get_absent_ids(settings_.absence_timeout);
-  }
-  if (now_ < lost_deadline_) {
-    ids.insert(lost_ids_.begin(), lost_ids_.end());
-  }
-  return ids;
+  return now_ < lost_deadline_ ? lost_ids_ : MonitorIds();
 }
 
 }  // namespace picket::raft

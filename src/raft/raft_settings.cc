@@ -10,9 +10,6 @@ void RaftSettings::register_settings(SettingRegistry& registry) {
                "Values below three heartbeat intervals have the effect of three.");
   registry.add("raft_disk_timeout_ms", disk_timeout, 10, 600'000,
                "The monitor leader hands over when a write to its log takes this long.");
-  registry.add("raft_absence_timeout_ms", absence_timeout, 0, 7 * 86'400'000ULL,
-               "Rebooted monitors elect a leader without a minority that was silent this long. "
-               "0 is never. Any other value can lose commands if a disk was rolled back.");
   registry.add("raft_log_file_bytes", log_file_bytes, kDiskBlockBytes, uint64_t{1} << 30,
                "Size of a monitor's log file. A snapshot is taken when it is full.");
   registry.add("raft_chunk_bytes", chunk_bytes, 16, uint64_t{1} << 20,

@@ -36,9 +36,6 @@ struct RaftSettings {
   Duration heartbeat_interval = std::chrono::milliseconds(30);
   Duration election_timeout = std::chrono::milliseconds(150);
   Duration disk_timeout = std::chrono::seconds(1);
-  // Off by default. It spares an operator `picket monitor lost`, but then one rolled-back disk can
-  // lose commands. Set it only if no disk is ever restored or damaged (journal/raft.md).
-  Duration absence_timeout{};
   uint64_t log_file_bytes = uint64_t{8} << 20;
   uint64_t chunk_bytes = uint64_t{256} << 10;
   bool skips_unreadable_blocks = false;  // Not registered. See recover_log().

@@ -35,7 +35,6 @@ uint32_t choose_incarnation(const Draft& draft, uint32_t last_incarnation) {
 void set_up(ClusterView& view, NodeId id) {
   NodeRecord& record = view.get_draft().edit_node(id);
   record.up = true;
-  record.long_down = false;
   record.down_since_epoch = {};
   NodeObservation& node = view.get_node(id);
   node.up_epoch = view.get_draft().get_next_epoch();
@@ -415,16 +414,6 @@ void run_node_timers(ClusterView& view) {
   for (const NodeId id : view.get_node_ids()) {
     const NodeRecord& record = view.get_map().get_node(id);
     const NodeObservation& node = view.get_node(id);
-    const bool has_delay = settings.long_down_delay > 0s;
-    if (!record.up && !record.long_down &&
-        ((has_delay && now - node.transition_time >= settings.long_down_delay) ||
-         PICKET_WEAKENED("long_down_at_once"))) {
-      draft.edit_node(id).long_down = true;
-      draft.add_event(fmt::format("node {} has been down for {} s: groups no longer wait for it",
-                                  to_number(id), settings.long_down_delay / 1s));
-    } else if (record.long_down && !has_delay && !PICKET_WEAKENED("long_down_at_once")) {
-      draft.edit_node(id).long_down = false;
-    }
     if (view.is_in_maintenance(id) && now >= node.maintenance_end_time) {
       draft.edit_details(id).set_maintenance_remaining_ms(0);
       draft.add_event(fmt::format("the maintenance of node {} has expired", to_number(id)));

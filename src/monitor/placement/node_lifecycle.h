@@ -30,7 +30,7 @@ void mark_node_out(ClusterView& view, NodeId node, proto::OutReason reason,
                    const std::string& explanation);
 void mark_node_in(ClusterView& view, NodeId node);
 
-// Applies long_down_delay, mark-out, the expiry of maintenance and the decay of penalties.
+// Applies mark-out, the expiry of maintenance and the decay of penalties.
 void run_node_timers(ClusterView& view);
 // Copies the store positions (S14) and the remaining maintenance times to the replicated state.
 void persist_observations(ClusterView& view);

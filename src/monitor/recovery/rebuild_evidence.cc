@@ -281,7 +281,6 @@ ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {
   for (NodeRecord& node : map.nodes) {
     // The node may have been up at any time since that map, so S15 (b) starts over.
     if (!node.up) node.down_since_epoch = next_epoch;
-    node.long_down = false;
   }
   for (size_t group = 0; group < map.groups.size(); ++group) {
     if (!source_layout_.is_live(map.get_layout().get_id(group))) {

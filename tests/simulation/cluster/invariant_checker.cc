@@ -25,7 +25,7 @@ uint64_t compute_map_hash(const ClusterMap& map) {
     add_number(node.incarnation);
     add_number(to_number(node.boot_id));
     add_number(to_number(node.down_since_epoch));
-    add_number(node.up + node.in * 2 + node.slow * 4 + node.long_down * 8);
+    add_number(node.up + node.in * 2 + node.slow * 4);
   }
   for (const GroupRecord& group : map.groups) {
     add_number(to_number(group.primary));

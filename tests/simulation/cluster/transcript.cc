@@ -38,9 +38,8 @@ std::string describe_members(std::string_view label, std::span<const Member> mem
 }
 
 std::string describe_node(const NodeRecord& node) {
-  return fmt::format("incarnation {} boot {} {}{}{}{}", node.incarnation, to_number(node.boot_id),
-                     node.up ? "up" : "down", node.in ? "" : " out", node.slow ? " slow" : "",
-                     node.long_down ? " long_down" : "");
+  return fmt::format("incarnation {} boot {} {}{}{}", node.incarnation, to_number(node.boot_id),
+                     node.up ? "up" : "down", node.in ? "" : " out", node.slow ? " slow" : "");
 }
 
 std::string describe_endpoint(const Endpoint& endpoint) {

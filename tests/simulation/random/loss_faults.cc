@@ -19,13 +19,11 @@ bool FaultInjector::lose_node(const Target& target) {
   out_nodes_.insert(node->get_id());
   node->cut_power();
   retire_server(*node);
-  if (plan_.damage_model != DamageModel::kOneEmptyDisk) {
-    recovery_tasks_.lost_nodes.insert(node->get_id());
-    declare_lost_repeatedly(node->get_id());
-    // If too few other nodes are up at the declaration, only the timer marks this one out.
-    convergence_.timeout =
-        ConvergenceOptions().timeout + cluster_.get_settings().monitor.mark_out_delay;
-  }
+  recovery_tasks_.lost_nodes.insert(node->get_id());
+  declare_lost_repeatedly(node->get_id());
+  // If too few other nodes are up at the declaration, only the timer marks this one out.
+  convergence_.timeout =
+      ConvergenceOptions().timeout + cluster_.get_settings().monitor.mark_out_delay;
   return true;
 }
 

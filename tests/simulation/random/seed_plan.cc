@@ -166,7 +166,6 @@ SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding) {
                 .max_body_bytes = random.draw_choice<size_t>({64, 64, 600, 600, 5000, 5000, 12000}),
                 .new_key_probability = random.draw_choice({0.0, 0.0, 0.3})};
   if (plan.damage_model == DamageModel::kOneEmptyDisk) {
-    plan.cluster.settings["long_down_delay_ms"] = "3000";
     plan.cluster.settings["mark_out_delay_ms"] = random.draw_choice({"1000", "3000"});
   }
   if (plan.is_long) {

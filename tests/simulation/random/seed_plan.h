@@ -15,7 +15,7 @@ inline constexpr size_t kMinFaultCount = 5;
 enum class DamageModel : uint8_t {
   // The fault model: anything, but to one disk at a time.
   kOneDisk,
-  // `long_down_delay_ms` is a few seconds, which is safe only if no disk is old or corrupt.
+  // One disk at a time is empty or lost, and down nodes are marked out within seconds.
   kOneEmptyDisk,
   // Any number of disks are empty, lost or old at once, but the monitors can tell each of them. A
   // group may then refuse for good. It must give no wrong answer until an operator accepts a loss.

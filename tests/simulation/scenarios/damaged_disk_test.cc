@@ -67,8 +67,8 @@ TEST_P(DamagedLog, IsRepairedAndNeverShortensTheOthers) {
   }
 }
 
-TEST_P(DamagedLog, DoesNotExcuseALongDownMember) {
-  start_cluster({.settings = {{"long_down_delay_ms", "600000"}}});
+TEST_P(DamagedLog, CountsAsRolledBackAndWaitsForADownMember) {
+  start_cluster();
   stop_replication_to(*c);
   const std::map<std::string, Value> values = put_objects("key", 20);
   p->cut_power();
@@ -77,7 +77,8 @@ TEST_P(DamagedLog, DoesNotExcuseALongDownMember) {
   clear_message_rules();
   b->start();
 
-  wait_until([&] { return cluster->get_map().get_node(p->get_id()).long_down; }, 11min);
+  wait_until_booted(*b);
+  EXPECT_TRUE(get_replica(*b).rolled_back);
   EXPECT_FALSE(cluster->wait_until([&] { return cluster->is_active(kGroup); }, 20s));
   p->start();
   wait_until_active();

@@ -100,8 +100,7 @@ using InterruptedBoot = ScenarioWith<bool>;
 INSTANTIATE_TEST_SUITE_P(Interruption, InterruptedBoot, testing::Bool());
 
 TEST_P(InterruptedBoot, KeepsTheMonitorsEvidenceOfARollback) {
-  // With this delay, only the evidence keeps B and C from activating.
-  start_cluster({.settings = {{"long_down_delay_ms", "600000"}}});
+  start_cluster();
   run_for(1s);
   const ServerImage image = b->save_image();
   c->kill();

@@ -44,8 +44,8 @@ TEST_F(Restarts, DelayedBootRequestOfAnEndedProcessDoesNotReplaceItsSuccessor) {
 // Everything loses power during writes, and P never returns.
 class TotalPowerLoss : public Scenario {
  protected:
-  void lose_power(const SettingValues& settings) {
-    start_cluster({.node_racks = {0, 1, 2, 3}, .settings = settings});
+  void lose_power() {
+    start_cluster({.node_racks = {0, 1, 2, 3}});
     values_ = put_objects("key", 10);
     for (int index = 0; index < 5; ++index) {
       client->start_put("torn", {.size = 5000});
@@ -62,7 +62,7 @@ class TotalPowerLoss : public Scenario {
 };
 
 TEST_F(TotalPowerLoss, GroupWaitsUntilTheAbsentMemberIsDeclaredLost) {
-  lose_power({});
+  lose_power();
   EXPECT_FALSE(wait_for_activation(1h));
   change_node(*p, proto::NODE_DECLARE_LOST);
   wait_until_active(2s);
@@ -70,20 +70,12 @@ TEST_F(TotalPowerLoss, GroupWaitsUntilTheAbsentMemberIsDeclaredLost) {
 }
 
 TEST_F(TotalPowerLoss, GroupWaitsUntilAnEmptyDiskReplacesTheAbsentMember) {
-  lose_power({});
+  lose_power();
   EXPECT_FALSE(wait_for_activation(1min));
   p->wipe_disk();
   p->start();
   convergence.absent_servers.clear();
   wait_until_active(3s);
-  expect_values(values_);
-}
-
-TEST_F(TotalPowerLoss, GroupWaitsForTheDelayThatAnOperatorHasSet) {
-  lose_power({{"long_down_delay_ms", "600000"}});
-  EXPECT_FALSE(wait_for_activation(9min));
-  wait_until_active(2min);
-  EXPECT_TRUE(cluster->get_map().get_node(p->get_id()).long_down);
   expect_values(values_);
 }
 

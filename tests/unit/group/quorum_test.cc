@@ -45,14 +45,6 @@ TEST_F(PeeringQuorum, OnlyTheOtherRepliersEntryCoversAnUnverifiedOne) {
   EXPECT_TRUE(has_enough_replies());
 }
 
-TEST_F(PeeringQuorum, LongDownMemberIsExcusedUnlessAReplierIsRolledBack) {
-  mark_node_2_down();
-  map_.nodes[2].long_down = true;
-  EXPECT_TRUE(has_enough_replies());
-  replies_[make_member(1)].rolled_back = true;
-  EXPECT_FALSE(has_enough_replies());
-}
-
 TEST_F(PeeringQuorum, TwoDamagedMembersRefuseWhoeverHasReplied) {
   replies_[make_member(1)].rolled_back = true;
   replies_[make_member(2)] = {};

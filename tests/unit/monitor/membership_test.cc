@@ -142,14 +142,12 @@ TEST_F(MembershipTest, RefusesAReportAboutALearnerThatWasWipedSince) {
 }
 
 TEST_F(MembershipTest, MarksARackOutAndBackInAcrossAChangeOfLeader) {
-  settings.mark_out_delay = settings.long_down_delay = 30s;
+  settings.mark_out_delay = 30s;
   start_cluster(make_racks(5, 4), 600);
   for (uint32_t node = 0; node < 20; node += 5) nodes[node].host.cut_power();
   world.run_for(29s);
   EXPECT_TRUE(map.nodes[0].in);
-  EXPECT_FALSE(map.nodes[0].long_down);
   ASSERT_TRUE(wait_until([&] { return count_groups_with(&GroupRecord::learners) > 0; }, 5s));
-  EXPECT_TRUE(map.nodes[0].long_down);
   monitor_hosts[*find_leader()]->cut_power();
   ASSERT_TRUE(wait_until_clean());
   EXPECT_EQ(count_memberships(0), 0);
@@ -157,7 +155,6 @@ TEST_F(MembershipTest, MarksARackOutAndBackInAcrossAChangeOfLeader) {
   for (uint32_t node = 0; node < 20; node += 5) nodes[node].start();
   world.run_for(1s);
   ASSERT_TRUE(wait_until_clean());
-  EXPECT_FALSE(map.nodes[0].long_down);
   for (uint32_t node = 0; node < 20; ++node) EXPECT_NEAR(count_memberships(node), 90, 4.5);
 }
 

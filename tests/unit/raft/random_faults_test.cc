@@ -17,13 +17,11 @@ class RandomRun {
   explicit RandomRun(uint64_t seed)
       : founder_count_(seed % 3 == 0 ? 5 : 3),
         changes_membership_(seed % 2 == 0),
-        // Under the absence exception, a rollback that no record shows may lose entries.
         rolls_back_disks_(seed % 5 != 0),
         cluster_(founder_count_, seed),
         random_(cluster_.world.get_random()) {
     cluster_.settings.log_file_bytes = random_.draw_choice({1, 4, 32}) * kDiskBlockBytes;
     cluster_.settings.chunk_bytes = random_.draw_choice({64, 512, 65'536});
-    cluster_.settings.absence_timeout = rolls_back_disks_ ? Duration(0s) : 1s;
     sim::NetworkConditions& conditions = cluster_.get_network().conditions;
     conditions.latency.maximum = random_.draw_choice<Duration>({1ms, 20ms});
     conditions.loss_probability = random_.draw_choice({0.0, 0.05});
@@ -41,6 +39,7 @@ class RandomRun {
   std::string run() {
     for (int step = 0; step < 400 && cluster_.violation.empty(); ++step) {
       send_requests();
+      if (!rolls_back_disks_) declare_silent_monitors_lost();
       cluster_.world.run_for(random_.draw_duration({0ms, random_.draw_bool(0.5) ? 5ms : 300ms}));
       std::erase_if(untrusted_ids_, [&](uint32_t id) {
         return cluster_.is_running(id) && cluster_.get_log(id).is_verified();
@@ -67,6 +66,16 @@ class RandomRun {
     return changes_membership_ ? TestCluster::kHostCount : founder_count_;
   }
   uint32_t draw_id() { return random_.draw_index(get_host_count()); }
+
+  // After a declaration, a rollback that no record shows may lose entries.
+  void declare_silent_monitors_lost() {
+    for (uint32_t id = 0; id < get_host_count(); ++id) {
+      if (!cluster_.is_running(id) || cluster_.get_host(id).get_process()->is_paused()) continue;
+      for (uint32_t other = 0; other < get_host_count(); ++other) {
+        if (!cluster_.is_running(other)) std::ignore = cluster_.get_log(id).declare_lost({other});
+      }
+    }
+  }
 
   // Deposed leaders get requests too.
   void send_requests() {

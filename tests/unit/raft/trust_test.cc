@@ -436,28 +436,9 @@ TEST(Trust, DeclarationEndsWhenTheMonitorReturns) {
   EXPECT_NE(roll_back_after_lost_monitor_returns(), "");
 }
 
-TEST(Trust, RebootedMajorityWaitsForConfiguredAbsenceTimeout) {
-  TestCluster cluster(3);
-  cluster.settings.absence_timeout = 10min;
-  cluster.start_all();
-  ASSERT_TRUE(cluster.commit(0, "a"));
-  cluster.get_host(2).cut_power();
-  cluster.reboot(0);
-  cluster.reboot(1);
-  EXPECT_FALSE(elects_leader_within(cluster, 10min - 1s));
-  ASSERT_TRUE(elects_leader_within(cluster, 10s));
-  ASSERT_TRUE(cluster.commit(cluster.wait_for_leader(), "b"));
-  // The monitor that keeps running remembers the absence.
-  cluster.reboot(1);
-  cluster.world.run_for(3s);
-  EXPECT_TRUE(cluster.commit(cluster.wait_for_leader(), "c"));
-  EXPECT_EQ(cluster.violation, "");
-}
-
-TEST(Trust, AbsenceExceptionExcludesEmptyAndRolledBackMonitors) {
+TEST(Trust, DeclarationExcludesEmptyAndRolledBackMonitors) {
   for (const bool is_wiped : {false, true}) {
     TestCluster cluster(3);
-    cluster.settings.absence_timeout = 10min;
     cluster.start_all();
     const sim::DiskImage old_image = cluster.get_disk(1).get_image();
     ASSERT_TRUE(cluster.commit(0, "a"));
@@ -466,26 +447,9 @@ TEST(Trust, AbsenceExceptionExcludesEmptyAndRolledBackMonitors) {
     restart_with_image(cluster, 1, is_wiped ? sim::DiskImage() : old_image, true);
     cluster.world.run_for(100ms);
     cluster.reboot(1);  // The flag is on disk by now.
+    cluster.world.run_for(5s);
+    EXPECT_TRUE(cluster.get_log(2).declare_lost({0}).ok());
     EXPECT_FALSE(elects_leader_within(cluster, 30min));
-  }
-}
-
-TEST(Trust, MonitorThatWasCutOffDeclaresNobodyAbsent) {
-  for (const bool is_cut_off_from_all : {false, true}) {
-    TestCluster cluster(3);
-    cluster.settings.absence_timeout = 10min;
-    cluster.start_all();
-    const sim::DiskImage old_image = cluster.get_disk(1).get_image();
-    cluster.get_network().partition({&cluster.get_host(2)}, {&cluster.get_host(0)});
-    if (is_cut_off_from_all) {
-      cluster.partition({2});
-    }
-    ASSERT_TRUE(cluster.commit(0, "a"));
-    cluster.world.run_for(20min);
-    cluster.kill(0);
-    restart_with_image(cluster, 1, old_image, false);
-    cluster.get_network().heal();
-    EXPECT_FALSE(elects_leader_within(cluster, 9min));
   }
 }
 
