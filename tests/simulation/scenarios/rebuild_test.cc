@@ -1,6 +1,8 @@
 // S17: what works after a rebuild of the monitors.
 #include "simulation/cluster/rebuild.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/erasure_scenario.h"
 
 namespace picket::sim {
@@ -120,6 +122,27 @@ TEST_F(Rebuild, GroupWithADivergedMemberContinuesAfterAnAcceptedLoss) {
   wait_until_active();
   expect_values(values);
   cluster.reset();  // No third node is left.
+}
+
+// The disks look as if the group had moved on to nodes that the backup lacks.
+TEST_F(Rebuild, KnownIssueNeedsNoForceIfAnActivationEntryIsOnOneDisk) {
+  start_cluster();
+  values = put_objects("key", 3);
+  take_backup();
+  drop_messages({.kind = GroupMessage::kAppend});
+  const Epoch backup_epoch = cluster->get_map().epoch;
+  change_node(*p, proto::NODE_SET_PRIMARY_AFFINITY, 0);
+  wait_until([&] { return get_replica(get_primary()).last_version.epoch > backup_epoch; });
+  run_for(100ms);
+  for (NodeServer* node : {p, b, c}) node->cut_power();
+  clear_message_rules();
+  replace_monitors(*cluster);
+  for (NodeServer* node : {p, b, c}) node->start();
+  run_for(15s);
+  const bool is_accepted = run_command(make_rebuild_command(backup, /*force=*/false)).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
+  ASSERT_TRUE(run_command(make_rebuild_command(backup, /*force=*/true)).ok());
+  expect_values(values);
 }
 
 }  // namespace
