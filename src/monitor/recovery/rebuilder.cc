@@ -83,7 +83,8 @@ void Rebuilder::skip_bucket_ids(ClusterMap& map) const {
 }
 
 // The backup's details may be older than `map`, or absent.
-void Rebuilder::update_node_details(const ClusterMap& map, MonitorTables& tables) const {
+void Rebuilder::update_node_details(const ClusterMap& source_map, const ClusterMap& map,
+                                    MonitorTables& tables) const {
   const std::vector<NodeRecord>& backup_nodes = backup_.get_map().nodes;
   tables.nodes.resize(map.nodes.size());
   for (uint32_t id = 0; id < map.nodes.size(); ++id) {
@@ -94,6 +95,11 @@ void Rebuilder::update_node_details(const ClusterMap& map, MonitorTables& tables
     details.clear_rack_epoch();
     details.clear_stop_record();  // S14: it could verify an image of the disk from that stop.
     if (const auto boot = contacts_.booting.find(NodeId{id}); boot != contacts_.booting.end()) {
+      const bool is_new = id >= source_map.nodes.size() || source_map.nodes[id].incarnation == 0;
+      if (is_new && boot->second.attributes().has_default_weight()) {
+        details.clear_attributes();  // Its boot then computes the weight.
+        details.set_weight_source(proto::WEIGHT_CAPACITY);
+      }
       // A change against the backup's configuration takes effect when the node boots.
       if (details.host().empty()) {
         details.set_host(boot->second.host());
@@ -258,7 +264,7 @@ std::string Rebuilder::restore_state(const ClusterMap& source_map, const Rebuild
     map.revocation_epoch = to_number(epoch);
   std::string text = update_buckets(evidence, epoch, map);
   MonitorTables tables = backup_.get_tables();
-  update_node_details(map, tables);
+  update_node_details(source_map, map, tables);
   for (uint32_t group = tables.preferred_primaries.size(); group < map.groups.size(); ++group) {
     tables.preferred_primaries.push_back(map.groups[group].primary);
   }

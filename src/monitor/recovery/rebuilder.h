@@ -37,7 +37,8 @@ class Rebuilder {
     double weight = 0;
   };
 
-  void update_node_details(const ClusterMap& map, MonitorTables& tables) const;
+  void update_node_details(const ClusterMap& source_map, const ClusterMap& map,
+                           MonitorTables& tables) const;
   Status update_backup(const proto::RebuildRequest& request, BackupTransfers& transfers);
   [[nodiscard]] Status check_force(Epoch source_epoch) const;
   [[nodiscard]] Status check_map_arrival(Epoch known_epoch, StatusCode code) const;

@@ -95,7 +95,7 @@ TEST_F(PlacementChange, KnownIssueLowerWeightGivesANodeItsShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(replica_count, 1.05 * share), "replica_count");
 }
 
-TEST_F(PlacementChange, KnownIssueRebuildKeepsTheCapacityWeightOfANewerNode) {
+TEST_F(PlacementChange, RebuildKeepsTheCapacityWeightOfANewerNode) {
   start_cluster({.node_racks = {0, 1, 2, 0, 1, 2}, .group_count = 12});
   std::string backup = take_backup();
   NodeServer& node = cluster->add_node(0);
@@ -106,8 +106,7 @@ TEST_F(PlacementChange, KnownIssueRebuildKeepsTheCapacityWeightOfANewerNode) {
   ASSERT_EQ(cluster->get_map().get_node(node.get_id()).weight, 4);
   rebuild_after_power_loss(backup);
   run_for(10s);
-  const double weight = cluster->get_map().get_node(node.get_id()).weight;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(weight, 4), "weight");
+  EXPECT_EQ(cluster->get_map().get_node(node.get_id()).weight, 4);
 }
 
 TEST_F(PlacementChange, KnownIssueNodeGetsItsShareAfterItsKeptCopiesAreDiscarded) {
