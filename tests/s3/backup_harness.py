@@ -9,6 +9,8 @@ from dataclasses import replace
 from harness import PICKET, REPOSITORY
 from s3_harness import Gateway, format_header
 
+DESCRIPTION_KEY = "bucket/description.json"
+
 
 class BackupPair:
     """The remote `picket` is `cluster`, and `backup` and `old` are `remote_gateway`.
@@ -56,7 +58,8 @@ class BackupPair:
 
     def list_keys(self, s3=None):
         pages = (s3 or self.s3).get_paginator("list_objects_v2").paginate(Bucket=self.bucket)
-        return [item["Key"] for page in pages for item in page.get("Contents", [])]
+        return [item["Key"] for page in pages for item in page.get("Contents", [])
+                if item["Key"] != DESCRIPTION_KEY]
 
     def read_bodies(self):
         return {key: self.cluster.get(f"{self.bucket}/{key}") for key in self.list_keys()}

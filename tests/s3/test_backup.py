@@ -12,7 +12,7 @@ from dataclasses import replace
 
 import pytest
 
-from backup_harness import BackupPair
+from backup_harness import DESCRIPTION_KEY, BackupPair
 from harness import PICKET, Cluster
 from s3_harness import (AWKWARD_KEYS, MIB, Gateway, make_bytes, make_public_policy,
                         send_unsigned_request)
@@ -56,7 +56,8 @@ def pair(clients, s3_cluster, remote_gateway, bucket, tmp_path):
 
 def read_objects(s3, bucket):
     responses = {item["Key"]: s3.get_object(Bucket=bucket, Key=item["Key"])
-                 for item in s3.list_objects_v2(Bucket=bucket).get("Contents", [])}
+                 for item in s3.list_objects_v2(Bucket=bucket).get("Contents", [])
+                 if item["Key"] != DESCRIPTION_KEY}
     return {key: (response["Body"].read(), response["Metadata"], *map(response.get, HEADERS))
             for key, response in responses.items()}
 

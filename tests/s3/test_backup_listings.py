@@ -62,3 +62,9 @@ def test_prefix_without_keys_fails(pair, command, option):
         f"picket-backup {command} {option} --prefix /users/ picket:photos backup:photos",
         expected_code=1)
     assert "starts with '/users/'" in output
+
+
+def test_record_that_the_store_lists_as_a_directory_is_restored(pair):
+    pair.put_object("a__XLDIR__")
+    pair.run_section("Back up")
+    pair.check_round_trip()

@@ -2,13 +2,16 @@
 
 import dataclasses
 import datetime
+import functools
 import urllib.parse
 
 from .absence import AbsenceChecker, AbsentKeyError
+from .description import BucketDescription, fetch_description, load_description, save_description
 from .errors import CopyError, FormatError, format_key
 from .location import Location
 from .object_copy import check_omissions, find_difference
-from .record import RecordEncoder, get_record_name, open_record, select_records
+from .record import (RecordEncoder, get_record_name, list_record_names, open_record,
+                     select_records)
 from .runner import Runner
 from .transfer import compute_digest, open_download, upload_object
 
@@ -16,9 +19,17 @@ LATEST_PREFIX = "latest"
 
 
 class Backup:
-    """Changes and reports nothing for a key that does not start with `key_prefix`."""
+    """Changes and reports nothing for a key that does not start with `key_prefix`.
 
-    def __init__(self, source: Location, destination: Location, key_prefix: bytes) -> None:
+    A source bucket that was created again may be partly restored. Its absent keys count as deleted
+    only with `accepts_new_bucket`.
+    """
+
+    def __init__(self, source: Location, destination: Location, key_prefix: bytes,
+                 accepts_new_bucket: bool) -> None:
+        self._destination = destination
+        self._accepts_new_bucket = accepts_new_bucket
+        self._kept_record_names: set[bytes] = set()
         timestamp = datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
         self._key_prefix = key_prefix
         self._source = source.select_keys(key_prefix)
@@ -30,14 +41,35 @@ class Backup:
         self._unfinished_names: set[bytes] = set()
 
     def update_objects(self, runner: Runner) -> None:
-        self._source_checker.process_keys(runner, self._latest.list_keys(), self._update_record,
-                                          self._delete_record)
+        current = fetch_description(self._source)
+        saved = self._update_description(current)
+        # The bucket may also be replaced while the records are compared with it.
+        is_replaced = functools.cache(
+            lambda: saved.is_other_bucket(fetch_description(self._source)))
+        self._source_checker.process_keys(
+            runner, list_record_names(self._latest), self._update_record,
+            lambda name: self._keep_record(name) if is_replaced() else self._delete_record(name))
         self._source_checker.process_keys(runner, self._source.list_keys(), self._add_record)
+        if self._kept_record_names:
+            raise CopyError(
+                f"{self._source} was created after this backup began, and lacks "
+                f"{len(self._kept_record_names)} of its objects, whose records were kept: finish "
+                "the restore, and then run this command once with --new-bucket")
+        if saved.is_other_bucket(current) and not self._key_prefix and not runner.failure_count:
+            save_description(self._destination, current)
 
     def check_objects(self, runner: Runner) -> None:
-        AbsenceChecker(self._latest).process_keys(runner, self._latest.list_keys(),
+        AbsenceChecker(self._latest).process_keys(runner, list_record_names(self._latest),
                                                   self._check_record)
         runner.process_keys(self._source.list_keys(), self._check_record_exists)
+
+    def _update_description(self, current: BucketDescription) -> BucketDescription:
+        """Returns the description of the bucket whose objects the records are."""
+        saved = load_description(self._destination)
+        if saved and (saved == current or (saved.creation_time and not self._accepts_new_bucket)):
+            return saved
+        save_description(self._destination, current)
+        return current
 
     def _add_record(self, key: bytes) -> str | None:
         name = get_record_name(key)
@@ -83,6 +115,9 @@ class Backup:
         if not key.startswith(self._key_prefix):
             return None
         return self._update_object(key, is_record_listed=True)
+
+    def _keep_record(self, name: bytes) -> None:
+        self._kept_record_names.add(name)
 
     def _delete_record(self, name: bytes) -> str:
         self._archive_record(name, self._deleted)

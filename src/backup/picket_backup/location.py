@@ -67,22 +67,25 @@ class Location:
         path = f"/{self.bucket}".encode() + (b"" if key is None else b"/" + self.prefix + key)
         return self.remote.send_request(method, path, query, headers, body)
 
-    def create_bucket(self) -> None:
-        """Does nothing if the bucket exists."""
+    def has_bucket(self) -> bool:
         try:
             self.has_objects()
         except RequestError as error:
             if error.code != "NoSuchBucket":
                 raise
-            body = "" if self.remote.region == "us-east-1" else (
-                f"<CreateBucketConfiguration><LocationConstraint>{self.remote.region}"
-                "</LocationConstraint></CreateBucketConfiguration>")
-            try:
-                run_with_retries(lambda: self.send_request("PUT", None, body=body.encode()).close())
-            except RequestError as creation_error:
-                # The command for another prefix has created it meanwhile.
-                if creation_error.code != "BucketAlreadyOwnedByYou":
-                    raise
+            return False
+        return True
+
+    def create_bucket(self) -> None:
+        body = "" if self.remote.region == "us-east-1" else (
+            f"<CreateBucketConfiguration><LocationConstraint>{self.remote.region}"
+            "</LocationConstraint></CreateBucketConfiguration>")
+        try:
+            run_with_retries(lambda: self.send_request("PUT", None, body=body.encode()).close())
+        except RequestError as error:
+            # The command for another prefix has created it meanwhile.
+            if error.code != "BucketAlreadyOwnedByYou":
+                raise
 
     def has_objects(self) -> bool:
         return next(self.list_keys(), None) is not None

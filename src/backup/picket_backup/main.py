@@ -37,6 +37,7 @@ def parse_prefix(text: str) -> bytes:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="picket-backup", description="Back up, restore and migrate buckets over the S3 API.")
+    parser.set_defaults(new_bucket=False)
     commands = parser.add_subparsers(dest="command", required=True)
     for name, description in COMMANDS.items():
         command = commands.add_parser(name, help=description, description=description)
@@ -51,6 +52,9 @@ def parse_arguments() -> argparse.Namespace:
         else:
             command.add_argument("--mirror", action="store_true", help=(
                 "for a migration: the destination holds the source's objects and NO OTHERS"))
+        if name == "backup":
+            command.add_argument("--new-bucket", action="store_true", help=(
+                "the source was created again, and is restored: its absent keys count as deleted"))
         command.add_argument(
             "--config", default=os.environ.get("PICKET_BACKUP_CONFIG", DEFAULT_CONFIG),
             help=f"the file of remotes (default: $PICKET_BACKUP_CONFIG, or {DEFAULT_CONFIG})")
@@ -83,12 +87,13 @@ def run_command(options: argparse.Namespace, runner: Runner) -> None:
                 if_absent=options.command == "undo").restore_objects(runner)
         return
     copy: Mirror | Backup = (Mirror(source, destination, options.prefix) if options.mirror
-                             else Backup(source, destination, options.prefix))
+                             else Backup(source, destination, options.prefix, options.new_bucket))
     source.has_objects()  # A missing source must fail before anything is written.
     if options.command == "check":
         copy.check_objects(runner)
     else:
-        destination.create_bucket()
+        if not destination.has_bucket():
+            destination.create_bucket()
         copy.update_objects(runner)
     if options.prefix and not runner.outcome_counts and not runner.failure_count:
         raise CopyError(f"no key in {source} starts with {format_key(options.prefix)}")

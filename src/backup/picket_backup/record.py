@@ -36,6 +36,12 @@ def select_records(records: Location, key_prefix: bytes) -> Location:
     return records.select_keys(name_prefix.encode())
 
 
+def list_record_names(records: Location) -> Iterator[bytes]:
+    """MinIO lists the name `a__XLDIR__` as `a/`. No record's name has a slash."""
+    return (name[:-1] + b"__XLDIR__" if name.endswith(b"/") else name
+            for name in records.list_keys())
+
+
 class RecordEncoder:
     """Reads as the record of `download`."""
 

@@ -3,10 +3,12 @@
 from dataclasses import dataclass
 from typing import Iterable
 
+from .description import find_backup, load_description
 from .errors import CopyError, RequestError, TransientError, format_key
 from .location import Location
 from .object_copy import check_omissions, find_difference, write_copy
-from .record import RecordDecoder, get_record_name, open_record, select_records
+from .record import (RecordDecoder, get_record_name, list_record_names, open_record,
+                     select_records)
 from .runner import Runner
 
 
@@ -21,18 +23,28 @@ class Restore:
     if_absent: bool
 
     def restore_objects(self, runner: Runner) -> None:
-        if all(b"/" in name for name in self.records.list_keys()):
+        if all(b"/" in name for name in list_record_names(self.records)):
             raise CopyError(f"{self.records} has no records; expected a backup's prefix latest, "
                             "deleted/TIME or replaced/TIME")
         names = self._select_record_names()
-        self.destination.create_bucket()
+        if not self.destination.has_bucket():
+            self._create_bucket()
         runner.process_keys(names, self._restore_object)
         if not runner.outcome_counts and not runner.failure_count:
             raise CopyError(f"no key in {self.records} starts with {format_key(self.key_prefix)}")
 
+    def _create_bucket(self) -> None:
+        """The S3 API cannot set a partition depth, and nothing can change it later."""
+        description = load_description(find_backup(self.records))
+        if description and description.partition_depth:
+            raise CopyError(
+                f"the bucket does not exist, and had a partition depth: run `picket bucket create "
+                f"{self.destination.bucket} --partition-depth {description.partition_depth}` first")
+        self.destination.create_bucket()
+
     def _select_record_names(self) -> Iterable[bytes]:
         if self.exact_key is None:
-            return select_records(self.records, self.key_prefix).list_keys()
+            return list_record_names(select_records(self.records, self.key_prefix))
         name = get_record_name(self.exact_key)
         if not name or not self.records.find_object(name):
             raise CopyError(f"no key in {self.records} equals {format_key(self.exact_key)}")

@@ -1,6 +1,7 @@
 // The operations on buckets themselves.
 #include <algorithm>
 
+#include "base/bucket_id.h"
 #include "gateway/auth/authorization.h"
 #include "gateway/configuration/bucket_configuration.h"
 #include "gateway/operations/document_calls.h"
@@ -182,6 +183,10 @@ Task<> create_bucket(Exchange& exchange) {
 Task<> head_bucket(Exchange& exchange) {
   co_await require_bucket(exchange);
   exchange.add_header("x-amz-bucket-region", exchange.services.shared.settings.region);
+  const std::optional<BucketId> id = find_bucket_id(exchange.client, exchange.request.bucket);
+  if (const uint32_t depth = id ? get_partition_depth(*id) : 0; depth != 0) {
+    exchange.add_header("x-picket-partition-depth", std::to_string(depth));
+  }
 }
 
 Task<> delete_bucket(Exchange& exchange) {
