@@ -12,7 +12,7 @@
     150 runs if the first page failed, and in 0 of 10 if the thirteenth did. In s5cmd's command/sync.go and
     command/run.go, an error at most cancels a context. The plan is still made, and a reader that already waits for its
     first line, the `rm`, runs it.
-- **Status:** The bug is the client's, so the manual's notes on clients name it, and no test expects it.
+- **Status:** The bug is the client's, so the manual's notes on clients name it. It has an [expected failure](limits-without-a-fix.md).
 
 ## The same in an outage
 

@@ -173,6 +173,16 @@ TEST_P(CheckedIndexAtVersion, LoserOfAVoteIsRepaired) {
   expect_values_on_every_member();
 }
 
+TEST_F(CheckedIndex, KnownIssueLookupDetectsAMissingRow) {
+  start_with_objects();
+  remove_row_and_its_hash(*p, "key5");
+  move_primary_to(*p);
+  wait_until_active();
+  const StatusCode code = add_client().get("key5").code;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(code, StatusCode::kNotFound), "kNotFound");
+  cluster.reset();  // The history has a wrong answer.
+}
+
 TEST_F(CheckedIndex, TwoEqualShortScansDoNotOutvoteTheCompleteOne) {
   start_with_objects();
   shorten_scans(*p);

@@ -141,6 +141,14 @@ TEST_F(ModifiedTimeTest, KnownIssueWriterAndMostNodesWithFastClocksAffectLaterOb
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(later.modified_time, get_true_time()), "later.modified_time");
 }
 
+TEST_F(ModifiedTimeTest, KnownIssueWriterWithASlowClockDatesItsVersionInThePast) {
+  world.run_for(1min);
+  const WallTime restore_time = get_true_time();
+  world.run_for(10s);
+  const ObjectInfo later = put_object("key", -30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(later.modified_time, restore_time), "later.modified_time");
+}
+
 class SixNodeModifiedTimeTest : public ModifiedTimeTest {
  protected:
   SixNodeModifiedTimeTest()
