@@ -19,6 +19,12 @@ inline bool is_current_object(const proto::ObjectRecord& record) {
   return record.is_current() || !is_history_key(record.key());
 }
 
+// Whether `storage_key` is that of an object, a noncurrent version or a delete marker.
+inline bool is_object_key(std::string_view storage_key) {
+  return is_valid_storage_key(storage_key) &&
+         (get_key_space(storage_key) == KeySpace::kObject || is_history_key(storage_key));
+}
+
 // `record` is in KeySpace::kObject or kHistory. Throws StatusError.
 ObjectInfo decode_object_info(const proto::ObjectRecord& record);
 

@@ -13,9 +13,11 @@
 #include "cli/cluster_records.h"
 #include "cli/coded_body_reader.h"
 #include "cli/commands.h"
+#include "cli/key_history.h"
 #include "cli/object_assembler.h"
 #include "cli/output.h"
 #include "cli/output_file.h"
+#include "cli/saved_attributes.h"
 #include "client/objects/upload.h"
 #include "client/records/version_id.h"
 #include "map/losses.h"
@@ -87,6 +89,12 @@ bool may_be_lost(const GroupRecord& group, Version version) {
          predates_imprecise_loss(group, version);
 }
 
+struct CopyKeys {
+  std::set<std::string> rows;          // Each has its history key, and its key if it is current.
+  std::set<std::string> keys;          // In KeySpace::kObject, of all rows.
+  std::set<std::string> null_objects;  // Those of `keys` whose null version is an object.
+};
+
 class CopyReader {
  public:
   CopyReader(Session& session, const CopyArguments& arguments)
@@ -124,7 +132,11 @@ class CopyReader {
   void add_copy_objects();
   void save_lost_chunks();
   std::optional<Buffer> assemble_body(Session& session, const proto::ObjectRecord& record);
-  void add_lost_deletes(const std::set<std::string>& copy_keys);
+  // Adds the lost deletes, and sets `history_`.
+  void compare_with_cluster(const CopyKeys& copy_keys);
+  [[nodiscard]] bool is_destroyed(const proto::ObjectRecord& record, const CopyKeys& keys) const;
+  [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record, bool is_in_copy,
+                                             std::optional<Version> tag_version) const;
   // `is_destroyed`: the copy has removed this version, and not only the key's current object.
   void add_lost_delete(const proto::ObjectRecord& record, Version last_version, bool is_destroyed);
   void add_cluster_objects(BucketId bucket);
@@ -140,6 +152,7 @@ class CopyReader {
   std::optional<CodedBodyReader> coded_bodies_;
   StoredCopy copy_;
   ObjectAssembler assembler_;
+  std::optional<KeyHistory> history_;  // Of the selected copy. Absent if the scan has failed.
   // By the prefix of their upload, each with its copy. Saving its object removes an entry.
   std::map<std::string, std::vector<std::pair<GroupId, proto::ObjectRecord>>> lost_chunks_;
   // By bucket, the prefixes of those uploads whose manifest has not been found.
@@ -148,7 +161,8 @@ class CopyReader {
   Json lost_deletes_ = Json::array();
   Json lost_version_deletes_ = Json::array();
   Json absent_objects_ = Json::array();  // The copy has deleted each, or never had it.
-  std::vector<TableRow> rows_{{"VERSION", "LOST", "STATE", "SIZE", "FILE", "VERSION ID", "PATH"}};
+  std::vector<TableRow> rows_{
+      {"VERSION", "LOST", "STATE", "SIZE", "FILE", "CONDITION", "VERSION ID", "PATH"}};
   size_t saved_chunk_count_ = 0;
   size_t copy_count_ = 0;
   std::vector<std::string> problems_;
@@ -212,15 +226,19 @@ void CopyReader::add_copy_objects() {
         "the copy of group {} is damaged or outdated, and may lack writes after version {}",
         to_number(group_), format_version(copy_.get_last_version().value_or(Version()))));
   }
-  std::set<std::string> copy_keys;
+  CopyKeys keys;
   copy_.visit_records([&](const proto::ObjectRecord& record) {
-    if (is_valid_storage_key(record.key()) &&
-        (get_key_space(record.key()) == KeySpace::kObject || is_history_key(record.key()))) {
-      copy_keys.insert({record.key(), make_history_key(record.key(), get_version(record))});
-      add_object(record, true);
+    if (!is_object_key(record.key())) return;
+    keys.rows.insert({record.key(), make_history_key(record.key(), get_version(record))});
+    keys.keys.emplace(make_current_key(record.key()));
+    if (!record.version_state().is_versioned() && !decode_object_info(record).is_delete_marker) {
+      keys.null_objects.emplace(make_current_key(record.key()));
     }
   });
-  add_lost_deletes(copy_keys);
+  compare_with_cluster(keys);
+  copy_.visit_records([&](const proto::ObjectRecord& record) {
+    if (is_object_key(record.key())) add_object(record, true);
+  });
 }
 
 void CopyReader::save_lost_chunks() {
@@ -250,30 +268,53 @@ std::optional<Buffer> CopyReader::assemble_body(Session& session,
   return current->body;
 }
 
+bool CopyReader::is_destroyed(const proto::ObjectRecord& record, const CopyKeys& keys) const {
+  if (keys.rows.contains(record.key())) return false;
+  if (record.version_state().is_versioned() || !is_current_object(record)) return true;
+  // Without versioning, a plain delete destroys the object. So does a put that replaces it.
+  const auto bucket = map_.buckets.find(get_bucket_id(record.key()));
+  return bucket != map_.buckets.end() && bucket->second.versioning != Versioning::kOff &&
+         !keys.null_objects.contains(std::string(make_current_key(record.key())));
+}
+
 // A copy has no record of an applied delete. It has deleted each of the group's objects that it
 // lacks although its log included that version.
-void CopyReader::add_lost_deletes(const std::set<std::string>& copy_keys) {
+void CopyReader::compare_with_cluster(const CopyKeys& copy_keys) {
   const std::optional<Version> last_version = copy_.get_last_version();
   std::vector<GroupId> groups = list_diverged_groups();
+  history_.emplace();
   if (!last_version || groups.empty()) return;
-  const Status status =
-      scan_cluster_records(client_, {to_number(choose_scan_key_space(map_))}, std::move(groups),
-                           [&](const proto::ObjectRecord& record) {
-                             if (get_version(record) > last_version) return true;
-                             const bool is_current = is_current_object(record);
-                             // A put may have replaced a current null version.
-                             if ((record.version_state().is_versioned() || !is_current) &&
-                                 !copy_keys.contains(record.key())) {
-                               add_lost_delete(record, *last_version, true);
-                             } else if (is_current && get_move_version(record) <= last_version &&
-                                        !copy_keys.contains(make_current_key(record.key()))) {
-                               add_lost_delete(record, *last_version, false);
-                             }
-                             return true;
-                           });
+  const auto compare_record = [&](const proto::ObjectRecord& record) {
+    const std::string key(make_current_key(record.key()));
+    if (copy_keys.keys.contains(key)) history_->add_record(record);
+    if (get_version(record) > last_version) return true;
+    if (is_destroyed(record, copy_keys)) {
+      add_lost_delete(record, *last_version, true);
+    } else if (is_current_object(record) && get_move_version(record) <= last_version &&
+               !copy_keys.rows.contains(key)) {
+      add_lost_delete(record, *last_version, false);
+    }
+    return true;
+  };
+  const Status status = scan_cluster_records(client_, {to_number(choose_scan_key_space(map_))},
+                                             std::move(groups), compare_record);
   if (status.ok()) return;
+  history_.reset();
   problems_.push_back(fmt::format("cannot list group {} to find the lost deletes: {}",
                                   to_number(group_), status.message()));
+}
+
+// `tag_version` is set if only that change of the tags is in doubt.
+std::string CopyReader::format_condition(const proto::ObjectRecord& record, bool is_in_copy,
+                                         std::optional<Version> tag_version) const {
+  const bool may_lack_row = is_in_copy && may_be_lost(get_group(record), get_version(record));
+  if (!may_lack_row && !tag_version) {
+    return is_current_object(record) ? format_version_condition(get_version(record))
+                                     : kSupersededCondition;
+  }
+  if (!history_) return "unknown";
+  if (!tag_version) return history_->format_condition(record);
+  return history_->has_later_change(record, *tag_version, true) ? kSupersededCondition : "-";
 }
 
 void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last_version,
@@ -281,16 +322,22 @@ void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last
   const std::string bucket = get_bucket_name(map_, get_bucket_id(record.key()));
   const std::string key(get_user_key(record.key()));
   const std::string version = format_version(get_version(record));
-  const std::string version_id = make_write_info(record).version_id;
+  // The id "null" could name a newer version by the time of its removal.
+  const std::string version_id =
+      is_destroyed ? format_version_id(get_version(record)) : make_write_info(record).version_id;
+  const std::string condition = is_destroyed ? "-" : format_version_condition(get_version(record));
   const bool is_unknown =
       may_have_skipped_entry(get_group(record), get_version(record), last_version);
   Json& deletes = is_destroyed ? lost_version_deletes_ : lost_deletes_;
   (is_unknown ? absent_objects_ : deletes)
-      .push_back(
-          {{"bucket", bucket}, {"key", key}, {"version", version}, {"version_id", version_id}});
+      .push_back({{"bucket", bucket},
+                  {"key", key},
+                  {"version", version},
+                  {"condition", condition},
+                  {"version_id", version_id}});
   const char* state = is_destroyed ? "destroyed" : "deleted";
   rows_.push_back({version, is_unknown ? "unknown" : "yes", is_unknown ? "absent" : state, "-", "-",
-                   version_id, escape_text(bucket + "/" + key)});
+                   condition, version_id, escape_text(bucket + "/" + key)});
 }
 
 // A chunk's key does not name its object, so only a scan finds the manifest.
@@ -338,18 +385,24 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
   const std::string file =
       fmt::format("{}-{}", to_number(map_.find_group(get_placement_hash(record.key()))),
                   format_version(info.version));
+  const std::string condition =
+      !is_lost && !is_unknown
+          ? "-"
+          : format_condition(record, is_in_copy,
+                             is_tagged ? std::optional(tag_version) : std::nullopt);
   Json& object = objects_.emplace_back(convert_object_info(info));
   object.update({{"bucket", get_bucket_name(map_, bucket)},
                  {"lost", is_unknown ? Json() : Json(is_lost)},
                  {"state", info.is_delete_marker ? "marker" : "listed"},
                  {"is_current", is_current},
+                 {"condition", condition},
                  {"file", file}});
   if (saves_objects() && !info.is_delete_marker)
     save_object(record, attributes, is_in_copy, object);
   if (is_tagged) object["state"] = "tagged";
   const char* lost_text = is_lost ? "yes" : "no";
   rows_.push_back({format_version(info.version), is_unknown ? "unknown" : lost_text,
-                   object["state"], fmt::to_string(info.size), file,
+                   object["state"], fmt::to_string(info.size), file, condition,
                    info.version_id + (is_current ? "" : " (noncurrent)"),
                    escape_text(get_bucket_name(map_, bucket) + "/" + info.key)});
 }
@@ -373,6 +426,7 @@ void CopyReader::save_object(const proto::ObjectRecord& record, const proto::Att
     return;
   }
   object["state"] = "saved";
+  save_attributes(record, path + ".attributes");
   if (!attributes.has_upload()) {
     OutputFile file(path);
     throw_if_failed(file.write(body->view()));
@@ -437,7 +491,8 @@ void add_copy_command(Command& program, Session& session) {
       .add("--retained", arguments->retained_number,
            "Read the objects that a rebuild removed from the replica: 1 for the newest rebuild")
       .add("--output", arguments->output_directory,
-           "Save each object in this directory, in a file that is named GROUP-VERSION")
+           "Save each object in this directory, as the files GROUP-VERSION and "
+           "GROUP-VERSION.attributes")
       .set_action(session.bind_action(read_copy, arguments));
 }
 

@@ -13,6 +13,7 @@
 #include "client/objects/validation.h"
 #include "client/records/dispatcher.h"
 #include "config/status_error.h"
+#include "map/recovered_names.h"
 
 namespace picket {
 namespace {
@@ -76,7 +77,7 @@ void scan_groups(Session& session, const KeyScope& scope, const KeyJobOptions& o
        check_version_support(map)}));
   const auto bucket = map.bucket_ids.find(scope.bucket);
   if (bucket == map.bucket_ids.end()) {
-    throw_error(StatusCode::kNoBucket, "bucket {:?} does not exist", scope.bucket);
+    throw StatusError(make_missing_bucket_error(map, scope.bucket));
   }
   ScanSpec spec{.prefix = make_storage_key(KeySpace::kHistory, bucket->second, scope.prefix),
                 .groups = find_prefix_groups(map, bucket->second, scope.prefix)};

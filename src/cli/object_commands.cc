@@ -10,8 +10,10 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/output_file.h"
+#include "cli/saved_attributes.h"
 #include "config/config_file.h"
 #include "io/descriptor.h"
+#include "map/recovered_names.h"
 #include "monitor_client/command_kind.h"
 
 namespace picket {
@@ -29,6 +31,7 @@ struct ObjectArguments {
   std::optional<std::string> version_id;
   std::vector<std::string> metadata;
   std::vector<std::string> tags;
+  std::optional<std::string> attributes_file;
   std::optional<std::string> range;
   std::string delimiter;
   std::string start_after;
@@ -41,6 +44,12 @@ WriteOptions make_write_options(const ObjectArguments& arguments) {
   WriteOptions options{.if_absent = arguments.if_absent,
                        .metadata = get_or_throw(parse_assignments(arguments.metadata)),
                        .tags = get_or_throw(parse_assignments(arguments.tags))};
+  if (arguments.attributes_file) {
+    ObjectInfo saved = load_attributes(*arguments.attributes_file);
+    options.etag = saved.etag;
+    options.metadata.merge(saved.metadata);
+    options.tags.merge(saved.tags);
+  }
   if (arguments.if_version) options.if_version = parse_version(*arguments.if_version);
   return options;
 }
@@ -277,7 +286,7 @@ void list_buckets(Session& session, const ObjectArguments& arguments) {
     fmt::print("{}{}{:?}\n", bucket.name, keys.empty() ? "" : "  public: ", fmt::join(keys, " "));
   }
   if (arguments.bucket_filter && buckets.empty()) {
-    throw_error(StatusCode::kNoBucket, "bucket {:?} does not exist", *arguments.bucket_filter);
+    throw StatusError(make_missing_bucket_error(session.fetch_map(), *arguments.bucket_filter));
   }
   if (session.is_json()) print_json({{"buckets", buckets}});
 }
@@ -329,6 +338,8 @@ void add_object_commands(Command& program, Session& session) {
       .add("--if-version", arguments->if_version, version_help)
       .add("--metadata", arguments->metadata, "NAME=VALUE: stored with the object")
       .add("--tag", arguments->tags, "NAME=VALUE: a tag of the object")
+      .add("--attributes", arguments->attributes_file,
+           "Also store the metadata, tags and ETag that `picket read-copy` saved in this file")
       .set_action(bind(put_object));
   session.add_command(program, "get", "Download an object")
       .add("OBJECT", arguments->path, path_help)

@@ -1,0 +1,39 @@
+// What the cluster holds for the keys of a kept copy. It decides under which condition a lost write
+// may be repeated, so that the repetition replaces or hides nothing that was written after it.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/types.h"
+#include "proto/object.pb.h"
+
+namespace picket {
+
+inline constexpr const char* kSupersededCondition = "superseded";
+
+std::string format_version_condition(Version version);
+
+class KeyHistory {
+ public:
+  // `record` is an object, a version or a delete marker of the cluster.
+  void add_record(const proto::ObjectRecord& record);
+  // Whether the cluster has changed the key of the copy's `record` after `version`. Only
+  // `includes_record` also counts the changes of that version itself.
+  [[nodiscard]] bool has_later_change(const proto::ObjectRecord& record, Version version,
+                                      bool includes_record) const;
+  // Returns the option that lets `picket put` or `picket delete` repeat the write of `record`,
+  // kSupersededCondition, or "-" for a marker of a key that has no object.
+  [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record) const;
+
+ private:
+  struct Row {
+    Version version;
+    Version change_version;
+    bool is_current_object = false;
+  };
+
+  std::multimap<std::string, Row> rows_;  // By their key in KeySpace::kObject.
+};
+
+}  // namespace picket
