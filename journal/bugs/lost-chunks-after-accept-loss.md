@@ -27,7 +27,7 @@ if the manifest has the same version afterwards.
 
 `scrub --wait` runs the same check whenever the map records a loss, which also covers `node lost` and rebuilds of the monitors. The map
 never forgets a loss, so no flag can be cleared too early. The price is that every later `scrub --wait` of that cluster scans the index
-once more. The health stays `ok`, because the monitors know nothing about objects; `accept-loss` names the command instead.
+once more. The monitors know nothing about objects, so the health [reports the loss until a check passes](health-ok-beside-lost-chunks.md).
 
 With 300,000 small objects in 64 groups on three nodes of one machine, the command took 0.22 to 0.24 s in three runs, at a load
 average of 20 on 32 cores. At that rate 2.5 billion rows take about half an hour. Chunked objects add requests, which were not timed.

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <future>
 #include <map>
+#include <thread>
 
 #include "base/storage_key.h"
 #include "cli/arguments.h"
@@ -17,35 +18,72 @@ namespace {
 
 constexpr size_t kParallelGroupCount = 32;
 constexpr double kReportTimeoutS = 120;
+constexpr Duration kSearchTimeout = std::chrono::seconds(15);
+constexpr Duration kSearchPollInterval = std::chrono::milliseconds(250);
 
-// The versions of the undecodable bodies, by their placement hash.
-using UndecodableBodies = std::multimap<uint64_t, Version>;
+// The versions of the bodies that no replica has and no fragments yield, by their placement hash.
+using UnreadableBodies = std::multimap<uint64_t, Version>;
 
-UndecodableBodies list_undecodable_bodies(Session& session, const ClusterMap& map) {
-  UndecodableBodies bodies;
+proto::ClusterStatus fetch_reported_status(Session& session) {
   proto::AdminRequest request;
   request.mutable_get_status();
-  if (map.sets.empty()) return bodies;
-  const proto::AdminResult result = session.wait_until(
-      request, kReportTimeoutS, "every group has checked its fragments",
-      [](const auto& answer) { return answer.status().erasure().unreported_group_count() == 0; });
-  const proto::ErasureStatus& status = result.status().erasure();
-  if (status.endangered_group_count() == 0 && status.undecodable_count() == 0) return bodies;
-  CodedBodyReader reader(session.get_client_options());
-  for (const GroupId group : map.get_group_ids()) {
-    const Result<std::vector<FragmentId>> fragments = reader.list_undecodable(group);
-    if (!fragments.ok()) {
-      throw_error(fragments.status().code(), "cannot check the coded bodies of group {}: {}",
-                  to_number(group), fragments.status().message());
+  const auto has_reports = [](const proto::AdminResult& answer) {
+    return answer.status().erasure().unreported_group_count() == 0;
+  };
+  return session
+      .wait_until(request, kReportTimeoutS, "every group has checked its fragments", has_reports)
+      .status();
+}
+
+bool has_complete_replica(Session& session, GroupId group) {
+  proto::AdminRequest request;
+  request.mutable_get_group()->set_group(to_number(group));
+  const proto::AdminResult result = session.run_command(request);
+  return result.group().active() &&
+         std::ranges::any_of(result.group().report().replicas(), &proto::ReplicaReport::complete);
+}
+
+// The primary repeats its search every second, and a delete invalidates the last result.
+Result<std::vector<FragmentId>> list_lost_bodies(Session& session, GroupId group,
+                                                 std::optional<CodedBodyReader>& reader) {
+  const auto deadline = std::chrono::steady_clock::now() + kSearchTimeout;
+  while (!has_complete_replica(session, group)) {
+    if (!reader) reader.emplace(session.get_client_options());
+    Result<std::vector<FragmentId>> bodies = reader->list_lost_bodies(group);
+    if (bodies.ok() || std::chrono::steady_clock::now() >= deadline) return bodies;
+    reader.reset();  // Its map may name a former primary.
+    std::this_thread::sleep_for(kSearchPollInterval);
+  }
+  return std::vector<FragmentId>();
+}
+
+UnreadableBodies list_unreadable_bodies(Session& session, const ClusterMap& map,
+                                        const proto::ClusterStatus& status) {
+  UnreadableBodies bodies;
+  const auto add_bodies = [&](GroupId group, const char* kind,
+                              const Result<std::vector<FragmentId>>& list) {
+    if (!list.ok()) {
+      throw_error(list.status().code(), "cannot check the {} bodies of group {}: {}", kind,
+                  to_number(group), list.status().message());
     }
-    for (const FragmentId& fragment : *fragments) {
-      bodies.emplace(fragment.placement_hash, fragment.version);
+    for (const FragmentId& body : *list) bodies.emplace(body.placement_hash, body.version);
+  };
+  std::optional<CodedBodyReader> reader;
+  if (status.erasure().endangered_group_count() + status.erasure().undecodable_count() != 0) {
+    reader.emplace(session.get_client_options());
+    for (const GroupId group : map.get_group_ids()) {
+      add_bodies(group, "coded", reader->list_undecodable(group));
+    }
+  }
+  if (status.groups().degraded() != 0 || status.groups().active() != status.groups().total()) {
+    for (const GroupId group : map.get_group_ids()) {
+      add_bodies(group, "replicated", list_lost_bodies(session, group, reader));
     }
   }
   // The map names neither a stray replica nor a stray range until its node has reported it.
   if (!bodies.empty() && !status.absent_nodes().empty()) {
     throw_error(StatusCode::kUnavailable,
-                "cannot tell whether {} coded bodies are lost, because nodes {} may have them and "
+                "cannot tell whether {} bodies are lost, because nodes {} may have them and "
                 "do not answer: start those nodes, or declare them lost",
                 bodies.size(), fmt::join(status.absent_nodes(), ", "));
   }
@@ -55,16 +93,15 @@ UndecodableBodies list_undecodable_bodies(Session& session, const ClusterMap& ma
 // Checks the manifests of one group after another, on one thread.
 class ManifestChecker {
  public:
-  ManifestChecker(ThreadedClient& client, const ClusterMap& map,
-                  const UndecodableBodies& undecodable)
-      : client_(client), map_(map), undecodable_(undecodable) {}
+  ManifestChecker(ThreadedClient& client, const ClusterMap& map, const UnreadableBodies& unreadable)
+      : client_(client), map_(map), unreadable_(unreadable) {}
 
   void check_group(GroupId group) {
     throw_if_failed(
         scan_cluster_records(client_, prefix_, {{group}}, [&](const proto::ObjectRecord& record) {
           throw_if_failed(decode_attributes(record.attributes(), attributes_));
           if (!map_.buckets.contains(get_bucket_id(record.key()))) return true;
-          if (is_undecodable(get_placement_hash(record.key()), get_version(record))) {
+          if (is_unreadable(get_placement_hash(record.key()), get_version(record))) {
             add_unreadable_object(record, 1);
           } else if (attributes_.has_upload()) {
             check_object(group, record);
@@ -78,8 +115,8 @@ class ManifestChecker {
  private:
   [[nodiscard]] bool has_loss(GroupId group) const { return !map_.get_group(group).losses.empty(); }
 
-  [[nodiscard]] bool is_undecodable(uint64_t placement_hash, Version version) const {
-    const auto [first, last] = undecodable_.equal_range(placement_hash);
+  [[nodiscard]] bool is_unreadable(uint64_t placement_hash, Version version) const {
+    const auto [first, last] = unreadable_.equal_range(placement_hash);
     return std::any_of(first, last, [&](const auto& body) { return body.second == version; });
   }
 
@@ -107,9 +144,9 @@ class ManifestChecker {
         std::string key = make_chunk_key(prefix, extent.writer_id(), index);
         const uint64_t hash = get_placement_hash(key);
         if (has_loss(manifest_group) || has_loss(map_.find_group(hash)) ||
-            undecodable_.contains(hash)) {
+            unreadable_.contains(hash)) {
           const std::optional<Record> chunk = find_record(std::move(key), false);
-          if (!chunk || is_undecodable(hash, chunk->version)) ++missing_count;
+          if (!chunk || is_unreadable(hash, chunk->version)) ++missing_count;
         }
       }
     }
@@ -135,7 +172,7 @@ class ManifestChecker {
 
   ThreadedClient& client_;
   const ClusterMap& map_;
-  const UndecodableBodies& undecodable_;
+  const UnreadableBodies& unreadable_;
   std::string prefix_{to_number(choose_scan_key_space(map_))};
   proto::Attributes attributes_;  // Of the record that is being checked.
   ChunkCheckResult result_;
@@ -145,15 +182,16 @@ class ManifestChecker {
 
 std::optional<ChunkCheckResult> check_chunks(Session& session) {
   const ClusterMap map = session.fetch_map();
-  const UndecodableBodies undecodable = list_undecodable_bodies(session, map);
-  if (undecodable.empty() &&
+  const proto::ClusterStatus status = fetch_reported_status(session);
+  const UnreadableBodies unreadable = list_unreadable_bodies(session, map, status);
+  if (unreadable.empty() &&
       std::ranges::all_of(map.groups, [](const auto& group) { return group.losses.empty(); })) {
     return std::nullopt;
   }
   ThreadedClient& client = session.get_threaded_client();
   std::atomic<uint32_t> next_group = map.split_count;
   const auto check_groups = [&] {
-    ManifestChecker checker(client, map, undecodable);
+    ManifestChecker checker(client, map, unreadable);
     for (uint32_t group = next_group++; map.is_live(GroupId{group}); group = next_group++) {
       try {
         checker.check_group(GroupId{group});
@@ -175,6 +213,11 @@ std::optional<ChunkCheckResult> check_chunks(Session& session) {
     std::ranges::move(result.unreadable_objects, std::back_inserter(total.unreadable_objects));
   }
   std::ranges::sort(total.unreadable_objects, {}, &UnreadableObject::path);
+  if (total.unreadable_objects.empty() && status.has_unchecked_loss()) {
+    proto::AdminRequest request;
+    request.set_record_chunk_check(to_number(map.epoch));
+    session.run_command(request);
+  }
   return total;
 }
 
@@ -204,10 +247,10 @@ void print_chunk_check(const ChunkCheckResult& result) {
 
 void require_readable_objects(const std::optional<ChunkCheckResult>& result) {
   if (!result || result->unreadable_objects.empty()) return;
-  throw_error(
-      StatusCode::kCorruption,
-      "{} objects lack a chunk or too many fragments: put each again, or delete that version",
-      result->unreadable_objects.size());
+  throw_error(StatusCode::kCorruption,
+              "{} objects lack their body, a chunk or too many fragments: put each again, or "
+              "delete that version",
+              result->unreadable_objects.size());
 }
 
 }  // namespace picket

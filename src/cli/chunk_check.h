@@ -1,6 +1,6 @@
 // Finds the chunked objects that a loss has left without a chunk. A manifest and its chunks are in
 // different groups, so no comparison of one group's replicas shows that. It also names the objects
-// with a coded body or chunk that cannot be decoded.
+// with a body or chunk that no replica has, or that cannot be decoded.
 #pragma once
 
 #include <cstdint>
@@ -25,8 +25,8 @@ struct ChunkCheckResult {
   std::vector<UnreadableObject> unreadable_objects;  // Sorted by path.
 };
 
-// Returns nothing unless the map records a loss, or a body is undecodable. Throws StatusError if a
-// group does not answer.
+// Returns nothing unless the map records a loss, or a body is unreadable. Throws StatusError if it
+// cannot tell. If it finds no object, the health no longer reports the losses.
 std::optional<ChunkCheckResult> check_chunks(Session& session);
 
 Json convert_unreadable_objects(const std::optional<ChunkCheckResult>& result);

@@ -21,8 +21,17 @@ Result<Buffer> CodedBodyReader::read_body(const proto::ObjectRecord& record) {
 }
 
 Result<std::vector<FragmentId>> CodedBodyReader::list_undecodable(GroupId group) {
+  return fetch_list(&FragmentClient::list_undecodable, group);
+}
+
+Result<std::vector<FragmentId>> CodedBodyReader::list_lost_bodies(GroupId group) {
+  return fetch_list(&FragmentClient::list_lost_bodies, group);
+}
+
+Result<std::vector<FragmentId>> CodedBodyReader::fetch_list(
+    decltype(&FragmentClient::list_undecodable) request, GroupId group) {
   Result<HolderAnswer> answer = run_loop_until_done<HolderAnswer>(
-      client_->get_loop(), [&](auto done) { fragments_.list_undecodable(group, done); });
+      client_->get_loop(), [&](auto done) { (fragments_.*request)(group, done); });
   if (!answer.ok()) return answer.status();
   return std::move(answer->missing_fragments);
 }

@@ -18,8 +18,12 @@ class CodedBodyReader final : private MessageHandler {
   Result<Buffer> read_body(const proto::ObjectRecord& record);
   // Returns one fragment of each body that the primary of `group` cannot decode (E9).
   Result<std::vector<FragmentId>> list_undecodable(GroupId group);
+  // Likewise for the replicated bodies that no replica of `group` has.
+  Result<std::vector<FragmentId>> list_lost_bodies(GroupId group);
 
  private:
+  Result<std::vector<FragmentId>> fetch_list(decltype(&FragmentClient::list_undecodable) request,
+                                             GroupId group);
   void on_message(const Endpoint& sender, const proto::Envelope& envelope,
                   std::span<const Buffer> bodies) override;
   void on_connection_lost(const Endpoint& peer, bool refused) override;

@@ -6,6 +6,12 @@ namespace picket {
 namespace {
 
 std::string describe_coding(const proto::ErasureStatus& erasure) {
+  // Partial sums of 0 would look like the end of a conversion.
+  if (erasure.unreported_group_count() != 0 && erasure.backlog_bytes() == 0 &&
+      erasure.coded_bytes() == 0) {
+    return fmt::format("{}+{}; {} groups have not reported their bodies", erasure.data_count(),
+                       erasure.parity_count(), erasure.unreported_group_count());
+  }
   std::string text = fmt::format("{}+{}; {} coded in {} bodies, {} saved", erasure.data_count(),
                                  erasure.parity_count(), format_bytes(erasure.coded_bytes()),
                                  erasure.coded_count(), format_bytes(erasure.saved_bytes()));

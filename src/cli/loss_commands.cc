@@ -51,7 +51,7 @@ void run_chunk_check(Session& session) {
   } else if (result) {
     print_chunk_check(*result);
   } else {
-    fmt::print("No group has had a loss, or has an undecodable body.\n");
+    fmt::print("No group has had a loss, or has an unreadable body.\n");
   }
   require_readable_objects(result);
 }
@@ -106,7 +106,7 @@ void add_loss_commands(Command& program, Session& session) {
       .set_action(session.bind_action(accept_loss, arguments));
   session
       .add_command(program, "check-chunks",
-                   "List the objects that have lost a chunk, or too many fragments")
+                   "List the objects that have lost their body, a chunk or too many fragments")
       .set_action([&session] { run_chunk_check(session); });
   add_copy_command(program, session);
   session.add_command(program, "discard-copies", "Erase the copies that were kept after a loss")

@@ -18,20 +18,30 @@ struct NodeArguments {
 };
 
 void wait_until_empty(Session& session, const proto::NodeSelector& selector, double timeout_s) {
-  const auto holds_replicas = [&](const proto::NodeStatus& node) {
-    return node.replica_count() + node.fragment_range_count() > 0 &&
-           (std::ranges::count(selector.nodes(), node.id()) > 0 ||
-            std::ranges::count(selector.racks(), node.rack()) > 0 ||
-            (node.has_zone() && std::ranges::count(selector.zones(), node.zone()) > 0));
+  const auto is_selected = [&](const proto::NodeStatus& node) {
+    return std::ranges::count(selector.nodes(), node.id()) > 0 ||
+           std::ranges::count(selector.racks(), node.rack()) > 0 ||
+           (node.has_zone() && std::ranges::count(selector.zones(), node.zone()) > 0);
+  };
+  const auto may_hold_replicas = [&](const proto::NodeStatus& node) {
+    return is_selected(node) &&
+           (node.replica_count() + node.fragment_range_count() > 0 || node.is_listing_copies());
   };
   proto::AdminRequest query;
   query.mutable_get_status();
-  session.wait_until(query, timeout_s, "the nodes hold no replica or fragment",
-                     [&](const auto& result) {
-                       // Monitors that wait for a rebuild list no node, at epoch 0.
-                       return result.status().epoch() != 0 &&
-                              std::ranges::none_of(result.status().nodes(), holds_replicas);
-                     });
+  const proto::AdminResult drained = session.wait_until(
+      query, timeout_s, "the nodes hold no replica or fragment", [&](const auto& result) {
+        // Monitors that wait for a rebuild list no node, at epoch 0.
+        return result.status().epoch() != 0 &&
+               std::ranges::none_of(result.status().nodes(), may_hold_replicas);
+      });
+  for (const proto::NodeStatus& node : drained.status().nodes()) {
+    if (!is_selected(node) || node.kept_copy_count() == 0) continue;
+    throw_error(StatusCode::kConditionFailed,
+                "the drain has ended, but node {} holds {} kept copies: save their writes with "
+                "`picket read-copy`, then run `picket discard-copies`",
+                node.id(), node.kept_copy_count());
+  }
 }
 
 void change_nodes(Session& session, const NodeArguments& arguments, proto::NodeAction action) {

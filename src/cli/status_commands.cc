@@ -342,6 +342,9 @@ void check_stop(Session& session, const StatusArguments& arguments) {
   } else if (check.ok()) {
     fmt::print("Every group keeps two complete replicas without these nodes.\n");
   }
+  if (!check.monitor_reason().empty()) {
+    throw_error(StatusCode::kConditionFailed, "{}", check.monitor_reason());
+  }
   if (!check.ok()) {
     throw_error(StatusCode::kConditionFailed,
                 "{} groups would have fewer than two complete replicas that can commit, or too few "

@@ -222,7 +222,10 @@ std::string render_recovery(const proto::RecoveryStatus& recovery) {
 
 std::string render_erasure(const proto::ErasureStatus& erasure) {
   if (erasure.set_count() == 0) return {};
-  const auto render_bytes = [](uint64_t bytes) { return format_bytes(static_cast<double>(bytes)); };
+  const auto render_bytes = [&](uint64_t bytes) {
+    const bool is_unknown = bytes == 0 && erasure.unreported_group_count() != 0;
+    return is_unknown ? "unknown" : format_bytes(static_cast<double>(bytes));
+  };
   const bool is_idle = erasure.missing_fragment_count() + erasure.moving_fragment_count() == 0;
   const auto render_value = [&](const std::string& value) { return is_idle ? "&ndash;" : value; };
   const bool converts_back = erasure.mode() == proto::ERASURE_REPLICAS;

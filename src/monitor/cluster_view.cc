@@ -287,6 +287,7 @@ void ClusterView::accept_group_report(const proto::NodeReport& sender,
   group.requests_handover = report.requests_handover();
   group.last_sequence = report.last_sequence();
   group.commit_sequence = report.commit_sequence();
+  group.awaits_running_member = report.awaits_running_member();
   group.blocked_reason = report.blocked_reason().size() <= kMaxBlockedReasonBytes
                              ? report.blocked_reason()
                              : std::string();

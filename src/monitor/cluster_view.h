@@ -121,6 +121,7 @@ struct GroupObservation {
   std::optional<TimePoint> uncommitted_time;
   boost::container::small_vector<ReplicaObservation, kReplicaCount> replicas;
   std::string blocked_reason;
+  bool awaits_running_member = false;
 
   Epoch learner_epoch{};  // A node that was a learner before may have erased its replica since.
   TimePoint interval_start_time;

@@ -173,6 +173,12 @@ void Draft::set_old_client(const proto::OldClient& client) {
   has_table_changes_ = true;
 }
 
+void Draft::set_chunk_check_epoch(Epoch epoch) {
+  tables_.chunk_check_epoch = epoch;
+  change_.set_chunk_check_epoch(to_number(epoch));
+  has_table_changes_ = true;
+}
+
 void Draft::add_event(const std::string& text) {
   log(LogLevel::kInfo, "epoch {}: {}", to_number(get_latest_epoch()), text);
   proto::Event& event = *change_.add_events();

@@ -66,6 +66,7 @@ class Draft {
   void trust_document_objects();
   void set_gateways(const proto::GatewayList& gateways);
   void set_old_client(const proto::OldClient& client);
+  void set_chunk_check_epoch(Epoch epoch);
   void add_event(const std::string& text);
   void add_reply(const proto::CommandReply& reply);
 

@@ -77,6 +77,7 @@ proto::StateChange encode_state(const ClusterMap& map, const MonitorTables& tabl
   state.set_trusts_document_objects(tables.trusts_document_objects);
   if (!tables.gateways.gateways().empty()) *state.mutable_gateways() = tables.gateways;
   if (tables.old_client) *state.mutable_old_client() = *tables.old_client;
+  state.set_chunk_check_epoch(to_number(tables.chunk_check_epoch));
   if (tables.forced_rebuild) *state.mutable_forced_rebuild() = *tables.forced_rebuild;
   for (const proto::Event& event : tables.events) *state.add_events() = event;
   for (const uint64_t id : tables.reply_order) *state.add_replies() = tables.replies.at(id);
@@ -151,6 +152,8 @@ void MonitorState::apply_tables(const proto::StateChange& change) {
   tables_.document_import = std::max(tables_.document_import, change.document_import());
   if (change.trusts_document_objects()) tables_.trusts_document_objects = true;
   if (change.has_gateways()) tables_.gateways = change.gateways();
+  tables_.chunk_check_epoch =
+      std::max(tables_.chunk_check_epoch, Epoch{change.chunk_check_epoch()});
   if (change.has_old_client()) tables_.old_client = change.old_client();
   if (change.has_forced_rebuild()) tables_.forced_rebuild = change.forced_rebuild();
   for (const proto::Event& event : change.events()) tables_.add_event(event);

@@ -33,7 +33,8 @@ struct MonitorTables {
   proto::GatewayList gateways;
   std::optional<proto::OldClient> old_client;
   std::optional<proto::ForcedRebuild> forced_rebuild;
-  std::deque<proto::Event> events;                  // The newest ones.
+  Epoch chunk_check_epoch{};        // The losses up to it have left no object unreadable.
+  std::deque<proto::Event> events;  // The newest ones.
   std::map<uint64_t, proto::CommandReply> replies;  // The newest ones, by command id.
   std::deque<uint64_t> reply_order;
 

@@ -140,6 +140,7 @@ void BodyRecovery::count_missing_bodies() {
   }
   if (missing_count_ == 0) {
     stalled_groups_.clear();
+    lost_bodies_.clear();
     listed_count_ = listed_cost_ = 0;
     reply_timeout_ = kBodyRequestTimeout;
   }
@@ -173,6 +174,19 @@ void BodyRecovery::fill_report(proto::NodeReport& report) const {
   }
 }
 
+Result<Buffer> BodyRecovery::encode_lost_bodies(GroupId group) const {
+  const Group* found = groups_.find_without_waking(group);
+  if (found == nullptr || found->get_primary() == nullptr ||
+      !context_.store.is_missing_body_count_exact(group)) {
+    return Status(StatusCode::kUnavailable, "its primary has not counted its missing bodies");
+  }
+  const uint64_t missing_count = context_.store.get_missing_body_count(group);
+  if (missing_count == 0) return Buffer();
+  const auto lost = lost_bodies_.find(group);
+  if (lost != lost_bodies_.end()) return lost->second.encode_list(context_.map, missing_count);
+  return Status(StatusCode::kUnavailable, "not every replica has answered for its missing bodies");
+}
+
 void BodyRecovery::adjust_reply_timeout(TimePoint progress_time) {
   const Duration transfer_time = context_.runtime.get_time() - progress_time;
   reply_timeout_ = std::clamp(std::max(3 * transfer_time, reply_timeout_ * 9 / 10),
@@ -186,8 +200,10 @@ void BodyRecovery::start_passes() {
     const auto is_its_pass = [group_id = id](const auto& fetch) {
       return fetch->group == group_id && !fetch->is_urgent;
     };
+    // Without a source, only the primary needs a pass: it lists the lost bodies.
     if (!needs_bodies(id) || retry_times_.contains(id) ||
-        (list_sources(id).empty() && context_.map.sets.empty()) ||
+        (list_sources(id).empty() && context_.map.sets.empty() &&
+         group->get_primary() == nullptr) ||
         std::ranges::any_of(fetches_, is_its_pass)) {
       continue;
     }
@@ -208,6 +224,7 @@ void BodyRecovery::start_passes() {
     if (count_fetches(false) >= settings_.slots) return;
     Fetch& fetch = add_fetch(id, false);
     fetch.cursor = "";
+    fetch.lost_bodies.emplace(context_.map, id);
     list_batch(fetch);
   }
 }
@@ -368,6 +385,9 @@ proto::BodyRequest& BodyRecovery::add_request(const Fetch& fetch) {
 void BodyRecovery::send_request(Fetch& fetch) {
   const std::vector<NodeId> sources = list_sources(fetch.group);
   if (fetch.attempt_count >= sources.size()) {
+    for (const proto::ObjectRecord& record : fetch.records) {
+      if (fetch.lost_bodies) fetch.lost_bodies->add_record(record);
+    }
     // A read assembles the body by itself.
     const auto is_skipped = [&](const proto::ObjectRecord& record) {
       return fetch.is_urgent || !record.has_coding();
@@ -416,6 +436,7 @@ void BodyRecovery::on_reply(NodeId sender, const proto::BodyReply& reply,
   }
   if (!fetch.is_urgent) adjust_reply_timeout(fetch.progress_time);
   fetch.request_id = 0;
+  fetch.has_installing_source |= reply.is_installing();
   if (fetch.is_overdue) fetch.slot = budget_.get_fetch_window().take_slot(sum_costs(fetch.records));
   if (!is_needed(fetch)) return finish_fetch(fetch);
   for (int position = 0; position < reply.record_indexes_size(); ++position) {
@@ -486,6 +507,11 @@ void BodyRecovery::finish_fetch(Fetch& fetch) {
     context_.runtime.defer(std::bind_front(fetch.on_copy, status));
   }
   if (!fetch.is_urgent) {
+    lost_bodies_.erase(fetch.group);
+    if (!(fetch.has_silent_source || fetch.has_installing_source) ||
+        PICKET_WEAKENED("silent_replica_lacks_body")) {
+      lost_bodies_.emplace(fetch.group, *std::move(fetch.lost_bodies));
+    }
     if (fetch.has_restored) {
       stalled_groups_.erase(fetch.group);
       context_.runtime.defer([this] { start_passes(); });

@@ -30,6 +30,7 @@
 #include "node/body_server.h"
 #include "node/erasure/body_assembler.h"
 #include "node/hosted_groups.h"
+#include "node/lost_bodies.h"
 
 namespace picket {
 
@@ -57,6 +58,8 @@ class BodyRecovery {
   // Call when a group's missing bodies, or this node's role in it, may have changed.
   void request_count() { schedule_tick(); }
   void fill_report(proto::NodeReport& report) const;
+  // As LostBodies::encode_list(). Fails unless this node is the primary of `group`.
+  [[nodiscard]] Result<Buffer> encode_lost_bodies(GroupId group) const;
 
   [[nodiscard]] uint64_t get_missing_count() const { return missing_count_; }
   [[nodiscard]] uint64_t get_recovered_bytes() const { return recovered_bytes_; }
@@ -84,6 +87,8 @@ class BodyRecovery {
     uint64_t released_segment = 0;  // If not 0, `records` are unreadable bodies of this segment.
     bool is_assembling = false;
     bool has_silent_source = false;
+    bool has_installing_source = false;
+    std::optional<LostBodies> lost_bodies;        // Only for a pass.
     std::function<void(Result<Buffer>)> on_copy;  // Only for fetch_copy().
     Lifetime lifetime;
   };
@@ -129,6 +134,7 @@ class BodyRecovery {
   std::map<GroupId, TimePoint> reread_times_;  // Until then, the group's passes repeat no read.
   // No source supplied a body in their last pass. They go last while no replica is complete.
   std::set<GroupId> stalled_groups_;
+  std::map<GroupId, LostBodies> lost_bodies_;   // Of the last pass, if every source answered it.
   TimePoint no_space_time_ = TimePoint::min();  // When a batch last exceeded the available bytes.
   bool is_tick_scheduled_ = false;
   uint64_t last_request_id_ = 0;

@@ -126,6 +126,9 @@ void BodyServer::start_slice(const std::shared_ptr<PendingReply>& pending, const
 
 void BodyServer::read_slice(const std::shared_ptr<PendingReply>& pending, const Slice& slice) {
   Group* group = groups_.find_group(pending->group);
+  if (group != nullptr && group->get_replica().is_installing()) {
+    pending->reply.set_is_installing(true);
+  }
   for (int index = slice.begin_index; group != nullptr && index < slice.end_index; ++index) {
     const proto::ObjectRecord& record = pending->request.records(index);
     ++pending->pending_count;

@@ -334,7 +334,8 @@ def test_read_copy_saves_several_groups_in_one_directory(start_cluster, tmp_path
     for group in range(4):
         cluster.run("read-copy", get_data_directory(cluster, 0), group, "--output",
                     tmp_path / "saved")
-    assert {path.read_bytes() for path in (tmp_path / "saved").iterdir()} == set(objects.values())
+    assert {path.read_bytes() for path in (tmp_path / "saved").iterdir()
+            if path.suffix != ".attributes"} == set(objects.values())
 
 
 def test_every_kept_copy_is_listed_and_one_command_saves_its_lost_writes(start_cluster, tmp_path):

@@ -330,7 +330,8 @@ def test_rebuild_finds_buckets_created_after_the_backup(start_cluster, tmp_path,
     assert cluster.get(f"{names[1]}/only") == b"video"
 
     for command in (("get", "videos/only", "-"), ("bucket", "create", "videos"),
-                    ("bucket", "delete", "videos")):
+                    ("bucket", "delete", "videos"), ("bucket", "list", "videos"),
+                    ("purge", "videos/only")):
         result = cluster.run(*command, expected_code=EXIT_UNAVAILABLE)
         assert "`picket monitor restore-bucket videos`" in result.stderr
     cluster.run("get", "other/only", "-", expected_code=EXIT_NOT_FOUND)
@@ -339,6 +340,7 @@ def test_rebuild_finds_buckets_created_after_the_backup(start_cluster, tmp_path,
         cluster.run("monitor", "restore-bucket", name)
     assert {path: cluster.get(path) for path in bodies} == bodies
     cluster.run("access-key", "confirm", cluster.read_record()["s3"]["access_key"])
+    cluster.run("check-chunks")
     cluster.wait_until_healthy()
 
 

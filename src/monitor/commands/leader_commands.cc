@@ -12,6 +12,7 @@
 #include "monitor/commands/replication_commands.h"
 #include "monitor/commands/subscription_commands.h"
 #include "monitor/leader.h"
+#include "monitor/recovery/chunk_checks.h"
 #include "monitor/recovery/loss_commands.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
@@ -132,7 +133,7 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
     case Command::kGetScrub:
       return status_reporter_.describe_scrub();
     case Command::kCheckStop:
-      return status_reporter_.check_stop(request.check_stop());
+      return status_reporter_.check_stop(request.check_stop(), get_status());
     case Command::kListAccessKeys:
       return list_access_keys(view_.get_draft(), request.list_access_keys());
     case Command::kListDestinations:
@@ -189,6 +190,8 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
       return accept_loss(view_, request.accept_loss());
     case Command::kDiscardCopies:
       return discard_kept_copies(view_, request.discard_copies());
+    case Command::kRecordChunkCheck:
+      return record_chunk_check(view_.get_draft(), Epoch{request.record_chunk_check()});
     case Command::kSplitGroups:
       return split_policy_.run_command(request.split_groups());
     case Command::kStartScrub:

@@ -260,7 +260,6 @@ void ErasureReporter::add_status(proto::ClusterStatus& status) {
     const GroupTallies tallies = add_sets(view_, erasure);
     add_group_problems(view_, tallies, status);
     add_set_problems(view_, tallies, status);
-    for (const uint32_t node : list_absent_nodes(view_)) erasure.add_absent_nodes(node);
     const std::vector<uint32_t> range_counts = count_held_ranges(view_);
     for (proto::NodeStatus& node : *status.mutable_nodes()) {
       node.set_fragment_range_count(range_counts[node.id()]);

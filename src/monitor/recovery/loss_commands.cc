@@ -179,6 +179,9 @@ std::string describe_choice(const ClusterView& view, const Choice& choice) {
                         to_number(choice.group), to_number(choice.node), to_number(version.epoch),
                         version.sequence);
   if (has_wrong_index(choice.replica)) text += " and has a wrong index";
+  if (const uint64_t count = choice.replica.missing_body_count(); count != 0) {
+    text += fmt::format("; it lacks {} bodies, which are lost unless another disk has them", count);
+  }
   for (const Member& member : view.get_map().get_group(choice.group).members) {
     if (view.is_available(member)) continue;
     text +=
@@ -372,6 +375,7 @@ CommandResult accept_loss(ClusterView& view, const proto::GroupSelector& selecto
 }
 
 size_t count_kept_copies(const ClusterView& view, NodeId node) {
+  if (view.get_draft().get_details(node).kept_copies().empty()) return 0;
   size_t count = 0;
   visit_kept_copies(view, [&](NodeId holder, GroupId, const proto::ReplicaPosition&) {
     count += holder == node ? 1 : 0;
@@ -473,9 +477,11 @@ void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
     const auto is_splitting = [&](Member member) {
       return view.is_available(member) && view.has_unsplit_ancestor(group, member.node);
     };
-    // Such a group lacks that member's reply, and not the absent one's.
-    if (node && std::ranges::any_of(view.get_map().get_group(group).members, is_splitting))
+    // Such a group lacks a running member's reply, and not the absent one's.
+    if (node && (view.get_group(group).awaits_running_member ||
+                 std::ranges::any_of(view.get_map().get_group(group).members, is_splitting))) {
       continue;
+    }
     if (node) awaited_nodes.insert(*node);
     ++(node ? waiting_count : lost_count);
   }

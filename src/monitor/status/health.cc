@@ -77,6 +77,9 @@ void HealthJudge::add_monitors(uint32_t required_feature_version,
     entry.set_is_voter(monitor.is_voter);
     entry.set_is_reachable(condition.is_reachable && !condition.is_foreign);
     if (status.is_from_map()) continue;
+    entry.set_can_commit(entry.is_reachable() && monitor.is_voter && condition.is_verified &&
+                         !condition.is_disk_stalled &&
+                         condition.feature_version >= required_feature_version);
     if (!condition.is_reachable) {
       status.add_problems(fmt::format("monitor {} does not answer", monitor.id));
     } else if (condition.is_foreign) {
@@ -101,6 +104,40 @@ void HealthJudge::add_monitors(uint32_t required_feature_version,
       status.add_problems(fmt::format("the disk of monitor {} is full", monitor.id));
     }
   }
+}
+
+std::string explain_monitor_stop(const proto::ClusterStatus& status,
+                                 std::span<const NodeId> nodes) {
+  std::set<std::string_view> stopped_hosts;
+  std::set<std::string_view> running_hosts{""};
+  for (const proto::NodeStatus& node : status.nodes()) {
+    if (std::ranges::count(nodes, NodeId{node.id()}) != 0) {
+      stopped_hosts.insert(node.host());
+    } else if (node.up()) {
+      running_hosts.insert(node.host());
+    }
+  }
+  std::vector<uint32_t> stopped_ids;
+  std::vector<uint32_t> failed_ids;
+  size_t voter_count = 0;
+  for (const proto::MonitorStatus& monitor : status.monitors()) {
+    if (!monitor.is_voter()) continue;
+    ++voter_count;
+    if (!monitor.can_commit()) {
+      failed_ids.push_back(monitor.id());
+    } else if (stopped_hosts.contains(monitor.host()) && !running_hosts.contains(monitor.host())) {
+      stopped_ids.push_back(monitor.id());
+    }
+  }
+  const auto has_quorum = [&](size_t absent_count) { return 2 * absent_count < voter_count; };
+  if (stopped_ids.empty() || !has_quorum(stopped_ids.size()) ||
+      has_quorum(stopped_ids.size() + failed_ids.size())) {
+    return {};
+  }
+  return fmt::format(
+      "the monitors would lose their quorum: monitors {} run on the hosts of these nodes, and "
+      "monitors {} are down or not ready",
+      fmt::join(stopped_ids, ", "), fmt::join(failed_ids, ", "));
 }
 
 void HealthJudge::on_leader_status(const proto::ClusterStatus& status) {

@@ -1,6 +1,8 @@
 // Turns a status of nodes and groups into the whole cluster's health, and into metrics.
 #pragma once
 
+#include <span>
+
 #include "base/metrics.h"
 #include "monitor/status/server_registry.h"
 #include "raft/replicated_log.h"
@@ -26,6 +28,10 @@ class HealthJudge {
   double total_body_count_ = 0;
   double done_fraction_ = 0;
 };
+
+// A monitor is taken to stop with the last node of its host. Returns why the others would have no
+// quorum, or nothing if they would, or if they are a minority even while all are intact.
+std::string explain_monitor_stop(const proto::ClusterStatus& status, std::span<const NodeId> nodes);
 
 void collect_cluster_metrics(const proto::ClusterStatus& status, MetricSink& sink);
 

@@ -281,6 +281,7 @@ void ServerRegistry::add_servers(proto::ClusterStatus& status) const {
     const auto found = monitors_.find(monitor.id());
     if (found == monitors_.end()) continue;
     const proto::ServerReport& report = found->second.report;
+    monitor.set_host(report.host());
     monitor.set_status_address(make_reachable(report.status_address(), monitor.address()));
     if (is_recent(found->second.time) || !monitor.is_reachable())
       monitor.set_version(report.version());

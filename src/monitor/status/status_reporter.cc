@@ -11,10 +11,12 @@
 #include "monitor/health/failure_detector.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/zones.h"
+#include "monitor/recovery/chunk_checks.h"
 #include "monitor/recovery/loss_commands.h"
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
 #include "monitor/status/feed_status.h"
+#include "monitor/status/health.h"
 #include "monitor/status/large_partitions.h"
 
 namespace picket {
@@ -365,8 +367,12 @@ void StatusReporter::add_nodes(proto::ClusterStatus& status) const {
     node.set_replica_count(observation.groups.size());
     *node.mutable_disk() = observation.disk;
     node.set_missing_body_count(observation.missing_body_count);
+    node.set_kept_copy_count(count_kept_copies(view_, NodeId{node.id()}) +
+                             count_kept_fragment_groups(view_, NodeId{node.id()}));
     add_condition(view_, node);
+    node.set_is_listing_copies(node.up() && !has_listed_ranges(view_, NodeId{node.id()}));
   }
+  for (const uint32_t node : list_absent_nodes(view_)) status.add_absent_nodes(node);
   add_node_problems(view_, status);
   add_large_partition_problem(view_, status);
 }
@@ -482,6 +488,7 @@ proto::ClusterStatus StatusReporter::make_status() {
   add_groups(status);
   add_separation(status);
   add_loss_problems(view_, status);
+  add_unchecked_loss_problem(view_.get_draft(), status);
   add_recovered_bucket_problem(view_.get_map(), status);
   add_suspended_key_problem(view_.get_draft().get_tables(), status);
   add_feeds(view_, status);
@@ -548,6 +555,17 @@ CommandResult StatusReporter::describe_scrub() const {
         static_cast<uint32_t>(std::ceil(std::min<double>(skipped_size, layout.initial_count) *
                                         layout.count_live_groups() / layout.initial_count)));
   }
+  // A primary compares only the replicas that exist.
+  const auto lacks_replica = [&](const GroupRecord& record) {
+    return std::cmp_less(
+        std::ranges::count_if(record.members,
+                              [&](Member member) { return !view_.get_map().is_retired(member); }),
+        kReplicaCount);
+  };
+  if (scrub.finished()) {
+    scrub.set_skipped_group_count(std::max<uint32_t>(
+        scrub.skipped_group_count(), std::ranges::count_if(view_.get_map().groups, lacks_replica)));
+  }
   return result;
 }
 
@@ -559,7 +577,8 @@ CommandResult StatusReporter::list_events(uint32_t limit) const {
   return result;
 }
 
-CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) const {
+CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector,
+                                         const proto::ClusterStatus& status) const {
   const Result<std::vector<NodeId>> nodes = select_nodes(view_, selector);
   if (!nodes.ok()) return nodes.status();
   const auto is_selected = [&](Member member) {
@@ -602,7 +621,8 @@ CommandResult StatusReporter::check_stop(const proto::NodeSelector& selector) co
     if (check.blocked_group_count() > kMaxExampleCount) continue;
     check.add_reasons(fmt::format("group {} {}", to_number(group), reason));
   }
-  check.set_ok(check.blocked_group_count() == 0);
+  check.set_monitor_reason(explain_monitor_stop(status, *nodes));
+  check.set_ok(check.blocked_group_count() == 0 && check.monitor_reason().empty());
   return result;
 }
 

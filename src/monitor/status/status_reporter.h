@@ -26,7 +26,8 @@ class StatusReporter {
   [[nodiscard]] CommandResult describe_group(uint32_t group) const;
   [[nodiscard]] CommandResult describe_scrub() const;
   [[nodiscard]] CommandResult list_events(uint32_t limit) const;
-  [[nodiscard]] CommandResult check_stop(const proto::NodeSelector& selector) const;
+  [[nodiscard]] CommandResult check_stop(const proto::NodeSelector& selector,
+                                         const proto::ClusterStatus& status) const;
 
  private:
   [[nodiscard]] bool holds_copy(GroupId group, Member member) const;

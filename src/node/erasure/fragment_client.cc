@@ -87,6 +87,14 @@ void FragmentClient::list_undecodable(GroupId group, Done<HolderAnswer> done) {
                kMergeTimeout, make_answer_handler(std::move(done)));
 }
 
+void FragmentClient::list_lost_bodies(GroupId group, Done<HolderAnswer> done) {
+  proto::Envelope envelope;
+  envelope.mutable_fragment_request()->mutable_list_lost_bodies()->set_group(to_number(group));
+  // Every request needs a valid table, and the map may have no code.
+  send_request({map_.get_group(group).primary, {ErasureCode{2, 2}}}, envelope, {}, Lane::kData,
+               kMergeTimeout, make_answer_handler(std::move(done)));
+}
+
 void FragmentClient::send_request(FragmentAddress holder, proto::Envelope& envelope,
                                   const Buffer& body, Lane lane, Duration timeout,
                                   OnReply on_reply) {

@@ -61,6 +61,8 @@ class FragmentClient {
   void query_state(FragmentAddress holder, GroupId group, Done<HolderAnswer> done);
   // Asks the primary. `missing_fragments` has one for each body that it cannot decode.
   void list_undecodable(GroupId group, Done<HolderAnswer> done);
+  // Likewise, for the replicated bodies that no replica has.
+  void list_lost_bodies(GroupId group, Done<HolderAnswer> done);
 
   void on_reply(NodeId sender, const proto::FragmentReply& reply, std::span<const Buffer> bodies);
   void on_connection_lost(NodeId node);

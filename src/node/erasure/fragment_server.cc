@@ -25,7 +25,8 @@ FragmentServer::FragmentServer(const HolderContext& context) : context_(context)
 void FragmentServer::on_request(const Endpoint& sender, const proto::FragmentRequest& request,
                                 std::span<const Buffer> bodies) {
   if (sender.role != Role::kNode &&
-      !(sender.is_admin && (request.has_read() || request.has_list_undecodable())))
+      !(sender.is_admin &&
+        (request.has_read() || request.has_list_undecodable() || request.has_list_lost_bodies())))
     return;
   Call call{sender, request.request_id()};
   const FragmentTableId table = get_fragment_table(request.table());
@@ -95,6 +96,10 @@ void FragmentServer::execute_request(const Call& call, const proto::FragmentRequ
     send_reply(call, std::move(reply), list,
                list.size() < kMinBulkBodyBytes ? Lane::kData : Lane::kBackground);
   };
+  const auto send_list = [&](const Result<Buffer>& list) {
+    if (!list.ok()) return send_status(call, list.status());
+    send_answer(FragmentHolder::Answer{.missing_list = *list});
+  };
   if (request.has_store()) {
     holder_.store_fragment(table, decode_fragment_id(request.store().fragment()), body,
                            [this, call, size = body.size()](const Status& status) {
@@ -106,9 +111,9 @@ void FragmentServer::execute_request(const Call& call, const proto::FragmentRequ
   } else if (request.has_query()) {
     holder_.query_state(table, GroupId{request.query().group()}, send_answer);
   } else if (request.has_list_undecodable() && get_undecodable_list) {
-    const Result<Buffer> list = get_undecodable_list(GroupId{request.list_undecodable().group()});
-    if (!list.ok()) return send_status(call, list.status());
-    send_answer(FragmentHolder::Answer{.missing_list = *list});
+    send_list(get_undecodable_list(GroupId{request.list_undecodable().group()}));
+  } else if (request.has_list_lost_bodies() && encode_lost_bodies) {
+    send_list(encode_lost_bodies(GroupId{request.list_lost_bodies().group()}));
   } else {
     send_status(call, {StatusCode::kInvalidArgument, "the request has no known operation"});
   }

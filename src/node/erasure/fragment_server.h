@@ -12,11 +12,12 @@ namespace picket {
 class FragmentServer {
  public:
   std::function<Result<Buffer>(GroupId)> get_undecodable_list;
+  std::function<Result<Buffer>(GroupId)> encode_lost_bodies;
 
   explicit FragmentServer(const HolderContext& context);
 
-  // An administrator's client may read fragments and list undecodable bodies. Other clients may
-  // not.
+  // An administrator's client may read fragments and list undecodable and lost bodies. Other
+  // clients may not.
   void on_request(const Endpoint& sender, const proto::FragmentRequest& request,
                   std::span<const Buffer> bodies);
   void on_release(const proto::FragmentRelease& release) { holder_.on_release(release); }

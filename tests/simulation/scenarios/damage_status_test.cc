@@ -74,7 +74,7 @@ TEST_F(DamageStatus, KnownIssueBodiesCountAsUndecodableWhileTooManyHoldersAreDow
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable || undecodable_count > 0), "undecodable_count");
 }
 
-TEST_F(DamageStatus, KnownIssueCutLinkIsNotReportedAsAReboot) {
+TEST_F(DamageStatus, CutLinkIsNotReportedAsAReboot) {
   start_cluster();
   get_network().partition({&b->get_host()}, {&c->get_host()});
   run_for(3s);
@@ -84,7 +84,7 @@ TEST_F(DamageStatus, KnownIssueCutLinkIsNotReportedAsAReboot) {
     run_for(1s);
     advises_node_lost |= get_problems().find("picket node lost") != std::string::npos;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(advises_node_lost), "advises_node_lost");
+  EXPECT_FALSE(advises_node_lost);
 }
 
 }  // namespace

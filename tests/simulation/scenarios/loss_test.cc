@@ -307,6 +307,10 @@ TEST_P(LostNode, ReturnsWithTheOnlyCopyOfAWriteWhichIsKeptUntilItIsDiscarded) {
   }
   discard_copies();
   wait_until_clean();
+  EXPECT_THAT(get_problems(), HasSubstr("picket check-chunks"));
+  proto::AdminRequest request;
+  request.set_record_chunk_check(to_number(cluster->get_map().epoch));
+  ASSERT_TRUE(client->run_command(request).ok());
   wait_until([&] { return get_problems().empty(); });
   // A stray is erased once the monitors have answered its next report.
   wait_until(

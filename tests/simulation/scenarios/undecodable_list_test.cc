@@ -41,8 +41,9 @@ class UndecodableLists : public BodyDirectoryScenario {
     proto::Envelope envelope;
     proto::FragmentRequest& request = *envelope.mutable_fragment_request();
     request.set_request_id(request_id);
-    set_fragment_table(*request.mutable_table(), {cluster->get_map().erasure_code});
-    request.mutable_list_undecodable()->set_group(to_number(kGroup));
+    set_fragment_table(*request.mutable_table(), {ErasureCode{2, 2}});
+    (lists_lost_bodies ? request.mutable_list_lost_bodies() : request.mutable_list_undecodable())
+        ->set_group(to_number(kGroup));
     NodeServer& sender = &get_primary() == b ? *c : *b;
     sender.get_host().get_process()->send(get_primary().get_endpoint(), Lane::kData, envelope, {});
     wait_until([&] { return is_answered; });
@@ -63,6 +64,8 @@ class UndecodableLists : public BodyDirectoryScenario {
     request.set_set_recovery_paused(is_paused);
     ASSERT_TRUE(client->run_command(request).ok());
   }
+
+  bool lists_lost_bodies = false;
 
  private:
   uint64_t last_request_id_ = 0;
@@ -111,6 +114,52 @@ TEST_F(UndecodableLists, HolderThatSearchesItsBodyDirectoryMayHaveTheFragments) 
   for (NodeServer* node : nodes) node->get_body_disk().conditions = {};
   wait_until_settled();
   expect_values(values);
+}
+
+class LostBodyLists : public UndecodableLists {
+ protected:
+  void start_with_damaged_body(const std::vector<NodeServer**>& nodes) {
+    lists_lost_bodies = true;
+    start_cluster({.settings = {{"store_cache_bytes", "0"}}});
+    put_object("intact", 70'000);
+    value = put_object("damaged", 70'000);
+    run_for(1s);
+    for (NodeServer* node : {p, b, c}) write_checkpoint(*node);
+    for (NodeServer** node : nodes) {
+      ASSERT_EQ((*node)->get_disk().corrupt_occurrences(make_body_token(value)), 1);
+    }
+  }
+
+  void start_scrub() {
+    proto::AdminRequest request;
+    request.mutable_start_scrub();
+    ASSERT_TRUE(client->run_command(request).ok());
+  }
+
+  Value value{};
+};
+
+TEST_F(LostBodyLists, BodyThatNoReplicaHasIsListed) {
+  start_with_damaged_body({&p, &b, &c});
+  EXPECT_EQ(count_listed_bodies(), 0);
+  start_scrub();
+  const Duration end_time = get_time() + 1min;
+  while (count_listed_bodies() != 1 && get_time() < end_time) run_for(200ms);
+  EXPECT_EQ(count_listed_bodies(), 1);
+  remove_object("damaged");
+  wait_until_clean();
+  EXPECT_EQ(count_listed_bodies(), 0);
+}
+
+TEST_F(LostBodyLists, BodyOfASilentReplicaIsNotListed) {
+  start_with_damaged_body({&p, &c});
+  drop_messages({.from = b, .kind = GroupMessage::kBodyReply});
+  start_scrub();
+  expect_no_listed_body(1min);
+  EXPECT_EQ(count_listed_bodies(), std::nullopt);
+  clear_message_rules();
+  wait_until_clean();
+  EXPECT_EQ(read_value("damaged"), value);
 }
 
 }  // namespace

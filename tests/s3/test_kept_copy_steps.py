@@ -1,0 +1,176 @@
+"""The steps of "Kept copies" in docs/disaster-recovery.md, with the commands as written there."""
+
+import contextlib
+import os
+import re
+import subprocess
+
+import pytest
+
+from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, PICKET, REPOSITORY,
+                     TIMEOUT_S, wait_until)
+from s3_harness import Gateway
+from stored_data import send_request
+
+pytestmark = pytest.mark.fault
+
+MANUAL = (REPOSITORY / "docs/disaster-recovery.md").read_text().partition("\n## Kept copies\n")[2]
+LISTING_COLUMNS = ("VERSION", "LOST", "STATE", "SIZE", "FILE", "CONDITION", "ID")
+
+
+class Accident:
+    """A cluster of one group. `keeper` returns with a kept copy after `lose_writes`."""
+
+    def __init__(self, start_cluster, directory):
+        self.cluster = start_cluster(nodes=4, racks=4, monitors=1, groups=1)
+        self.directory = directory
+        self.cluster.run("bucket", "create", "photos")
+        self.keeper, self.wiped_node, self.survivor = self.cluster.run_json(
+            "locate", "photos/key")["members"]
+
+    @contextlib.contextmanager
+    def lose_writes(self):
+        self.cluster.scrub()
+        self.cluster.inject_fault("kill", f"node:{self.survivor}", graceful=True)
+        yield
+        self.cluster.inject_fault("kill", f"node:{self.keeper}", graceful=True)
+        self.cluster.inject_fault("wipe_disk", f"node:{self.wiped_node}")
+        self.cluster.inject_fault("restart", f"node:{self.survivor}")
+        wait_until(lambda: self.cluster.run("accept-loss", 0, "--confirm-data-loss",
+                                            expected_code=None).returncode == 0,
+                   "the loss is accepted")
+        self.cluster.inject_fault("restart", f"node:{self.wiped_node}")
+        self.cluster.wait_until_clean()
+        self.cluster.inject_fault("restart", f"node:{self.keeper}")
+        wait_until(lambda: self.cluster.run_json("discard-copies", "--all",
+                                                 "--dry-run")["kept_copies"], "the copy is kept")
+
+    def run_command(self, command, values=None):
+        for name, value in (values or {}).items():
+            command = re.sub(rf"\b{name}\b", value, command)
+        environment = os.environ | {"PATH": f"{PICKET.parent}:{os.environ['PATH']}",
+                                    "PICKET_CONFIG": str(self.cluster.config)}
+        return subprocess.run(["bash", "-c", command], cwd=self.directory, env=environment,
+                              timeout=TIMEOUT_S, check=False).returncode
+
+    def save_copy(self):
+        """Returns the rows of the listing."""
+        self.cluster.inject_fault("kill", f"node:{self.keeper}", graceful=True)
+        command = re.search(r"^ +(picket read-copy .*)", MANUAL, re.MULTILINE)[1]
+        data_directory = self.cluster.get_process("node", self.keeper)["data_dir"]
+        assert self.run_command(command.replace("/srv/disk0/picket", data_directory)) == 0
+        self.cluster.inject_fault("restart", f"node:{self.keeper}")
+        lines = (self.directory / "listing.txt").read_text().splitlines()
+        return [dict(zip(LISTING_COLUMNS, line.split()), PATH=line.split()[-1])
+                for line in lines if " photos/" in line]
+
+    def repeat_writes(self, rows):
+        """Returns the exit code of the command for each key's last row."""
+        def repeat_write(row):
+            advice = re.search(rf"^\| `STATE` is [^|]*`{row['STATE']}`.*", MANUAL, re.MULTILINE)[0]
+            return self.run_command(re.search("`(picket .*?)`", advice)[1], row)
+
+        rows = sorted(rows, key=lambda row: tuple(map(int, row["VERSION"].split("-"))))
+        last_rows = {row["PATH"]: row for row in rows if row["STATE"] != "destroyed"}
+        exit_codes = {path: repeat_write(row) for path, row in last_rows.items()
+                      if row["CONDITION"].startswith("--if-")}
+        for row in rows:
+            if row["STATE"] == "destroyed":
+                assert repeat_write(row) in (0, EXIT_NOT_FOUND)
+        return exit_codes
+
+    def discard_copies(self):
+        command = re.search(r"^ +(picket discard-copies .*--confirm.*)", MANUAL, re.MULTILINE)[1]
+        wait_until(lambda: self.run_command(command) == 0, "the copies are discarded")
+
+
+@pytest.fixture
+def accident(start_cluster, tmp_path):
+    return Accident(start_cluster, tmp_path)
+
+
+@pytest.mark.parametrize("versioning", [None, "enable", "suspend"])
+def test_repeated_writes_keep_newer_uploads(accident, versioning):
+    cluster = accident.cluster
+    if versioning:
+        cluster.run("bucket", "versioning", "photos", versioning)
+    lost_writes, upload_times = ("put", "delete"), ("never", "before-listing", "after-listing")
+    for write in lost_writes:
+        for time in upload_times:
+            cluster.put(f"photos/{write}-{time}", b"old")
+    with accident.lose_writes():
+        for time in upload_times:
+            cluster.put(f"photos/put-{time}", b"first")
+            cluster.put(f"photos/put-{time}", b"lost")
+            cluster.run("delete", f"photos/delete-{time}")
+        cluster.put("photos/created", b"lost")
+
+    for write in lost_writes:
+        cluster.put(f"photos/{write}-before-listing", b"new")
+    rows = accident.save_copy()
+    for write in lost_writes:
+        cluster.put(f"photos/{write}-after-listing", b"new")
+    exit_codes = accident.repeat_writes(rows)
+    accident.discard_copies()
+
+    for write in lost_writes:
+        assert exit_codes[f"photos/{write}-after-listing"] == EXIT_CONDITION_FAILED
+        assert [cluster.get(f"photos/{write}-{time}") for time in upload_times[1:]] == [b"new"] * 2
+    assert cluster.get("photos/put-never") == cluster.get("photos/created") == b"lost"
+    cluster.run("stat", "photos/delete-never", expected_code=EXIT_NOT_FOUND)
+
+
+def test_lost_destruction_of_null_versions_is_repeated(accident):
+    cluster = accident.cluster
+    for key in ("purged", "replaced", "uploaded-again"):
+        cluster.put(f"photos/{key}", b"private")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    with accident.lose_writes():
+        for key in ("purged", "uploaded-again"):
+            cluster.run("purge", f"photos/{key}")
+        cluster.put("photos/replaced", b"public")
+        cluster.run("delete", "photos/replaced", "--version-id", "null")
+    rows = accident.save_copy()
+    assert sorted(row["PATH"] for row in rows if row["STATE"] == "destroyed") == [
+        "photos/purged", "photos/replaced", "photos/uploaded-again"]
+    cluster.run("bucket", "versioning", "photos", "suspend")
+    cluster.put("photos/uploaded-again", b"new")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    accident.repeat_writes(rows)
+    assert [(version["key"], cluster.get(f"photos/{version['key']}", "--version-id",
+                                         version["version_id"]))
+            for version in cluster.run_json("versions", "photos/")["versions"]] == [
+        ("replaced", b"public"), ("uploaded-again", b"new")]
+
+
+def test_saved_object_returns_with_its_metadata_and_tags(accident):
+    cluster = accident.cluster
+    gateway = Gateway.from_cluster(cluster)
+
+    def read_attributes():
+        info = cluster.run_json("stat", "photos/tagged")
+        info["metadata"].pop(":checksum", None)
+        return info["etag"], info["metadata"], info["tags"]
+
+    with accident.lose_writes():
+        send_request(gateway, "PUT", "/photos/tagged", b"image", headers={
+            "content-type": "image/png", "x-amz-meta-owner": "17", "x-amz-tagging": "state=public"})
+        expected = read_attributes()
+    assert all(expected)
+    (row,) = accident.save_copy()
+    accident.discard_copies()
+    assert accident.repeat_writes([row]) == {"photos/tagged": 0}
+    assert read_attributes() == expected
+    body_path = accident.directory / "saved" / row["FILE"]
+    cluster.run("put", "photos/other", body_path, "--attributes", body_path,
+                expected_code=EXIT_USAGE)
+
+
+def test_drain_does_not_approve_the_disk_of_a_kept_copy(accident):
+    with accident.lose_writes():
+        accident.cluster.put("photos/key", b"lost")
+    command = ("node", "drain", f"node:{accident.keeper}", "--wait", "--timeout", TIMEOUT_S)
+    result = accident.cluster.run(*command, expected_code=EXIT_CONDITION_FAILED)
+    assert "holds 1 kept copies" in result.stderr
+    accident.discard_copies()
+    accident.cluster.run(*command)
