@@ -44,7 +44,7 @@ TEST_F(DamageStatus, KnownIssueScrubCountsNoMovingFragmentAsDamage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mismatch_count, 0), "mismatch_count");
 }
 
-TEST_F(DamageStatus, KnownIssueFragmentsThatAFormerHolderLacksCountAsMissing) {
+TEST_F(DamageStatus, FragmentsThatAFormerHolderLacksCountAsMissing) {
   start_with_coded_objects();
   drop_messages({.condition = is_fragment_store});
   NodeServer& holder = get_outside_holder();
@@ -54,8 +54,7 @@ TEST_F(DamageStatus, KnownIssueFragmentsThatAFormerHolderLacksCountAsMissing) {
   ASSERT_EQ(get_status().erasure().missing_fragment_count(), kObjectCount);
   ASSERT_TRUE(try_drain(holder));
   run_for(20s);
-  const uint64_t missing_count = get_status().erasure().missing_fragment_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, kObjectCount), "missing_count");
+  EXPECT_EQ(get_status().erasure().missing_fragment_count(), kObjectCount);
 }
 
 TEST_F(DamageStatus, KnownIssueBodiesCountAsUndecodableWhileTooManyHoldersAreDown) {
