@@ -7,3 +7,18 @@
   fails. `--allow-gaps` restores it anyway. An interrupted restore leaves no gap, because it removes the oldest marker last.
 - **Cost:** A key also fails if the destroyed successor was written after the time, since its time is lost with it.
 - **Test:** `test_version_whose_successor_is_gone_needs_allow_gaps` in tests/s3/test_restore_counts.py.
+
+## A promotion hid the gap
+
+- **Found by:** A model tester of that fix.
+- **How it showed:** After the time, the marker was removed by its id, and the key was deleted again. The restore revived the object, and exited with 0.
+- **Cause:** The row records only its last move, which then matched the new marker.
+- **Fix:** The row keeps the time of its last promotion. One after `--time` counts as a gap.
+- **Cost:** A change of tags overwrites that time, so a version that was tagged after `--time` needs `--allow-gaps` too. Telling them apart needs a new field in every row.
+- **Test:** `test_version_that_was_promoted_after_the_time_needs_allow_gaps`.
+
+## Open: `--delete-newer` has no gap check
+
+If the object that a key had at the time is destroyed, the remaining rows equal those of a key that had none. So the restore adds a marker, which destroys nothing.
+A fix needs each row to name its predecessor, which is a new format and would not cover existing rows. None was built.
+Expected failure: `test_delete_newer_keeps_a_key_whose_object_at_the_time_is_gone`.

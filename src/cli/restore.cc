@@ -199,7 +199,15 @@ void Restorer::start_step(Step step, uint64_t transfer_bytes, KeyHistory history
 // The time of a write is lost with its version. So if the write that replaced the target is gone,
 // the target may have been replaced or deleted before the restore's time.
 Status Restorer::check_gap(const KeyHistory& history) const {
-  if (history.target->move_version == history.next_version || options_.allows_gaps) return {};
+  if (options_.allows_gaps) return {};
+  // A promotion has removed an earlier successor. The row has one time for that and for its tags.
+  if (history.target->change_time > options_.time) {
+    return {StatusCode::kConditionFailed,
+            fmt::format("version {} may not have been current at --time, because it was made "
+                        "current again or tagged later; --allow-gaps restores it anyway",
+                        history.target->version_id)};
+  }
+  if (history.target->move_version == history.next_version) return {};
   return {StatusCode::kConditionFailed,
           fmt::format("version {} may not have been current at --time, because the version that "
                       "replaced it was removed; --allow-gaps restores it anyway",

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import EXIT_CONDITION_FAILED, PICKET, TIMEOUT_S, wait_until
+from known_issues import check_promise, mark_known_issue
 from s3_harness import start_small_cluster
 from test_restore import get_time, list_versions, read_bodies, restore
 
@@ -123,6 +124,29 @@ def test_version_whose_successor_is_gone_needs_allow_gaps(s3_cluster, gateway, b
         assert all(f"{key}: version " in result.stderr for key in keys)
     assert read_bodies(s3_cluster, bucket) == {keys[1]: b"faulty"}
     assert restore(s3_cluster, bucket, time, "--allow-gaps") == {"undeleted": 1, "copied": 1}
+
+
+def test_version_that_was_promoted_after_the_time_needs_allow_gaps(s3_cluster, s3, bucket):
+    set_versioning(s3_cluster, bucket, "enable")
+    s3.put_object(Bucket=bucket, Key="key", Body=b"private")
+    marker_id = s3.delete_object(Bucket=bucket, Key="key")["VersionId"]
+    time = get_time()
+    s3.delete_object(Bucket=bucket, Key="key", VersionId=marker_id)
+    s3.delete_object(Bucket=bucket, Key="key")
+    s3_cluster.run("restore", bucket, "--time", time, expected_code=EXIT_CONDITION_FAILED)
+    assert read_bodies(s3_cluster, bucket) == {}
+    assert restore(s3_cluster, bucket, time, "--allow-gaps") == {"undeleted": 1}
+
+
+@mark_known_issue("nothing records that a marker, or a key without one, had a removed successor")
+def test_delete_newer_keeps_a_key_whose_object_at_the_time_is_gone(s3_cluster, s3, bucket):
+    set_versioning(s3_cluster, bucket, "enable")
+    version_id = s3.put_object(Bucket=bucket, Key="key", Body=b"at the time")["VersionId"]
+    time = get_time()
+    s3.put_object(Bucket=bucket, Key="key", Body=b"newer")
+    s3.delete_object(Bucket=bucket, Key="key", VersionId=version_id)
+    s3_cluster.run("restore", bucket, "--time", time, "--delete-newer", expected_code=None)
+    check_promise(read_bodies(s3_cluster, bucket) == {"key": b"newer"}, "the key was deleted")
 
 
 def test_tags_and_undeletes_after_until_stay(s3_cluster, s3, bucket):
