@@ -6,4 +6,5 @@
 - **Cause:** A timer stood in for the operator's knowledge that a disk is gone.
 - **Fix:** Both settings are deleted, with the map's flag and the votes' lists that carried them. `picket node lost` and `picket monitor lost` remain.
 - **Cost:** A cluster that had set them now needs an operator after a power cut that also destroys a disk. A configuration file that has either key is refused.
+  An override in the map is ignored with a warning, until `picket settings reset` removes it (`test_removed_settings.py`).
 - **Test:** The model's case `long_down` and the seeds' `long_down_at_once` show the loss if the rule returns.

@@ -191,6 +191,9 @@ def test_read_copy_denies_no_loss_that_an_earlier_release_recorded(start_cluster
     cluster = restore_archive(start_cluster, f"{state}-{release}", LOSS_CLUSTER_OPTIONS)
     for target in ("monitor:0", "node:1", "node:2"):
         cluster.inject_fault("restart", target)
+    # No marker shows that these directories are current, so the monitor waits for node 0.
+    wait_until(lambda: cluster.run("monitor", "lost", expected_code=None).returncode == 0,
+               "the monitor leads")
     cluster.wait_until_active()
     listing = cluster.run_json("read-copy", cluster.get_process("node", 0)["data_dir"], 0)
     assert {item["key"]: item["lost"] for item in listing["objects"]}["second"] is None

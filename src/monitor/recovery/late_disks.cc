@@ -53,6 +53,7 @@ void LateDisks::follow_disk(const proto::BootRequest& request) {
   for (const BucketId id : ids) draft.edit_bucket(id);
   if (!ids.empty()) {
     text += add_recovered_buckets(ids, view_.get_runtime().get_wall_time(), draft.edit_globals());
+    text += release_reused_names(ids, draft);
   }
   for (const BucketId id : ids) {
     if (!map.buckets.contains(id)) continue;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/test_hooks.h"
@@ -264,6 +265,25 @@ uint32_t RebuildEvidence::get_feature_version() const {
   return version;
 }
 
+// A node that a forced rebuild omits may only be paused or cut off. Its process then stops, because
+// only a boot shows the buckets on its disk (LateDisks).
+void RebuildEvidence::end_absent_boots(Epoch next_epoch, ClusterMap& map) const {
+  const auto is_current = [this](size_t group) { return is_record_current(group); };
+  if (std::ranges::all_of(std::views::iota(size_t{0}, map_.groups.size()), is_current) ||
+      PICKET_WEAKENED("rebuild_keeps_absent_boots")) {
+    return;
+  }
+  const auto is_absent = [this](NodeId id) {
+    return !is_running(id) && !contacts_.booting.contains(id);
+  };
+  for (uint32_t id = 0; id < map.nodes.size(); ++id) {
+    if (is_absent(NodeId{id})) map.nodes[id].boot_id = {};
+  }
+  for (GroupRecord& record : map.groups) {
+    if (is_absent(record.primary)) record.interval_epoch = next_epoch;  // S1
+  }
+}
+
 ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {
   ClusterMap map = map_;
   for (const NodeId id : current_disks_) {
@@ -308,6 +328,7 @@ ClusterMap RebuildEvidence::make_map(Epoch next_epoch) const {
       record.interval_epoch = next_epoch;
     }
   }
+  end_absent_boots(next_epoch, map);
   return map;
 }
 

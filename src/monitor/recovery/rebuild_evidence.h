@@ -51,6 +51,7 @@ class RebuildEvidence {
   void add_disk(NodeId node, const proto::BootRequest& request);
   void protect_older_copies(size_t group, GroupRecord& record) const;
   void retire_members_without_copy(size_t group, GroupRecord& record) const;
+  void end_absent_boots(Epoch next_epoch, ClusterMap& map) const;
   [[nodiscard]] bool is_running(NodeId node) const;
   [[nodiscard]] size_t count_running_members(const GroupRecord& record) const;
   [[nodiscard]] bool is_record_current(size_t group) const;

@@ -35,6 +35,13 @@ void rename_bucket(ClusterMap& map, BucketId id, const std::string& name) {
   map.bucket_ids[name] = id;
 }
 
+bool has_successor(const ClusterMap& map, BucketId id, const auto& stored_buckets) {
+  return std::ranges::any_of(stored_buckets, [&](BucketId other) {
+    return other != id && map.buckets.contains(other) &&
+           matches_name(other, map.buckets.at(id).name);
+  });
+}
+
 std::string mark_as_replaced(ClusterMap& map, BucketId id) {
   const std::string new_name = make_recovered_name(id, kReplacedPrefix);
   if (map.bucket_ids.contains(new_name)) return "";
@@ -73,10 +80,17 @@ std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
 std::string release_reused_names(const std::set<BucketId>& stored_buckets, ClusterMap& map) {
   std::string text;
   for (const auto& [id, bucket] : map.buckets) {
-    const auto is_successor = [&](BucketId other) {
-      return other != id && map.buckets.contains(other) && matches_name(other, bucket.name);
-    };
-    if (std::ranges::any_of(stored_buckets, is_successor)) text += mark_as_replaced(map, id);
+    if (has_successor(map, id, stored_buckets)) text += mark_as_replaced(map, id);
+  }
+  return text;
+}
+
+std::string release_reused_names(const std::set<BucketId>& stored_buckets, Draft& draft) {
+  std::string text;
+  for (const auto& [id, bucket] : draft.get_map().buckets) {
+    const std::ranges::subrange later_ids(stored_buckets.upper_bound(id), stored_buckets.end());
+    if (!has_successor(draft.get_map(), id, later_ids)) continue;
+    text += mark_as_replaced(draft.edit_bucket(id), id);
   }
   return text;
 }
@@ -116,8 +130,8 @@ CommandResult restore_bucket_name(ClusterView& view, const std::string& name) {
   }
   if (is_name_used && map.bucket_ids.at(name) < ids.back()) {
     return Status(StatusCode::kAlreadyExists,
-                  fmt::format("an earlier bucket has the name {:?}: move its objects to {} and "
-                              "delete it, then repeat the command",
+                  fmt::format("an earlier bucket has the name {:?}: save its objects elsewhere and "
+                              "delete it, so that {} can have the name",
                               name, map.buckets.at(ids.back()).name));
   }
   std::string text = fmt::format("bucket {:?} exists, and keeps its name", name);

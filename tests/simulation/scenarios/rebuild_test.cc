@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/erasure_scenario.h"
+#include "unit/client/version_calls.h"
 
 namespace picket::sim {
 namespace {
@@ -63,6 +64,26 @@ TEST_F(Rebuild, NodeThatLacksTheMapOfItsBootTakesPart) {
   rebuild_monitors({});
   wait_until_clean();
   EXPECT_EQ(c->get_error(), "");
+}
+
+TEST_F(Rebuild, NodesThatWerePausedDuringAForcedOneSupplyTheirBucket) {
+  start_cluster({.node_racks = {0, 1, 2, 3}});
+  take_backup();
+  proto::AdminRequest request;
+  request.mutable_create_bucket()->set_name("albums");
+  ASSERT_TRUE(run_command(request).ok());
+  VersionCalls calls{{cluster->get_world(), client->get_core(), "albums"}};
+  ASSERT_TRUE(calls.put("key", "acknowledged").ok());
+  for (NodeServer* node : {p, b, c}) node->pause();
+  rebuild_monitors({d}, /*force=*/true);
+  for (NodeServer* node : {p, b, c}) node->resume();
+  request.mutable_restore_bucket_name()->set_name("albums");
+  wait_until([&] {
+    for (NodeServer* node : {p, b, c}) node->start();  // As a service manager does.
+    return run_command(request).ok();
+  });
+  wait_until_clean();
+  EXPECT_EQ(calls.get_body("key"), "acknowledged");
 }
 
 TEST_F(Rebuild, KeepsTheFeatureVersionWhileANodeIsGone) {

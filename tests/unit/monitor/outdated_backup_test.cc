@@ -157,6 +157,23 @@ TEST_F(OutdatedBackupTest, LateDiskBringsItsBucketsAndTheirVersioning) {
   EXPECT_EQ(map.buckets.at(versioned_id).versioning, Versioning::kEnabled);
 }
 
+TEST_F(OutdatedBackupTest, LateDiskTakesANameOnlyFromAnEarlierBucket) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  const std::string backup = get_backup();
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  const BucketId id = create_stored_bucket("photos");
+  const BucketId omitted_id = create_stored_bucket("albums");
+  rebuild_after_power_loss(backup, 1);
+  ASSERT_TRUE(create_bucket("albums").ok());
+  const BucketId later_id = map.bucket_ids.at("albums");
+  start_nodes(0, 1);
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kUnavailable);
+  for (const char* name : {"photos", "albums"}) ASSERT_TRUE(restore_bucket_name(name).ok());
+  EXPECT_EQ(map.bucket_ids.at("photos"), id);
+  EXPECT_EQ(map.bucket_ids.at("albums"), later_id);
+  EXPECT_TRUE(map.buckets.contains(omitted_id));
+}
+
 TEST_F(OutdatedBackupTest, LateDiskThatCannotListItsBucketsBoots) {
   rebuild_after_power_loss(get_backup(), 1);
   nodes[0].boot_request.set_is_listing_buckets(true);
