@@ -21,6 +21,8 @@ A repair that stalls searches the orphans too, because a row may arrive after th
 **Costs.** The search reads up to 1 MiB at each header, and each matched body once, as background work. It ends when no body is missing. Until it has passed a file, that file's dead bodies keep their space.
 A body that was written ahead of its entry has no version in its header, so it matches by size and 64-bit checksum alone.
 
+The manual's first steps for the hidden directory said to move its files into `body_dir`. A model tester lost 20 of 28 objects that way, because an older copy has the same file names. The steps now have a command that replaces no file, and a test runs it.
+
 `RequiresMountsFor` is not in the unit. The template does not know the paths, and systemd does not retry a start whose dependency has failed. The manual's layout already makes such a start fail, and it now has the drop-in for other layouts.
 
 **Tests.** `tests/cluster/test_returning_directories.py`, `BodyRelinkerTest` in `store_test`, and the scenarios `ReturningDirectories`.

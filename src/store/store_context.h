@@ -39,9 +39,10 @@ struct StoreContext {
   std::unique_ptr<BodyQueue> body_queue;  // Null without a body directory.
   LatencyWindow sync_latency{runtime};
   LatencyWindow read_latency{runtime};
-  bool is_started = false;           // Until then, nothing asynchronous begins.
-  bool is_searching_bodies = false;  // S33: a missing body may yet be found in the body directory.
-  bool has_failed = false;           // From then on, nothing is confirmed.
+  bool is_started = false;  // Until then, nothing asynchronous begins.
+  // S33: whether the body directory may yet supply a missing body of that table.
+  std::function<bool(uint64_t table)> may_find_bodies = [](uint64_t /*table*/) { return false; };
+  bool has_failed = false;  // From then on, nothing is confirmed.
 
   // Whether a body of this size gets an extent.
   [[nodiscard]] bool is_large_body(uint64_t size) const {

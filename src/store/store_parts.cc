@@ -92,6 +92,9 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, Disk* body_disk,
 void StoreParts::start(Store::Listener store_listener) {
   listener = std::move(store_listener);
   context.is_started = true;
+  if (body_relinker) {
+    context.may_find_bodies = std::bind_front(&BodyRelinker::may_find_bodies, body_relinker.get());
+  }
   sequencer.start(listener);
   had_lost_segments_ = !pool.get_lost_ids().empty();
   writer.continue_drops();

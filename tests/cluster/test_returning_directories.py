@@ -1,6 +1,6 @@
 """A body_dir or a node that returns with the last bytes of an object supplies them."""
 
-import shutil
+import re
 import subprocess
 from pathlib import Path
 
@@ -53,6 +53,14 @@ def swap_body_dirs(cluster, node_ids, other_parent):
         (other_parent / "swapped").rename(other)
 
 
+def add_hidden_files(hidden_directory, body_directory):
+    manual = (Path(__file__).parents[2] / "docs/hardware.md").read_text()
+    command = re.search(r"\n +(\S.* /srv/ssd/hidden/extents-.*)", manual)[1]
+    subprocess.run(command.replace("/srv/ssd/hidden", str(hidden_directory))
+                   .replace("/srv/hdd0/picket", str(body_directory)).replace("&& sync", ""),
+                   shell=True, check=True)
+
+
 def restart_nodes(cluster, node_ids):
     cluster.wait_until_down(*node_ids)
     for node_id in node_ids:
@@ -89,8 +97,7 @@ def test_bodies_return_after_a_rolling_restart_without_the_disks(start_cluster, 
     wait_until_readable(cluster, photos)
     cluster.stop()
     for node_id in node_ids:
-        for path in (tmp_path / str(node_id)).glob("extents-*"):
-            shutil.move(path, get_directory(cluster, node_id))
+        add_hidden_files(tmp_path / str(node_id), get_directory(cluster, node_id))
     cluster.start()
     cluster.wait_until_clean()
     check_photos(cluster, photos | later_photos)
@@ -121,6 +128,22 @@ def test_fragments_return_after_three_holders_ran_on_another_directory(start_clu
     swap_body_dirs(cluster, node_ids, tmp_path)
     cluster.start()
     cluster.wait_until_clean()
+    check_photos(cluster, photos)
+
+
+def test_the_files_of_an_older_directory_replace_none_of_the_right_one(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, monitors=1, groups=1, gateways=0, body_dirs=True,
+                            settings=SETTINGS)
+    photos = put_photos(cluster, "old", count=3)
+    cluster.scrub()
+    for node_id in range(3):
+        copy_sparsely(get_directory(cluster, node_id), tmp_path / str(node_id))
+    photos |= put_photos(cluster, "new", count=3)
+    cluster.scrub()
+    cluster.stop()
+    for node_id in range(3):
+        add_hidden_files(tmp_path / str(node_id), get_directory(cluster, node_id))
+    cluster.start()
     check_photos(cluster, photos)
 
 

@@ -4,6 +4,7 @@
 
 #include "monitor/placement/reusable_replicas.h"
 #include "monitor/placement/spare_capacity.h"
+#include "monitor/placement/stray_replicas.h"
 #include "monitor/placement/zones.h"
 
 namespace picket {
@@ -162,7 +163,7 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
                         : map.get_node(other).rack == record.rack);
     });
     if (!view_.can_receive_replicas(id) || !record.in || record.weight == 0 || shares_domain ||
-        view_.has_kept_copy(group, id) ||
+        view_.has_kept_copy(group, id) || should_avoid_stray(view_, group, id) ||
         (!contains_node(replicas, id) && !space.reserve_replica(group, id))) {
       continue;
     }
@@ -174,7 +175,10 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
 void Planner::avoid_kept_copies(GroupId group) {
   GroupPlacement& target = targets_[view_.get_map().get_layout().get_index(group)];
   for (NodeId& node : target.nodes) {
-    if (node == kNoNode || !view_.has_kept_copy(group, node)) continue;
+    if (node == kNoNode ||
+        !(view_.has_kept_copy(group, node) || should_avoid_stray(view_, group, node))) {
+      continue;
+    }
     const std::optional<NodeId> substitute = find_substitute(group, node);
     if (!substitute) continue;
     if (target.primary == node) target.primary = *substitute;

@@ -44,6 +44,7 @@ class Planner {
   const std::vector<GroupId>& get_misplaced_groups();
   // A node with a kept copy of `group` cannot hold a replica of it (S17). This replaces such a
   // target with a node in a zone or rack that the other two targets are not in, if there is one.
+  // It does the same for a stray that the group would wait for (E11).
   void avoid_kept_copies(GroupId group);
 
  private:

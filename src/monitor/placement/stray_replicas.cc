@@ -18,15 +18,18 @@ bool lacks_holders(const ClusterView& view, GroupId group) {
   return find_current_coding(view, group) != nullptr && !can_spare_full_copies(view, group);
 }
 
+bool has_available_members(const ClusterView& view, GroupId group) {
+  return std::ranges::count_if(view.get_map().get_group(group).members, [&](Member member) {
+           return view.is_available(member);
+         }) == kReplicaCount;
+}
+
 // A group that lacks a member may need it to complete its holders: it neither erases fragments
 // (E4) nor converts rows of another code back. So it waits only while a body may be undecodable.
 bool needs_full_copies(const ClusterView& view, GroupId group) {
   if (can_spare_full_copies(view, group)) return false;
   const proto::CodingReport* report = find_current_coding(view, group);
-  const auto is_available = [&](Member member) { return view.is_available(member); };
-  if (report == nullptr || report->unavailable_count() != 0 ||
-      std::ranges::count_if(view.get_map().get_group(group).members, is_available) ==
-          kReplicaCount) {
+  if (report == nullptr || report->unavailable_count() != 0 || has_available_members(view, group)) {
     return true;
   }
   return report->other_code_count() == 0 &&
@@ -54,11 +57,26 @@ bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node)
   if (!needs_full_copies(view, group) || PICKET_WEAKENED("stray_frees_needed_copies")) {
     return false;
   }
+  // A node lists no replica that it is splitting.
+  const auto is_ancestor = [&](GroupId id) {
+    return view.get_map().get_layout().is_ancestor(id, group);
+  };
+  if (view.has_unsplit_ancestor(group, node) ||
+      std::ranges::any_of(view.get_node(node).unlisted_groups, is_ancestor)) {
+    return true;
+  }
   const proto::ReplicaPosition* replica = view.find_idle_replica(group, node);
   return replica != nullptr
              ? get_version(*replica) != Version{}
              : !has_listed_ranges(view, node) ||
                    contains_node(view.get_map().get_group(group).former_members, node);
+}
+
+bool should_avoid_stray(const ClusterView& view, GroupId group, NodeId node) {
+  const proto::CodingReport* report = find_current_coding(view, group);
+  return report != nullptr && report->unavailable_count() != 0 &&
+         !contains_node(list_replicas(view.get_map().get_group(group)), node) &&
+         !has_available_members(view, group) && may_hold_needed_copies(view, group, node);
 }
 
 proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,

@@ -18,6 +18,9 @@ bool can_release_copies(const ClusterView& view, GroupId group);
 // learner, it would apply the coded state and free them.
 bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node);
 
+// Whether `group` lacks a member, and would wait for `node` for as long as a body is undecodable.
+bool should_avoid_stray(const ClusterView& view, GroupId group, NodeId node);
+
 // Returns the strays that `node` has reported and may erase. A stray of a group that lacks
 // bodies or holders becomes a former member again, so that members and clients ask it for them. So
 // does a stray that the plan gives back to its node.

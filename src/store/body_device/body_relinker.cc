@@ -22,42 +22,56 @@ constexpr int kRetryPauseFactor = 10;
 }  // namespace
 
 // A table whose count is about to change may lack a body too.
-uint64_t BodyRelinker::count_missing_bodies() const {
-  uint64_t count = groups_.list_unreadable_entries().size();
+BodyRelinker::MissingCounts BodyRelinker::count_missing_bodies() const {
+  MissingCounts counts;
+  if (const size_t count = groups_.list_unreadable_entries().size()) counts[0] = count;
   for (const auto& [table, group] : groups_.get_table_groups()) {
-    count += writer_.get_totals(table).missing_count;
-    count += writer_.is_missing_count_exact(table) ? 0 : 1;
+    const uint64_t count =
+        writer_.get_totals(table).missing_count + (writer_.is_missing_count_exact(table) ? 0 : 1);
+    if (count != 0) counts.emplace_hint(counts.end(), table, count);
   }
-  return count;
+  return counts;
+}
+
+bool BodyRelinker::has_unknown_files() const {
+  return directory_.get_files().has_orphans() || pool_.has_longer_files();
+}
+
+bool BodyRelinker::may_find_bodies(TableId table) const {
+  const uint64_t count = writer_.get_totals(table).missing_count;
+  const auto searched = counts_after_pass_.find(table);
+  return !files_.empty() || (has_unknown_files() && count != 0 &&
+                             (searched == counts_after_pass_.end() || searched->second != count));
 }
 
 void BodyRelinker::on_tick() {
   const bool needs_scan = groups_.get_checkpoint().needs_body_scan();
   const bool is_running = !files_.empty();
-  if (!needs_scan && !is_running && !directory_.get_files().has_orphans() &&
-      !pool_.has_longer_files()) {
-    return;
-  }
+  if (!needs_scan && !is_running && !has_unknown_files()) return;
   const TimePoint now = context_.runtime.get_time();
-  const uint64_t count = count_missing_bodies();
-  if (std::exchange(missing_count_, count) != count) count_change_time_ = now;
+  if (MissingCounts counts = count_missing_bodies(); counts != missing_counts_) {
+    has_new_rows_ |= std::ranges::any_of(
+        counts, [this](const auto& item) { return item.second > missing_counts_[item.first]; });
+    missing_counts_ = std::move(counts);
+    count_change_time_ = now;
+  }
   if (is_running) return;
-  if (count == 0 || PICKET_WEAKENED("store_no_relink")) {
-    missing_count_after_pass_ = 0;
+  if (missing_counts_.empty() || PICKET_WEAKENED("store_no_relink")) {
+    counts_after_pass_.clear();
     for (const uint64_t id : std::set(pool_.get_unscanned_ids())) pool_.set_unscanned(id, false);
     if (needs_scan) groups_.set_needs_body_scan(false);
-  } else if (needs_scan
-                 ? now >= retry_time_
-                 : count != missing_count_after_pass_ && now - count_change_time_ >= kStallTime) {
+  } else if (needs_scan ? now >= retry_time_
+                        : missing_counts_ != counts_after_pass_ &&
+                              now - count_change_time_ >= kStallTime) {
     start_pass();
   }
 }
 
 // The orphans go first: most bodies of the other files still have their rows.
 void BodyRelinker::start_pass() {
-  context_.is_searching_bodies = true;
   pass_start_time_ = context_.runtime.get_time();
   first_file_index_ = file_index_ = linked_count_ = 0;
+  has_new_rows_ = false;
   for (const FileInfo& orphan : directory_.get_files().get_orphans()) {
     files_.push_back({parse_segment_name(orphan.name).value(),
                       std::min(orphan.size, kLargestSegmentBytes), true});
@@ -68,8 +82,7 @@ void BodyRelinker::start_pass() {
     files_.push_back({segment.name, segment.size});
   }
   if (files_.empty()) return finish_pass();
-  log(LogLevel::kInfo, "searching {} files of body_dir for {} missing bodies", files_.size(),
-      missing_count_);
+  log(LogLevel::kInfo, "searching {} files of body_dir for missing bodies", files_.size());
   // A link raises the end of its file, so the index must first record which files are longer.
   writer_.request_checkpoint([this] { read_next_file(); });
 }
@@ -79,8 +92,7 @@ void BodyRelinker::finish_pass() {
   if (linked_count_ != 0) {
     log(LogLevel::kWarning, "found {} missing bodies in the files of body_dir", linked_count_);
   }
-  context_.is_searching_bodies = false;
-  missing_count_after_pass_ = count_missing_bodies();
+  counts_after_pass_ = has_new_rows_ ? MissingCounts() : count_missing_bodies();
   retry_time_ = now + kStallTime + (kRetryPauseFactor * (now - pass_start_time_));
   groups_.set_needs_body_scan(file_index_ < files_.size() ||
                               std::ranges::any_of(files_, &File::has_failed));
@@ -95,7 +107,7 @@ void BodyRelinker::read_next_file() {
 
 // A range that fails is read again block by block, so that one bad sector hides no other extent.
 void BodyRelinker::read_headers(uint64_t offset, uint64_t max_length) {
-  if (missing_count_ == 0 || context_.has_failed) return finish_pass();
+  if (missing_counts_.empty() || context_.has_failed) return finish_pass();
   const File& file = files_[file_index_];
   if (offset >= file.size) {
     ++file_index_;
@@ -185,7 +197,7 @@ void BodyRelinker::add_match(BodyReference body) {
 }
 
 void BodyRelinker::verify_next_match() {
-  if (missing_count_ == 0 || context_.has_failed) {
+  if (missing_counts_.empty() || context_.has_failed) {
     matches_.clear();
     file_index_ = first_file_index_;
     return finish_pass();

@@ -33,6 +33,8 @@ class BodyRelinker {
         groups_(groups) {}
 
   void on_tick();
+  // Whether a pass is running, or one is still to come for the rows that `table` lacks.
+  [[nodiscard]] bool may_find_bodies(TableId table) const;
 
  private:
   struct File {
@@ -55,7 +57,11 @@ class BodyRelinker {
     FoundExtent extent;
   };
 
-  [[nodiscard]] uint64_t count_missing_bodies() const;
+  // By table, without zeros. The unapplied entries count as table 0.
+  using MissingCounts = std::map<TableId, uint64_t>;
+
+  [[nodiscard]] MissingCounts count_missing_bodies() const;
+  [[nodiscard]] bool has_unknown_files() const;
   void start_pass();
   void finish_pass();
   void read_next_file();
@@ -77,12 +83,13 @@ class BodyRelinker {
   IndexWriter& writer_;
   GroupTable& groups_;
 
-  uint64_t missing_count_ = 0;  // At the last tick.
-  uint64_t missing_count_after_pass_ = 0;
+  MissingCounts missing_counts_;  // At the last tick.
+  MissingCounts counts_after_pass_;
   TimePoint count_change_time_;
   TimePoint pass_start_time_;
   TimePoint retry_time_;
   uint64_t linked_count_ = 0;
+  bool has_new_rows_ = false;  // Since the start of the pass, whose earlier batches lack them.
 
   std::vector<File> files_;      // Empty between two passes.
   size_t first_file_index_ = 0;  // Of the batch.

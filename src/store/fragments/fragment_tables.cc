@@ -62,8 +62,8 @@ void FragmentTables::write_fragment(FragmentTableId table, const FragmentId& fra
 // The cache keeps no row of a fragment table, so a merge need not update it.
 void FragmentTables::read_fragment(FragmentTableId table, const FragmentId& fragment,
                                    BodyRange range, bool is_background, Store::Done<Buffer> done) {
-  auto on_read = [done = std::move(done),
-                  is_searching = context_.is_searching_bodies](Result<ReadResult> result) {
+  const bool is_searching = context_.may_find_bodies(groups_.find_table(get_store_group(table)));
+  auto on_read = [done = std::move(done), is_searching](Result<ReadResult> result) {
     if (!result.ok()) return done(result.status());
     std::optional<Buffer>& bytes = result->body;
     if (!bytes && is_searching) {

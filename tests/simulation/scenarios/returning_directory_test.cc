@@ -37,6 +37,8 @@ class ReturningDirectories : public BodyDirectoryScenario {
     c->start();
   }
 
+  void expect_repair_from_stray(NodeServer& stray);
+
   // Returns a member that has been replaced while it was down, and has every body in full.
   NodeServer& replace_member_and_code() {
     options.node_racks = {0, 1, 2, 3, 4};
@@ -104,8 +106,7 @@ TEST_F(ReturningDirectories, RestoreTheFragmentsAfterARollingRestartOnOlderDataD
 }
 
 // The plan gives the node its groups back while their bodies are undecodable.
-TEST_F(ReturningDirectories, StraySuppliesTheLastFullCopiesBeforeItCatchesUp) {
-  NodeServer& stray = replace_member_and_code();
+void ReturningDirectories::expect_repair_from_stray(NodeServer& stray) {
   const std::vector<NodeServer*> nodes = list_three_holders();
   for (NodeServer* node : nodes) {
     node->kill();
@@ -116,11 +117,51 @@ TEST_F(ReturningDirectories, StraySuppliesTheLastFullCopiesBeforeItCatchesUp) {
   // The repair's requests are lost for longer than the node would need to catch up.
   drop_messages({.to = &stray, .kind = GroupMessage::kBodyRequest});
   stray.start();
+  stray.get_host().get_process()->background_latency = {100ms, 100ms};  // For a split.
   run_for(20s);
   clear_message_rules();
   wait_until([&] { return count_undecodable_bodies() == kObjectCount - values.size(); }, 2min);
   expect_values(values);
   put_objects("key", kObjectCount, kBodyBytes);
+}
+
+TEST_F(ReturningDirectories, StraySuppliesTheLastFullCopiesBeforeItCatchesUp) {
+  expect_repair_from_stray(replace_member_and_code());
+}
+
+// It lists no replica until its own split has ended.
+TEST_F(ReturningDirectories, NodeThatMissedASplitSuppliesTheLastFullCopies) {
+  options.settings["split_delay_ms"] = "0";
+  NodeServer& stray = replace_member_and_code();
+  proto::AdminRequest request;
+  request.mutable_split_groups()->set_force(true);
+  ASSERT_TRUE(client->run_command(request).ok());
+  wait_until([&] { return cluster->get_map().groups.size() == 16; }, 2min);
+  wait_until_settled();
+  expect_repair_from_stray(stray);
+}
+
+// The node's replica is coded already, but the monitors cannot know that.
+TEST_F(ReturningDirectories, AnotherNodeReplacesALostMemberBesideAnUndecodableBody) {
+  options.node_racks = {0, 1, 2, 3, 4, 5};
+  options.body_directory_mask = 0;
+  start_with_coded_objects();
+  for (const uint32_t index : {0, 1, 2}) corrupt_fragment("key0", index);
+  scrub_cluster();
+  wait_until([&] { return count_undecodable_bodies() == 1; });
+  const auto replace_member = [&](NodeServer& node) {
+    change_node(node, proto::NODE_MARK_OUT);
+    wait_until([&] { return !contains_node(get_record().members, node.get_id()); }, 2min);
+  };
+  replace_member(*c);
+  change_node(*c, proto::NODE_MARK_IN);
+  change_node(*c, proto::NODE_SET_WEIGHT, 100);  // It is then a target.
+  run_for(10s);
+  b->kill();
+  wait_until([&] { return !is_up(*b); });
+  replace_member(*b);
+  b->start();
+  remove_object("key0");
 }
 
 // Both other targets have an old replica. The delete that ends their wait needs a second member.

@@ -1,5 +1,5 @@
 // S33: a body directory that returns gets its bodies back, although repairs have moved their rows.
-#include "store/segments/segment_format.h"
+#include "store/fragment_store.h"
 #include "unit/store/body_fixture.h"
 
 namespace picket::test {
@@ -224,6 +224,32 @@ TEST_F(BodyRelinkerTest, AStalledRefillTakesItsBodiesFromTheOrphans) {
   EXPECT_EQ(store->get_missing_body_count(kGroup), 10);
   EXPECT_EQ(run_until_erasure(), 0);
   expect_bodies(photos);
+}
+
+// An operator deletes the objects whose holders have all answered kNotFound.
+TEST_F(BodyRelinkerTest, AFragmentIsNotFoundOnlyOnceTheOrphansHaveBeenSearched) {
+  put_photos(1);
+  stop_process();
+  disk.wipe();
+  index_state = {};
+  restart();
+  const FragmentTableId table{{2, 2}, 0};
+  const FragmentId fragment{.version = {Epoch{1}, 1}, .checksum = 1, .size = kPhotoBytes};
+  FragmentStore& fragments = store->get_fragments();
+  wait_for_call([&](auto done) {
+    fragments.merge_list(table, {.range = {0, UINT64_MAX}, .list = {fragment}, .adds_rows = true},
+                         [done](const FragmentMergeResult&) { done(); });
+  });
+  const auto read_fragment = [&] {
+    std::optional<StatusCode> code;
+    fragments.read_fragment(table, fragment, {}, true,
+                            [&](const Result<Buffer>& bytes) { code = bytes.status().code(); });
+    wait_until([&] { return code.has_value(); });
+    return *code;
+  };
+  EXPECT_EQ(read_fragment(), StatusCode::kUnavailable);
+  world.run_for(10s);
+  EXPECT_EQ(read_fragment(), StatusCode::kNotFound);
 }
 
 // The data directory that wrote the other bodies of that file may return.
