@@ -66,6 +66,13 @@ bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node)
     return true;
   }
   const proto::ReplicaPosition* replica = view.find_idle_replica(group, node);
+  const proto::CodingReport* report = find_current_coding(view, group);
+  if (replica != nullptr && replica->missing_body_count() == 0 && report != nullptr &&
+      std::ranges::count(report->exhausted_nodes(), to_number(node)) != 0 &&
+      !has_available_members(view, group)) {
+    PICKET_COVER("exhausted_stray_may_return");
+    return false;
+  }
   return replica != nullptr
              ? get_version(*replica) != Version{}
              : !has_listed_ranges(view, node) ||

@@ -119,6 +119,11 @@ proto::CodingReport GroupCoding::make_report(const ClusterMap& map) const {
                               : (totals.coded_bytes() + totals.pending_bytes()) /
                                     holder.address.table.code.data_count;
   }
+  if (totals.unavailable_count() != 0 && get_undecodable_list(map).ok()) {
+    for (const Member former : map.get_group(group).former_members) {
+      if (map.get_node(former.node).up) report.add_exhausted_nodes(to_number(former.node));
+    }
+  }
   report.set_missing_fragment_count(missing_count);
   report.set_missing_fragment_bytes(missing_bytes);
   return report;

@@ -170,8 +170,12 @@ TEST_F(ReturningDirectories, SoleMemberGetsASecondOneBesideAnUndecodableBody) {
   for (const uint32_t index : {0, 1, 2}) corrupt_fragment("key0", index);
   scrub_cluster();
   wait_until([&] { return count_undecodable_bodies() == 1; });
+  drop_messages({.condition = is_fragment_read});
   continue_with_one_member();
   wait_until([&] { return get_record().members.size() >= 2; });
+  // The third follows once the repair has its answer.
+  clear_message_rules();
+  wait_until([&] { return get_record().members.size() == kReplicaCount; }, 2min);
   remove_object("key0");
 }
 
