@@ -7,4 +7,4 @@ An `Expires` that is no date travels with the encoded entries, so that key compl
 
 Each retry would upload an object with dropped metadata again, and add a version. So a gateway remembers that failure for up to an hour.
 
-Tests: `test_minio_completes_no_object_that_it_drops`, `Replication.DroppedMetadataKeepsItsKeyPendingWithoutAnotherUpload`.
+Tests: `test_minio_completes_no_object_that_it_drops`, `Replication.DroppedMetadataKeepsItsKeyPendingWithoutEndlessUploads`.

@@ -112,7 +112,6 @@ proto::ReplicationState reset_state(const proto::ReplicationState& old) {
   state.set_key_limits(old.key_limits());
   state.set_remote_cluster_id(old.remote_cluster_id());
   state.set_start_epoch(old.start_epoch());
-  state.set_protection_epoch(old.protection_epoch());
   return state;
 }
 
@@ -129,26 +128,28 @@ void change_state(
   }
 }
 
+void require_no_removal(const proto::ReplicationState& state) {
+  if (state.is_being_removed())
+    throw StatusError({StatusCode::kIoError, state.incomplete_reason()});
+}
+
 // A running sync may have compared a key before its copy was damaged, so it starts again. Every
 // primary must already have the subscription.
 void start_sync(Session& session, SubscriptionId id, const ReplicationArguments& arguments) {
   const ClusterMap map = session.fetch_map();
   change_state(session, id, [&](const proto::ReplicationState& old) {
-    if (old.is_being_removed()) throw StatusError({StatusCode::kIoError, old.incomplete_reason()});
+    require_no_removal(old);
     proto::ReplicationState state = reset_state(old);
     state.set_phase(proto::SYNC_CHECK);
     state.set_start_epoch(to_number(map.epoch));
     state.set_may_overwrite(arguments.overwrite);
-    if (arguments.confirms_data_loss) {
-      state.clear_protection_epoch();
-    } else if (old.has_source_loss() && old.protection_epoch() == 0) {
-      if (map.feature_version < kProtectedSyncFeatureVersion) {
-        throw_error(StatusCode::kConditionFailed,
-                    "the source may have lost objects, and only feature version {} keeps their "
-                    "copies in a sync: finish the upgrade",
-                    kProtectedSyncFeatureVersion);
-      }
-      state.set_protection_epoch(std::max<uint64_t>(old.start_epoch(), 1));
+    state.set_confirms_data_loss(arguments.confirms_data_loss);
+    if (old.has_source_loss() && !arguments.confirms_data_loss &&
+        map.feature_version < kProtectedSyncFeatureVersion) {
+      throw_error(StatusCode::kConditionFailed,
+                  "the source may have lost objects, and only feature version {} keeps their "
+                  "copies in a sync: finish the upgrade",
+                  kProtectedSyncFeatureVersion);
     }
     return state;
   });
@@ -236,7 +237,9 @@ void create_replication(Session& session, const ReplicationArguments& arguments)
   change_subscription(session, arguments, SubscriptionAction::kPut);
   const SubscriptionId id = find_replication(session, arguments);
   const proto::AdminRequest query = make_state_query(id);
-  if (session.run_command(query).replication().checked_url().empty()) {
+  const proto::ReplicationState state = session.run_command(query).replication();
+  require_no_removal(state);
+  if (state.checked_url().empty()) {
     try {
       start_sync(session, id, arguments);
       const proto::AdminResult result =

@@ -1,5 +1,6 @@
 """A replication reports no copy that does not exist, and destroys none that is the only one."""
 
+import contextlib
 import subprocess
 import threading
 import time
@@ -135,7 +136,7 @@ def test_sync_restarts_the_age_of_an_object_that_was_uploaded_again(start_source
     put_expiry_rule(remote, bucket)
     remote.put_object(Bucket=bucket, Key="photo", Body=b"image", ChecksumAlgorithm="CRC32")
     first_time = get_copy_time()
-    time.sleep(8)  # More than the error that a comparison of the ages tolerates.
+    time.sleep(20)  # Far more than the error that a comparison of the ages tolerates.
     replication.put_object("photo")
     replication.run("create", "--overwrite")
     replication.wait_until_delivered()
@@ -172,6 +173,20 @@ def test_minio_completes_no_object_that_it_drops(start_source, minio):
     wait_for_failing_keys(replication, "replaced")
 
 
+def test_header_that_minio_changes_keeps_no_key_pending(start_source, minio):
+    replication = start_source(minio)
+    remote, bucket = replication.remote, replication.bucket
+    remote.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    replication.put_object("encrypted", Metadata={"x-amz-unencrypted-content-length": "5"})
+    replication.gateway.send_request("PUT", f"/{bucket}/dated", b"image",
+                                     {"expires": "Thu, 1 Oct 2037 07:28:00 GMT"})
+    create_replication(replication)
+    assert "picket-all-metadata" in remote.head_object(Bucket=bucket, Key="encrypted")["Metadata"]
+    versions = remote.list_object_versions(Bucket=bucket)["Versions"]
+    replication.sync()
+    assert remote.list_object_versions(Bucket=bucket)["Versions"] == versions
+
+
 def test_remove_succeeds_only_after_it_has_aborted_a_late_completion(start_source, minio):
     def hold_completion(request, forward):
         if is_down.is_set():
@@ -192,14 +207,17 @@ def test_remove_succeeds_only_after_it_has_aborted_a_late_completion(start_sourc
             assert is_down.wait(TIMEOUT_S)
             assert "--force" in replication.run("remove", "--timeout", 1,
                                                 expected_code=EXIT_UNAVAILABLE).stderr
-            assert "replication remove" in replication.run("sync", expected_code=EXIT_FAILED).stderr
-            is_down.clear()
+            for command in ("sync", "create"):
+                assert "replication remove" in replication.run(command,
+                                                               expected_code=EXIT_FAILED).stderr
+            replication.add_destination(minio)  # No sync can check this URL.
             replication.run("remove")
             assert replication.remote.list_multipart_uploads(
                 Bucket=replication.bucket, Prefix="avatar").get("Uploads", []) == []
             replication.remote.put_object(Bucket=replication.bucket, Key="avatar", Body=b"new")
-            connection.sendall(last_bytes[0])
-            read_response(connection)
+            with contextlib.suppress(ConnectionError):  # MinIO may have closed the connection.
+                connection.sendall(last_bytes[0])
+                read_response(connection)
     assert read_copy(replication, "avatar") == b"new"
 
 

@@ -16,7 +16,7 @@ namespace picket::gateway {
 // These separate the starts once there have been kMaxFailureCount failures in a row.
 struct ProbeIntervals {
   Duration any_event{};
-  Duration failed_event{};  // In addition, for events that have failed before.
+  Duration failed_event{};  // In addition, for events that have failed several times.
 };
 
 class DeliveryLimiter {
@@ -26,7 +26,7 @@ class DeliveryLimiter {
   // A subscription without deliveries may exceed `max_concurrency` by one, to claim its share.
   [[nodiscard]] size_t get_concurrency(SubscriptionId subscription, size_t max_concurrency,
                                        TimePoint now) const;
-  // Returns false if an event that has failed before must wait instead of starting.
+  // Returns false if an event that has failed several times must wait instead of starting.
   [[nodiscard]] bool admit_retry(SubscriptionId subscription, TimePoint now);
   void on_start(SubscriptionId subscription, TimePoint now);
   void on_success(SubscriptionId subscription);

@@ -18,6 +18,8 @@ constexpr Duration kDownProbeInterval = 1s;
 constexpr Duration kRejectionProbeInterval = 10ms;
 // A gateway without permitted networks takes an event only to report that as its error.
 constexpr Duration kNoNetworkProbeInterval = 10s;
+// An event that has failed only by chance must not wait behind those that always fail.
+constexpr uint32_t kUnthrottledRetryCount = 3;
 constexpr Duration kLogInterval = 60s;
 constexpr Duration kWebhookDrainTimeout = 2s;
 
@@ -44,9 +46,11 @@ size_t FeedDispatcher::get_concurrency(const BucketSubscription& subscription) {
 
 void FeedDispatcher::start_delivery(FeedDelivery delivery) {
   const BucketSubscription& subscription = *delivery.subscription;
-  if (delivery.failure_count > 0 && !states_[subscription.destination].limiter.admit_retry(
-                                        subscription.id, services_.loop.get_time())) {
-    return consumer_->finish_delivery(delivery.id, proto::FEED_FAILED, kDownProbeInterval);
+  if (delivery.failure_count > kUnthrottledRetryCount &&
+      !states_[subscription.destination].limiter.admit_retry(subscription.id,
+                                                             services_.loop.get_time())) {
+    return consumer_->finish_delivery(delivery.id, proto::FEED_NOT_STARTED,
+                                      choose_retry_delay(delivery.failure_count));
   }
   RunningDelivery& running = deliveries_[delivery.id];
   running.delivery = std::move(delivery);

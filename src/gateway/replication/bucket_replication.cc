@@ -135,10 +135,11 @@ Task<DeliveryResult> BucketReplication::deliver_event(const FeedDelivery& delive
       co_await sync_.record_gap();
     } else {
       co_await wait_for_check();
+      const bool is_being_removed = sync_.get_state().is_being_removed();
       copy.is_from_sync = is_sync_event(delivery.event);
       copy.limits = sync_.get_state().key_limits();
       if (delivery.may_be_repeat) co_await copier_.abort_earlier_uploads(copy);
-      if (!sync_.get_state().is_being_removed()) co_await copier_.copy_key(copy);
+      if (!is_being_removed) co_await copier_.copy_key(copy);
     }
   } catch (const std::runtime_error& error) {
     const auto* status_error = dynamic_cast<const StatusError*>(&error);

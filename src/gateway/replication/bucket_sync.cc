@@ -64,7 +64,8 @@ Task<> BucketSync::fetch_state() {
 }
 
 bool BucketSync::is_destination_checked(uint64_t key_version) const {
-  return state_.checked_url() == url_ &&
+  // A removal only aborts uploads, and no sync can check the destination any more.
+  return (state_.checked_url() == url_ || state_.is_being_removed()) &&
          (key_version_ >= key_version || PICKET_WEAKENED("replica_sent_to_old_url"));
 }
 

@@ -9,6 +9,17 @@ namespace picket::gateway {
 namespace {
 
 constexpr std::string_view kEncodedEntriesHeader = "x-amz-meta-picket-metadata";
+constexpr std::string_view kAllEntriesHeader = "x-amz-meta-picket-all-metadata";
+
+bool is_canonical_date(const std::string& value) {
+  const auto time = parse_http_time(value);
+  return time && format_http_time(*time) == value;
+}
+
+bool has_complete_metadata(const ObjectInfo& info, const FieldList& response) {
+  return !info.metadata.empty() &&
+         response.get_value(kAllEntriesHeader) == encode_native_metadata(info.metadata);
+}
 
 bool is_metadata_header(std::string_view name) {
   return name.starts_with(kUserMetadataPrefix) || std::ranges::count(kContentHeaders, name) > 0;
@@ -22,9 +33,9 @@ std::optional<std::string> find_standard_header(const std::string& name, const s
       std::ranges::all_of(value, [](unsigned char byte) { return byte >= ' ' && byte < 0x7f; });
   if (name.empty() || !is_header_name(header) || header != to_lower_case(header) ||
       (is_content_header && std::ranges::count(kContentHeaders, header) == 0) ||
-      header == kEncodedEntriesHeader || value.empty() || !is_printable ||
-      value != trim_whitespace(value) ||
-      (header == "expires" && !parse_http_time(value)) ||  // MinIO would drop it.
+      header == kEncodedEntriesHeader || header == kAllEntriesHeader || value.empty() ||
+      !is_printable || value != trim_whitespace(value) ||
+      (header == "expires" && !is_canonical_date(value)) ||  // Stores drop or refuse it.
       (header == "content-encoding" && value.find("aws-chunked") != std::string::npos)) {
     return std::nullopt;
   }
@@ -54,11 +65,17 @@ FieldList make_metadata_headers(const ObjectInfo& info, bool is_picket) {
   return headers;
 }
 
+void add_complete_metadata(const ObjectInfo& info, FieldList& headers) {
+  if (info.metadata.empty()) return;
+  headers.add_field(std::string(kAllEntriesHeader), encode_native_metadata(info.metadata));
+}
+
 bool has_same_metadata(const ObjectInfo& info, bool is_picket, const FieldList& response) {
-  const FieldList expected = make_metadata_headers(info, is_picket);
+  FieldList expected = make_metadata_headers(info, is_picket);
   if (is_picket) {
     return expected.get_value(kNativeMetadataHeader) == response.get_value(kNativeMetadataHeader);
   }
+  if (has_complete_metadata(info, response)) add_complete_metadata(info, expected);
   const auto is_unexpected = [&](const Field& field) {
     return is_metadata_header(field.name) && !expected.contains(field.name);
   };
@@ -66,6 +83,7 @@ bool has_same_metadata(const ObjectInfo& info, bool is_picket, const FieldList& 
 }
 
 bool contains_metadata(const ObjectInfo& info, const FieldList& response) {
+  if (has_complete_metadata(info, response)) return true;
   return std::ranges::all_of(make_metadata_headers(info, false), [&](const Field& field) {
     return response.get_value(field.name) == field.value;
   });

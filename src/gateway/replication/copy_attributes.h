@@ -9,6 +9,8 @@ namespace picket::gateway {
 // A Picket cluster gets every entry unchanged. Another store gets standard headers, and one more
 // entry of user metadata that encodes those that no standard header can carry.
 FieldList make_metadata_headers(const ObjectInfo& info, bool is_picket);
+// For another store that changes a standard header: adds one more entry, which encodes them all.
+void add_complete_metadata(const ObjectInfo& info, FieldList& headers);
 // Whether `response`, the headers of a copy, has the metadata of `info` and no other.
 bool has_same_metadata(const ObjectInfo& info, bool is_picket, const FieldList& response);
 // For another store, which may add defaults: whether `response` has the metadata of `info`.

@@ -87,7 +87,7 @@ Task<> KeyCopier::copy_key(KeyCopy& copy) {
       if (error.get_code() != StatusCode::kConditionFailed || change_count == kMaxSourceChangeCount)
         throw;
       PICKET_COVER("replica_source_changed");
-      copy.may_be_equal = copy.omits_tags = false;
+      copy.may_be_equal = copy.omits_tags = copy.encodes_all_metadata = false;
     }
   }
 }
@@ -103,6 +103,10 @@ Task<> KeyCopier::copy_present_state(KeyCopy& copy) {
   }
   if (!is_preserved) {
     throw_error(StatusCode::kInvalidArgument, "the destination refuses or renames this key");
+  }
+  if (!copy.is_picket && is_key_unprobed(copy.key, copy.limits)) {
+    throw_error(StatusCode::kInvalidArgument,
+                "run `picket replication sync`, which checks whether the store holds such a key");
   }
   if ((copy.limits & kNestedKeyLimit) == 0) co_return co_await write_copy(copy, *source);
   co_await require_no_parent(copy.key);
@@ -178,12 +182,13 @@ Task<> KeyCopier::write_copy(KeyCopy& copy, SourceObject& source) {
 Task<> KeyCopier::write_foreign_copy(KeyCopy& copy, SourceObject& source, CopyState state) {
   const ObjectInfo& info = source.get_info();
   if (runtime_.get_time() >= rejection_end_time_) {
-    rejected_versions_.clear();
+    rejections_.clear();
     rejection_end_time_ = runtime_.get_time() + kRejectionLifetime;
   }
-  if (const auto rejected = rejected_versions_.find(copy.key);
-      rejected != rejected_versions_.end() && rejected->second == info.version) {
-    throw_metadata_error();
+  if (const auto rejection = rejections_.find(copy.key);
+      rejection != rejections_.end() && rejection->second.version == info.version) {
+    if (rejection->second.is_final) throw_metadata_error();
+    copy.encodes_all_metadata = true;
   }
   try {
     co_await send_object(copy, source);
@@ -199,9 +204,13 @@ Task<> KeyCopier::write_foreign_copy(KeyCopy& copy, SourceObject& source, CopySt
   if (PICKET_WEAKENED("replica_copy_not_read_back")) co_return;
   const bool has_metadata = co_await read_back_copy(info, copy.stored_etag, remote_);
   if (!has_metadata) {
-    if (rejected_versions_.size() < kMaxRejectionCount) rejected_versions_[copy.key] = info.version;
-    throw_metadata_error();
+    if (rejections_.size() < kMaxRejectionCount || rejections_.contains(copy.key)) {
+      rejections_[copy.key] = {info.version, copy.encodes_all_metadata};
+    }
+    if (std::exchange(copy.encodes_all_metadata, true)) throw_metadata_error();
+    co_return co_await write_foreign_copy(copy, source, state);
   }
+  rejections_.erase(copy.key);
   if (!info.tags.empty()) co_await require_tags(info, remote_);
 }
 
@@ -235,6 +244,7 @@ Task<> KeyCopier::delete_copy(KeyCopy& copy) {
 bool KeyCopier::add_attributes(FieldList& headers, const KeyCopy& copy,
                                const ObjectInfo& info) const {
   headers = make_metadata_headers(info, copy.is_picket);
+  if (copy.encodes_all_metadata) add_complete_metadata(info, headers);
   std::string tags = format_tagging_header(info.tags);
   size_t byte_count = tags.size() + info.etag.size() * 2;
   for (const Field& header : headers) byte_count += header.value.size();

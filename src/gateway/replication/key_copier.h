@@ -16,7 +16,8 @@ struct KeyCopy {
   bool is_from_sync = false;
   // Sampled once, because the gateways of a cluster that is being upgraded answer differently.
   bool is_picket = false;
-  bool omits_tags = false;  // The destination has refused the object with its tags.
+  bool omits_tags = false;            // The destination has refused the object with its tags.
+  bool encodes_all_metadata = false;  // The destination has changed a standard header.
   KeyLimits limits = 0;
   WriteLease lease;
   // Runs after each read of the key's state, which is null for an absent key. It throws if that
@@ -71,9 +72,13 @@ class KeyCopier {
   // Until `limit_end_time_`, Picket gets a larger object as parts, which have no deadline.
   uint64_t put_limit_bytes_ = 0;
   TimePoint limit_end_time_;
-  // The version of each key whose metadata the store has dropped. Until `rejection_end_time_`, a
-  // retry does not send it again, which could add a version at the store each time.
-  std::map<std::string, Version> rejected_versions_;
+  // The keys whose metadata the store has changed. Until `rejection_end_time_`, a retry does not
+  // send the same form again, which could add a version at the store each time.
+  struct Rejection {
+    Version version;
+    bool is_final = false;  // It has dropped the encoded entries too.
+  };
+  std::map<std::string, Rejection> rejections_;
   TimePoint rejection_end_time_;
 };
 

@@ -18,15 +18,18 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
 constexpr KeyLimits kLeadingSlashLimit = 2;
 constexpr KeyLimits kEmptySegmentLimit = 4;
-constexpr auto kPatterns = std::to_array<KeyPattern>({{kEmptySegmentLimit, "//", "/a//b"},
-                                                      {8, "/./", "/a/./b"},
-                                                      {16, "/../", "/a/../b"},
-                                                      {32, "\\", "/a\\b"},
-                                                      // MinIO's name for the key "a/".
-                                                      {64, "__XLDIR__/", "/a__XLDIR__"},
-                                                      // SeaweedFS's own directories.
-                                                      {128, "/.uploads/", "/.uploads/a"},
-                                                      {256, ".versions/", "/a.versions/b"}});
+constexpr KeyLimits kUploadsNameLimit = 128;
+constexpr KeyLimits kVersionsNameLimit = 256;
+constexpr auto kPatterns =
+    std::to_array<KeyPattern>({{kEmptySegmentLimit, "//", "/a//b"},
+                               {8, "/./", "/a/./b"},
+                               {16, "/../", "/a/../b"},
+                               {32, "\\", "/a\\b"},
+                               // MinIO's name for the key "a/".
+                               {64, "__XLDIR__/", "/a__XLDIR__"},
+                               // SeaweedFS's own directories.
+                               {kUploadsNameLimit, "/.uploads/", "/.uploads/a"},
+                               {kVersionsNameLimit, ".versions/", "/a.versions/b"}});
 
 // Leaves no version behind, if the key may destroy versions.
 Task<> delete_probe(RemoteBucket& remote, const std::string& key, const std::string& version_id) {
@@ -121,7 +124,7 @@ Task<KeyLimits> probe_key_limits(Runtime& runtime, RemoteBucket& remote) {
   for (const KeyPattern& pattern : kPatterns) {
     probes[pattern.limit] = {fmt::format("{}-{}-{}", name, pattern.limit, pattern.example)};
   }
-  KeyLimits limits = 0;
+  KeyLimits limits = kHiddenNameProbe;
   std::vector<Task<>> tasks;
   for (const auto& [limit, keys] : probes) {
     tasks.push_back(
@@ -140,6 +143,11 @@ bool is_key_renamed(const std::string& key, KeyLimits limits) {
                   (pattern.limit == kEmptySegmentLimit ? key : path).find(pattern.text) !=
                       std::string::npos;
          });
+}
+
+bool is_key_unprobed(const std::string& key, KeyLimits limits) {
+  return (limits & kHiddenNameProbe) == 0 &&
+         is_key_renamed(key, kUploadsNameLimit | kVersionsNameLimit);
 }
 
 }  // namespace picket::gateway

@@ -67,6 +67,15 @@ proto::ReplicationState describe_state(const Draft& draft, const Subscription& s
   return state;
 }
 
+// F9: it does not depend on the sender, because a command of release 0.5.0 knows no protection.
+uint64_t choose_protection_epoch(const proto::ReplicationState& old,
+                                 const proto::ReplicationState& change) {
+  if (change.confirms_data_loss() || change.phase() == proto::SYNC_FINISHED) return 0;
+  const bool covers_loss = old.has_source_loss() && change.start_epoch() > old.start_epoch();
+  if (old.protection_epoch() != 0 || !covers_loss) return old.protection_epoch();
+  return std::max<uint64_t>(old.start_epoch(), 1);
+}
+
 }  // namespace
 
 CommandResult get_replication(const Draft& draft, SubscriptionId id) {
@@ -103,6 +112,9 @@ CommandResult change_replication(Draft& draft, proto::ReplicationState state) {
   if (state.is_being_removed()) {
     draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
   }
+  state.set_protection_epoch(
+      choose_protection_epoch(describe_state(draft, subscriptions.at(id)), state));
+  state.clear_confirms_data_loss();
   state.set_revision(state.revision() + 1);
   state.clear_incomplete_reason();
   draft.put_replication(state);

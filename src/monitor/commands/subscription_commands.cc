@@ -56,27 +56,39 @@ bool keeps_backlog(const Subscription& old, const Subscription& put) {
           old.prefix == put.prefix && old.suffix == put.suffix);
 }
 
-// Gives a webhook that `change` would remove the name of a new one with its destination, so that
-// its pending events remain.
+// The greater it is, the more `put` continues `old`. A tool may number the names by position, so
+// they count least.
+int compute_similarity(const Subscription& old, const proto::Subscription& put) {
+  const int name_score = old.name == put.name() ? 1 : 0;
+  if (old.destination != put.destination()) return name_score;
+  const bool has_equal_filter = old.prefix == put.prefix() && old.suffix == put.suffix() &&
+                                old.event_mask == put.event_mask();
+  return (has_equal_filter ? 4 : 2) + name_score;
+}
+
+// Gives each webhook the name of the put that takes over its pending events, and removes the
+// others.
 void rename_replaced_webhooks(const proto::SubscriptionChange& change,
                               std::vector<Subscription>& subscriptions) {
   if (!change.removes_others() || change.kind() != proto::SUBSCRIPTION_WEBHOOK) return;
-  for (const bool needs_equal_filter : {true, false}) {
+  constexpr int kMaxSimilarity = 5;
+  std::map<SubscriptionId, std::string> new_names;
+  std::set<std::string> used_names;
+  for (int similarity = kMaxSimilarity; similarity > 0; --similarity) {
     for (const proto::Subscription& put : change.puts()) {
-      const auto has_name = [&](const Subscription& old) {
-        return !old.is_replication() && old.name == put.name();
-      };
-      const auto is_replaced = [&](const Subscription& old) {
-        return !old.is_replication() && old.destination == put.destination() &&
-               std::ranges::count(change.puts(), old.name, &proto::Subscription::name) == 0 &&
-               (!needs_equal_filter || (old.prefix == put.prefix() && old.suffix == put.suffix() &&
-                                        old.event_mask == put.event_mask()));
-      };
-      const auto old = std::ranges::find_if(subscriptions, is_replaced);
-      if (old != subscriptions.end() && std::ranges::none_of(subscriptions, has_name)) {
-        old->name = put.name();
+      for (const Subscription& old : subscriptions) {
+        if (!old.is_replication() && !new_names.contains(old.id) &&
+            compute_similarity(old, put) == similarity && used_names.insert(put.name()).second) {
+          new_names[old.id] = put.name();
+        }
       }
     }
+  }
+  std::erase_if(subscriptions, [&](const Subscription& old) {
+    return !old.is_replication() && !new_names.contains(old.id);
+  });
+  for (Subscription& old : subscriptions) {
+    if (!old.is_replication()) old.name = new_names.at(old.id);
   }
 }
 

@@ -224,6 +224,8 @@ void OutboxStream::finish_lease(const Lease& lease, proto::FeedOutcome outcome,
     row.may_be_repeat = true;
     row.ready_time = std::max(now + retry_delay, row.block_end);
     if (kind_ == Kind::kWebhook) skip_queued_rows(key->second);
+  } else if (retry_delay > Duration()) {
+    row.ready_time = std::max(now + retry_delay, row.block_end);
   }
   offer_row(lease.version);
   if (kind_ == Kind::kReplication) merge_last_rows(key->second);

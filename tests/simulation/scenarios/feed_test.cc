@@ -176,6 +176,22 @@ TEST_F(Feed, ChangeKeepsTheBacklogOfAnUnchangedNameOrDestination) {
   EXPECT_EQ(get_backlog().pending_count(), 0);
 }
 
+TEST_F(Feed, ReusedNameLeavesTheBacklogWithItsDestination) {
+  start_with_subscription(kWebhook);
+  const BucketSubscription first = get_subscription();
+  proto::AdminRequest request = make_destination_command();
+  request.mutable_put_destination()->set_name("other");
+  ASSERT_TRUE(client->run_command(request).ok());
+  proto::SubscriptionChange change = make_subscription(kFeedBucket, kWebhook, "first");
+  change.set_removes_others(true);
+  (*change.add_puts() = change.puts(0)).set_name("second");
+  change.mutable_puts(0)->set_destination("other");
+  ASSERT_TRUE(subscribe(change).ok());
+  const BucketSubscription kept = list_subscriptions(cluster->get_map()).at(first.id);
+  EXPECT_EQ(kept.name, "second");
+  EXPECT_EQ(kept.destination, first.destination);
+}
+
 TEST_F(Feed, InvalidChangesAreRefused) {
   start_with_bucket();
   const auto get_error = [&](const auto& edit) {

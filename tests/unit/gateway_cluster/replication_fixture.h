@@ -93,7 +93,8 @@ class Sites {
   void start_sync(bool protects_copies = false) {
     proto::AdminRequest request;
     proto::ReplicationState& state = *request.mutable_change_replication() = get_state();
-    state.set_protection_epoch(protects_copies ? state.start_epoch() : 0);
+    state.clear_protection_epoch();  // As the command of release 0.5.0 does.
+    state.set_confirms_data_loss(!protects_copies);
     state.set_phase(proto::SYNC_CHECK);
     state.set_start_epoch(to_number(cluster.get_map().epoch));
     state.clear_error();

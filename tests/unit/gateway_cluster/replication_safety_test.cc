@@ -109,15 +109,29 @@ bool keeps_hidden_key_pending() {
 }
 
 // The store keeps no user metadata.
-TEST(Replication, DroppedMetadataKeepsItsKeyPendingWithoutAnotherUpload) {
+TEST(Replication, DroppedMetadataKeepsItsKeyPendingWithoutEndlessUploads) {
   Sites sites;
   start_replication(sites);
   size_t write_count = 0;
   sites.store.on_write = [&](const auto&, const auto*) { ++write_count; };
   sites.put("key", "body", {.metadata = {{"owner", "12"}}});
   EXPECT_FALSE(sites.wait_until_delivered(1min));
-  EXPECT_EQ(write_count, 1);
+  EXPECT_EQ(write_count, 2);  // The second has every entry encoded.
   sites.put("key", "body");
+  EXPECT_TRUE(sites.wait_until_delivered());
+}
+
+TEST(Replication, KeyThatTheLastCheckHasNotProbedWaitsForASync) {
+  Sites sites;
+  start_replication(sites, {{"first", "body"}});
+  proto::AdminRequest request;
+  proto::ReplicationState& state = *request.mutable_change_replication() = sites.get_state();
+  state.set_key_limits(state.key_limits() & ~kHiddenNameProbe);
+  ASSERT_TRUE(sites.cluster.get_admin().run_command(request).ok());
+  sites.world.run_for(5s);
+  sites.put("a.versions/b", "body");
+  EXPECT_FALSE(sites.wait_until_delivered(10s));
+  sites.start_sync();
   EXPECT_TRUE(sites.wait_until_delivered());
 }
 
@@ -238,6 +252,15 @@ TEST_F(ProtectedVersion, SurvivesTheRemovalOfAnOlderVersion) {
   sites.world.run_for(2min);
   ASSERT_TRUE(calls.remove_version("key", version_id).ok());
   EXPECT_FALSE(sites.wait_until_delivered(1min));
+  EXPECT_EQ(sites.store.bodies["key"], "new");
+}
+
+TEST_F(ProtectedVersion, SurvivesARepeatedSync) {
+  sites.lose_writes([&] { sites.put("key", "new"); });
+  for (int count = 0; count < 2; ++count) {
+    sites.start_sync(true);
+    EXPECT_FALSE(sites.wait_until_delivered(1min));
+  }
   EXPECT_EQ(sites.store.bodies["key"], "new");
 }
 

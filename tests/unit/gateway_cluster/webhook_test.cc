@@ -8,7 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Every URL gives `response`, except to the event of the key "accepted".
+// Every URL gives `response`, except to the repeats of the key "accepted".
 struct SimulatedWebhooks final : HttpContext {
   struct Client final : HttpClient {
     Client(SimulatedWebhooks& owner, HttpUrl server_url)
@@ -16,7 +16,8 @@ struct SimulatedWebhooks final : HttpContext {
 
     [[nodiscard]] const HttpUrl& get_url() const override { return url; }
     Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
-      if (request.body.front().view().find("accepted") != std::string_view::npos) {
+      if (request.body.front().view().find("accepted") != std::string_view::npos &&
+          ++webhooks.attempt_count > 1) {
         ++webhooks.accepted_count;
         co_return HttpResponse{.status = 200};
       }
@@ -36,6 +37,7 @@ struct SimulatedWebhooks final : HttpContext {
 
   Result<HttpResponse> response = HttpResponse{.status = 200};
   std::map<std::string, size_t> request_counts;  // By host.
+  size_t attempt_count = 0;                      // Of that key.
   size_t accepted_count = 0;
 };
 
@@ -138,7 +140,7 @@ TEST(WebhookFailures, KeysThatGetAProxyErrorAreThrottledAndDelayNoOtherKey) {
   WebhookSite site;
   site.webhooks.response = HttpResponse{.status = 502};
   for (int index = 0; index < 300; ++index) site.put_object(std::to_string(index));
-  site.run_for(10s);
+  site.run_for(30s);  // Each event has had its first retries.
   site.webhooks.request_counts.clear();
   site.run_for(20s);
   EXPECT_GE(site.webhooks.request_counts["first"], 15);
