@@ -229,8 +229,10 @@ void RebuildEvidence::protect_older_copies(size_t group, GroupRecord& record) co
 }
 
 // A lower id that the map lacks belongs to a deleted bucket, in an outdated copy. But if the disk
-// has been through a rebuild that the map predates, that one may have started from lower ids.
+// has been through a rebuild that the map predates, that one may have started from lower ids. The
+// range just below the map's last id is still the map's own.
 std::set<BucketId> RebuildEvidence::list_newer_buckets() const {
+  const uint64_t last_serial = get_serial_number(map_.last_bucket_id);
   std::set<BucketId> buckets;
   for (const auto& [node, request] : contacts_.booting) {
     if (request.cluster_id() != map_.cluster_id) continue;
@@ -238,8 +240,12 @@ std::set<BucketId> RebuildEvidence::list_newer_buckets() const {
         request.last_boot_id() > to_number(map_.epoch) + kRebuildEpochGap / 2;
     for (const uint64_t number : request.bucket_ids()) {
       const BucketId id{number};
-      const bool may_be_newer = id > map_.last_bucket_id ||
-                                (has_later_rebuild && get_serial_number(id) >= kMinBucketIdGap);
+      const uint64_t serial = get_serial_number(id);
+      const bool is_in_last_range =
+          serial <= last_serial && last_serial - serial < kMinBucketIdGap / 2;
+      const bool may_be_newer =
+          id > map_.last_bucket_id ||
+          (has_later_rebuild && serial >= kMinBucketIdGap && !is_in_last_range);
       if (may_be_newer && !map_.buckets.contains(id)) buckets.insert(id);
     }
   }

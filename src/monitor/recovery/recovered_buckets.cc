@@ -35,9 +35,9 @@ void rename_bucket(ClusterMap& map, BucketId id, const std::string& name) {
   map.bucket_ids[name] = id;
 }
 
-bool has_successor(const ClusterMap& map, BucketId id, const auto& stored_buckets) {
+bool has_successor(const ClusterMap& map, BucketId id, const std::set<BucketId>& stored_buckets) {
   return std::ranges::any_of(stored_buckets, [&](BucketId other) {
-    return other != id && map.buckets.contains(other) &&
+    return get_serial_number(other) > get_serial_number(id) && map.buckets.contains(other) &&
            matches_name(other, map.buckets.at(id).name);
   });
 }
@@ -88,8 +88,7 @@ std::string release_reused_names(const std::set<BucketId>& stored_buckets, Clust
 std::string release_reused_names(const std::set<BucketId>& stored_buckets, Draft& draft) {
   std::string text;
   for (const auto& [id, bucket] : draft.get_map().buckets) {
-    const std::ranges::subrange later_ids(stored_buckets.upper_bound(id), stored_buckets.end());
-    if (!has_successor(draft.get_map(), id, later_ids)) continue;
+    if (!has_successor(draft.get_map(), id, stored_buckets)) continue;
     text += mark_as_replaced(draft.edit_bucket(id), id);
   }
   return text;

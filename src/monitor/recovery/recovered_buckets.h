@@ -17,7 +17,7 @@ std::string add_recovered_buckets(const std::set<BucketId>& stored_buckets,
 // Renames each bucket that one of `stored_buckets` may have replaced, so that it does not answer
 // for its successor. Returns a clause for each.
 std::string release_reused_names(const std::set<BucketId>& stored_buckets, ClusterMap& map);
-// The same for a cluster that has served since its rebuild, whose own buckets have higher ids.
+// The same after the rebuild.
 std::string release_reused_names(const std::set<BucketId>& stored_buckets, Draft& draft);
 // V3: for a map that may be outdated. Enables the versioning of each bucket that has ever had it.
 // Returns a clause for the operator.

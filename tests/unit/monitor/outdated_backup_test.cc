@@ -123,6 +123,16 @@ TEST_F(OutdatedBackupTest, SecondRebuildFindsABucketWithALowerIdThanItsBackupHas
   EXPECT_EQ(map.bucket_ids.at("photos"), id);
 }
 
+TEST_F(OutdatedBackupTest, SecondRebuildRecoversNoBucketThatItsBackupHasDeleted) {
+  rebuild_after_power_loss(get_backup());
+  create_stored_bucket("photos");
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  const BucketId id = create_stored_bucket("photos");
+  const std::string backup = get_backup();
+  for (int count = 0; count < 2; ++count) rebuild_after_power_loss(backup);
+  EXPECT_THAT(map.bucket_ids, testing::ElementsAre(testing::Pair("photos", id)));
+}
+
 TEST_F(OutdatedBackupTest, ForcedRebuildWaitsForANodeThatListsItsBuckets) {
   const std::string backup = get_backup();
   const BucketId id = create_stored_bucket("photos");
