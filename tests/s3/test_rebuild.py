@@ -15,13 +15,18 @@ CORS_RULES = (b"<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
 PREFLIGHT = {"Origin": "https://example.com", "Access-Control-Request-Method": "GET"}
 
 
-def rebuild_monitor(cluster, backup, *options, restarted_nodes=()):
+def rebuild_monitor(cluster, backup, restarted_nodes=(), absent_node=None):
     """Returns the command's output."""
     cluster.inject_fault("wipe_disk", "monitor:0")
     run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
     for target in (*(f"node:{node}" for node in restarted_nodes), "monitor:0"):
         cluster.inject_fault("restart", target)
-    return cluster.run("monitor", "rebuild", "--backup", backup, *options).stdout.decode()
+    command = ("monitor", "rebuild", "--backup", backup)
+    if absent_node is None:
+        return cluster.run(*command).stdout.decode()
+    wait_until(lambda: f"their state yet ({absent_node})" in cluster.run(
+        *command, "--timeout", 0, expected_code=None).stderr, "the other nodes have called")
+    return cluster.run(*command, "--force", "--timeout", 0).stdout.decode()
 
 
 def confirm_key(cluster, gateway):
@@ -113,8 +118,7 @@ def test_versions_stay_readable_after_a_rebuild_from_before_the_upgrade(start_cl
                    for body in (b"first", b"second")]
     cluster.wait_until_clean()
     cluster.inject_fault("kill", "node:2")
-    output = rebuild_monitor(cluster, tmp_path / "backup", "--force", "--timeout", 7,
-                             restarted_nodes=range(2))
+    output = rebuild_monitor(cluster, tmp_path / "backup", restarted_nodes=range(2), absent_node=2)
     assert "webhook" in output
     wait_until(lambda: cluster.run("node", "lost", "node:2", expected_code=None).returncode == 0,
                "node 2 is declared lost")

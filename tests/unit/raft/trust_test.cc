@@ -453,6 +453,26 @@ TEST(Trust, DeclarationExcludesEmptyAndRolledBackMonitors) {
   }
 }
 
+// Monitor 0 is declared lost at the moment that monitor 2 hears the rolled-back monitor 1 again.
+TEST(Trust, MonitorThatWasCutOffDeclaresNobodyAbsent) {
+  for (const bool is_cut_off_from_all : {false, true}) {
+    TestCluster cluster(3);
+    cluster.start_all();
+    const sim::DiskImage old_image = cluster.get_disk(1).get_image();
+    cluster.get_network().partition({&cluster.get_host(2)}, {&cluster.get_host(0)});
+    if (is_cut_off_from_all) {
+      cluster.partition({2});
+    }
+    ASSERT_TRUE(cluster.commit(0, "a"));
+    cluster.world.run_for(20min);
+    cluster.kill(0);
+    restart_with_image(cluster, 1, old_image, false);
+    cluster.get_network().heal();
+    std::ignore = cluster.get_log(2).declare_lost({0});
+    EXPECT_FALSE(elects_leader_within(cluster, 9min));
+  }
+}
+
 TEST(Trust, WholeClusterStartsFromOneConsistentCopy) {
   TestCluster cluster(3);
   cluster.start_all();
