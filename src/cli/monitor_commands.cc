@@ -147,19 +147,22 @@ void request_rebuild(Session& session, const MonitorArguments& arguments,
 }
 
 // A monitor that led on an old directory would serve its state, and issue its ids again.
-std::string read_backup(const std::string& path) {
+std::string read_backup(const std::string& path, bool force) {
   if (std::error_code error; !std::filesystem::is_directory(path, error)) {
     return get_or_throw(read_small_file(path, kMaxBackupBytes));
   }
   const auto loop = get_or_throw(EventLoop::create({}));
   const DiskSettings settings;
-  return get_or_throw(make_backup(*get_or_throw(FileDisk::open(*loop, path, settings))));
+  DirectoryBackup backup =
+      get_or_throw(make_backup(*get_or_throw(FileDisk::open(*loop, path, settings)), force));
+  if (!backup.warning.empty()) fmt::print(stderr, "warning: {}\n", backup.warning);
+  return std::move(backup.bytes);
 }
 
 void rebuild_monitors(Session& session, const MonitorArguments& arguments) {
   std::string backup;
   if (!arguments.backup_path.empty()) {
-    backup = read_backup(arguments.backup_path);
+    backup = read_backup(arguments.backup_path, arguments.force);
     if (backup.empty()) {
       throw_error(StatusCode::kInvalidArgument, "--backup {:?} is empty", arguments.backup_path);
     }

@@ -37,9 +37,9 @@ Result<StoredLog> read_stored_log(Disk& disk) {
   const uint64_t commit_index = std::min(recovered->state.commit_index, entries.get_last_index());
   const bool is_sole_member = entries.get_members_since(commit_index).size() == 1;
   const Snapshot& snapshot = entries.get_snapshot();
-  return StoredLog{snapshot.data,
-                   list_commands(entries, snapshot.header.index(),
-                                 is_sole_member ? entries.get_last_index() : commit_index)};
+  const uint64_t last_index = is_sole_member ? entries.get_last_index() : commit_index;
+  return StoredLog{snapshot.data, list_commands(entries, snapshot.header.index(), last_index),
+                   entries.get_last_index() - last_index, recovered->directory.is_damaged};
 }
 
 }  // namespace picket::raft

@@ -21,6 +21,8 @@ std::vector<std::string> list_commands(const EntryLog& entries, uint64_t after_i
 struct StoredLog {
   Buffer snapshot;  // Empty if the log has none.
   std::vector<std::string> commands;
+  uint64_t omitted_entry_count = 0;  // Intact, but not known to be committed.
+  bool is_damaged = false;
 };
 
 // Reads the directory of a monitor that is not running. It omits the commands that other members

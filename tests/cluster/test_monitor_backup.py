@@ -1,12 +1,13 @@
 """`picket monitor backup` destroys nothing, and `picket monitor rebuild` loads what it wrote."""
 
 import os
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import EXIT_UNAVAILABLE, EXIT_USAGE, PICKET, SHORT_TIMEOUT, TIMEOUT_S
+from harness import EXIT_UNAVAILABLE, EXIT_USAGE, PICKET, SHORT_TIMEOUT, TIMEOUT_S, run_picket
 from test_losses import repeat_until_accepted
 from test_monitors import bootstrap_empty_monitors
 
@@ -125,3 +126,21 @@ def test_read_copy_reports_no_loss_for_a_copy_that_lagged_at_a_rebuild(start_clu
     cluster.wait_until_active()
     listing = cluster.run_json("read-copy", tmp_path / "copy", 0)
     assert [(item["key"], item["lost"]) for item in listing["objects"]] == [("private", None)]
+
+
+def test_rebuild_from_a_damaged_directory_needs_force(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=1)
+    for name in ("before", "damaged-record", "after"):
+        cluster.run("bucket", "create", name)
+    monitor = cluster.get_process("monitor", 0)
+    cluster.inject_fault("kill", "monitor:0")
+    shutil.copytree(monitor["data_dir"], tmp_path / "copy")
+    for path in (tmp_path / "copy").glob("raft-*"):
+        path.write_bytes(path.read_bytes().replace(b"damaged-record", b"DAMAGED-record"))
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", monitor["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    command = ("monitor", "rebuild", "--backup", tmp_path / "copy")
+    result = cluster.run(*command, expected_code=None)
+    assert result.returncode != 0 and "lacks every change after epoch" in result.stderr
+    assert "warning: the backup's log is damaged" in cluster.run(*command, "--force").stderr

@@ -1,5 +1,7 @@
 #include "monitor/recovery/backup_file.h"
 
+#include <fmt/format.h>
+
 #include "base/checksum.h"
 #include "base/test_hooks.h"
 #include "raft/stored_log.h"
@@ -31,7 +33,7 @@ Result<std::string> make_backup(const MonitorState& state) {
   return backup.SerializeAsString();
 }
 
-Result<std::string> make_backup(Disk& disk) {
+Result<DirectoryBackup> make_backup(Disk& disk, bool force) {
   const Result<raft::StoredLog> log = raft::read_stored_log(disk);
   if (!log.ok()) return log.status();
   MonitorState state;
@@ -41,9 +43,25 @@ Result<std::string> make_backup(Disk& disk) {
     }
   }
   state.apply_commands(log->commands);
-  if (!state.get_map().groups.empty()) return make_backup(state);
-  return Status(StatusCode::kInvalidArgument,
-                "the directory of the backup holds no monitor's state, or one without groups");
+  const uint64_t epoch = to_number(state.get_map().epoch);
+  std::string warning;
+  if (log->is_damaged) {
+    warning =
+        fmt::format("the backup's log is damaged, and lacks every change after epoch {}", epoch);
+    if (!force) {
+      return Status(StatusCode::kCorruption, warning + ": give a newer backup, or add --force");
+    }
+  } else if (log->omitted_entry_count != 0) {
+    warning = fmt::format(
+        "the backup ends at epoch {}: it omits {} later entries, which the other monitors may have "
+        "replaced",
+        epoch, log->omitted_entry_count);
+  }
+  if (state.get_map().groups.empty()) {
+    return Status(StatusCode::kInvalidArgument,
+                  "the directory of the backup holds no monitor's state, or one without groups");
+  }
+  return DirectoryBackup{*make_backup(state), std::move(warning)};
 }
 
 // A retry of the first page makes a new leader take another backup under the same `transfer_id`,

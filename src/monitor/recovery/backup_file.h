@@ -11,8 +11,15 @@
 namespace picket {
 
 Result<std::string> make_backup(const MonitorState& state);
-// From the directory of a monitor that is not running.
-Result<std::string> make_backup(Disk& disk);
+
+struct DirectoryBackup {
+  std::string bytes;
+  std::string warning;  // Empty if `bytes` has every change of the directory.
+};
+
+// From the directory of a monitor that is not running. A damaged one needs `force`.
+Result<DirectoryBackup> make_backup(Disk& disk, bool force);
+
 // `state` must be empty.
 Status load_backup(std::string_view bytes, MonitorState& state);
 
