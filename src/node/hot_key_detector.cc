@@ -78,10 +78,15 @@ bool HotKeyDetector::Slot::is_current(TimePoint now) const {
 // A key with relays has few requests here, so other keys must not decrease its count.
 HotKeyDetector::Slot& HotKeyDetector::find_slot(uint64_t key_hash, TimePoint now) {
   Slot* free_slot = nullptr;
+  const auto get_read_count = [now](const Slot& slot) {
+    return slot.is_current(now) ? slot.read_count : 0;
+  };
   for (size_t step = 0; step < kProbeCount; ++step) {
     Slot& slot = slots_[(key_hash + step) % kSlotCount];
     if (slot.key_hash == key_hash) return slot;
-    if (free_slot == nullptr && (slot.relay_count == 0 || !slot.is_current(now))) free_slot = &slot;
+    if (slot.relay_count != 0 && slot.is_current(now)) continue;
+    if (free_slot == nullptr || get_read_count(slot) < get_read_count(*free_slot))
+      free_slot = &slot;
   }
   return free_slot != nullptr ? *free_slot : slots_[key_hash % kSlotCount];
 }

@@ -47,7 +47,7 @@ class HotKeyDetector {
     [[nodiscard]] bool is_current(TimePoint now) const;
   };
 
-  // Returns the slot that has the key, or else the first of its slots that no hot key holds.
+  // Returns the slot that has the key, or else the least read of its slots that no hot key holds.
   Slot& find_slot(uint64_t key_hash, TimePoint now);
   // The reads a second that one node should take. `duration` is the age of the slot's window.
   [[nodiscard]] double compute_threshold(const Slot& slot, Duration duration) const;
