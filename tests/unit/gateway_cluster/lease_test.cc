@@ -525,7 +525,7 @@ class DeferredCheckTest : public ProbeQuorumTest {
 };
 
 TEST_F(DeferredCheckTest, ReadProbesOneNodeAndTakesOneRoundTrip) {
-  constexpr Duration kDelay = 1ms;
+  constexpr Duration kDelay = 2ms;  // Exceeds the network's own round trip of up to 1 ms.
   for (sim::NodeServer& node : cluster.get_nodes()) {
     cluster.get_network().set_delay(node.get_host(), gateway->client.get_host(), kDelay);
   }
@@ -592,6 +592,7 @@ TEST_F(DeferredCheckTest, DetectsACheckOfAnotherCopy) {
 TEST_F(DeferredCheckTest, NoRandomFreezeOrPartitionAdmitsARevokedKey) {
   size_t revocation_count = 0;
   for (int round = 0; round < kRandomRoundCount; ++round) {
+    report_gateway();
     std::vector<NodeId> nodes = round % 2 == 0 ? list_quorum() : std::vector<NodeId>();
     for (uint32_t id = 0; id < cluster.get_nodes().size(); ++id) {
       if (gateway->client.get_process().get_random() % 8 == 0 &&
@@ -613,7 +614,6 @@ TEST_F(DeferredCheckTest, NoRandomFreezeOrPartitionAdmitsARevokedKey) {
     ASSERT_TRUE(earlier_read.await_ready() && put_key("first secret").ok());
     ASSERT_EQ(use_key(), kAccepted) << "round " << round;
     wait_for_renewal();
-    report_gateway();
   }
   EXPECT_GT(revocation_count, kRandomRoundCount / 4);
 }
