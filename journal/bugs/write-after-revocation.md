@@ -6,10 +6,10 @@
 - **Cause:** The key was checked only when the header arrived.
 - **Fix:** Three checks, because each alone leaves a window.
   - The gateway looks the key up again before each attempt to commit, and sends none without a lease.
-  - The attempt carries the version of the gateway's keys. The map has the epoch of the last revocation, and a primary refuses an older
-    attempt. The gateway reloads its keys, and then repeats or cancels the write. `revoke` waits until every primary has that map.
+  - The attempt carries the version of the gateway's keys. The map has the epoch of the last revocation for each of 64 hash slots
+    of key ids, and a primary refuses an older attempt. The gateway reloads its keys, and then repeats or cancels the write. `revoke` waits until every primary has that map.
   - The monitors refuse a call on a bucket whose key is gone.
-- **Cost:** One lookup in a map for each attempt. A revocation delays the writes in flight by one reload. `revoke` takes a round trip to every
+- **Cost:** One lookup in a map for each attempt. A revocation delays the writes of the keys in its slot by one reload. `revoke` takes a round trip to every
   node, or the request timeout if a group is down. An upload whose gateway loses its lease now fails.
 - **Considered:** Comparing with `access_key_version`, which needs no new field. Every change of a bucket's document raises that, so one tenant
   could have starved all writes. Waiting out the attempts in `revoke` always would cost 8 s each time; it remains for a group that does not answer.

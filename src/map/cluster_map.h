@@ -30,6 +30,7 @@ inline constexpr size_t kMaxNodeCount = 16384;  // Node ids are below this.
 inline constexpr size_t kMaxFormerMemberCount = 15;
 inline constexpr size_t kMaxFormerHolderCount = 64;  // Of one set.
 inline constexpr size_t kMaxBucketCount = 10000;
+inline constexpr size_t kRevocationSlotCount = 64;  // A revocation delays the writes of its slot.
 inline constexpr size_t kMaxAddressBytes = 300;
 inline constexpr double kMaxNodeWeight = 1e6;
 
@@ -147,9 +148,14 @@ struct ClusterMap {
   bool recovery_paused = false;
   uint64_t scrub_id = 0;                          // Increased to request a scrub of every node.
   uint64_t access_key_version = 0;                // Changes whenever the monitors' access keys do.
-  uint64_t revocation_epoch = 0;                  // Of the last revocation of an access key.
+  // Empty, or for each of kRevocationSlotCount slots, that of the last revocation of a key in it.
+  std::vector<uint64_t> revocation_epochs;
   uint32_t feature_version = kMinFeatureVersion;  // Every server implements at least this.
 
+  // `key_hash` is the checksum of an access key's id.
+  [[nodiscard]] uint64_t get_revocation_epoch(uint64_t key_hash) const {
+    return revocation_epochs.empty() ? 0 : revocation_epochs[key_hash % revocation_epochs.size()];
+  }
   [[nodiscard]] GroupLayout get_layout() const {
     return {static_cast<uint32_t>(groups.size()) - split_count, split_count};
   }

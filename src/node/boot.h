@@ -36,8 +36,8 @@ class Boot {
   [[nodiscard]] bool is_marker_current(const proto::BootReply& reply) const;
   [[nodiscard]] bool was_verified(const proto::BootReply& reply, GroupId group) const;
   [[nodiscard]] std::optional<HostMarker::Contents> read_own_marker() const;
-  // Empty if the map has all groups of the disk (S20j).
   [[nodiscard]] bool is_reply_of_lost_monitors(const proto::BootReply& reply) const;
+  // Empty if the map has all groups of the disk (S20j).
   [[nodiscard]] std::string find_layout_error() const;
   void record_boot(const proto::BootReply& reply);
   void mark_groups_rolled_back(bool include_recovered);

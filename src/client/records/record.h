@@ -66,6 +66,17 @@ struct WriteLease {
   std::function<void(StatusCallback)> confirm_lease;
 };
 
+// The target of `is_cancelled` in a write that an access key has signed.
+struct AuthorizationCheck {
+  bool operator()() const { return is_cancelled(); }
+
+  std::function<bool()> is_cancelled;
+  uint64_t access_key_hash = 0;  // As in WriteRequest.
+  // Returns WriteRequest.authorization_version for an attempt whose `is_cancelled` has just
+  // returned false, or nothing if the attempt must wait for newer access keys.
+  std::function<std::optional<uint64_t>()> find_version;
+};
+
 struct WriteSpec {
   std::string key;
   bool is_delete = false;

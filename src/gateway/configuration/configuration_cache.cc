@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/log.h"
-#include "client/records/dispatcher.h"
+#include "client/records/record.h"
 #include "gateway/protocol/s3_error.h"
 #include "proto/admin.pb.h"
 
@@ -35,7 +36,6 @@ ConfigurationCache::ConfigurationCache(Runtime& runtime, ClientCore& client)
              {.is_copy_outdated = [this] { return is_outdated(); },
               .request_confirmation = [this] { request_refresh(); }}),
       refresh_time_(runtime.get_time()) {
-  client.get_dispatcher().set_authorization_source([this] { return find_authorization_version(); });
   start_refresh();
 }
 
@@ -86,8 +86,15 @@ bool ConfigurationCache::has_key(const AccessKey& key) const {
   return found != keys_.end() && found->second && found->second->is_equivalent(key);
 }
 
-std::optional<uint64_t> ConfigurationCache::find_authorization_version() {
-  if (version_ < client_.get_map().revocation_epoch) {
+std::function<bool()> ConfigurationCache::make_authorization_check(
+    const AccessKey& key, std::function<bool()> is_cancelled) {
+  const uint64_t key_hash = compute_checksum(key.get_id());
+  return AuthorizationCheck{std::move(is_cancelled), key_hash,
+                            [this, key_hash] { return find_authorization_version(key_hash); }};
+}
+
+std::optional<uint64_t> ConfigurationCache::find_authorization_version(uint64_t key_hash) {
+  if (version_ < client_.get_map().get_revocation_epoch(key_hash)) {
     request_refresh();
     return std::nullopt;
   }

@@ -6,7 +6,7 @@
 //
 // A write may commit long after its request was admitted. So before each attempt, its
 // `is_cancelled` calls has_key(). The attempt carries the version of this copy, and a primary that
-// knows of a later revocation refuses it.
+// knows of a later revocation of its key refuses it.
 #pragma once
 
 #include <map>
@@ -43,6 +43,9 @@ class ConfigurationCache {
   Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
   // Whether the copy still has `key`, unchanged and not suspended.
   [[nodiscard]] bool has_key(const AccessKey& key) const;
+  // Returns WriteOptions::is_cancelled for a write that `key` has signed.
+  std::function<bool()> make_authorization_check(const AccessKey& key,
+                                                 std::function<bool()> is_cancelled);
   // Empty until the monitors have imported the documents of release 0.2.0.
   [[nodiscard]] const std::optional<Documents>& get_documents() const { return documents_; }
 
@@ -67,8 +70,8 @@ class ConfigurationCache {
  private:
   friend class DeferredCheck;
 
-  // As Dispatcher::AuthorizationSource.
-  std::optional<uint64_t> find_authorization_version();
+  // As AuthorizationCheck::find_version.
+  std::optional<uint64_t> find_authorization_version(uint64_t key_hash);
   void request_refresh();
   void schedule_refresh();
   void start_refresh();

@@ -142,9 +142,11 @@ bool Exchange::may_client_have_closed() const {
 }
 
 WriteOptions Exchange::make_write_options() const {
-  return {.is_cancelled = [this] {
+  const auto is_cancelled = [this] {
     return get_wall_time() > last_commit_time || is_key_withdrawn() || may_client_have_closed();
-  }};
+  };
+  if (!access_key) return {.is_cancelled = is_cancelled};
+  return {.is_cancelled = services.cache.make_authorization_check(*access_key, is_cancelled)};
 }
 
 bool Exchange::is_key_withdrawn() const {

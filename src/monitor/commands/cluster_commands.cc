@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/checksum.h"
 #include "base/feature_version.h"
 #include "monitor/commands/admin_commands.h"
 #include "monitor/erasure/erasure_setting.h"
@@ -72,10 +73,12 @@ Status validate_access_key(const proto::AccessKey& key) {
   return validate_grants(key);
 }
 
-// Primaries then refuse the writes that a gateway has authorized by earlier keys.
-void record_revocation(Draft& draft) {
+// Primaries then refuse the writes that a gateway has authorized by an earlier state of the key.
+void record_revocation(Draft& draft, const std::string& key_id) {
   if (draft.get_map().feature_version < kRevocationFenceFeatureVersion) return;
-  draft.edit_globals().revocation_epoch = to_number(draft.get_next_epoch());
+  std::vector<uint64_t>& epochs = draft.edit_globals().revocation_epochs;
+  epochs.resize(kRevocationSlotCount);
+  epochs[compute_checksum(key_id) % kRevocationSlotCount] = to_number(draft.get_next_epoch());
 }
 
 }  // namespace
@@ -149,7 +152,7 @@ CommandResult put_access_key(ClusterView& view, const proto::AccessKey& key) {
         fmt::format("the access keys have {} bytes in total and this one {}, and the limit is {}",
                     total_bytes, key.ByteSizeLong(), kMaxTotalAccessKeyBytes));
   }
-  if (keys.contains(key.id())) record_revocation(view.get_draft());
+  if (keys.contains(key.id())) record_revocation(view.get_draft(), key.id());
   view.get_draft().put_access_key(key);
   return log_and_report(view, fmt::format("stored access key {:?}", key.id()));
 }
@@ -162,7 +165,7 @@ CommandResult revoke_access_key(ClusterView& view, const std::string& id) {
   proto::AccessKey revoked;
   revoked.set_id(id);
   view.get_draft().put_access_key(revoked);
-  record_revocation(view.get_draft());
+  record_revocation(view.get_draft(), id);
   return log_and_report(view, fmt::format("revoked access key {:?}", id));
 }
 

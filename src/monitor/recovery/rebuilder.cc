@@ -261,7 +261,7 @@ std::string Rebuilder::restore_state(const ClusterMap& source_map, const Rebuild
   map.feature_version = evidence.get_feature_version();
   map.access_key_version = to_number(epoch);
   if (map.feature_version >= kRevocationFenceFeatureVersion)
-    map.revocation_epoch = to_number(epoch);
+    map.revocation_epochs.assign(kRevocationSlotCount, to_number(epoch));
   std::string text = update_buckets(evidence, epoch, map);
   MonitorTables tables = backup_.get_tables();
   update_node_details(source_map, map, tables);

@@ -43,9 +43,10 @@ class CommitRightsTest : public GatewayTest {
 
   // Starts a put as Exchange does.
   std::shared_ptr<PendingCall<Result<Version>>> start_put() {
-    return make_calls(gateway->client).start_put("key", "body", {.is_cancelled = [this] {
-                                                   return !gateway->cache.has_key(*key);
-                                                 }});
+    const auto is_withdrawn = [this] { return !gateway->cache.has_key(*key); };
+    return make_calls(gateway->client)
+        .start_put("key", "body",
+                   {.is_cancelled = gateway->cache.make_authorization_check(*key, is_withdrawn)});
   }
 
   // Returns whether a put commits that is in the network while `revoked_id` is revoked.
@@ -223,6 +224,23 @@ TEST_F(CommitRightsTest, DetectsAPrimaryThatAcceptsARevokedKey) {
 TEST_F(CommitRightsTest, WriteOutlastsTheRevocationOfAnotherKey) {
   put_key("other");
   EXPECT_TRUE(put_during_revocation("other"));
+}
+
+// The revocations are closer together than the gateway's round trips.
+TEST_F(CommitRightsTest, WriteCommitsDuringASeriesOfOtherRevocations) {
+  constexpr int kRevocationCount = 100;
+  for (int index = 0; index < kRevocationCount; ++index) put_key(std::to_string(index));
+  for (sim::Host* host : cluster.get_hosts()) {
+    cluster.get_network().set_delay(gateway->client.get_host(), *host, 150ms);
+  }
+  std::shared_ptr<PendingCall<Result<Version>>> put;
+  for (int index = 0; index < kRevocationCount; ++index) {
+    revoke_key(std::to_string(index));
+    if (index == 0) put = start_put();
+    world.run_for(50ms);
+  }
+  EXPECT_TRUE(calls->stat("key").ok());
+  EXPECT_TRUE(finish_call(world, put).ok());
 }
 
 TEST_F(CommitRightsTest, GatewayWithoutALeaseCommitsNothing) { EXPECT_FALSE(put_in_partition()); }
