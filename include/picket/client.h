@@ -90,6 +90,8 @@ struct WriteOptions {
   std::optional<Version> if_change_version;
   // With if_change_version: the bucket's versioning is enabled, so the write destroys no version.
   bool if_versioning_enabled = false;
+  // With if_change_version: the key still has the version "null", with this change_version.
+  std::optional<Version> if_null_change_version;
 };
 
 // A call fails with kConditionFailed unless the version exists and meets each of these that is set.
@@ -101,6 +103,7 @@ struct VersionCondition {
   bool is_versioning_enabled = false;     // In the bucket.
   // It is the key's newest version, and removing it makes the object with this version current.
   std::optional<Version> promoted_version;
+  std::optional<Version> null_change_version;  // As WriteOptions::if_null_change_version.
 
   bool operator==(const VersionCondition&) const = default;
 };

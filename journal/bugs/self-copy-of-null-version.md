@@ -8,5 +8,6 @@
 - **Fix:** Every copy of `null` to its own key is a copy in place. The primary commits it only if the key's newest version is unchanged.
   If `null` is noncurrent, that version is listed before the source is read, and `If-Match` is evaluated on it. The gateway's map may be
   outdated, so this also applies while versioning is enabled. It costs one log entry and one listing, and a concurrent write now gives 409.
-- **Limit:** A purge of a noncurrent `null` during the copy changes no newest version, so the copy still commits, as it does for any other id.
-- **Test:** `test_copy_onto_itself_keeps_a_concurrent_write` in tests/s3/test_null_version.py.
+- **A way around it:** A second model tester tagged or purged a noncurrent `null` during the copy. That changes no newest version, so the copy
+  committed and undid the write. From feature version 6 on, the primary also compares the change version of `null`, in a second lookup.
+- **Test:** `test_copy_onto_itself_keeps_a_concurrent_write` in tests/s3/test_null_version.py, and `NullVersionCondition` in `client_cluster_test`.

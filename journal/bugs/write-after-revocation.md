@@ -15,4 +15,6 @@
   could have starved all writes. Waiting out the attempts in `revoke` always would cost 8 s each time; it remains for a group that does not answer.
 - **Limit:** In that last case the bound is by time. An attempt whose lifetime has doubled after an expiry could outlast it, if its primary
   also still lacks the map and has a quorum.
+  A write that was logged earlier, in a group whose backups' disks hang, also commits after `revoke` has returned. It precedes every later write.
+  Failing `revoke` while any group is silent would close that, but break the older promise that a revocation is confirmed with most nodes down.
 - **Test:** tests/s3/test_rights_at_commit.py, and `CommitRightsTest` and `RandomRevocationTest` in `gateway_cluster_test`.

@@ -62,7 +62,8 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
   }
   // The key of this write may have been revoked. The reply has this map's epoch.
   if (request.authorization_version() != 0 &&
-      request.authorization_version() < environment.map.get_revocation_epoch(request.access_key_hash()) &&
+      request.authorization_version() <
+          environment.map.get_revocation_epoch(request.access_key_hash()) &&
       !PICKET_WEAKENED("primary_accepts_revoked_key")) {
     return proto::REPLY_UNAVAILABLE;
   }

@@ -27,6 +27,11 @@ std::string make_target_key(const proto::WriteRequest& request) {
   return is_history_key(key) ? key : make_history_key(key, kCurrentVersionSelector);
 }
 
+Version get_null_change_version(const proto::WriteRequest& request) {
+  const proto::VersionCondition& condition = request.version_condition();
+  return {Epoch{condition.null_change_epoch()}, condition.null_change_sequence()};
+}
+
 bool is_target_acceptable(const proto::WriteRequest& request,
                           const std::optional<VersionPosition>& target, Versioning versioning) {
   if (!target) return false;

@@ -13,8 +13,10 @@ namespace picket {
 bool needs_version_position(const proto::WriteRequest& request);
 // The history key that names the version of such a write.
 std::string make_target_key(const proto::WriteRequest& request);
-// Whether that version exists, and meets the write's conditions on it and on `versioning`, the
-// state of its bucket.
+// The change version that the write requires of its key's version "null", or Version{}.
+Version get_null_change_version(const proto::WriteRequest& request);
+// Whether the write's target exists, and meets the write's conditions on it and on `versioning`,
+// the state of its bucket.
 bool is_target_acceptable(const proto::WriteRequest& request,
                           const std::optional<VersionPosition>& target, Versioning versioning);
 

@@ -146,8 +146,8 @@ struct ClusterMap {
   bool has_only_ordered_times = false;
   std::map<std::string, std::string> settings;  // Run-time overrides of tunable settings.
   bool recovery_paused = false;
-  uint64_t scrub_id = 0;                          // Increased to request a scrub of every node.
-  uint64_t access_key_version = 0;                // Changes whenever the monitors' access keys do.
+  uint64_t scrub_id = 0;            // Increased to request a scrub of every node.
+  uint64_t access_key_version = 0;  // Changes whenever the monitors' access keys do.
   // Empty, or for each of kRevocationSlotCount slots, that of the last revocation of a key in it.
   std::vector<uint64_t> revocation_epochs;
   uint32_t feature_version = kMinFeatureVersion;  // Every server implements at least this.

@@ -122,7 +122,8 @@ void encode_globals(const ClusterMap& map, const MapChange& change, proto::MapDe
   output.set_recovery_paused(map.recovery_paused);
   output.set_scrub_id(map.scrub_id);
   output.set_access_key_version(map.access_key_version);
-  output.mutable_revocation_epochs()->Assign(map.revocation_epochs.begin(), map.revocation_epochs.end());
+  output.mutable_revocation_epochs()->Assign(map.revocation_epochs.begin(),
+                                             map.revocation_epochs.end());
   output.set_has_only_ordered_times(map.has_only_ordered_times);
   output.set_feature_version(map.feature_version);
 }
@@ -158,7 +159,8 @@ Status decode_globals(const proto::MapGlobals& input, ClusterMap& output) {
   output.recovery_paused = input.recovery_paused();
   output.scrub_id = input.scrub_id();
   output.access_key_version = input.access_key_version();
-  output.revocation_epochs.assign(input.revocation_epochs().begin(), input.revocation_epochs().end());
+  output.revocation_epochs.assign(input.revocation_epochs().begin(),
+                                  input.revocation_epochs().end());
   output.has_only_ordered_times = input.has_only_ordered_times();
   output.feature_version = std::max(input.feature_version(), kFirstFeatureVersion);
   return {};

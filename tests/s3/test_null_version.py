@@ -21,8 +21,10 @@ def set_versioning(cluster, bucket, *actions):
 
 
 @pytest.mark.fault
-@pytest.mark.parametrize("method, is_current", [("PUT", True), ("DELETE", True), ("PUT", False)])
-def test_copy_onto_itself_keeps_a_concurrent_write(start_cluster, method, is_current):
+@pytest.mark.parametrize("method, query, is_current", [
+    ("PUT", "", True), ("DELETE", "", True), ("PUT", "", False),
+    ("DELETE", "?versionId=null", False)])
+def test_copy_onto_itself_keeps_a_concurrent_write(start_cluster, method, query, is_current):
     cluster, gateway = start_small_cluster(start_cluster, gateway_keep_alive_interval_ms=600_000)
     assert gateway.send_request("PUT", "/bucket/key", make_bytes(48 * MIB)).status == 200
     set_versioning(cluster, "bucket", "enable")
@@ -39,11 +41,11 @@ def test_copy_onto_itself_keeps_a_concurrent_write(start_cluster, method, is_cur
         copy = executor.submit(gateway.send_request, "PUT", "/bucket/key", headers=SELF_COPY)
         wait_until(lambda: copy.done() or get_body_bytes() > initial_bytes, "the copy has started")
         body = b"concurrent" if method == "PUT" else b""
-        assert gateway.send_request(method, "/bucket/key", body).status in (200, 204)
+        assert gateway.send_request(method, f"/bucket/key{query}", body).status in (200, 204)
         cluster.inject_fault("restore_disk", "all")
     # The copy read the source before that write, so it either came first or has failed.
     assert copy.result().code in (None, "ConditionalRequestConflict")
-    response = gateway.send_request("GET", "/bucket/key")
+    response = gateway.send_request("GET", f"/bucket/key{query}")
     assert response.body[:100] == body if method == "PUT" else response.status == 404
 
 

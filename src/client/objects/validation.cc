@@ -107,12 +107,14 @@ Status validate_tags(const Tags& tags) {
 
 VersionCondition make_version_condition(const WriteOptions& options) {
   return {.change_version = options.if_change_version,
-          .is_versioning_enabled = options.if_versioning_enabled};
+          .is_versioning_enabled = options.if_versioning_enabled,
+          .null_change_version = options.if_null_change_version};
 }
 
 Status check_condition_support(const ClusterMap& map, const VersionCondition& condition) {
   if (map.feature_version >= kRestoreConditionFeatureVersion ||
-      (!condition.is_versioning_enabled && !condition.promoted_version)) {
+      (!condition.is_versioning_enabled && !condition.promoted_version &&
+       !condition.null_change_version)) {
     return {};
   }
   return {StatusCode::kUnavailable,
@@ -133,8 +135,9 @@ Status validate_write_options(const WriteOptions& options) {
                          true) > 1) {
     return reject("if_absent, if_version and if_change_version exclude each other");
   }
-  if (options.if_versioning_enabled && !options.if_change_version) {
-    return reject("if_versioning_enabled needs if_change_version");
+  if ((options.if_versioning_enabled || options.if_null_change_version) &&
+      !options.if_change_version) {
+    return reject("if_versioning_enabled and if_null_change_version need if_change_version");
   }
   return find_failure(
       {validate_metadata(options.metadata, options.etag), validate_tags(options.tags)});

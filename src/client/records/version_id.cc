@@ -63,6 +63,9 @@ proto::VersionCondition encode_version_condition(const VersionCondition& conditi
   const Version promoted_version = encode_expected_version(condition.promoted_version);
   encoded.set_promoted_epoch(to_number(promoted_version.epoch));
   encoded.set_promoted_sequence(promoted_version.sequence);
+  const Version null_change_version = encode_expected_version(condition.null_change_version);
+  encoded.set_null_change_epoch(to_number(null_change_version.epoch));
+  encoded.set_null_change_sequence(null_change_version.sequence);
   return encoded;
 }
 

@@ -42,6 +42,7 @@ StoreRequest make_copy_request(const FieldList& headers, const CopySource& sourc
     throw_s3_error(kPreconditionFailed, "If-Match or If-None-Match does not hold");
   }
   condition.if_version = base->change_version;
+  if (!source.get_info().is_latest) condition.if_null_version = source.get_info().change_version;
   return request;
 }
 

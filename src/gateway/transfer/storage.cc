@@ -112,6 +112,9 @@ Task<> resolve_condition(Exchange& exchange, const std::string& key,
   // Without versions and tags, the change version is the version.
   (supports_versions(exchange) ? options.if_change_version : options.if_version) =
       condition.if_version;
+  if (exchange.client.get_map().feature_version >= kRestoreConditionFeatureVersion) {
+    options.if_null_change_version = condition.if_null_version;
+  }
   if (!condition.compares_etag() || condition.if_version) co_return;
   Result<std::optional<Version>> version = co_await match_version(exchange, key, condition);
   if (!version.ok()) {

@@ -25,6 +25,7 @@ struct WriteCondition {
   std::optional<std::string> if_match;
   std::optional<std::string> if_none_match;  // ETags. "*" is `if_absent`.
   std::optional<Version> if_version;         // The change version that a copy in place has read.
+  std::optional<Version> if_null_version;    // The same for its source, if that is noncurrent.
 
   // Throws S3Error for a condition that cannot be made atomic.
   static WriteCondition from_headers(const FieldList& headers);
