@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from .runner import run_audit
 
 SCENARIO_NAMES = ("isolate_primary_from_servers", "kill_leader_and_primary", "stop_two_racks",
@@ -20,7 +22,8 @@ def test_promises_hold_under_faults(tmp_path):
     check_audit(tmp_path, seed=1, scenario_names=SCENARIO_NAMES)
 
 
-def test_promises_hold_under_faults_during_an_upgrade(tmp_path, previous_binary):
+@pytest.mark.parametrize("binary_fixture", ["previous_binary", "oldest_binary"])
+def test_promises_hold_under_faults_during_an_upgrade(request, tmp_path, binary_fixture):
     # This seed draws the other sizes of checkpoints, garbage bursts and monitor logs.
     check_audit(tmp_path, seed=6, scenario_names=["kill_leader_and_primary"],
-                initial_binary=previous_binary)
+                initial_binary=request.getfixturevalue(binary_fixture))

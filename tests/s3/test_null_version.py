@@ -106,7 +106,7 @@ def test_answer_describes_one_state_of_the_key(s3_cluster, gateway, bucket, meth
 @pytest.mark.fault
 @pytest.mark.parametrize("has_earlier_object", [False, True])
 def test_failed_condition_settles_a_put_with_an_unknown_outcome(start_cluster, has_earlier_object):
-    cluster, gateway = start_small_cluster(start_cluster, client_request_timeout_ms=2000)
+    cluster, gateway = start_small_cluster(start_cluster, client_request_timeout_ms=5000)
     body = b"withdrawn"
     condition = {"if-match": f'"{hashlib.md5(body).hexdigest()}"'}
     if has_earlier_object:
@@ -114,7 +114,7 @@ def test_failed_condition_settles_a_put_with_an_unknown_outcome(start_cluster, h
                    "the earlier object is stored")
     location = cluster.run_json("locate", "bucket/key")
     for node_id in set(location["members"]) - {location["primary"]}:
-        cluster.inject_fault("slow_disk", f"node:{node_id}", fsync_delay_ms=6000)
+        cluster.inject_fault("slow_disk", f"node:{node_id}", fsync_delay_ms=15000)
     gateway.send_request("PUT", "/bucket/key", body)
     status = gateway.send_request("DELETE", "/bucket/key?versionId=null", headers=condition).status
     cluster.inject_fault("restore_disk", "all")

@@ -169,6 +169,11 @@ def test_key_without_purge_tags_no_version_that_became_noncurrent(start_cluster)
     assert tagger.send_request("PUT", "/photos/first").status == 200
     cluster.inject_fault("slow_link", "gateway:1", delay_ms=delay_ms)
 
+    def read_tags(target):
+        return wait_until(
+            lambda: (response := owner.send_request("GET", target)).status == 200 and response,
+            "the tags are read").body
+
     def is_tagged_while_noncurrent(index):
         path = f"/photos/{index}"
         version_id = owner.send_request("PUT", path, b"old").headers["x-amz-version-id"]
@@ -178,8 +183,8 @@ def test_key_without_purge_tags_no_version_that_became_noncurrent(start_cluster)
             # The puts are spread over the steps of the tagging.
             time.sleep(index * delay_ms / 4000)
             assert owner.send_request("PUT", path, b"new").status == 200
-            tags = owner.send_request("GET", target).body
-        return owner.send_request("GET", target).body != tags
+            tags = read_tags(target)
+        return read_tags(target) != tags
 
     with ThreadPoolExecutor(key_count) as executor:
         assert not any(executor.map(is_tagged_while_noncurrent, range(key_count)))
