@@ -100,6 +100,8 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Replicating a bucket: late requests, loops and the initial copy](bucket-replication.md)
 - [Lifecycle rules without a wall clock](lifecycle.md)
 - [Each primary expires its own objects](expiry-on-primaries.md)
+- [The return after a failover](failover-return.md)
+- [The limits of replication and events](feed-limits.md)
 - [The outbox: events as rows of the group's table](outbox.md)
 - [Webhooks and destinations](webhooks.md)
 
