@@ -10,4 +10,4 @@ Found by a model tester of release 0.5.0, on a loop device whose reads returned 
 
 **Cost.** The repair of a bad sector starts up to half a second later. Reading each repair back would also catch a device that loses only some writes, for twice the seeks of a refill. The next scrub finds those.
 
-**Tests.** `UnreadableBodyDevice` in `store_test`.
+**Tests.** `UnreadableBodyDevice` in `store_test`, and `DamageStatus.ScrubFailsBesideABodyDeviceThatFailsEveryRead`.

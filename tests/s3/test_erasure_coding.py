@@ -333,6 +333,7 @@ def test_drained_and_lost_nodes_are_replaced(start_cluster):
     cluster.run("ok-to-stop", f"node:{drained}")
     inject_faults(cluster, "wipe_disk", (drained, lost))
     cluster.wait_until_down(drained, lost)
+    cluster.wait_until_active()  # The command is refused during the failover of the node's groups.
     cluster.run("node", "lost", f"node:{lost}")
     wait_until(lambda: cluster.run("node", "remove", f"node:{drained}", f"node:{lost}",
                                    expected_code=None).returncode == 0, "both nodes are removed")

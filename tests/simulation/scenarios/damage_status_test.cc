@@ -13,7 +13,7 @@ bool is_successful(const proto::ScrubStatus& scrub) {
 
 using DamageStatus = OperatorScenario;
 
-TEST_F(DamageStatus, KnownIssueScrubFailsBesideABodyDeviceThatFailsEveryRead) {
+TEST_F(DamageStatus, ScrubFailsBesideABodyDeviceThatFailsEveryRead) {
   options.node_racks = {0, 1, 2};
   options.body_directory_mask = UINT64_MAX;
   start_cluster(options);
@@ -21,7 +21,7 @@ TEST_F(DamageStatus, KnownIssueScrubFailsBesideABodyDeviceThatFailsEveryRead) {
   run_for(2s);
   b->get_body_disk().conditions.read_failure_probability = 1;
   const proto::ScrubStatus scrub = run_scrub();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_successful(scrub)), "is_successful");
+  EXPECT_FALSE(is_successful(scrub));
   convergence.scrub = true;
 }
 

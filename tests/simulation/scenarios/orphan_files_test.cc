@@ -30,6 +30,23 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
     run_for(2s);
   }
 
+  // Returns at least three holders of 2+2 that are no members.
+  std::vector<NodeServer*> start_with_outside_holders() {
+    start_with_photos({0, 1, 2, 3, 4, 5, 6, 7}, 1, 30);
+    set_erasure_code("2+2");
+    wait_until([&] { return count_rows(proto::CODING_CODED) == values.size(); });
+    wait_until_settled();
+    run_for(kEraseTime);
+    std::vector<NodeServer*> nodes;
+    for (const Member holder : get_set().holders) {
+      if (!contains_node(get_record().members, holder.node)) {
+        nodes.push_back(&cluster->get_node(holder.node));
+      }
+    }
+    EXPECT_GE(nodes.size(), 3);
+    return nodes;
+  }
+
   // Stops `node`, and returns its previous image.
   static ServerImage empty_data_directory(NodeServer& node) {
     node.kill();
@@ -38,6 +55,14 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
     SimulatedDisk& disk = node.get_body_disk();
     if (GetParam() == Pressure::kSpace) disk.conditions.capacity_bytes = disk.get_used_bytes();
     return image;
+  }
+
+  // Stops `node`, which keeps its present body directory.
+  static void restore_data_directory(NodeServer& node, ServerImage image) {
+    node.kill();
+    image.body_files = node.get_body_disk().get_image();
+    node.restore_image(std::move(image));
+    node.get_body_disk().conditions = {};
   }
 
   // Counts the files of `image` that have bodies, and are still in the body directory of `node`.
@@ -64,9 +89,7 @@ class EmptyDataDirectories : public ErasureScenario, public testing::WithParamIn
     for (NodeServer* node : nodes) {
       node->kill();
       EXPECT_EQ(count_old_files(*node, images[node]), file_counts[node]);
-      images[node].body_files = node->get_body_disk().get_image();
-      node->restore_image(images[node]);
-      node->get_body_disk().conditions = {};
+      restore_data_directory(*node, images[node]);
     }
     for (NodeServer* node : nodes) node->start();
     wait_until_clean();
@@ -101,23 +124,30 @@ TEST_P(EmptyDataDirectories, KeepTheLastReplicas) {
 
 // The group stays active and complete, because its members keep their data directories.
 TEST_P(EmptyDataDirectories, KeepTheLastFragments) {
-  start_with_photos({0, 1, 2, 3, 4, 5, 6, 7}, 1, 30);
-  set_erasure_code("2+2");
-  wait_until([&] { return count_rows(proto::CODING_CODED) == values.size(); });
-  wait_until_settled();
-  run_for(kEraseTime);
-  std::vector<NodeServer*> nodes;
-  for (const Member holder : get_set().holders) {
-    if (!contains_node(get_record().members, holder.node)) {
-      nodes.push_back(&cluster->get_node(holder.node));
-    }
-  }
-  ASSERT_GE(nodes.size(), 3);
+  const std::vector<NodeServer*> nodes = start_with_outside_holders();
   // Without a role, they have no table that lacks a fragment, and take none from the old files
   // (S33).
   run_without_data_directories(nodes, [&] {
     for (NodeServer* node : nodes) change_node(*node, proto::NODE_MARK_OUT);
   });
+  wait_until_settled();
+  expect_values(values);
+}
+
+// They may take their fragments from the old files and pass them on, so those files may go.
+TEST_P(EmptyDataDirectories, LoseNoFragmentIfTheyAreMarkedOutAfterTheirBoot) {
+  const std::vector<NodeServer*> nodes = start_with_outside_holders();
+  std::vector<ServerImage> images;
+  images.reserve(nodes.size());
+  for (NodeServer* node : nodes) images.push_back(empty_data_directory(*node));
+  for (NodeServer* node : nodes) node->start();
+  for (NodeServer* node : nodes) wait_until_booted(*node);
+  for (NodeServer* node : nodes) change_node(*node, proto::NODE_MARK_OUT);
+  run_for(kEraseTime);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    restore_data_directory(*nodes[index], images[index]);
+  }
+  for (NodeServer* node : nodes) node->start();
   wait_until_settled();
   expect_values(values);
 }
