@@ -370,8 +370,13 @@ void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   visit_pending_keys(session, id, [&](const auto& keys) { changes.apply_to_keys(keys); });
   const ReplicationStatus status = fetch_status(session, id);
   throw_if_failed(status.backlog.status());
-  if (!status.get_gap_reason().empty()) {
-    fmt::print(stderr, "Comparing every key, because the replication is incomplete.\n");
+  // The replication in the other direction would delete what the destination has lost.
+  const bool has_remote_loss = std::ranges::any_of(
+      remote_client->copy_map().groups, [](const auto& group) { return !group.losses.empty(); });
+  if (has_remote_loss || !status.get_gap_reason().empty()) {
+    fmt::print(
+        stderr, "Comparing every key, because {}.\n",
+        has_remote_loss ? "the destination has had a loss" : "the replication is incomplete");
     changes.apply_to_all_keys();
   }
   const ReturnCounts counts = changes.get_counts();

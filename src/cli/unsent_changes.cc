@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <future>
 
+#include "base/empty_key_version.h"
 #include "cli/output.h"
 #include "client/objects/gateway_metadata.h"
 #include "gateway/configuration/bucket_document.h"
@@ -217,21 +218,13 @@ UnsentChanges::Action UnsentChanges::choose_action(const KeyState& state) {
 void UnsentChanges::copy_object(const KeyState& state) {
   const std::string& key = state.candidate.key;
   WriteOptions options = make_write_options(*state.original);
-  options.if_absent = state.versions.empty();
-  if (!options.if_absent) options.if_change_version = state.versions.front().change_version;
-  const WriteInfo write = get_or_throw(destination_.client.put_stream(
-      destination_.name, key, open_body(source_, *state.original), options));
-  // `if_absent` also holds after a concurrent delete, which the copy must not undo.
-  if (options.if_absent) {
-    const std::vector<ObjectInfo> versions = list_newest_versions(destination_, key);
-    if (versions.size() > 1 && versions.front().version == write) {
-      throw_if_failed(destination_.client
-                          .remove_version(destination_.name, key, write.version_id,
-                                          {.condition = {.change_version = write}})
-                          .status());
-      return;
-    }
-  }
+  // `if_absent` would also hold after a concurrent delete, which the copy must not undo.
+  options.if_change_version =
+      state.versions.empty() ? kEmptyKeyVersion : state.versions.front().change_version;
+  throw_if_failed(
+      destination_.client
+          .put_stream(destination_.name, key, open_body(source_, *state.original), options)
+          .status());
   ++copy_count_;
 }
 

@@ -1,6 +1,7 @@
 #include "group/write_entries.h"
 
 #include "base/checksum.h"
+#include "base/empty_key_version.h"
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "base/version_state.h"
@@ -34,7 +35,12 @@ Version get_null_change_version(const proto::WriteRequest& request) {
 
 bool is_target_acceptable(const proto::WriteRequest& request,
                           const std::optional<VersionPosition>& target, Versioning versioning) {
-  if (!target) return false;
+  const proto::VersionCondition& condition = request.version_condition();
+  const Version change_version{Epoch{condition.change_epoch()}, condition.change_sequence()};
+  if (!target) {
+    return change_version == kEmptyKeyVersion && !request.is_delete() &&
+           !is_history_key(request.object().key());
+  }
   if (target->record.version_state().is_delete_marker()) {
     // A marker can be removed by its id or be followed by a put. It is no current object.
     const std::string& key = request.object().key();
@@ -43,8 +49,6 @@ bool is_target_acceptable(const proto::WriteRequest& request,
                                                 : !request.is_delete();
     if (!is_allowed) return false;
   }
-  const proto::VersionCondition& condition = request.version_condition();
-  const Version change_version{Epoch{condition.change_epoch()}, condition.change_sequence()};
   const Version promoted_version{Epoch{condition.promoted_epoch()}, condition.promoted_sequence()};
   return PICKET_WEAKENED("ignore_version_condition") ||
          ((change_version == Version{} || change_version == get_change_version(target->record)) &&

@@ -96,10 +96,11 @@ def test_restore_counts_its_own_writes_after_an_unknown_outcome(start_cluster):
     time = get_time()
     write_keys(gateway, "PUT", ["replaced", "added"], b"bad")
     write_keys(gateway, "DELETE", ["deleted"])
-    cluster.inject_fault("slow_disk", "all", fsync_delay_ms=4000)
+    for node_id in range(3):
+        cluster.inject_fault("slow_disk", f"node:{node_id}", fsync_delay_ms=9000)
     with ThreadPoolExecutor(2) as executor:
         counts = executor.submit(restore, cluster, "bucket", time, "--delete-newer",
-                                 "--set", "client_request_timeout_ms=2000")
+                                 "--set", "client_request_timeout_ms=6000")
         # This write outlasts the timeout of the restore's writes.
         gateway.send_request("POST", "/bucket/barrier?uploads")
         cluster.inject_fault("restore_disk", "all")

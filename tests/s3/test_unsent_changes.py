@@ -12,9 +12,10 @@ import pytest
 from harness import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, wait_until
 from known_issues import check_promise, mark_known_issue
 from replication_harness import SOURCE_SETTINGS, Replication, accept_losses, list_keys
-from s3_harness import MIB, Gateway, create_key, make_bytes
+from s3_harness import MIB, Gateway, create_key, make_bytes, read_metrics
 
 ACTIONS = ["put"] * 3 + ["delete"] * 2 + ["tag"]
+SHORT_DAY_SETTINGS = {"gateway_lifecycle_day_ms": 100, "gateway_lifecycle_interval_ms": 100}
 VERSION_ACTIONS = ["destroy_newest"] * 3 + ["destroy_previous"]
 
 
@@ -187,8 +188,7 @@ def fill_backlog(failover):
     (True, True, True, 3)])
 def test_random_histories_end_as_the_model_allows(start_failover, is_source_versioned,
                                                   is_destination_versioned, has_gap, seed):
-    failover = start_failover(is_versioned=is_destination_versioned, gateway_lifecycle_day_ms=100,
-                              gateway_lifecycle_interval_ms=100,
+    failover = start_failover(is_versioned=is_destination_versioned, **SHORT_DAY_SETTINGS,
                               **({"feed_max_bytes": 64 << 10} if has_gap else {}))
     bucket = failover.bucket
     if is_source_versioned:
@@ -333,6 +333,71 @@ def test_concurrent_writes_of_the_second_site_are_kept(start_failover):
         map_keys(write_key, keys[::-1])
         assert not undecided_keys.result()
     assert failover.read_remote_bodies() == expected
+
+
+def test_copy_undoes_no_delete_during_its_transfer(start_failover, start_cluster):
+    destination = start_cluster(nodes=3, monitors=1, groups=2)
+    failover = start_failover(destination=destination)
+    failover.stop_deliveries()
+    failover.put_object("key", bytes(48 * MIB))
+    failover.mark_failover()
+    destination.run("bucket", "versioning", failover.bucket, "suspend")
+    node = destination.get_process("node", 0)
+    row_count = read_metrics(node)["picket_store_objects"]
+    for node_id in range(3):
+        destination.inject_fault("slow_disk", f"node:{node_id}", fsync_delay_ms=300)
+    with ThreadPoolExecutor(1) as executor:
+        undecided_keys = executor.submit(failover.apply_changes)
+        wait_until(lambda: read_metrics(node)["picket_store_objects"] > row_count,
+                   "the first chunk is stored")
+        failover.remote.delete_object(Bucket=failover.bucket, Key="key")
+        destination.inject_fault("restore_disk", "all")
+        assert not undecided_keys.result()
+    assert failover.list_remote_keys() == []
+
+
+def test_objects_that_the_second_site_has_lost_are_named(start_failover, start_cluster):
+    destination = start_cluster(nodes=3, monitors=1, groups=1)
+    failover = start_failover(destination=destination)
+    failover.put_object("key")
+    failover.wait_until_trimmed()
+    failover.stop_deliveries()
+    failover.mark_failover()
+    for action in ("wipe_disk", "restart"):
+        for node_id in range(3):
+            destination.inject_fault(action, f"node:{node_id}")
+    wait_until(lambda: destination.run("accept-loss", 0, "--confirm-data-loss",
+                                       expected_code=None).returncode == 0, "the loss is accepted")
+    destination.wait_until_clean()
+    assert failover.apply_changes() == {"key"}
+    assert not failover.apply_changes("--copy-missing")
+    assert failover.read_remote_bodies() == {"key": b"image"}
+
+
+@mark_known_issue("an expiry at the first site counts as a delete from before the failover")
+def test_rule_that_only_the_first_site_still_has_deletes_nothing(start_failover):
+    failover = start_failover(**SHORT_DAY_SETTINGS)
+    failover.put_object("tmp/a")
+    failover.stop_deliveries()
+    failover.mark_failover()
+    put_expiry_rule(failover.s3, failover.bucket, "tmp/", 1)
+    wait_until(lambda: not list_keys(failover.s3, failover.bucket), "the object expires")
+    failover.apply_changes()
+    check_promise(failover.list_remote_keys() == ["tmp/a"], "the live object was deleted")
+
+
+@mark_known_issue("the command knows only the second site's present lifecycle rules")
+def test_expiry_by_a_removed_rule_deletes_no_unsent_upload(start_failover, start_cluster):
+    destination = start_cluster(nodes=3, monitors=1, groups=1, settings=SHORT_DAY_SETTINGS)
+    failover = start_failover(destination=destination)
+    failover.put_object("tmp/a")
+    failover.stop_deliveries()
+    failover.put_object("tmp/a", b"first")
+    failover.mark_failover()
+    put_expiry_rule(failover.remote, failover.bucket, "tmp/", 1)
+    wait_until(lambda: not failover.list_remote_keys(), "the older object expires")
+    failover.remote.delete_bucket_lifecycle(Bucket=failover.bucket)
+    check_promise(failover.apply_changes() or failover.list_remote_keys(), "the upload is dropped")
 
 
 def test_source_that_may_lack_objects_destroys_no_copy(start_failover):
