@@ -1,5 +1,6 @@
 // The outbox and its delivery to webhooks (F1 to F4).
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/outbox_key.h"
 #include "client/objects/gateway_metadata.h"
@@ -190,6 +191,23 @@ TEST_F(Feed, ReusedNameLeavesTheBacklogWithItsDestination) {
   const BucketSubscription kept = list_subscriptions(cluster->get_map()).at(first.id);
   EXPECT_EQ(kept.name, "second");
   EXPECT_EQ(kept.destination, first.destination);
+}
+
+// A known issue: a subscription has one outbox, so it takes over only one backlog.
+TEST_F(Feed, WebhookThatReplacesTwoKeepsBothBacklogs) {
+  start_with_bucket();
+  proto::SubscriptionChange change = make_subscription(kFeedBucket, kWebhook, "first");
+  (*change.add_puts() = change.puts(0)).set_name("second");
+  change.mutable_puts(0)->set_prefix("a");
+  change.mutable_puts(1)->set_prefix("b");
+  ASSERT_TRUE(subscribe(change).ok());
+  for (const char* key : {"a", "b"}) put_key(key);
+  change = make_subscription(kFeedBucket, kWebhook, "both");
+  change.set_removes_others(true);
+  ASSERT_TRUE(subscribe(change).ok());
+  const uint64_t pending_count = get_backlog().pending_count();
+  ASSERT_GE(pending_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 2), "pending_count");
 }
 
 TEST_F(Feed, InvalidChangesAreRefused) {
