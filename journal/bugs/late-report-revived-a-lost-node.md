@@ -9,3 +9,4 @@ after 10 minutes removed it. A node that is declared lost now returns only by a 
 but the checker repeated at once. It now waits for that state within the seed's timeout, and still requires a scrub that skips no node.
 
 Both seeds pass on the code of 0.5.0 with the checker's change alone, and 92920 also with the monitors' change alone.
+A second model's review noted that the wait alone would hide the first bug, so `InvariantChecker` now requires in every map that a lost node stays down until it boots.

@@ -115,8 +115,14 @@ def test_ok_to_stop_keeps_the_quorum_of_the_monitors(start_cluster):
     cluster.wait_for_status(lambda status: not status["monitors"][1]["is_reachable"]
                             and status["monitors"][0]["version"]
                             and status["groups"]["clean"] == 4, "monitor 1 is missed")
-    result = cluster.run("ok-to-stop", "rack:0", expected_code=EXIT_CONDITION_FAILED)
-    assert "the monitors would lose their quorum" in result.stderr
+
+    def is_refused_for_the_quorum():
+        result = cluster.run("ok-to-stop", "rack:0", expected_code=None)
+        assert result.returncode != 0
+        return (result.returncode == EXIT_CONDITION_FAILED
+                and "the monitors would lose their quorum" in result.stderr)
+
+    wait_until(is_refused_for_the_quorum, "ok-to-stop names the monitors' quorum")
     for rack in (1, 3):
         cluster.run("ok-to-stop", f"rack:{rack}", *wait_options)
     cluster.inject_fault("restart", "monitor:1")
@@ -135,7 +141,12 @@ def test_status_shows_no_finished_conversion_before_the_groups_report(start_clus
         cluster.inject_fault("kill", f"node:{node_id}")
     cluster.run("settings", "set", "erasure_code=replicas")
     cluster.inject_fault("restart", "monitor:0", graceful=True)
-    cluster.run("monitor", "lost", expected_code=None)
-    cluster.wait_for_status(lambda status: status.get("erasure"), "the monitor leads")
+
+    def does_monitor_lead():
+        cluster.run("monitor", "lost", expected_code=None)
+        return cluster.run("bucket", "list", expected_code=None).returncode == 0
+
+    wait_until(does_monitor_lead, "the monitor leads")
+    cluster.wait_for_status(lambda status: status.get("erasure"), "the status has the code")
     text = cluster.run("status").stdout.decode()
     assert "1 groups have not reported their bodies" in text and "0 B coded" not in text

@@ -134,7 +134,8 @@ bool FailureDetector::update_nodes() {
   for (const NodeId id : view_.get_node_ids()) {
     NodeObservation& node = view_.get_node(id);
     // Only a boot gives it a disk again. A late report of its last process does not.
-    const bool is_lost = is_declared_lost(view_, id);
+    const bool is_lost =
+        is_declared_lost(view_, id) && !PICKET_WEAKENED("report_revives_lost_node");
     if (check_unheard_node(id) && !is_lost) mark_node_up(view_, id);
     if (!view_.is_heard(id) || !misses_healthy_peers(view_, id)) {
       reception_times_[to_number(id)] = view_.get_time();

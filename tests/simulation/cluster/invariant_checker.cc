@@ -160,6 +160,25 @@ void InvariantChecker::on_disk_written(NodeId node, std::string_view bytes) {
   }
 }
 
+void InvariantChecker::check_lost_nodes(const ClusterMap& map) {
+  // A rebuild can forget a declaration, and takes the incarnations from the disks.
+  if (to_number(map.epoch) > to_number(newest_map_.epoch) + kRebuildEpochGap / 2) {
+    return lost_processes_.clear();
+  }
+  for (uint32_t id = 0; id < std::min(map.nodes.size(), newest_map_.nodes.size()); ++id) {
+    const NodeRecord& node = map.nodes[id];
+    const NodeRecord& previous = newest_map_.nodes[id];
+    if (node.boot_id == previous.boot_id && node.incarnation > previous.incarnation) {
+      lost_processes_.emplace(id, node.boot_id);
+    }
+    if (node.up && lost_processes_.erase({id, node.boot_id}) != 0) {
+      violations_.push_back(
+          fmt::format("node {} was declared lost, and is up in epoch {} without a boot", id,
+                      to_number(map.epoch)));
+    }
+  }
+}
+
 bool InvariantChecker::on_map(const ClusterMap& map) {
   const uint64_t hash = compute_map_hash(map);
   const auto [entry, is_new] = map_hashes_.emplace(map.epoch, hash);
@@ -184,6 +203,7 @@ bool InvariantChecker::on_map(const ClusterMap& map) {
   if (map.epoch <= newest_map_.epoch) {
     return false;
   }
+  check_lost_nodes(map);
   newest_map_ = map;
   return true;
 }

@@ -51,6 +51,8 @@ class InvariantChecker {
   [[nodiscard]] GroupId find_group(uint64_t placement_hash, Epoch epoch) const;
   void check_acknowledgement(NodeId node, const Write& write, const proto::ClientReply& reply);
   void check_new_entries(const proto::GroupMessage& message);
+  // A node that was declared lost is up again only after a boot. `map` follows `newest_map_`.
+  void check_lost_nodes(const ClusterMap& map);
 
   std::map<std::pair<uint64_t, uint64_t>, Write> writes_;  // By the client's endpoint and tag.
   // The first two writes of each key, by its placement hash.
@@ -59,6 +61,7 @@ class InvariantChecker {
   std::unordered_map<std::string, std::set<NodeId>> token_holders_;
   std::map<Epoch, uint64_t> map_hashes_;
   ClusterMap newest_map_;
+  std::set<std::pair<uint32_t, BootId>> lost_processes_;  // By the node's id.
   std::map<std::pair<GroupId, Epoch>, std::pair<NodeId, BootId>> interval_primaries_;
   std::map<std::pair<GroupId, Version>, RequestId> acknowledged_requests_;
   // The highest acknowledged sequence of each interval.
