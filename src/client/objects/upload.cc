@@ -5,6 +5,7 @@
 
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "client/objects/chunk_verification.h"
 #include "client/objects/validation.h"
 #include "client/records/dispatcher.h"
 
@@ -213,8 +214,7 @@ void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
     spec.required_key = upload.make_completion_sweep().make_record_key();
     spec.required_version = *sweep_version;
   }
-  auto on_written = [&dispatcher, upload,
-                     done = std::move(done)](const Result<WriteInfo>& version) {
+  auto on_written = [&dispatcher, upload, done](const Result<WriteInfo>& version) {
     if (version.status().code() != StatusCode::kConditionFailed) return done(version);
     // Either the caller's condition failed, or the upload record was gone. Only the first is a
     // statement about the object, so it is reported only if the upload record still exists.
@@ -222,7 +222,15 @@ void commit_manifest(Dispatcher& dispatcher, const Upload& upload,
       done(record.ok() ? version : record.status());
     });
   };
-  write_record(dispatcher, std::move(spec), dispatcher.make_deadline(), std::move(on_written));
+  if (!has_any_loss(dispatcher.get_map())) {
+    return write_record(dispatcher, std::move(spec), dispatcher.make_deadline(),
+                        std::move(on_written));
+  }
+  verify_chunks(dispatcher, upload, attributes, spec.body,
+                [&dispatcher, spec, on_written, done](const Status& status) {
+                  if (!status.ok()) return done(status);
+                  write_record(dispatcher, spec, dispatcher.make_deadline(), on_written);
+                });
 }
 
 Status make_definite(const Status& failure) {

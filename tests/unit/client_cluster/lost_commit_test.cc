@@ -1,4 +1,5 @@
-// An upload whose commit may be in an absent copy keeps its chunks until `discard-copies`.
+// An upload whose commit may be in an absent copy keeps its chunks until `discard-copies`. One that
+// has lost chunks does not commit.
 #include "simulation/cluster/accepted_loss.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
@@ -20,7 +21,43 @@ class LostCommitTest : public ClusterTest {
       EXPECT_TRUE(calls->complete(upload, {part}).ok());
     });
   }
+
+  void lose_chunks(ObjectWriter& writer) {
+    EXPECT_TRUE(calls->write(writer, make_body(5 * kChunkBytes, 1)).ok());
+    sim::lose_writes(cluster, GroupId{0}, [&] {
+      EXPECT_TRUE(calls->write(writer, make_body(5 * kChunkBytes, 2)).ok());
+    });
+  }
+
+  StatusCode commit_stream_with_lost_chunks() {
+    const std::shared_ptr<ObjectWriter> writer = calls->core.open_writer(calls->bucket, "stream");
+    lose_chunks(*writer);
+    return calls->commit(*writer).status().code();
+  }
 };
+
+TEST_F(LostCommitTest, StreamWithLostChunksDoesNotCommit) {
+  EXPECT_EQ(commit_stream_with_lost_chunks(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(calls->stat("stream").status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(LostCommitTest, DetectsACommitThatIgnoresLostChunks) {
+  test_hooks.weakened_rule = "commit_ignores_lost_chunks";
+  EXPECT_EQ(commit_stream_with_lost_chunks(), StatusCode::kOk);
+}
+
+TEST_F(LostCommitTest, UploadCompletesOnceItsLostPartIsUploadedAgain) {
+  const UploadRef upload = *calls->create_upload("key");
+  const std::string body = make_body(40 * kChunkBytes, 3);
+  const PartRef first = *calls->put_part(upload, 1, body);
+  const std::shared_ptr<ObjectWriter> writer = calls->core.open_part_writer(upload, 2);
+  lose_chunks(*writer);
+  const PartRef lost{2, *calls->commit(*writer)};
+  EXPECT_THAT(calls->complete(upload, {first, lost}).status().message(),
+              testing::HasSubstr("at position 2 of 2"));
+  ASSERT_TRUE(calls->complete(upload, {first, *calls->put_part(upload, 2, "end")}).ok());
+  EXPECT_EQ(calls->get_body("key"), body + "end");
+}
 
 TEST_F(LostCommitTest, ChunksStayUntilNoCopyCanReturn) {
   const sim::NodeServer& absent = lose_commits();
