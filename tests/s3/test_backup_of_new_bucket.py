@@ -1,10 +1,11 @@
 """A backup and its restore, after the source bucket was lost."""
 
 import datetime
+import json
 
 import pytest
 
-from backup_harness import BackupPair
+from backup_harness import DESCRIPTION_KEY, BackupPair
 from harness import wait_until
 from s3_harness import Gateway
 
@@ -59,3 +60,15 @@ def test_restore_creates_no_bucket_without_its_partition_depth(pair):
     pair.cluster.run(*creation)
     pair.run_script(RESTORE_COMMAND)
     assert pair.list_keys() == ["users/1/a"]
+
+
+def test_backup_corrects_a_depth_that_an_older_gateway_omitted(pair):
+    pair.cluster.run("bucket", "delete", pair.bucket)
+    pair.cluster.run("bucket", "create", pair.bucket, "--partition-depth", "2")
+    pair.run_script(BACKUP_COMMAND)
+    target = {"Bucket": f"{pair.bucket}-backup", "Key": DESCRIPTION_KEY}
+    description = json.load(pair.remote.get_object(**target)["Body"])
+    assert description["partition_depth"] == 2
+    pair.remote.put_object(**target, Body=json.dumps({**description, "partition_depth": 0}))
+    pair.run_script(BACKUP_COMMAND)
+    assert json.load(pair.remote.get_object(**target)["Body"]) == description

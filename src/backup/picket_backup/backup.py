@@ -67,7 +67,10 @@ class Backup:
         """Returns the description of the bucket whose objects the records are."""
         saved = load_description(self._destination)
         if saved and (saved == current or (saved.creation_time and not self._accepts_new_bucket)):
-            return saved
+            # A gateway of release 0.5.0 reports no depth.
+            if saved.is_other_bucket(current) or saved.partition_depth >= current.partition_depth:
+                return saved
+            current = dataclasses.replace(saved, partition_depth=current.partition_depth)
         save_description(self._destination, current)
         return current
 
