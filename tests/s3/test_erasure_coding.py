@@ -333,8 +333,13 @@ def test_drained_and_lost_nodes_are_replaced(start_cluster):
     cluster.run("ok-to-stop", f"node:{drained}")
     inject_faults(cluster, "wipe_disk", (drained, lost))
     cluster.wait_until_down(drained, lost)
-    cluster.wait_until_active()  # The command is refused during the failover of the node's groups.
-    cluster.run("node", "lost", f"node:{lost}")
+
+    def declare_lost():
+        result = cluster.run("node", "lost", f"node:{lost}", expected_code=None)
+        assert result.returncode == 0 or "has reported its copy" in result.stderr, result.stderr
+        return result.returncode == 0
+
+    wait_until(declare_lost, "the other members have reported their copies")
     wait_until(lambda: cluster.run("node", "remove", f"node:{drained}", f"node:{lost}",
                                    expected_code=None).returncode == 0, "both nodes are removed")
     cluster.wait_until_clean()
