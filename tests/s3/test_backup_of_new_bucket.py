@@ -1,13 +1,11 @@
 """A backup and its restore, after the source bucket was lost."""
 
-import datetime
 import json
 
 import pytest
 
 from backup_harness import DESCRIPTION_KEY, BackupPair
-from harness import wait_until
-from s3_harness import Gateway
+from s3_harness import Gateway, start_small_cluster
 
 BACKUP_COMMAND = "picket-backup backup picket:photos backup:photos-backup"
 RESTORE_COMMAND = "picket-backup restore backup:photos-backup/latest picket:photos"
@@ -22,10 +20,6 @@ def back_up_and_lose_bucket(pair, keys):
     for key in keys:
         pair.put_object(key)
     pair.run_script(BACKUP_COMMAND)
-    # CreationDate has whole seconds.
-    (bucket,) = (item for item in pair.s3.list_buckets()["Buckets"] if item["Name"] == pair.bucket)
-    wait_until(lambda: datetime.datetime.now(datetime.timezone.utc)
-               > bucket["CreationDate"] + datetime.timedelta(seconds=1), "a second has passed")
     pair.delete_objects()
     pair.cluster.run("bucket", "delete", pair.bucket)
 
@@ -69,6 +63,17 @@ def test_backup_corrects_a_depth_that_an_older_gateway_omitted(pair):
     target = {"Bucket": f"{pair.bucket}-backup", "Key": DESCRIPTION_KEY}
     description = json.load(pair.remote.get_object(**target)["Body"])
     assert description["partition_depth"] == 2
-    pair.remote.put_object(**target, Body=json.dumps({**description, "partition_depth": 0}))
+    pair.remote.put_object(**target, Body=json.dumps({"bucket_id": "", "partition_depth": 0}))
     pair.run_script(BACKUP_COMMAND)
     assert json.load(pair.remote.get_object(**target)["Body"]) == description
+
+
+def test_backup_needs_no_monitor(clients, start_cluster, s3_cluster, bucket, tmp_path):
+    cluster, _ = start_small_cluster(start_cluster)
+    cluster.run("bucket", "create", f"{bucket}-source")
+    pair = BackupPair(cluster, Gateway.from_cluster(s3_cluster), f"{bucket}-source", tmp_path)
+    pair.put_object("key")
+    cluster.inject_fault("kill", "monitor:0")
+    pair.run_script(BACKUP_COMMAND)
+    assert pair.remote.list_objects_v2(Bucket=f"{pair.bucket}-backup",
+                                       Prefix="latest/")["KeyCount"] == 1

@@ -66,11 +66,8 @@ class Backup:
     def _update_description(self, current: BucketDescription) -> BucketDescription:
         """Returns the description of the bucket whose objects the records are."""
         saved = load_description(self._destination)
-        if saved and (saved == current or (saved.creation_time and not self._accepts_new_bucket)):
-            # A gateway of release 0.5.0 reports no depth.
-            if saved.is_other_bucket(current) or saved.partition_depth >= current.partition_depth:
-                return saved
-            current = dataclasses.replace(saved, partition_depth=current.partition_depth)
+        if saved and (saved == current or (saved.bucket_id and not self._accepts_new_bucket)):
+            return saved
         save_description(self._destination, current)
         return current
 

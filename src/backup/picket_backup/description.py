@@ -4,7 +4,7 @@ import dataclasses
 import json
 import re
 
-from .errors import FormatError, RequestError, run_with_retries
+from .errors import FormatError, run_with_retries
 from .location import Location
 from .transfer import open_download, put_bytes
 
@@ -14,33 +14,20 @@ MAX_DESCRIPTION_BYTES = 1 << 16
 
 @dataclasses.dataclass(frozen=True)
 class BucketDescription:
-    """`creation_time` is empty if the access key may not list the buckets."""
+    """`bucket_id` is empty for another store, and for a gateway of release 0.5.0."""
 
-    creation_time: str
+    bucket_id: str
     partition_depth: int
 
     def is_other_bucket(self, other: "BucketDescription") -> bool:
-        return len({self.creation_time, other.creation_time} - {""}) == 2
-
-
-def _fetch_creation_time(source: Location) -> str:
-    try:
-        response = source.remote.send_request("GET", b"/", {"prefix": source.bucket})
-    except RequestError as error:
-        if error.code != "AccessDenied":
-            raise
-        return ""
-    return next((bucket.findtext("{*}CreationDate", "")
-                 for bucket in response.read_document().iterfind("{*}Buckets/{*}Bucket")
-                 if bucket.findtext("{*}Name") == source.bucket), "")
+        return len({self.bucket_id, other.bucket_id} - {""}) == 2
 
 
 def fetch_description(source: Location) -> BucketDescription:
     response = run_with_retries(lambda: source.send_request("HEAD", None))
     response.close()
     partition_depth = int(response.headers.get("x-picket-partition-depth", "0"))
-    return BucketDescription(run_with_retries(lambda: _fetch_creation_time(source)),
-                             partition_depth)
+    return BucketDescription(response.headers.get("x-picket-bucket-id", ""), partition_depth)
 
 
 def load_description(backup: Location) -> BucketDescription | None:

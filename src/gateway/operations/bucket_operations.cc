@@ -184,7 +184,11 @@ Task<> head_bucket(Exchange& exchange) {
   co_await require_bucket(exchange);
   exchange.add_header("x-amz-bucket-region", exchange.services.shared.settings.region);
   const std::optional<BucketId> id = find_bucket_id(exchange.client, exchange.request.bucket);
-  if (const uint32_t depth = id ? get_partition_depth(*id) : 0; depth != 0) {
+  if (!id) co_return;
+  exchange.add_header(
+      "x-picket-bucket-id",
+      fmt::format("{:016x}-{}", exchange.client.get_map().cluster_id, to_number(*id)));
+  if (const uint32_t depth = get_partition_depth(*id); depth != 0) {
     exchange.add_header("x-picket-partition-depth", std::to_string(depth));
   }
 }
