@@ -313,7 +313,9 @@ void Leader::on_boot_request(const Endpoint& sender, const proto::BootRequest& r
   proto::MonitorMessage reply;
   const NodeId id{request.node()};
   const bool is_known = view_.has_node(request.node());
-  if (!is_known || draft.get_details(id).boot_nonce() != request.nonce()) {
+  // The repeated reply to a node that was declared lost would name an incarnation without a disk.
+  if (!is_known || draft.get_details(id).boot_nonce() != request.nonce() ||
+      is_declared_lost(view_, id)) {
     const uint64_t boot_id = is_known ? to_number(view_.get_map().get_node(id).boot_id) : 0;
     // A boot id is an epoch, so one epoch cannot hold two boots of a node.
     if (Epoch{boot_id} == draft.get_next_epoch()) return;

@@ -41,5 +41,25 @@ TEST_F(LostNodeReports, ProcessThatWasOnlyCutOffBootsAgain) {
   });
 }
 
+TEST_F(LostNodeReports, ProcessThatLacksItsBootReplyBootsAgain) {
+  start_cluster({.node_racks = {0, 1, 2, 3}});
+  const BootId boot_id = cluster->get_map().get_node(c->get_id()).boot_id;
+  drop_messages({.condition = [](const MessageView& message) {
+    return message.envelope.monitor().has_boot_reply();
+  }});
+  c->kill();
+  c->start();
+  wait_until([&] { return cluster->get_map().get_node(c->get_id()).boot_id != boot_id; });
+  cut_off({&c->get_host()});
+  declare_backup_lost();
+  get_network().heal();
+  run_for(5s);  // The map with the declaration precedes the reply.
+  clear_message_rules();
+  wait_until([&] {
+    c->start();
+    return is_up(*c);
+  });
+}
+
 }  // namespace
 }  // namespace picket::sim
