@@ -310,7 +310,9 @@ Result<DiskSpace> Directory::query_space() {
   ballast_.refill(space.f_bavail * space.f_frsize);
   // Only new files can use the free blocks. f_files is 0 where inodes are not limited.
   const bool has_free_inodes = space.f_files == 0 || space.f_favail != 0;
-  return DiskSpace{space.f_blocks * space.f_frsize,
+  // As for `df`, the blocks that the file system reserves are neither used nor free.
+  const uint64_t used_block_count = space.f_blocks - space.f_bfree;
+  return DiskSpace{(used_block_count + space.f_bavail) * space.f_frsize,
                    has_free_inodes ? space.f_bavail * space.f_frsize : 0};
 }
 

@@ -89,6 +89,27 @@ def rejoin_node(cluster, wrapper_command, arguments):
         return node.stderr.read()
 
 
+def test_reserved_blocks_do_not_count_as_used(mount_file_system, start_cluster, tmp_path):
+    directory = mount_file_system("ext4", 1024, ["-m", "50"]) / "data"
+    directory.mkdir()
+    (tmp_path / "cluster-0").mkdir()
+    (tmp_path / "cluster-0/data").symlink_to(directory)
+    cluster = start_cluster(nodes=3, monitors=1, gateways=0, settings={
+        "store_reserve_bytes": 8 * MEBIBYTE, "store_min_segment_bytes": 2 * MEBIBYTE,
+        "store_max_segment_bytes": 2 * MEBIBYTE})
+    usage = shutil.disk_usage(directory)
+    capacity_bytes = usage.used + usage.free
+    assert capacity_bytes < 0.6 * usage.total
+    with open(directory / "filler", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, usage.free - round(0.17 * capacity_bytes))
+
+    status = cluster.wait_for_status(
+        lambda status: all(0 < node["disk"]["free_bytes"] < 0.2 * capacity_bytes
+                           for node in status["nodes"]), "every node has noticed the file")
+    assert status["nodes"][0]["disk"]["capacity_bytes"] == capacity_bytes
+    cluster.wait_until_healthy()
+
+
 def test_full_btrfs_stops_no_server(mount_file_system, start_cluster, tmp_path):
     btrfs_directory = mount_file_system("btrfs", 1024)
     (tmp_path / "cluster-0").mkdir()
