@@ -26,7 +26,9 @@ OMITTED_CHECKS ?= $(if $(IS_SMALL_MACHINE),test-model test-asan test-asan-unit t
 SELECTED_CHECKS := $(filter-out $(OMITTED_CHECKS),$(CHECKS))
 # Debian's interpreter sees Debian's modules; another python3 on PATH may not.
 PYTHON ?= /usr/bin/python3
-PYTEST = $(PYTHON) -m pytest --basetemp build/pytest-$@ -p no:cacheprovider
+# A failed test may wait for 3 minutes, so a cause that fails every test would take hours.
+PYTEST = $(PYTHON) -m pytest --basetemp build/pytest-$@ -p no:cacheprovider --maxfail 10 \
+  $(if $(IS_ROOT),--private-network)
 # Another user omits the tests with real processes that need root, and runs them with `test-root`.
 IS_ROOT := $(filter 0,$(shell id -u))
 # The packet filter's tests need root, which another user is in a network namespace of their own.

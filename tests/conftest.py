@@ -13,7 +13,25 @@ from file_systems import MEBIBYTE  # noqa: E402
 from harness import PICKET, REPOSITORY, Cluster  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
+LIBC = ctypes.CDLL(None, use_errno=True)
 ROOT_FIXTURES = {"mount_file_system", "network_namespace"}
+
+
+def pytest_addoption(parser):
+    parser.addoption("--private-network", action="store_true",
+                     help="give each test process its own network namespace; needs root")
+
+
+def pytest_configure(config):
+    # Clusters draw their addresses at random, and a partition drops packets by address.
+    if config.getoption("private_network"):
+        enter_network_namespace(mtu=65536)
+
+
+def enter_network_namespace(mtu):
+    """Gives this thread, and what it starts, a loopback interface of their own."""
+    assert LIBC.unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
+    subprocess.run(f"ip link set lo mtu {mtu} up".split(), check=True)
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -34,13 +52,10 @@ def pytest_runtest_makereport(item):
 
 @pytest.fixture
 def network_namespace():
-    """Gives this thread, and the processes that it starts, a loopback interface of their own."""
-    libc = ctypes.CDLL(None, use_errno=True)
     with open("/proc/thread-self/ns/net", "rb") as original:
-        assert libc.unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
-        subprocess.run("ip link set lo mtu 9000 up".split(), check=True)
+        enter_network_namespace(mtu=9000)
         yield
-        assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
+        assert LIBC.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture

@@ -196,6 +196,8 @@ class Cluster:
         for command in (("status", "--nodes"), ("events",)):
             result = self.run(*command, *SHORT_TIMEOUT, expected_code=None)
             print(result.stdout.decode(errors="replace"), result.stderr)
+        if (self.directory / "cluster.json").exists() and self.read_record()["partitions"]:
+            print(subprocess.getoutput("/usr/sbin/nft list ruleset"))
         for log in sorted(self.directory.glob("logs/*.log")):
             print(f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-6:], sep="\n")
 
