@@ -17,6 +17,8 @@ inline constexpr uint32_t kErasureFeatureVersion = 5;
 inline constexpr uint32_t kFeedFeatureVersion = 5;
 inline constexpr uint32_t kRevocationFenceFeatureVersion = 6;
 inline constexpr uint32_t kRestoreConditionFeatureVersion = 6;
+inline constexpr uint32_t kRemovalTraceFeatureVersion = 6;
+inline constexpr uint32_t kRetiredWebhookFeatureVersion = 6;
 // For the error message about a running server whose build is below kMinFeatureVersion.
 inline constexpr std::string_view kUpgradeInstructions =
     "upgrade the cluster to release 0.4.0 first, or stop every server before the upgrade";

@@ -39,6 +39,9 @@ struct Subscription {
 
   bool operator==(const Subscription&) const = default;
   [[nodiscard]] bool is_replication() const { return kind == SubscriptionKind::kReplication; }
+  // A webhook that was merged into another. It gets no new event, and remains for its pending ones.
+  [[nodiscard]] bool is_retired() const { return !is_replication() && event_mask == 0; }
+  [[nodiscard]] bool is_configured_webhook() const { return !is_replication() && !is_retired(); }
   [[nodiscard]] bool matches_key(std::string_view user_key) const {
     return user_key.starts_with(prefix) && user_key.ends_with(suffix);
   }

@@ -147,7 +147,8 @@ struct VersionPosition {
   bool is_only_version = false;
   // If it is the newest: the next version, unless that is a delete marker.
   std::optional<Version> previous_object;
-  uint32_t newer_count = 0;  // Of the noncurrent objects that are newer.
+  uint32_t newer_count = 0;       // Of the noncurrent objects that are newer.
+  std::string newest_attributes;  // Unless `is_newest`: those of the newest object or marker.
 };
 
 // At most about 1 MiB. `truncated` implies that `records` is not empty.
