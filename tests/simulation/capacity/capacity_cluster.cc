@@ -35,6 +35,7 @@ ClusterOptions make_cluster_options(const CapacityOptions& options) {
   const uint32_t node_count = options.rack_count * options.nodes_per_rack;
   ClusterOptions cluster{.seed = options.seed ? *options.seed : read_environment(),
                          .node_racks = {},
+                         .zone_count = options.zone_count,
                          .group_count = node_count * options.groups_per_node,
                          .settings = options.settings,
                          .transcript_level = options.transcript_level,

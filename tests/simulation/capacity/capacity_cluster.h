@@ -24,6 +24,7 @@ struct CapacityOptions {
   std::optional<uint64_t> seed;
   uint32_t rack_count = 5;
   uint32_t nodes_per_rack = 4;  // Node n is in rack n / nodes_per_rack.
+  uint32_t zone_count = 0;      // As in ClusterOptions.
   uint64_t groups_per_node = 20;
   uint32_t client_count = 150;
   bool warms_connections = true;
