@@ -25,6 +25,7 @@ constexpr double kUsagePeriodCount = 5;
 // Unused time that may be made up for at once.
 constexpr Duration kMaxBurst = 2ms;
 constexpr Duration kMaxSnapshotBurst = 100ms;
+constexpr double kSnapshotRowBytes = 64;  // About its size in the index.
 // After this long without work, the rate starts low again. After as long without a client, the
 // rate rises fast, and the regular pauses stop.
 constexpr Duration kIdleTimeout = 10s;
@@ -124,6 +125,10 @@ bool BackgroundBudget::admit_snapshot() {
   snapshot_bucket_.credit_bytes -= static_cast<double>(settings_.snapshot_cost_bytes);
   record_repair();
   return true;
+}
+
+void BackgroundBudget::charge_snapshot_rows(size_t row_count) {
+  snapshot_bucket_.credit_bytes -= static_cast<double>(row_count) * kSnapshotRowBytes;
 }
 
 void BackgroundBudget::refill_bodies() {

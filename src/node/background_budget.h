@@ -36,6 +36,8 @@ class BackgroundBudget {
   // Returns whether the transfer of a snapshot may start now. Snapshots follow the same rate, but
   // do not queue behind bodies.
   bool admit_snapshot();
+  // Call for each received page. Its cost delays the next snapshot, and not this one.
+  void charge_snapshot_rows(size_t row_count);
   [[nodiscard]] size_t get_waiter_count() const;
 
   // Call when a body has been fetched or served. A repair that makes no progress delays no scrub.

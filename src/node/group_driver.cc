@@ -152,6 +152,7 @@ void GroupDriver::reset_staging(GroupId group) { context_.store.reset_staging(gr
 
 void GroupDriver::stage_records(GroupId group, Ticket ticket,
                                 std::vector<proto::ObjectRecord> records) {
+  context_.budget.charge_snapshot_rows(records.size());
   context_.store.stage_records(
       group, std::move(records),
       bind_event(group, [ticket](Group& target) { target.on_records_staged(ticket); }));

@@ -14,8 +14,9 @@ void RecoverySettings::register_settings(SettingRegistry& registry) {
   registry.add(
       "recovery_deadline_ms", deadline, 1000, uint64_t{366} * 24 * 3'600'000,
       "Steering never goes below the rate that fetches a node's missing bodies in this time.");
-  registry.add("recovery_snapshot_cost_bytes", snapshot_cost_bytes, 0, uint64_t{1} << 30,
-               "How much of the recovery rate one snapshot takes, for its index flush.");
+  registry.add(
+      "recovery_snapshot_cost_bytes", snapshot_cost_bytes, 0, uint64_t{1} << 30,
+      "What one snapshot takes of the recovery rate for its index flush, beside its rows.");
   registry.add("recovery_slots", slots, 1, 1000,
                "Groups whose missing bodies a node fetches at once.");
   registry.add("recovery_max_window_bytes", max_window_bytes, 1, kMaxRate,

@@ -18,7 +18,7 @@ struct RecoverySettings {
   uint64_t rate_bytes = uint64_t{32} << 20;
   uint64_t floor_bytes = uint64_t{2} << 20;
   Duration deadline = std::chrono::hours(12);
-  uint64_t snapshot_cost_bytes = uint64_t{4} << 20;
+  uint64_t snapshot_cost_bytes = uint64_t{256} << 10;
   uint64_t slots = 8;
   uint64_t max_window_bytes = uint64_t{64} << 20;
 

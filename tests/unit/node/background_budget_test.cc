@@ -66,6 +66,7 @@ TEST_F(Budget, FixedRateIsKept) {
 
 TEST_F(Budget, SnapshotsFollowTheRateBesideBodies) {
   settings_.mode = "fixed";
+  settings_.snapshot_cost_bytes = uint64_t{4} << 20;
   start_work();
   uint64_t snapshot_count = 0;
   for (int period = 0; period < 50; ++period) {
@@ -73,6 +74,22 @@ TEST_F(Budget, SnapshotsFollowTheRateBesideBodies) {
     run_periods(1, milliseconds(1));
   }
   EXPECT_NEAR(snapshot_count, 5.0 * settings_.rate_bytes / settings_.snapshot_cost_bytes, 2);
+}
+
+TEST_F(Budget, SnapshotsCostInProportionToTheirRows) {
+  settings_.mode = "fixed";
+  settings_.rate_bytes = uint64_t{4} << 20;
+  const auto count_snapshots = [this](size_t row_count) {
+    uint64_t snapshot_count = 0;
+    for (int period = 0; period < 100; ++period) {
+      for (; budget_.admit_snapshot(); ++snapshot_count) budget_.charge_snapshot_rows(row_count);
+      run_periods(1, milliseconds(1));
+    }
+    return snapshot_count;
+  };
+  EXPECT_GT(count_snapshots(250), 100);
+  // A group of a node with 12.5 million objects.
+  EXPECT_NEAR(count_snapshots(62'500), 10, 1);
 }
 
 TEST_F(Budget, RateRisesWhileClientsAreUnharmedAndFallsToTheFloorOtherwise) {
