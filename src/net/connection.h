@@ -72,6 +72,8 @@ class Connection : private StreamObserver {
   [[nodiscard]] int get_descriptor_number() const { return descriptor_number_; }
   [[nodiscard]] bool is_initiator() const { return is_initiator_; }
   [[nodiscard]] bool is_established() const { return is_established_; }
+  // Only until the connection is established.
+  [[nodiscard]] bool has_started_handshake() const { return stream_->has_started(); }
   [[nodiscard]] size_t get_queued_bytes() const;
   // For an acceptor, these four are known once the connection is established.
   [[nodiscard]] Identity get_peer() const { return peer_; }

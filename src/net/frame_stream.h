@@ -92,6 +92,7 @@ class FrameStream : public ListHook {
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   [[nodiscard]] const Descriptor& get_socket() const { return socket_; }
   // Empty without TLS.
+  [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] std::string get_channel_binding() const;
 
  private:

@@ -29,7 +29,7 @@ void NetSettings::register_settings(SettingRegistry& registry) {
   add_setting("net_max_client_connections", max_client_connections, 1, 1'000'000,
               "Connections of clients that a server accepts.");
   add_setting("net_max_unauthenticated_connections", max_unauthenticated_connections, 1, 1'000'000,
-              "Accepted connections that may be in their handshake. The oldest one is closed.");
+              "Accepted connections that may be in their handshake.");
   add_setting("net_send_queue_bytes", send_queue_bytes, kMinQueueBytes, kMaxQueueBytes,
               "Messages for a connection are dropped while this much is queued for it.");
   add_setting("net_total_send_queue_bytes", total_send_queue_bytes, kMinQueueBytes, kMaxQueueBytes,

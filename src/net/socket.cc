@@ -107,6 +107,13 @@ SocketAddress get_local_address(const Descriptor& socket) {
   return address;
 }
 
+Duration get_receive_idle_time(const Descriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+}
+
 Result<Descriptor> open_listener(const std::string& address) {
   auto addresses = resolve_address(address, NameLookup::kAllowDns);
   if (!addresses.ok()) return addresses.status();

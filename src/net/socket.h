@@ -37,6 +37,8 @@ enum class NameLookup : uint8_t { kNumericOnly, kAllowDns };
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup);
 
 SocketAddress get_local_address(const Descriptor& socket);
+// The time since the kernel last received data for `socket`, or else since it was connected.
+Duration get_receive_idle_time(const Descriptor& socket);
 
 // Both return non-blocking sockets. open_listener() may block on DNS. The host "[::]" accepts IPv4
 // and IPv6, or only IPv4 if the kernel lacks IPv6.

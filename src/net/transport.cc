@@ -70,8 +70,10 @@ Status Transport::open_sockets(const std::string& listen_address) {
     }
     auto socket = open_listener(listen_address);
     if (!socket.ok()) return socket.status();
-    listener_.emplace(context_.reactor, *std::move(socket), Lane::kData,
-                      std::bind_front(&Transport::on_accepted, this));
+    // The listener takes turns with the handshakes, and so admits no more than the loop finishes.
+    listener_.emplace(context_.reactor, *std::move(socket), Lane::kBackground,
+                      std::bind_front(&Transport::on_accepted, this),
+                      std::bind_front(&Transport::is_handshake_table_full, this));
     const SocketAddress address = listener_->get_address();
     const bool requires_tls =
         settings.tls == "on" || (settings.tls == "auto" && !address.is_loopback());
@@ -224,15 +226,26 @@ Connection& Transport::add_connection(Descriptor socket, const SocketAddress& pe
                                                                peer_address, expected_peer, lane));
 }
 
+// A new connection may replace the oldest one only if that is silent or stalled.
+bool Transport::is_handshake_table_full() const {
+  const NetSettings& settings = context_.settings;
+  if (unauthenticated_connections_.size() < settings.max_unauthenticated_connections) return false;
+  const auto [number, accept_time] = *unauthenticated_connections_.begin();
+  return connections_.at(number)->has_started_handshake() &&
+         Reactor::get_time() - accept_time < settings.handshake_timeout / 2;
+}
+
 void Transport::on_accepted(Descriptor socket, const SocketAddress& peer_address) {
+  // Otherwise, behind a long queue, every peer would time out just after its handshake has begun.
+  if (get_receive_idle_time(socket) > context_.settings.handshake_timeout / 2) return;
   if (unauthenticated_connections_.size() >= context_.settings.max_unauthenticated_connections) {
-    connections_.at(*unauthenticated_connections_.begin())
+    connections_.at(unauthenticated_connections_.begin()->first)
         ->close_socket({StatusCode::kOverloaded, "net_max_unauthenticated_connections is reached"});
   }
   // A handshake costs as much as a hundred requests, so many of them must not delay those.
-  unauthenticated_connections_.insert(
-      add_connection(std::move(socket), peer_address, std::nullopt, Lane::kBackground)
-          .get_number());
+  const Connection& connection =
+      add_connection(std::move(socket), peer_address, std::nullopt, Lane::kBackground);
+  unauthenticated_connections_.emplace(connection.get_number(), Reactor::get_time());
 }
 
 void Transport::on_established(Connection& connection) {

@@ -3,7 +3,7 @@
 
 #include <google/protobuf/arena.h>
 
-#include <set>
+#include <map>
 #include <unordered_map>
 
 #include "base/metrics.h"
@@ -63,6 +63,7 @@ class Transport : private ConnectionObserver, private ServerTable::Owner {
 
   Connection& add_connection(Descriptor socket, const SocketAddress& peer_address,
                              std::optional<Identity> expected_peer, Lane lane) override;
+  [[nodiscard]] bool is_handshake_table_full() const;
   void on_accepted(Descriptor socket, const SocketAddress& peer_address);
   void report_loss(const Endpoint& peer, bool refused) override;
   void log_warning(const std::string& text) override;
@@ -85,7 +86,7 @@ class Transport : private ConnectionObserver, private ServerTable::Owner {
   uint64_t next_connection_number_ = 1;
   std::unordered_map<uint64_t, std::unique_ptr<Connection>> connections_;
   std::vector<std::unique_ptr<Connection>> closed_connections_;
-  std::set<uint64_t> unauthenticated_connections_;
+  std::map<uint64_t, TimePoint> unauthenticated_connections_;  // With the time of the accept.
   ClientTable clients_{context_};
   ServerTable servers_{context_, identity_, *this};
   std::optional<Listener> listener_;
