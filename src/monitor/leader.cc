@@ -23,6 +23,8 @@ constexpr size_t kMinCachedStatusGroupCount = 4096;
 constexpr Duration kStatusLifetime = 100ms;
 // A node pings a monitor that has stopped answering every second.
 constexpr Duration kFullStopCheckDuration = 2s;
+constexpr Duration kMeanEpochInterval = 1s;
+constexpr Duration kMaxSpareEpochDelay = 3s;
 
 Status validate_boot_request(const Endpoint& sender, const proto::BootRequest& request) {
   const auto make_error = [](std::string message) {
@@ -74,9 +76,9 @@ void Leader::add_periodic_tasks() {
   periodic_tasks_.push_back({[&timings] { return timings.heartbeat_interval; },
                              [this] { context_.publisher.announce_map(); }, view_.get_time()});
   periodic_tasks_.push_back({[&timings] { return timings.get_leader_step_interval(); },
-                             [this] { health_evaluator_.update_nodes(); }, view_.get_time()});
+                             [this] { health_evaluator_.update_nodes(has_spare_epoch()); },
+                             view_.get_time()});
   add_task(MembershipPolicy::kMoveInterval, [this] { membership_policy_.start_moves(); });
-  add_task(PrimaryPolicy::kReturnInterval, [this] { primary_policy_.return_primaries(); });
   add_task(250ms, [this] { run_node_timers(view_); });
   add_task(250ms, [this] { raise_feature_version(view_, context_.log.get_min_feature_version()); });
   add_task(1s, [this] { split_policy_.update_target(); });
@@ -134,10 +136,18 @@ void Leader::run_step() {
     primary_policy_.update_group(group);
     membership_policy_.update_group(group);
   }
+  if (has_spare_epoch()) primary_policy_.return_primaries();
   const bool is_busy = stall_detector_.has_waiting_node() ||
                        (!planner_.is_plan_current() && !view_.get_map().groups.empty());
   schedule_step(is_busy ? step_interval / kBusyStepDivisor : step_interval);
   propose_change();
+}
+
+// A change that can wait joins an epoch that is due anyway, or gets its own if the recent epochs
+// were kMeanEpochInterval apart on average.
+bool Leader::has_spare_epoch() const {
+  return view_.get_draft().has_map_changes() || view_.get_time() >= spare_epoch_time_ ||
+         PICKET_WEAKENED("unpaced_epochs");
 }
 
 // The nodes of a rack are reported one by one. The first get an epoch at once, and the gaps between
@@ -165,6 +175,8 @@ void Leader::propose_change() {
       return;
     }
     epoch_time_ = now;
+    spare_epoch_time_ =
+        std::min(std::max(spare_epoch_time_, now) + kMeanEpochInterval, now + kMaxSpareEpochDelay);
   }
   has_fast_handover_ = false;
   proto::StateChange change = draft.take_change();

@@ -82,6 +82,7 @@ class Leader {
   void run_step();
   void propose_change();
   [[nodiscard]] Duration get_epoch_interval() const;
+  [[nodiscard]] bool has_spare_epoch() const;
   void probe_silent_nodes();
   // Runs `callback` once every decision made so far has committed.
   void wait_for_commit(std::function<void()> callback);
@@ -131,6 +132,7 @@ class Leader {
   TimePoint step_time_;
   bool has_change_in_flight_ = false;
   std::optional<TimePoint> epoch_time_;  // When the last epoch was proposed.
+  TimePoint spare_epoch_time_;           // From then on, a change that can wait gets an epoch.
   bool has_fast_handover_ = false;       // The draft holds one.
   // When the first of the recent fast handovers began.
   std::optional<TimePoint> first_handover_time_;

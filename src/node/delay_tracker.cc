@@ -89,7 +89,7 @@ void DelayTracker::on_body_sent(NodeId receiver, uint64_t body_id, uint64_t size
     link.heard_time = now;
     link.excused_running_time = {};
   }
-  link.bodies.push_back({body_id, now, link.running_time});
+  link.bodies.push_back({body_id, size_bytes, now, link.running_time});
   windows_[0].load += size_bytes / kBytesPerMessage;
   if (on_change_) on_change_();
 }
@@ -122,6 +122,12 @@ void DelayTracker::on_peer_message(NodeId sender, const proto::PeerMessage& mess
   update_wait(link, now);
   // The bulk lane keeps its order, so an acknowledgement covers the lower ids too.
   while (!link.bodies.empty() && link.bodies.front().id <= message.received_body_id()) {
+    const SentBody& body = link.bodies.front();
+    // On an idle link, the acknowledgement also takes one round trip.
+    const TimePoint start_time = std::max(body.send_time + get_base_round_trip(sender),
+                                          std::exchange(link.acknowledgement_time, now));
+    link.transferred_bytes += body.size_bytes;
+    link.transfer_duration += std::max(now - start_time, Duration());
     link.bodies.pop_front();
   }
   const Duration echo_age = microseconds(message.echo_age_us());
@@ -196,6 +202,18 @@ void DelayTracker::end_window(Duration floor, TimePoint now) {
   windows_[0] = {};
   if (excess_samples_.size() >= kMinSampleCount) evaluate_queue_delay();
   evaluate_round_trips(floor);
+  evaluate_link_capacity();
+}
+
+void DelayTracker::evaluate_link_capacity() {
+  double max_bytes_per_s = 0;
+  for (auto& [node, link] : links_) {
+    const Duration duration = std::max<Duration>(std::exchange(link.transfer_duration, {}), 1us);
+    const auto size_bytes = static_cast<double>(std::exchange(link.transferred_bytes, 0));
+    max_bytes_per_s = std::max<double>(max_bytes_per_s, size_bytes * (1.0s / duration));
+  }
+  link_capacity_per_s_ =
+      static_cast<uint32_t>(std::min<double>(max_bytes_per_s / kBytesPerMessage, UINT32_MAX));
 }
 
 void DelayTracker::evaluate_queue_delay() {
@@ -258,6 +276,7 @@ void DelayTracker::fill_report(proto::NodeReport& report, TimePoint now) {
   for (const Window& window : windows_) stall_duration += window.stall_duration;
   load.set_messages_per_s(
       std::max(last_messages_per_s_, compute_rate(windows_[0].load, now - window_start_time_)));
+  load.set_link_capacity_per_s(link_capacity_per_s_);
   load.set_queue_delay_us(convert_to_microseconds(queue_delay_));
   load.set_has_new_queue(has_reported_queue_);
   load.set_min_round_trip_us(convert_to_microseconds(min_round_trip_));

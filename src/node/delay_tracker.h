@@ -63,6 +63,7 @@ class DelayTracker {
  private:
   struct SentBody {
     uint64_t id = 0;
+    uint64_t size_bytes = 0;
     TimePoint send_time;
     Duration start_running_time{};
   };
@@ -77,6 +78,10 @@ class DelayTracker {
     TimePoint heard_time;
     Duration peak_wait{};
     TimePoint peak_time;
+    TimePoint acknowledgement_time;
+    // Of the bodies that were acknowledged in this window.
+    uint64_t transferred_bytes = 0;
+    Duration transfer_duration{};
   };
   // The measurements of one report interval.
   struct Window {
@@ -88,6 +93,7 @@ class DelayTracker {
   [[nodiscard]] bool has_new_queue() const;
   void update_wait(Link& link, TimePoint now);
   void add_round_trip(NodeId sender, Link& link, Duration round_trip, TimePoint now);
+  void evaluate_link_capacity();
   void evaluate_queue_delay();
   void evaluate_round_trips(Duration floor);
   void add_body_waits(proto::NodeReport& report, TimePoint now);
@@ -107,6 +113,7 @@ class DelayTracker {
   TimePoint window_start_time_;
   std::array<Window, 3> windows_{};  // The current one first.
   uint32_t last_messages_per_s_ = 0;
+  uint32_t link_capacity_per_s_ = 0;
   TimePoint surge_period_start_time_;
   uint32_t surge_request_count_ = 0;
   TimePoint surge_end_time_;

@@ -78,9 +78,18 @@ constexpr uint32_t kMaxLightSyncCount = 16;
 constexpr Duration kSparseOutlierWindow = 5min;
 
 // A host that is short of CPU stalls in every second, but may deliver most messages on time. Each
-// report's stalls are capped, so that two pauses of any length stay below kStallRule.
+// report's stalls are capped at this multiple of the limit, so that two pauses of any length stay
+// below kStallRule.
 constexpr Duration kStallAveragePeriod = 5s;
-constexpr int kMaxStallFloorFactor = 6;
+constexpr double kMaxStallLimitFactor = 3.75;
+// A host without primary roles has less load and stalls less. So its backoff lasts until its stalls
+// have been below this share of the limit for kFindingLifetime.
+constexpr int kRestoreStallDivisor = 2;
+// Load that saturates a healthy host delays its timers by up to this multiple of slow_link_floor in
+// a second. That is excused while the load is kSaturatingLoadRatio times its long-term average. The
+// share of a failed zone is less, because a host that stalls under it is a weak one.
+constexpr int kSaturationFloorFactor = 4;
+constexpr double kSaturatingLoadRatio = 1.5;
 
 // A node has room while its queue is shorter than this.
 constexpr Duration kMaxQueueDelay = 8ms;
@@ -100,6 +109,11 @@ constexpr double kMinSurgeLoadShare = 0.5;
 constexpr Duration kSurgeMemory = 30s;
 // Less than this explains no delay, whatever the other nodes' load. It equals 4 MiB/s of bodies.
 constexpr double kMinBusyLoad = 256;
+
+// A link is full if its node's load, which counts both directions, is this many times the capacity
+// of the median node's link.
+constexpr double kFullLinkRatio = 1.5;
+constexpr Duration kFullLinkMemory = 2s;  // A wait is reported for that long after its cause.
 
 // A slow node stays so for this long after its last outlier, whatever flap_backoff is.
 constexpr Duration kMinDemotionTime = 2s;
@@ -126,9 +140,32 @@ double get_load(const ClusterView& view, NodeId id) {
   return view.get_node(id).load.messages_per_s() / get_weight(view, id);
 }
 
+// Of a sample that covers `interval`, in an exponential average over `period`.
+double get_sample_weight(Duration interval, Duration period) {
+  return std::min(1.0, 1.0 * interval / period);
+}
+
+void update_average(double& average, double sample, Duration interval, Duration period) {
+  average += (sample - average) * get_sample_weight(interval, period);
+}
+
+// In the unit of LoadReport::messages_per_s. Infinite unless two nodes have measured theirs.
+double compute_link_capacity(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  std::vector<double> capacities;
+  for (const NodeId id : nodes) {
+    if (const uint32_t capacity = view.get_node(id).load.link_capacity_per_s()) {
+      capacities.push_back(capacity);
+    }
+  }
+  return capacities.size() < 2 || PICKET_WEAKENED("demote_full_link")
+             ? std::numeric_limits<double>::infinity()
+             : compute_median(std::move(capacities));
+}
+
 }  // namespace
 
-void HealthEvaluator::update_nodes() {
+void HealthEvaluator::update_nodes(bool has_spare_epoch) {
+  has_spare_epoch_ = has_spare_epoch;
   histories_.resize(view_.get_map().nodes.size());
   reporting_nodes_.clear();
   zones_.clear();
@@ -168,28 +205,39 @@ void HealthEvaluator::update_nodes() {
 
 void HealthEvaluator::update_loads(Duration interval) {
   const TimePoint now = view_.get_time();
-  const double weight = std::min(1.0, 1.0 * interval / kUsualLoadPeriod);
   std::vector<double> loads;
   std::vector<double> average_loads;
   for (const NodeId id : reporting_nodes_) {
     NodeObservation& node = view_.get_node(id);
     History& history = histories_[to_number(id)];
     const double load = loads.emplace_back(get_load(view_, id));
+    // Averages that began at zero would make each change of the leader a surge.
+    if (!std::exchange(history.has_load, true) && !PICKET_WEAKENED("election_is_surge")) {
+      history.usual_load = history.average_load = history.long_term_load = load;
+    }
     node.has_room = microseconds(node.load.queue_delay_us()) < kMaxQueueDelay;
-    if (node.has_room) history.usual_load += (load - history.usual_load) * weight;
-    average_loads.push_back(history.average_load += (load - history.average_load) * weight);
+    if (node.has_room) update_average(history.usual_load, load, interval, kUsualLoadPeriod);
+    update_average(history.long_term_load, load, interval, kSurgeMemory);
+    update_average(history.average_load, load, interval, kUsualLoadPeriod);
+    average_loads.push_back(history.average_load);
   }
   const double median_load = compute_median(std::move(loads));
   const double median_average = compute_median(std::move(average_loads));
   const bool is_surge =
       median_load > kHighBusyRatio * median_average && !PICKET_WEAKENED("demote_in_surge");
+  const double link_capacity = compute_link_capacity(view_, reporting_nodes_);
   for (const NodeId id : reporting_nodes_) {
     const NodeObservation& node = view_.get_node(id);
     History& history = histories_[to_number(id)];
     const double load = get_load(view_, id);
-    const bool is_loaded =
-        std::max(load, history.average_load) * get_weight(view_, id) >= kMinBusyLoad &&
-        !PICKET_WEAKENED("demote_busy_node");
+    const double messages_per_s = std::max(load, history.average_load) * get_weight(view_, id);
+    const bool is_loaded = messages_per_s >= kMinBusyLoad && !PICKET_WEAKENED("demote_busy_node");
+    if (is_loaded && messages_per_s >= kFullLinkRatio * link_capacity) {
+      history.full_link_end_time = now + kFullLinkMemory;
+    }
+    history.may_be_saturated =
+        is_loaded && (history.average_load > kSaturatingLoadRatio * history.long_term_load ||
+                      (history.average_load > kHighBusyRatio * median_average && !node.has_room));
     history.is_hot = is_loaded && (history.average_load > kHotRatio * median_average ||
                                    load > kSuddenHotRatio * median_average);
     if (!node.has_room || node.load.has_new_queue() ||
@@ -208,18 +256,27 @@ void HealthEvaluator::update_loads(Duration interval) {
 }
 
 void HealthEvaluator::update_stalls(Duration interval) {
-  const double weight = std::min(1.0, 1.0 * interval / kStallAveragePeriod);
-  const Duration max_stall = kMaxStallFloorFactor * view_.get_settings().slow_link_floor;
+  const Duration saturation_stall = kSaturationFloorFactor * view_.get_settings().slow_link_floor;
   for (const NodeId id : reporting_nodes_) {
     History& history = histories_[to_number(id)];
-    // Stalls prolong the memory of a surge, so that alone must not excuse them.
-    const bool is_saturated = history.is_busy && (!view_.get_node(id).has_room ||
-                                                  PICKET_WEAKENED("surge_excuses_stalls"));
-    const bool is_excused = is_saturated || history.is_hot || PICKET_WEAKENED("ignore_stalls");
-    const Duration stall =
-        is_excused ? 0s : Duration(microseconds(view_.get_node(id).load.loop_stall_us()));
+    Duration stall = microseconds(view_.get_node(id).load.loop_stall_us());
+    if (history.is_hot || PICKET_WEAKENED("ignore_stalls") ||
+        (history.is_busy && PICKET_WEAKENED("surge_excuses_stalls"))) {
+      stall = 0s;
+    } else if (history.may_be_saturated && !PICKET_WEAKENED("demote_saturated_loop")) {
+      stall -= std::min(stall, saturation_stall);
+    }
+    const Duration limit = PICKET_WEAKENED("fixed_stall_cap") ? compute_limit(kLoopStall, {})
+                                                              : history.signals[kLoopStall].limit;
+    if (stall > limit * kMaxStallLimitFactor) {
+      stall = std::chrono::duration_cast<Duration>(limit * kMaxStallLimitFactor);
+    }
     history.average_stall += std::chrono::duration_cast<Duration>(
-        (std::min(stall, max_stall) - history.average_stall) * weight);
+        (stall - history.average_stall) * get_sample_weight(interval, kStallAveragePeriod));
+    if (history.average_stall > limit / kRestoreStallDivisor &&
+        !PICKET_WEAKENED("restore_stalling_node")) {
+      history.restore_time = view_.get_time() + kFindingLifetime;
+    }
   }
 }
 
@@ -266,6 +323,7 @@ void HealthEvaluator::measure_delays() {
     if (history.is_hot && !node.is_backing_off) {
       signals[kWriteQueue].delay = signals[kBodyWait].delay = 0s;
     }
+    if (now < history.full_link_end_time) signals[kBodyWait].delay = 0s;
     if (history.is_busy) {
       for (const Signal signal : {kLateRoundTrip, kMinRoundTrip, kQueueDelay}) {
         signals[signal].delay = 0s;
@@ -370,6 +428,8 @@ void HealthEvaluator::judge_signal(Signal signal) {
                            is_repeated(id, signal, kSevere, affected_counts[kSevere]);
     const bool is_frequent = is_severe || is_repeated(id, signal, kMild, affected_counts[kMild]);
     if (!is_frequent && (signal != kSlowestSync || !has_sparse_late_syncs(id))) continue;
+    const bool is_urgent = is_severe || signal != kLoopStall;
+    if (!is_urgent && !has_spare_epoch_ && !view_.get_map().get_node(id).slow) continue;
     record_finding(id, explain_outlier(id, signal, limit));
     demote_node(id, is_severe ? kSevere : kMild);
     if (is_disk && is_frequent) drain_node(id);
@@ -380,6 +440,7 @@ bool HealthEvaluator::record_outlier(NodeId id, Signal signal, Duration limit) {
   const TimePoint now = view_.get_time();
   SignalHistory& history = histories_[to_number(id)].signals[signal];
   const bool is_disk = signal < kWriteQueue;
+  history.limit = limit;
   if (history.delay < limit) {
     history.excess_time.reset();
     return false;
@@ -482,7 +543,8 @@ void HealthEvaluator::forget_finding(NodeId id) {
 }
 
 // Half of the slots are kept for severe outliers. A node that is down has no roles in any case, so
-// it takes no slot. A hung disk needs none, because its node would refuse puts as a primary.
+// it takes no slot. A disk that hangs, or is slow and has a write queue that does not drain, needs
+// none, because its node would refuse puts as a primary.
 void HealthEvaluator::demote_node(NodeId id, Severity severity) {
   const MonitorSettings& settings = view_.get_settings();
   if (!settings.demote_slow_disks) return;
@@ -495,8 +557,11 @@ void HealthEvaluator::demote_node(NodeId id, Severity severity) {
     }
     const size_t slot_count = std::max<size_t>(
         2, static_cast<size_t>(settings.slow_disk_max_fraction * static_cast<double>(node_count)));
+    const bool is_disk_overloaded =
+        histories_[to_number(id)].cause == Cause::kDisk &&
+        microseconds(view_.get_node(id).load.backlog_us()) >= kHangThreshold;
     const bool is_withheld = slow_count >= (severity == kSevere ? slot_count : slot_count / 2) &&
-                             !view_.has_hung_disk(id);
+                             !view_.has_hung_disk(id) && !is_disk_overloaded;
     if (is_withheld && !view_.get_node(id).is_backing_off) return;
     if (!is_withheld) {
       PICKET_COVER("slow_node_demoted");
@@ -515,9 +580,19 @@ void HealthEvaluator::drain_node(NodeId id) {
   const TimePoint now = view_.get_time();
   auto& times = histories_[to_number(id)].slow_disk_times;
   times = {times && now - times->second <= kMaxSlowDiskGap ? times->first : now, now};
-  if (delay > 0s && now - times->first >= delay && view_.get_map().get_node(id).in &&
-      !view_.is_in_maintenance(id) && check_separation(view_, {&id, 1}).ok() &&
-      check_spare_capacity(view_, {&id, 1}).ok()) {
+  const NodeRecord& record = view_.get_map().get_node(id);
+  if (delay == 0s || now - times->first < delay || !record.in || view_.is_in_maintenance(id))
+    return;
+  // The other slow disks of its zone or rack are no receivers, and will be due too.
+  std::vector<NodeId> leaving;
+  for (const NodeId other : view_.get_node_ids()) {
+    const NodeRecord& peer = view_.get_map().get_node(other);
+    if (peer.in && peer.slow && histories_[to_number(other)].slow_disk_times &&
+        (record.zone ? peer.zone == record.zone : peer.rack == record.rack)) {
+      leaving.push_back(other);
+    }
+  }
+  if (check_separation(view_, leaving).ok() && check_spare_capacity(view_, leaving).ok()) {
     mark_node_out(view_, id, proto::OUT_SLOW,
                   fmt::format("its disk has been slow for {} s", delay / 1s));
   }
@@ -556,6 +631,7 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
   if (!node.is_backing_off || !view_.has_recent_report(id)) return;
   if (settings.demote_slow_disks || !record.slow) {
     if (now < node.backoff_end_time || now - history.confirmed_time < kMinDemotionTime) return;
+    if (!history.is_tested && now < history.restore_time) return;
     if (!history.is_tested && settings.flap_backoff > 0s &&
         !PICKET_WEAKENED("return_without_bandwidth_test")) {
       history.is_tested = true;
@@ -565,6 +641,7 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
       return view_.get_runtime().send(make_endpoint(id), Lane::kControl, request, {});
     }
   }
+  if (record.slow && !has_spare_epoch_) return;
   history.is_tested = false;
   view_.end_backoff(id);
   if (!record.slow) return;

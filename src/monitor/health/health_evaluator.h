@@ -21,8 +21,9 @@ class HealthEvaluator {
  public:
   explicit HealthEvaluator(ClusterView& view) : view_(view), update_time_(view.get_time()) {}
 
-  // Call several times in each report interval.
-  void update_nodes();
+  // Call several times in each report interval. Without `has_spare_epoch`, no node is restored, and
+  // none is demoted for mild stalls.
+  void update_nodes(bool has_spare_epoch);
 
  private:
   enum Signal : uint8_t {
@@ -51,6 +52,7 @@ class HealthEvaluator {
 
   struct SignalHistory {
     Duration delay{};
+    Duration limit{};
     std::array<Duration, 2> peaks{};       // Of the current period and the one before.
     std::optional<TimePoint> excess_time;  // Since when `delay` has been above the limit.
     // When the last few outliers of at least each severity began.
@@ -59,12 +61,17 @@ class HealthEvaluator {
   struct History {
     std::array<SignalHistory, kSignalCount> signals;
     Duration average_stall{};
+    TimePoint restore_time;  // Until then, its stalls prolong its backoff.
+    bool has_load = false;   // The averages have a sample.
     double average_load = 0;
+    double long_term_load = 0;
     double usual_load = 0;                 // Its average while the node had room.
     TimePoint queue_time;                  // When it last had a queue or a stall.
     TimePoint surge_end_time;              // Until then, a rise of load explains its queue.
     bool is_hot = false;                   // It has far more load than the median node.
     bool is_busy = false;                  // Load explains why its messages are late.
+    bool may_be_saturated = false;         // Load explains short stalls.
+    TimePoint full_link_end_time;          // Until then, load explains the waits of its bodies.
     std::optional<TimePoint> silent_time;  // When the node was last down or not heard.
     Cause cause = Cause::kNone;            // Of NodeObservation::slow_reason.
     TimePoint confirmed_time;              // When an outlier last called for its demotion.
@@ -110,6 +117,7 @@ class HealthEvaluator {
   std::vector<NodeId> reporting_nodes_;
   std::map<uint32_t, std::vector<NodeId>> zones_;                   // Of the reporting nodes.
   std::array<std::vector<NodeId>, kDeviceKindCount> device_nodes_;  // Likewise.
+  bool has_spare_epoch_ = true;
   TimePoint update_time_;
   TimePoint period_end_time_;
 };

@@ -24,7 +24,7 @@ constexpr size_t kMinSharedStallCount = 3;
 constexpr size_t kSharedStallDivisor = 3;
 constexpr Duration kNoiseLifetime = 60s;
 // Of probe_timeout. A stall that lasts longer is a failure even if it ends, and raises no limit.
-constexpr int kMaxNoiseFactor = 3;
+constexpr int kMaxNoiseFactor = 6;
 
 bool reports_stall(const ClusterView& view, NodeId reporter, NodeId node) {
   return view.is_heard(reporter) &&
@@ -95,7 +95,7 @@ Duration StallDetector::compute_min_silence(NodeId id) const {
   // The probes may wait in its queue. If it is not merely busy, HealthEvaluator demotes it.
   const NodeObservation& node = view_.get_node(id);
   if ((!node.has_room || node.load.has_new_queue()) && !PICKET_WEAKENED("hand_over_queued_node"))
-    return 2 * max_noise;
+    return max_noise;
   std::array<Duration, 2> noises{};
   for (const auto& [rack_id, rack] : racks_) {
     if (view_.get_time() - rack.noise_time > kNoiseLifetime) continue;

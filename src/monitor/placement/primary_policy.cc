@@ -96,6 +96,7 @@ std::optional<NodeId> PrimaryPolicy::find_successor(GroupId group,
                       view_.has_unsplit_ancestor(group, member.node),
                       get_fitness(member.node) == Fitness::kStopping,
                       !view_.is_caught_up(group, member), get_fitness(member.node), leaves,
+                      !has_room(member.node),
                       member.node != view_.get_draft().get_preferred_primary(group),
                       view_.get_node(member.node).primary_count);
   };
@@ -272,6 +273,8 @@ bool PrimaryPolicy::can_return(GroupId group, NodeId preferred) const {
 }
 
 void PrimaryPolicy::return_primaries() {
+  if (view_.get_time() - return_time_ < 1s) return;
+  return_time_ = view_.get_time();
   const uint64_t limit = view_.get_settings().primary_returns_per_s;
   std::vector<uint64_t> return_counts(view_.get_map().nodes.size());
   std::erase_if(displaced_groups_, [&](GroupId group) {

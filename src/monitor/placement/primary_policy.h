@@ -11,13 +11,11 @@ namespace picket {
 
 class PrimaryPolicy {
  public:
-  static constexpr Duration kReturnInterval = std::chrono::seconds(1);
-
-  explicit PrimaryPolicy(ClusterView& view) : view_(view) {}
+  explicit PrimaryPolicy(ClusterView& view) : view_(view), return_time_(view.get_time()) {}
 
   // Replaces a primary that has failed, has stalled, is cut off, is slow or is stopping.
   void update_group(GroupId group);
-  // Moves some primary roles to their preferred nodes. Call every kReturnInterval.
+  // Moves some primary roles to their preferred nodes, at most once a second.
   void return_primaries();
   // Gives the role to the best other member that has caught up. Returns false if there is none.
   bool hand_over(GroupId group);
@@ -41,6 +39,7 @@ class PrimaryPolicy {
   void replace_running_primary(GroupId group);
 
   ClusterView& view_;
+  TimePoint return_time_;               // When the displaced groups were last examined.
   std::set<GroupId> displaced_groups_;  // Their primary may not be the preferred one.
 };
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "base/test_hooks.h"
 #include "simulation/capacity/capacity_cluster.h"
 
 namespace picket::sim {
@@ -97,8 +98,10 @@ size_t count_demotions_on_saturated_links(uint64_t seed) {
 }
 
 TEST(KnownOverloads, SaturatedLinksDemoteNoHealthyNode) {
-  const size_t demotion_count = find_nonzero_count(count_demotions_on_saturated_links);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(demotion_count, 0), "demotion_count");
+  EXPECT_EQ(find_nonzero_count(count_demotions_on_saturated_links), 0);
+  test_hooks.weakened_rule = "demote_full_link";
+  EXPECT_GT(find_nonzero_count(count_demotions_on_saturated_links), 0);
+  test_hooks.weakened_rule.clear();
 }
 
 // Each node has 60 clients. The latency should be normal a second after the members resume.

@@ -215,6 +215,27 @@ TEST_F(SlowDiskTest, DemotesEveryHungDiskOfARack) {
   for (const uint32_t node : {0, 3, 6}) EXPECT_EQ(count_primaries(node), 0) << node;
 }
 
+TEST_F(SlowDiskTest, DrainsNoDiskOfARackWhoseDisksAllHang) {
+  settings.slow_disk_drain_delay = 1min;
+  start_cluster(make_racks(3, 3), 36);
+  for (const uint32_t node : {0, 3, 6}) get_disk(node).set_sync_max_us(6'000'000);
+  const auto is_out = [](const NodeRecord& node) { return !node.in; };
+  EXPECT_FALSE(wait_until([&] { return std::ranges::any_of(map.nodes, is_out); }, 3min));
+  get_disk(6).set_sync_max_us(0);
+  EXPECT_TRUE(wait_until([&] { return !map.nodes[0].in && !map.nodes[3].in; }, 2min));
+}
+
+TEST_F(SlowDiskTest, DemotesASlowDiskWithALongWriteQueueBeyondTheCap) {
+  start_cluster(make_racks(3, 3), 36);
+  for (const uint32_t node : {0, 3, 6}) {
+    get_disk(node).set_sync_median_us(300'000);
+    world.run_for(10s);
+  }
+  ASSERT_FALSE(map.nodes[6].slow);
+  nodes[6].report_template.mutable_load()->set_backlog_us(2'000'000);
+  EXPECT_TRUE(wait_until([&] { return count_primaries(6) == 0; }, 2s));
+}
+
 class DrainedDiskTest : public SlowDiskTest {
  protected:
   static constexpr Duration kDrainDelay = 2min;

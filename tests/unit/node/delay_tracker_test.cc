@@ -137,6 +137,27 @@ TEST_F(BodyWaits, OmitTheAllowanceOfATestBody) {
   EXPECT_EQ(measure_wait_ms(20, 20ms), 100);
 }
 
+using LinkCapacity = RoundTrips;
+
+TEST_F(LinkCapacity, IsTheRateOfTheFastestLinkWhileItHadBodies) {
+  const auto acknowledge_body = [this](uint32_t peer, uint64_t body_id, Duration delay) {
+    now_ += delay;
+    proto::PeerMessage message;
+    message.set_received_body_id(body_id);
+    receive(peer, message);
+  };
+  receive(1, make_message(10ms));
+  for (const uint32_t peer : {1, 2}) {
+    for (const uint64_t body_id : {1, 2})
+      tracker_.on_body_sent(NodeId{peer}, body_id, 1 << 20, now_);
+  }
+  acknowledge_body(1, 1, 135ms);
+  acknowledge_body(1, 2, 125ms);
+  acknowledge_body(2, 2, 500ms);
+  EXPECT_EQ(end_window().load().link_capacity_per_s(), 512);  // 8 MiB/s.
+  EXPECT_EQ(end_window().load().link_capacity_per_s(), 0);
+}
+
 using Backlog = RoundTrips;
 
 TEST_F(Backlog, IsHowLongTheWriteQueueHasBeenLong) {
