@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/numbers.h"
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "store/compaction/segment_selector.h"
 #include "store/read/body_reader.h"
@@ -47,7 +48,9 @@ void CompactionPass::start(uint64_t segment_id, bool scans_index) {
   is_at_extent_ = is_extent_segment(segment_id);
   // A table that is being installed or removed holds bodies that the pass does not look for.
   table_change_count_ = groups_.get_table_change_count();
-  is_conclusive_ = !groups_.is_installing() && !writer_.has_tables_to_drop();
+  has_stable_tables_ = !groups_.is_installing() && !writer_.has_tables_to_drop();
+  is_conclusive_ = has_stable_tables_;
+  initial_live_bytes_ = pool_.find_segment(segment_id)->get_live_bytes();
   next_step_time_ = context_.runtime.get_time();
   // Every other live body of the segment has an object row once the index has caught up.
   std::vector<LiveBody> bodies;
@@ -65,6 +68,18 @@ void CompactionPass::start(uint64_t segment_id, bool scans_index) {
 uint64_t CompactionPass::get_remaining_bytes() const {
   const Segment* segment = pool_.find_segment(segment_id_);
   return segment == nullptr ? 0 : std::min(remaining_bytes_, get_move_bytes(*segment));
+}
+
+// While the tables stay, a closed segment only loses bodies. So if its live bytes have not changed,
+// each body that the pass has found is still among them.
+const BodySizes* CompactionPass::find_remaining_bodies() const {
+  const Segment* segment = pool_.find_segment(segment_id_);
+  const bool is_complete = segment != nullptr && has_unreadable_bodies() && has_stable_tables_ &&
+                           table_change_count_ == groups_.get_table_change_count() &&
+                           segment->get_live_bytes() == initial_live_bytes_ &&
+                           (unreadable_live_bytes_ == initial_live_bytes_ ||
+                            PICKET_WEAKENED("store_erase_overlooked_body"));
+  return is_complete ? &unreadable_bodies_ : nullptr;
 }
 
 // The cache forgets a replaced row before the index does, so it may list somewhat fewer bytes.
@@ -237,7 +252,11 @@ void CompactionPass::move_queued_bodies() {
     read_stored_body(context_, pool_, reference, Caching::kOff, [=, this](Result<Buffer> bytes) {
       if (bytes.ok()) return copy_body(reference, std::move(*bytes));
       if (pool_.find_readable(reference.location, reference.object.size()) != nullptr) {
-        has_unreadable_bodies_ = true;
+        const proto::ObjectRecord& object = reference.object;
+        if (unreadable_bodies_.emplace(reference.location.offset, object.size()).second) {
+          unreadable_live_bytes_ +=
+              get_live_bytes(make_current_key(object.key()).size(), object.size());
+        }
         is_conclusive_ = false;
       }
       groups_.drop_body(reference, [this](bool) { finish_move(); });

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "store/compaction/copy_writer.h"
+#include "store/compaction/dead_block_eraser.h"
 #include "store/compaction/live_body_finder.h"
 
 namespace picket {
@@ -45,7 +46,9 @@ class CompactionPass {
   void start(uint64_t segment_id, bool scans_index);
   // An upper bound of what the pass has yet to write.
   [[nodiscard]] uint64_t get_remaining_bytes() const;
-  [[nodiscard]] bool has_unreadable_bodies() const { return has_unreadable_bodies_; }
+  [[nodiscard]] bool has_unreadable_bodies() const { return !unreadable_bodies_.empty(); }
+  // After the pass. Returns null unless it has shown that no other body of the segment is live.
+  [[nodiscard]] const BodySizes* find_remaining_bodies() const;
 
  private:
   enum class Source : uint8_t { kCache, kFrames, kIndex };
@@ -82,7 +85,10 @@ class CompactionPass {
   TimePoint next_step_time_;
   size_t running_move_count_ = 0;
   bool is_conclusive_ = false;
-  bool has_unreadable_bodies_ = false;
+  BodySizes unreadable_bodies_;
+  uint64_t unreadable_live_bytes_ = 0;
+  uint64_t initial_live_bytes_ = 0;
+  bool has_stable_tables_ = false;
   Source source_ = Source::kFrames;
   bool is_complete_ = false;
   bool is_at_extent_ = false;  // An extent's header is expected at offset_.

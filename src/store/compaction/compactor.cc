@@ -227,10 +227,27 @@ void Compactor::start_pass(uint64_t id) {
         return has_index_space() &&
                get_reserved_bytes() + pool_.get_delete_reserve(id) <= pool_.get_writable_bytes();
       },
-      [this, id](bool is_conclusive) { finish_pass(id, is_conclusive); }};
+      [this, id](bool is_conclusive) { erase_remainder(id, is_conclusive); }};
   const Segment& segment = *pool_.find_segment(id);
   passes_.try_emplace(id, context_, pool_, copies_, writer_, groups_, cache_, std::move(listener))
       .first->second.start(id, pool_.get_lost_ids().contains(id) || segment.compaction_count != 0);
+}
+
+// A segment that stays for its unreadable bodies loses its dead ones in place, when those are due.
+void Compactor::erase_remainder(uint64_t id, bool is_conclusive) {
+  std::erase_if(erased_live_bytes_,
+                [this](const auto& item) { return pool_.find_segment(item.first) == nullptr; });
+  const BodySizes* bodies = passes_.at(id).find_remaining_bodies();
+  const Segment* segment = pool_.find_segment(id);
+  if (bodies == nullptr || !files_.needs_erasure(*segment, files_.get_wall_time_ms()) ||
+      erased_live_bytes_[id] == segment->get_live_bytes()) {
+    return finish_pass(id, is_conclusive);
+  }
+  erase_dead_blocks(context_, pool_, writer_, id, *bodies,
+                    [=, this, live_bytes = segment->get_live_bytes()](bool is_erased) {
+                      if (is_erased) erased_live_bytes_[id] = live_bytes;
+                      finish_pass(id, is_conclusive);
+                    });
 }
 
 void Compactor::finish_pass(uint64_t id, bool is_conclusive) {

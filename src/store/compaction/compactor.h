@@ -51,6 +51,7 @@ class Compactor {
   void continue_erasure();
   void shrink_index();
   void start_pass(uint64_t id);
+  void erase_remainder(uint64_t id, bool is_conclusive);
   void finish_pass(uint64_t id, bool is_conclusive);
 
   StoreContext& context_;
@@ -63,10 +64,11 @@ class Compactor {
   GroupTable& groups_;
   ObjectCache& cache_;
   SegmentSelector selector_;
-  std::map<uint64_t, CompactionPass> passes_;  // By segment.
-  std::set<uint64_t> postponed_ids_;           // Segments that keep an unreadable body.
-  uint64_t replacement_bytes_ = 0;             // Of such bodies' copies that are being written.
-  uint64_t erased_id_ = 0;                     // The segment of the pass that erases, or 0.
+  std::map<uint64_t, CompactionPass> passes_;       // By segment.
+  std::set<uint64_t> postponed_ids_;                // Segments that keep an unreadable body.
+  std::map<uint64_t, uint64_t> erased_live_bytes_;  // Of such segments, at their last erasure.
+  uint64_t replacement_bytes_ = 0;  // Of such bodies' copies that are being written.
+  uint64_t erased_id_ = 0;          // The segment of the pass that erases, or 0.
   TimePoint checkpoint_time_ = context_.runtime.get_time();
   uint64_t rate_bytes_per_s_ = uint64_t{32} << 20;
   double client_bytes_per_s_ =

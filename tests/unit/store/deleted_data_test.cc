@@ -1,7 +1,8 @@
 // The space of deleted bodies returns, and their bytes leave the disk, without further writes.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "base/test_hooks.h"
+#include "store/index/index_rows.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {
@@ -17,6 +18,7 @@ class DeletedDataTest : public StoreTest, public testing::WithParamInterface<uin
     settings.reserve_bytes = 0;
     restart();
   }
+  ~DeletedDataTest() override { test_hooks.weakened_rule.clear(); }
 
   std::vector<proto::LogEntry> put_objects(int count) {
     std::vector<proto::LogEntry> entries;
@@ -27,12 +29,35 @@ class DeletedDataTest : public StoreTest, public testing::WithParamInterface<uin
     return entries;
   }
 
-  [[nodiscard]] bool is_on_disk(const proto::LogEntry& entry) {
+  // Returns where the entry's body starts, by file.
+  std::multimap<std::string, uint64_t> find_offsets(const proto::LogEntry& entry) {
     const Buffer part = make_body(entry.object()).slice(0, 16);
-    return std::ranges::any_of(disk.get_image(), [&](const auto& file) {
-      return disk.read_blocking(file.first, 0, SIZE_MAX)->view().find(part.view()) !=
-             std::string_view::npos;
-    });
+    std::multimap<std::string, uint64_t> offsets;
+    for (const auto& [name, file] : disk.get_image()) {
+      const size_t offset = disk.read_blocking(name, 0, SIZE_MAX)->view().find(part.view());
+      if (offset != std::string_view::npos) offsets.emplace(name, offset);
+    }
+    return offsets;
+  }
+
+  [[nodiscard]] bool is_on_disk(const proto::LogEntry& entry) {
+    return !find_offsets(entry).empty();
+  }
+
+  // The frames cannot be read, and a scan of the index omits the second of two live bodies.
+  bool keeps_overlooked_body() {
+    const std::vector<proto::LogEntry> entries = put_objects(4);
+    auto offsets = find_offsets(entries[1]);
+    offsets.emplace(offsets.begin()->first, 0);
+    write_checkpoint();
+    restart();
+    disk.unreadable_offsets = offsets;
+    index_state.unscannable_key = make_row_key(RowKind::kObject, 1, entries[2].object().key());
+    index_state.shortens_every_scan = true;
+    for (const char* key : {"0", "3"}) delete_object(key);
+    world.run_for(settings.erase_time);
+    disk.unreadable_offsets.clear();
+    return is_on_disk(entries[2]);
   }
 };
 
@@ -76,26 +101,50 @@ TEST_P(DeletedDataTest, BodiesAreErasedInTimeFromRecycledFilesDespitePowerLosses
   for (const proto::LogEntry& entry : live) expect_body(entry);
 }
 
-TEST_P(DeletedDataTest, KnownIssueBodiesAreErasedBesideAnUnreadableOne) {
-  const std::vector<proto::LogEntry> entries = put_objects(2);
-  const Buffer part = make_body(entries[0].object()).slice(0, 16);
-  std::multimap<std::string, uint64_t> body_offsets;
-  for (const auto& [name, file] : disk.get_image()) {
-    const size_t offset = disk.read_blocking(name, 0, SIZE_MAX)->view().find(part.view());
-    if (offset != std::string_view::npos) body_offsets.emplace(name, offset);
-  }
-  const auto is_erased_in_time = [&](const std::string& key) {
-    disk.unreadable_offsets = body_offsets;
-    delete_object(key);
-    world.run_for(settings.erase_time);
-    disk.unreadable_offsets.clear();
-    return !is_on_disk(entries[1]);
-  };
+TEST_P(DeletedDataTest, BodiesAreErasedBesideAnUnreadableOne) {
+  const std::vector<proto::LogEntry> entries = put_objects(4);
+  const auto body_offsets = find_offsets(entries[1]);
   restart();  // Empties the object cache.
   apply_recovered_entries();
-  const bool is_erased = is_erased_in_time("1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_erased), "is_erased");
-  EXPECT_TRUE(is_erased_in_time("0"));
+  disk.unreadable_offsets = body_offsets;
+  for (const char* key : {"0", "2"}) delete_object(key);
+  world.run_for(settings.erase_time);
+  disk.unreadable_offsets.clear();
+  for (const size_t index : {0, 2}) EXPECT_FALSE(is_on_disk(entries[index])) << index;
+  // The error has passed. The body moves, although its frame is gone.
+  EXPECT_FALSE(restart().damaged);
+  apply_recovered_entries();
+  world.run_for(settings.erase_time);
+  EXPECT_NE(find_offsets(entries[1]), body_offsets);
+  for (const size_t index : {1, 3}) expect_body(entries[index]);
+}
+
+TEST_P(DeletedDataTest, OverlookedBodyStaysBesideAnUnreadableOne) {
+  EXPECT_TRUE(keeps_overlooked_body());
+}
+
+TEST_P(DeletedDataTest, WithoutTheSumAnOverlookedBodyIsErased) {
+  test_hooks.weakened_rule = "store_erase_overlooked_body";
+  EXPECT_FALSE(keeps_overlooked_body());
+}
+
+TEST_P(DeletedDataTest, OldIndexBesideAnErasedSegmentIsRolledBack) {
+  const proto::LogEntry unreadable = put_objects(1).front();
+  write_checkpoint();
+  const MemoryIndexState old_index = index_state;
+  const proto::LogEntry later = put_object(kGroup, "later", GetParam());
+  const auto body_offsets = find_offsets(unreadable);
+  restart();
+  apply_recovered_entries();
+  disk.unreadable_offsets = body_offsets;
+  delete_object("later");
+  world.run_for(settings.erase_time);
+  disk.unreadable_offsets.clear();
+  ASSERT_FALSE(is_on_disk(later));
+  stop_process();
+  index_state = old_index;
+  const auto state = restart();
+  EXPECT_TRUE(state.damaged || state.groups.at(0).rolled_back);
 }
 
 TEST_P(DeletedDataTest, SegmentsOfALostIndexAreErasedOnceEveryGroupIsWhole) {
