@@ -52,6 +52,27 @@ def test_record_has_the_format_of_s3(s3_cluster, gateway, s3, bucket, receiver):
                           "eTag": hashlib.md5(b"photo").hexdigest()}}}
 
 
+def test_merged_configurations_deliver_both_backlogs(s3_cluster, gateway, s3, bucket, receiver):
+    def list_names():
+        feeds = s3_cluster.run_json("status")["feeds"]
+        return sorted(feed["subscription"]["name"] for feed in feeds if feed["bucket"] == bucket)
+
+    add_destination(s3_cluster, bucket, receiver.url, bucket=bucket)
+    receiver.make_response = lambda event: format_response(500)
+    rules = (format_rule(bucket, rule_id=name, prefix=name) for name in "abcd")
+    assert put_rules(gateway, bucket, *rules).status == 200
+    put_objects(gateway, bucket, "b")
+    assert put_rules(gateway, bucket, format_rule(bucket, rule_id="all")).status == 200
+    wait_until(lambda: list_names() == ["all", "b"], "only the one with an event remains retired")
+    configurations = s3.get_bucket_notification_configuration(Bucket=bucket)["QueueConfigurations"]
+    assert [configuration["Id"] for configuration in configurations] == ["all"]
+    put_objects(gateway, bucket, "b2")
+    receiver.accept_events()
+    wait_until(lambda: list_names() == ["all"], "the retired configuration is removed")
+    assert {(event.key, event.record["s3"]["configurationId"])
+            for event in receiver.wait_for_events(2)} == {("b", "b"), ("b2", "all")}
+
+
 def test_each_write_has_its_event_in_order(s3_cluster, gateway, s3, bucket, receiver):
     subscribe_bucket(s3_cluster, gateway, bucket, receiver.url,
                      events=(*ALL_EVENTS, "s3:ObjectTagging:*"))

@@ -28,6 +28,7 @@ constexpr Duration kWebhookDrainTimeout = 2s;
 FeedDispatcher::FeedDispatcher(const GatewaySettings& settings, Runtime& loop, ClientCore& client,
                                HttpContext& http)
     : destinations_(loop, client, http),
+      retired_webhooks_(loop, client),
       consumer_(FeedConsumer::create(
           client,
           {[this](const BucketSubscription& subscription) { return get_concurrency(subscription); },

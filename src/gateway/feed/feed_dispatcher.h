@@ -7,6 +7,7 @@
 
 #include "gateway/feed/delivery_handler.h"
 #include "gateway/feed/delivery_limiter.h"
+#include "gateway/feed/retired_webhooks.h"
 
 namespace picket::gateway {
 
@@ -17,7 +18,10 @@ class FeedDispatcher {
                  HttpContext& http);
 
   // Call it several times a second.
-  void follow_map() { destinations_.follow_map(); }
+  void follow_map() {
+    destinations_.follow_map();
+    retired_webhooks_.follow_map();
+  }
   // Starts no more deliveries. Webhooks that do not answer soon are left to other gateways.
   void start_drain();
   [[nodiscard]] bool is_idle() const { return consumer_->is_idle(); }
@@ -48,6 +52,7 @@ class FeedDispatcher {
   void abandon_webhooks();
 
   DestinationTable destinations_;
+  RetiredWebhookRemover retired_webhooks_;
   std::unique_ptr<FeedConsumer> consumer_;
   FeedServices services_;
   std::map<SubscriptionKind, std::unique_ptr<DeliveryHandler>> handlers_;

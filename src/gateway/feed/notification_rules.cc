@@ -91,7 +91,7 @@ void assign_names(std::vector<Subscription>& rules, std::span<const Subscription
   for (const bool needs_equal_filter : {true, false}) {
     for (Subscription& rule : rules) {
       for (const Subscription& other : current) {
-        if (other.is_replication() || other.destination != rule.destination) continue;
+        if (!other.is_configured_webhook() || other.destination != rule.destination) continue;
         if (!needs_equal_filter || get_filter(other) == get_filter(rule))
           claim_name(rule, other.name);
       }
@@ -132,7 +132,7 @@ std::vector<Subscription> parse_notification_rules(std::string_view text,
 std::string format_notification_rules(std::span<const Subscription> subscriptions) {
   XmlWriter document("NotificationConfiguration");
   for (const Subscription& subscription : subscriptions) {
-    if (subscription.is_replication()) continue;
+    if (!subscription.is_configured_webhook()) continue;
     std::string_view s3_names = subscription.s3_names;
     document.open_element(kRuleName)
         .add_element("Id", subscription.name)

@@ -16,7 +16,7 @@ inline constexpr size_t kMaxNotificationBytes = size_t{64} << 10;
 // `current` subscriptions, so that repeating a request keeps the pending events.
 std::vector<Subscription> parse_notification_rules(std::string_view text,
                                                    std::span<const Subscription> current);
-// Omits replications.
+// Omits replications and retired webhooks.
 std::string format_notification_rules(std::span<const Subscription> subscriptions);
 
 }  // namespace picket::gateway

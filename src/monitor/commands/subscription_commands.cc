@@ -15,6 +15,7 @@ namespace {
 // An id is at least its epoch times this, so monitors that are rebuilt from an outdated map use no
 // id again.
 constexpr uint64_t kIdsPerEpoch = 256;
+constexpr size_t kMaxRetiredWebhookCount = 2 * kMaxBucketSubscriptionCount;  // In one bucket.
 
 Status make_invalid_error(std::string message) {
   return {StatusCode::kInvalidArgument, std::move(message)};
@@ -42,6 +43,9 @@ Status validate_puts(const proto::SubscriptionChange& change) {
           fmt::format("the ARN and event names of subscription {:?} exceed {} bytes", put.name(),
                       kMaxS3NamesBytes));
     }
+    if (change.kind() == proto::SUBSCRIPTION_WEBHOOK && put.event_mask() == 0) {
+      return make_invalid_error(fmt::format("webhook {:?} selects no event", put.name()));
+    }
     if (!names.insert(put.name()).second) {
       return make_invalid_error(fmt::format("two subscriptions have the name {:?}", put.name()));
     }
@@ -66,48 +70,84 @@ int compute_similarity(const Subscription& old, const proto::Subscription& put) 
   return (has_equal_filter ? 4 : 2) + name_score;
 }
 
-// Gives each webhook the name of the put that takes over its pending events, and removes the
-// others.
-void rename_replaced_webhooks(const proto::SubscriptionChange& change,
-                              std::vector<Subscription>& subscriptions) {
-  if (!change.removes_others() || change.kind() != proto::SUBSCRIPTION_WEBHOOK) return;
+using Successors = std::map<SubscriptionId, const proto::Subscription*>;
+
+// Returns the put that takes over the id, and so the pending events, of each configured webhook.
+Successors match_webhooks(const proto::SubscriptionChange& change,
+                          const std::vector<Subscription>& subscriptions) {
   constexpr int kMaxSimilarity = 5;
-  std::map<SubscriptionId, std::string> new_names;
+  Successors successors;
   std::set<std::string> used_names;
   for (int similarity = kMaxSimilarity; similarity > 0; --similarity) {
     for (const proto::Subscription& put : change.puts()) {
       for (const Subscription& old : subscriptions) {
-        if (!old.is_replication() && !new_names.contains(old.id) &&
+        if (old.is_configured_webhook() && !successors.contains(old.id) &&
             compute_similarity(old, put) == similarity && used_names.insert(put.name()).second) {
-          new_names[old.id] = put.name();
+          successors[old.id] = &put;
         }
       }
     }
   }
-  std::erase_if(subscriptions, [&](const Subscription& old) {
-    return !old.is_replication() && !new_names.contains(old.id);
-  });
-  for (Subscription& old : subscriptions) {
-    if (!old.is_replication()) old.name = new_names.at(old.id);
+  return successors;
+}
+
+// Returns the put that has taken over a webhook of `destination`, or null. It prefers one that
+// keeps that destination.
+const proto::Subscription* find_merging_put(const std::string& destination,
+                                            const Successors& successors,
+                                            const std::vector<Subscription>& subscriptions) {
+  const proto::Subscription* put = nullptr;
+  for (const Subscription& old : subscriptions) {
+    const auto successor = successors.find(old.id);
+    if (successor == successors.end() || old.destination != destination) continue;
+    put = successor->second;
+    if (put->destination() == destination) break;
   }
+  return put;
+}
+
+// Gives each webhook the name of the put that takes over its pending events. A put has only one
+// outbox, so each further webhook of that destination is retired. The others are removed.
+std::vector<Subscription> rename_replaced_webhooks(const proto::SubscriptionChange& change,
+                                                   const std::vector<Subscription>& subscriptions,
+                                                   uint32_t feature_version) {
+  const Successors successors = match_webhooks(change, subscriptions);
+  std::vector<Subscription> remaining;
+  for (Subscription old : subscriptions) {
+    if (const auto successor = successors.find(old.id); successor != successors.end()) {
+      old.name = successor->second->name();
+    } else if (!old.is_replication()) {
+      const proto::Subscription* put = find_merging_put(old.destination, successors, subscriptions);
+      if (put == nullptr || feature_version < kRetiredWebhookFeatureVersion) continue;
+      old.destination = put->destination();
+      old.event_mask = 0;
+      old.is_suspended = false;
+    }
+    remaining.push_back(std::move(old));
+  }
+  return remaining;
 }
 
 // The new subscriptions of the result have no id.
 std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
-                                       std::vector<Subscription> subscriptions) {
+                                       std::vector<Subscription> subscriptions,
+                                       uint32_t feature_version) {
   const auto kind = static_cast<SubscriptionKind>(change.kind());
-  rename_replaced_webhooks(change, subscriptions);
+  if (change.removes_others() && kind == SubscriptionKind::kWebhook) {
+    subscriptions = rename_replaced_webhooks(change, subscriptions, feature_version);
+  }
   std::erase_if(subscriptions, [&](const Subscription& old) {
-    return old.kind == kind &&
-           (std::ranges::count(change.removed_names(), old.name) != 0 ||
-            (change.removes_others() &&
-             std::ranges::count(change.puts(), old.name, &proto::Subscription::name) == 0));
+    if (old.kind != kind) return false;
+    if (std::ranges::count(change.removed_names(), old.name) != 0) return true;
+    if (old.is_retired()) return std::ranges::count(change.drained_ids(), to_number(old.id)) != 0;
+    return change.removes_others() &&
+           std::ranges::count(change.puts(), old.name, &proto::Subscription::name) == 0;
   });
   for (const proto::Subscription& encoded : change.puts()) {
     Subscription put = decode_subscription(encoded);
     put.kind = kind;
     auto old = std::ranges::find_if(subscriptions, [&](const Subscription& other) {
-      return other.kind == kind && other.name == put.name;
+      return other.kind == kind && other.name == put.name && !other.is_retired();
     });
     if (old == subscriptions.end()) old = subscriptions.emplace(old);
     if (!keeps_backlog(*old, put)) *old = {};
@@ -124,14 +164,23 @@ std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
   return subscriptions;
 }
 
-Status check_limits(const ClusterMap& map, const BucketRecord& bucket, size_t new_count) {
+Status check_limits(const ClusterMap& map, const BucketRecord& bucket,
+                    const std::vector<Subscription>& subscriptions) {
+  const size_t retired_count = std::ranges::count_if(subscriptions, &Subscription::is_retired);
+  const size_t new_count = subscriptions.size() - retired_count;
+  if (retired_count > kMaxRetiredWebhookCount) {
+    return {StatusCode::kUnavailable,
+            fmt::format("bucket {:?} would have over {} merged webhooks: wait until their events "
+                        "are delivered, or run `picket feed remove`",
+                        bucket.name, kMaxRetiredWebhookCount)};
+  }
   if (new_count > kMaxBucketSubscriptionCount) {
     return make_invalid_error(fmt::format(
         "bucket {:?} would have {} subscriptions; the limit for webhooks and replications "
         "together is {}",
         bucket.name, new_count, kMaxBucketSubscriptionCount));
   }
-  size_t total_count = new_count - bucket.subscriptions.size();
+  size_t total_count = subscriptions.size() - bucket.subscriptions.size();
   for (const auto& [id, other] : map.buckets) total_count += other.subscriptions.size();
   if (total_count <= kMaxSubscriptionCount) return {};
   return {StatusCode::kNoSpace,
@@ -157,7 +206,10 @@ void add_events(Draft& draft, const proto::SubscriptionChange& change,
   for (const Subscription& subscription : after) {
     const auto old = std::ranges::find(before, subscription.id, &Subscription::id);
     if (old == before.end() || *old != subscription) {
-      add_event(old == before.end() ? "added" : "changed", subscription);
+      add_event(old == before.end()         ? "added"
+                : subscription.is_retired() ? "retired"
+                                            : "changed",
+                subscription);
     }
   }
 }
@@ -184,9 +236,10 @@ CommandResult change_subscriptions(ClusterView& view, const proto::SubscriptionC
   }
   const BucketId bucket_id = found->second;
   const BucketRecord& bucket = view.get_map().buckets.at(bucket_id);
-  std::vector<Subscription> subscriptions = apply_change(change, bucket.subscriptions);
+  std::vector<Subscription> subscriptions =
+      apply_change(change, bucket.subscriptions, view.get_map().feature_version);
   if (subscriptions == bucket.subscriptions) return proto::AdminResult();
-  if (Status status = check_limits(view.get_map(), bucket, subscriptions.size()); !status.ok()) {
+  if (Status status = check_limits(view.get_map(), bucket, subscriptions); !status.ok()) {
     return status;
   }
   Draft& draft = view.get_draft();

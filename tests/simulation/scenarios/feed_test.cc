@@ -1,6 +1,5 @@
 // The outbox and its delivery to webhooks (F1 to F4).
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/outbox_key.h"
 #include "client/objects/gateway_metadata.h"
@@ -193,7 +192,6 @@ TEST_F(Feed, ReusedNameLeavesTheBacklogWithItsDestination) {
   EXPECT_EQ(kept.destination, first.destination);
 }
 
-// A known issue: a subscription has one outbox, so it takes over only one backlog.
 TEST_F(Feed, WebhookThatReplacesTwoKeepsBothBacklogs) {
   start_with_bucket();
   proto::SubscriptionChange change = make_subscription(kFeedBucket, kWebhook, "first");
@@ -205,9 +203,26 @@ TEST_F(Feed, WebhookThatReplacesTwoKeepsBothBacklogs) {
   change = make_subscription(kFeedBucket, kWebhook, "both");
   change.set_removes_others(true);
   ASSERT_TRUE(subscribe(change).ok());
-  const uint64_t pending_count = get_backlog().pending_count();
-  ASSERT_GE(pending_count, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pending_count, 2), "pending_count");
+  put_key("b2");
+  // The retired webhook follows its successor to a new destination.
+  proto::AdminRequest request = make_destination_command();
+  request.mutable_put_destination()->set_name("moved");
+  ASSERT_TRUE(client->run_command(request).ok());
+  change.mutable_puts(0)->set_destination("moved");
+  ASSERT_TRUE(subscribe(change).ok());
+  receiver = &add_receiver();
+  wait_until_trimmed();
+  EXPECT_THAT(receiver->list_keys(), testing::UnorderedElementsAre("a", "b", "b2"));
+  proto::SubscriptionChange removal;
+  removal.set_bucket(kFeedBucket);
+  for (const auto& [id, subscription] : list_subscriptions(cluster->get_map())) {
+    EXPECT_EQ(subscription.destination, "moved");
+    removal.add_drained_ids(to_number(id));
+  }
+  ASSERT_EQ(removal.drained_ids_size(), 2);
+  ASSERT_TRUE(subscribe(removal).ok());
+  EXPECT_EQ(list_subscriptions(cluster->get_map()).size(), 1);
+  EXPECT_EQ(get_subscription().name, "both");
 }
 
 TEST_F(Feed, InvalidChangesAreRefused) {

@@ -161,6 +161,7 @@ class CommitRightsTest : public GatewayTest {
     put.set_name("events");
     put.set_destination("hook");
     put.set_prefix("a/");
+    put.set_event_mask(UINT32_MAX);
     EXPECT_TRUE(run_command(request).ok());
     change.clear_puts();
     change.set_removes_others(true);
