@@ -35,6 +35,9 @@ class BucketCommands {
   CommandResult unmark_bucket(const proto::BucketMark& mark);
   CommandResult renew_mark(const proto::BucketMark& mark);
   CommandResult set_versioning(const proto::VersioningChange& change);
+  // Call it after each successful change. The author of one that configures a bucket will use it,
+  // so an unfinished deletion, whose own author may have given up, must not remove it.
+  void cancel_deletion(const proto::AdminRequest& request);
   // Abandons the deletions whose client has gone.
   void expire_marks();
 

@@ -178,6 +178,18 @@ void BucketCommands::clear_mark(BucketId id) {
   mark_times_.erase(id);
 }
 
+void BucketCommands::cancel_deletion(const proto::AdminRequest& request) {
+  const ClusterMap& map = view_.get_map();
+  BucketId id{request.change_document().document().bucket_id()};
+  const std::string& name = request.change_subscriptions().puts().empty()
+                                ? request.set_versioning().name()
+                                : request.change_subscriptions().bucket();
+  if (const auto named = map.bucket_ids.find(name); named != map.bucket_ids.end())
+    id = named->second;
+  const auto bucket = map.buckets.find(id);
+  if (bucket != map.buckets.end() && bucket->second.deleting) clear_mark(id);
+}
+
 void BucketCommands::expire_marks() {
   for (const auto& [id, bucket] : view_.get_map().buckets) {
     if (!bucket.deleting) continue;

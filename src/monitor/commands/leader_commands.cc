@@ -108,7 +108,9 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
     change_monitor(sender, command);
     return;
   } else {
-    draft.add_reply(make_reply(id, run_change(request)));
+    CommandResult result = run_change(request);
+    if (result.ok()) buckets_.cancel_deletion(request);
+    draft.add_reply(make_reply(id, std::move(result)));
     status_time_.reset();
   }
   wait_for_commit(

@@ -150,5 +150,27 @@ TEST_F(LateCommandTest, CreationOfAMarkedBucketEndsItsDeletion) {
   EXPECT_EQ(remove_bucket(mark).code(), StatusCode::kConditionFailed);
 }
 
+TEST_F(LateCommandTest, ConfigurationOfAMarkedBucketEndsItsDeletion) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  ASSERT_TRUE(put_destination().ok());
+  std::array<proto::AdminRequest, 3> requests;
+  proto::BucketDocument& document = *requests[0].mutable_change_document()->mutable_document();
+  document.set_bucket_id(to_number(map.bucket_ids.at("photos")));
+  document.set_text("rules");
+  requests[1].mutable_change_subscriptions()->set_bucket("photos");
+  proto::Subscription& webhook = *requests[1].mutable_change_subscriptions()->add_puts();
+  webhook.set_name("events");
+  webhook.set_destination("west");
+  webhook.set_event_mask(1);
+  requests[2].mutable_set_versioning()->set_name("photos");
+  requests[2].mutable_set_versioning()->set_versioning(proto::VERSIONING_ENABLED);
+  for (const proto::AdminRequest& request : requests) {
+    proto::BucketMark mark = mark_bucket("photos");
+    mark.set_has_checked_history(true);
+    ASSERT_EQ(run_command(request).status().message(), "");
+    ASSERT_EQ(remove_bucket(mark).code(), StatusCode::kConditionFailed) << request.command_case();
+  }
+}
+
 }  // namespace
 }  // namespace picket::test
