@@ -6,6 +6,8 @@ import re
 import threading
 import time
 
+import pytest
+
 from s3_harness import MIB, make_bytes, start_small_cluster
 
 
@@ -115,6 +117,27 @@ def test_invalid_range_states_the_size(gateway, bucket):
     response = gateway.send_request("GET", f"/{bucket}/key", headers={"range": "bytes=4-"})
     assert (response.status, get_element(response, "ActualObjectSize")) == (416, "4")
     assert get_element(response, "RangeRequested") == "bytes=4-"
+
+
+def test_completion_may_be_repeated_after_its_version_was_replaced(s3_cluster, s3, bucket):
+    s3_cluster.run("bucket", "versioning", bucket, "enable")
+    target = {"Bucket": bucket, "Key": "key"}
+    upload = {**target, "UploadId": s3.create_multipart_upload(**target)["UploadId"]}
+    etag = s3.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+
+    def complete_upload():
+        response = s3.complete_multipart_upload(
+            **upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+        return response["ETag"], response["VersionId"]
+
+    expected = complete_upload()
+    for _ in range(40):
+        s3.put_object(**target, Body=b"newer")
+    assert complete_upload() == expected
+    assert s3.get_object(**target)["Body"].read() == b"newer"
+    s3.delete_object(**target, VersionId=expected[1])
+    with pytest.raises(s3.exceptions.NoSuchUpload):
+        complete_upload()
 
 
 def test_completion_succeeds_beside_a_duplicate_of_its_part(start_cluster):

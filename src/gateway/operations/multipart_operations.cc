@@ -3,6 +3,7 @@
 #include "client/objects/gateway_metadata.h"
 #include "client/objects/validation.h"
 #include "gateway/lifecycle/expiration_header.h"
+#include "gateway/operations/document_calls.h"
 #include "gateway/operations/native_metadata.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
@@ -127,14 +128,39 @@ void report_completion(Exchange& exchange, const PayloadDigests& digests,
   exchange.set_xml_body(document.finish_document());
 }
 
+// Returns the object that `upload` has made, if it is current or among its key's newest versions.
+Task<std::optional<ObjectInfo>> find_completed_object(Exchange& exchange, const UploadRef& upload) {
+  constexpr uint32_t kPageSize = 32;
+  constexpr int kMaxPageCount = 32;
+  Completion<Result<ObjectInfo>> lookup;
+  exchange.client.stat(upload.bucket, upload.key, lookup.get_callback());
+  Result<ObjectInfo> current = co_await lookup;
+  if (current.status().code() != StatusCode::kNotFound) check_status(current.status());
+  if (current.ok() && current->metadata[kUploadIdName] == upload.upload_id) co_return *current;
+  const BucketId bucket = co_await resolve_bucket(exchange);
+  if (exchange.client.get_map().buckets.at(bucket).versioning == Versioning::kOff)
+    co_return std::nullopt;
+  VersionListOptions options{.prefix = upload.key, .is_whole_key = true, .limit = kPageSize};
+  for (int page_count = 0; page_count < kMaxPageCount; ++page_count) {
+    Completion<Result<VersionPage>> listing;
+    exchange.client.list_versions(upload.bucket, options, listing.get_callback());
+    Result<VersionPage> result = co_await listing;
+    VersionPage page = take_value(std::move(result));
+    for (ObjectInfo& info : page.versions) {
+      if (info.metadata[kUploadIdName] == upload.upload_id) co_return std::move(info);
+    }
+    if (!page.truncated) break;
+    options.start_after_key = page.next_key;
+    options.start_after_version_id = page.next_version_id;
+  }
+  co_return std::nullopt;
+}
+
 // For an upload that has ended: an earlier attempt, whose response was lost, may have completed it.
 Task<> report_earlier_completion(Exchange& exchange, const XmlElement& root) {
   const UploadRef upload = get_upload(exchange.request);
-  Completion<Result<ObjectInfo>> lookup;
-  exchange.client.stat(upload.bucket, upload.key, lookup.get_callback());
-  Result<ObjectInfo> info = co_await lookup;
-  if (info.status().code() != StatusCode::kNotFound) check_status(info.status());
-  if (!info.ok() || upload.upload_id.empty() || info->metadata[kUploadIdName] != upload.upload_id) {
+  const std::optional<ObjectInfo> info = co_await find_completed_object(exchange, upload);
+  if (!info || upload.upload_id.empty()) {
     throw_s3_error(kNoSuchUpload, "the upload does not exist, or has ended");
   }
   if (info->etag != compute_multipart_etag(root)) {
