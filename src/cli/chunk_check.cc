@@ -247,10 +247,11 @@ void print_chunk_check(const ChunkCheckResult& result) {
 
 void require_readable_objects(const std::optional<ChunkCheckResult>& result) {
   if (!result || result->unreadable_objects.empty()) return;
-  throw_error(StatusCode::kCorruption,
-              "{} objects lack their body, a chunk or too many fragments: put each again, or "
-              "delete that version",
-              result->unreadable_objects.size());
+  throw_error(
+      StatusCode::kCorruption,
+      "{} objects lack their body, a chunk or too many fragments: put each again, or "
+      "delete that version; a replication's destination may have its only copy, so save that first",
+      result->unreadable_objects.size());
 }
 
 }  // namespace picket

@@ -314,7 +314,7 @@ std::string CopyReader::format_condition(const proto::ObjectRecord& record, bool
   }
   if (!history_) return "unknown";
   if (!tag_version) return history_->format_condition(record);
-  return history_->has_later_change(record, *tag_version, true) ? kSupersededCondition : "-";
+  return history_->has_later_change(record, *tag_version) ? kSupersededCondition : "-";
 }
 
 void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last_version,

@@ -15,24 +15,32 @@ std::string format_version_condition(Version version) {
 
 void KeyHistory::add_record(const proto::ObjectRecord& record) {
   rows_.emplace(make_current_key(record.key()),
-                Row{get_version(record), get_change_version(record), is_current_object(record)});
+                Row{get_version(record), get_move_version(record), get_change_version(record),
+                    is_current_object(record)});
 }
 
-bool KeyHistory::has_later_change(const proto::ObjectRecord& record, Version version,
-                                  bool includes_record) const {
+bool KeyHistory::has_later_change(const proto::ObjectRecord& record, Version version) const {
   const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));
-  return std::any_of(first, last, [&](const auto& entry) {
-    return entry.second.change_version > version &&
-           (includes_record || entry.second.version != get_version(record));
-  });
+  return std::any_of(first, last,
+                     [&](const auto& entry) { return entry.second.change_version > version; });
 }
 
 std::string KeyHistory::format_condition(const proto::ObjectRecord& record) const {
-  if (has_later_change(record, get_version(record), false)) return kSupersededCondition;
+  const Version version = get_version(record);
   const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));
+  const auto is_later = [&](const auto& entry) {
+    const Row& row = entry.second;
+    return row.version != version && std::max(row.version, row.move_version) > version;
+  };
+  if (std::any_of(first, last, is_later)) return kSupersededCondition;
   const auto current =
       std::find_if(first, last, [](const auto& entry) { return entry.second.is_current_object; });
-  if (current != last) return format_version_condition(current->second.version);
+  if (current != last) {
+    const Row& row = current->second;
+    return row.version != version && row.change_version > version
+               ? kRetaggedCondition
+               : format_version_condition(row.version);
+  }
   return decode_object_info(record).is_delete_marker ? "-" : "--if-absent";
 }
 

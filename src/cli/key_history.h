@@ -11,6 +11,8 @@
 namespace picket {
 
 inline constexpr const char* kSupersededCondition = "superseded";
+// Since the lost write, the cluster has only changed the tags of an earlier object.
+inline constexpr const char* kRetaggedCondition = "retagged";
 
 std::string format_version_condition(Version version);
 
@@ -18,17 +20,16 @@ class KeyHistory {
  public:
   // `record` is an object, a version or a delete marker of the cluster.
   void add_record(const proto::ObjectRecord& record);
-  // Whether the cluster has changed the key of the copy's `record` after `version`. Only
-  // `includes_record` also counts the changes of that version itself.
-  [[nodiscard]] bool has_later_change(const proto::ObjectRecord& record, Version version,
-                                      bool includes_record) const;
+  // Whether the cluster has changed the key of the copy's `record` after `version`.
+  [[nodiscard]] bool has_later_change(const proto::ObjectRecord& record, Version version) const;
   // Returns the option that lets `picket put` or `picket delete` repeat the write of `record`,
-  // kSupersededCondition, or "-" for a marker of a key that has no object.
+  // one of the two constants above, or "-" for a marker of a key that has no object.
   [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record) const;
 
  private:
   struct Row {
     Version version;
+    Version move_version;
     Version change_version;
     bool is_current_object = false;
   };

@@ -120,6 +120,23 @@ def test_repeated_writes_keep_newer_uploads(accident, versioning):
     cluster.run("stat", "photos/delete-never", expected_code=EXIT_NOT_FOUND)
 
 
+def test_later_tags_of_an_earlier_object_supersede_no_lost_upload(accident):
+    cluster, keys = accident.cluster, ("noncurrent", "tagged")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    for key in ("noncurrent", *keys):
+        cluster.put(f"photos/{key}", b"old")
+    oldest_id = cluster.run_json("versions", "photos/noncurrent")["versions"][-1]["version_id"]
+    with accident.lose_writes():
+        for key in keys:
+            cluster.put(f"photos/{key}", b"lost")
+    for target in (f"noncurrent?versionId={oldest_id}&tagging", "tagged?tagging"):
+        send_request(Gateway.from_cluster(cluster), "PUT", f"/photos/{target}",
+                     b"<Tagging><TagSet><Tag><Key>a</Key><Value>1</Value></Tag></TagSet></Tagging>")
+    rows = accident.save_copy()
+    assert [row["CONDITION"] for row in rows if row["PATH"] == "photos/tagged"] == ["retagged"]
+    assert accident.repeat_writes(rows) == {"photos/noncurrent": 0}
+
+
 def test_lost_destruction_of_null_versions_is_repeated(accident):
     cluster = accident.cluster
     for key in ("purged", "replaced", "uploaded-again"):
