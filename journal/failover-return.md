@@ -28,9 +28,8 @@ earlier point would count copies as the application's writes.
   site had destroyed by id. It now needs the same object below the second site's marker.
 - **Another store** has no order of versions that a failover could record, short of listing the whole bucket, and no conditional delete. The operator settles its pending keys.
 
-One wrong outcome remains. An upload is pending, perhaps only because a crash kept its row, and the second site destroys every version of that key.
-Nothing there differs from a key that never arrived, so the upload is copied. Naming all such keys would fail every return that has one unsent upload.
-The manual therefore has the operator repeat purges at the first site, as it does for any replication.
+Two wrong outcomes remained at first: a key that the second site had [purged](bugs/return-revived-a-purged-key.md), and
+[lifecycle rules that had changed](bugs/return-ignores-changed-lifecycle-rules.md). Each needed the servers to remember something.
 
 ## Tests
 

@@ -17,8 +17,10 @@
 - **Cost:** A change of tags overwrites that time, so a version that was tagged after `--time` needs `--allow-gaps` too. Telling them apart needs a new field in every row.
 - **Test:** `test_version_that_was_promoted_after_the_time_needs_allow_gaps`.
 
-## Open: `--delete-newer` has no gap check
+## `--delete-newer` had no gap check
 
-If the object that a key had at the time is destroyed, the remaining rows equal those of a key that had none. So the restore adds a marker, which destroys nothing.
-A fix needs each row to name its predecessor, which is a new format and would not cover existing rows. None was built.
-Expected failure: `test_delete_newer_keeps_a_key_whose_object_at_the_time_is_gone`.
+- **Found by:** A model that reviewed that fix.
+- **How it showed:** The object that a key had at the time was destroyed. The restore added a marker, and counted the key as restored.
+- **Cause:** The remaining rows equalled those of a key that had no object then.
+- **Fix:** A removal leaves a [trace](../removal-traces.md). The key fails if that, or a newer `null` version, may hide an object.
+- **Test:** `test_delete_newer_keeps_a_key_whose_object_at_the_time_is_gone`.

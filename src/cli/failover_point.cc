@@ -100,8 +100,13 @@ FailoverPoint fetch_failover_point(Session& session, const std::string& bucket) 
     const BucketId id = require_bucket_id(map, bucket);
     Result<std::vector<Version>> versions = fetch_last_versions(session.get_threaded_client(), map);
     if (versions.ok() || std::chrono::steady_clock::now() >= deadline) {
-      return {map.cluster_id, id, map.buckets.at(id).versioning != Versioning::kOff,
-              map.get_layout(), get_or_throw(std::move(versions))};
+      return {map.cluster_id,
+              id,
+              map.epoch,
+              map.feature_version,
+              map.buckets.at(id).versioning != Versioning::kOff,
+              map.get_layout(),
+              get_or_throw(std::move(versions))};
     }
     std::this_thread::sleep_for(kRetryDelay);
   }
@@ -116,6 +121,8 @@ void save_failover_point(const FailoverPoint& point, const std::string& path) {
   for (const Version version : point.last_versions) versions.push_back(format_version(version));
   const Json document{{"cluster_id", point.cluster_id},
                       {"bucket_id", to_number(point.bucket)},
+                      {"map_epoch", to_number(point.map_epoch)},
+                      {"feature_version", point.feature_version},
                       {"is_versioned", point.is_versioned},
                       {"split_count", point.layout.split_count},
                       {"last_versions", versions}};
@@ -130,6 +137,8 @@ FailoverPoint load_failover_point(const std::string& path) {
     const Json document = Json::parse(text);
     document.at("cluster_id").get_to(point.cluster_id);
     point.bucket = BucketId{document.at("bucket_id").get<uint64_t>()};
+    point.map_epoch = Epoch{document.at("map_epoch").get<uint64_t>()};
+    document.at("feature_version").get_to(point.feature_version);
     document.at("is_versioned").get_to(point.is_versioned);
     document.at("split_count").get_to(point.layout.split_count);
     for (const Json& version : document.at("last_versions")) {

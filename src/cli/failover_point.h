@@ -14,6 +14,8 @@ namespace picket {
 struct FailoverPoint {
   uint64_t cluster_id = 0;
   BucketId bucket{};
+  Epoch map_epoch{};
+  uint32_t feature_version = 0;
   bool is_versioned = false;  // Each later delete of a key adds a marker.
   GroupLayout layout;
   std::vector<Version> last_versions;  // By GroupLayout::get_index().

@@ -362,11 +362,14 @@ void apply_deletes(Session& session, const ReplicationArguments& arguments) {
       connect_to_destination(session, arguments.remote_config_path, state.remote_cluster_id());
   const std::string remote_bucket = parse_target(arguments.target).remote_bucket();
   ReturnOptions options = fetch_return_options(*remote_client, remote_bucket, std::move(failover));
+  options.source_expiry = fetch_expiry_history(
+      session.get_threaded_client(), require_bucket_id(session.fetch_map(), arguments.bucket));
   options.copies_missing_objects = arguments.copies_missing_objects;
   options.may_source_lack_writes =
       state.has_source_loss() || state.protection_epoch() != 0 || state.error() == kRebuildError;
-  UnsentChanges changes({session.get_client(), arguments.bucket},
-                        {BlockingClient(remote_client), remote_bucket}, std::move(options));
+  UnsentChanges changes({session.get_threaded_client(), session.get_client(), arguments.bucket},
+                        {*remote_client, BlockingClient(remote_client), remote_bucket},
+                        std::move(options));
   visit_pending_keys(session, id, [&](const auto& keys) { changes.apply_to_keys(keys); });
   const ReplicationStatus status = fetch_status(session, id);
   throw_if_failed(status.backlog.status());

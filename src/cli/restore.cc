@@ -7,6 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "cli/failover_point.h"
+#include "cli/removal_traces.h"
 #include "client/objects/gateway_metadata.h"
 
 namespace picket {
@@ -27,6 +29,7 @@ struct KeyHistory {
   std::optional<ObjectInfo> target;  // The newest version at the time, which may be a marker.
   Version next_version;              // Of the oldest object or marker after the time.
   bool has_newer_object = false;
+  bool has_newer_null_version = false;
   std::vector<Marker> newer_markers;  // Newest first. Incomplete if `has_newer_object`.
   // The progress of the key's job, which outlasts its attempts.
   bool has_removed_markers = false;
@@ -39,6 +42,7 @@ struct KeyHistory {
       return;
     }
     next_version = version.version;
+    has_newer_null_version = has_newer_null_version || version.version_id == kNullVersionId;
     if (!version.is_delete_marker) {
       has_newer_object = true;
     } else if (!has_newer_object) {
@@ -137,7 +141,8 @@ Task<Result<bool>> compare_bodies(ObjectReader& first, ObjectReader& second) {
 // Thread-safe.
 class Restorer {
  public:
-  Restorer(KeyJobPool& pool, const RestoreOptions& options) : pool_(pool), options_(options) {}
+  Restorer(KeyJobPool& pool, BucketId bucket, const RestoreOptions& options)
+      : pool_(pool), bucket_(bucket), options_(options) {}
   Restorer(const Restorer&) = delete;
   Restorer& operator=(const Restorer&) = delete;
   ~Restorer() { pool_.wait_for_jobs(); }
@@ -157,9 +162,11 @@ class Restorer {
   Task<Result<bool>> is_restored(ClientCore& core, const KeyHistory& history);
   Task<Status> write_copy(ClientCore& core, const KeyHistory& history);
   Task<Status> copy_target(ClientCore& core, KeyHistory& history);
+  Task<Status> check_absence(ClientCore& core, const KeyHistory& history);
   Task<Status> delete_latest(ClientCore& core, KeyHistory& history);
 
   KeyJobPool& pool_;
+  BucketId bucket_;
   const RestoreOptions& options_;
   std::mutex mutex_;
   RestoreCounts counts_;
@@ -342,8 +349,25 @@ Task<Status> Restorer::copy_target(ClientCore& core, KeyHistory& history) {
   co_return co_await count_new_version(core, history, status);
 }
 
+// The remaining versions show no object at the restore's time. Fails if a destroyed one may have
+// been current then. A write with the id "null" destroys its predecessor without a trace.
+Task<Status> Restorer::check_absence(ClientCore& core, const KeyHistory& history) {
+  if (options_.allows_gaps) co_return Status();
+  Completion<Result<KeyRemovals>> read;
+  read_key_removals(core, bucket_, history.latest.key, read.get_callback());
+  const Result<KeyRemovals> removals = co_await read;
+  if (!removals.ok()) co_return removals.status();
+  if (removals->current_until <= options_.time && !history.has_newer_null_version) {
+    co_return Status();
+  }
+  co_return Status(StatusCode::kConditionFailed,
+                   "it may have had an object at --time, which was destroyed; --allow-gaps "
+                   "deletes the newer one anyway");
+}
+
 Task<Status> Restorer::delete_latest(ClientCore& core, KeyHistory& history) {
-  Status status;
+  Status status = co_await check_absence(core, history);
+  if (!status.ok()) co_return status;
   if (!options_.is_dry_run) {
     Completion<Status> removal;
     core.remove(options_.scope.bucket, history.latest.key,
@@ -367,7 +391,7 @@ void Restorer::count_key(uint64_t RestoreCounts::* count) {
 }  // namespace
 
 RestoreCounts restore_objects(Session& session, KeyJobPool& pool, const RestoreOptions& options) {
-  Restorer restorer(pool, options);
+  Restorer restorer(pool, require_bucket_id(session.fetch_map(), options.scope.bucket), options);
   scan_groups(session, options.scope, options.jobs, [&](const GroupScan& scan_versions) {
     std::optional<KeyHistory> history;
     scan_versions([&](ObjectInfo& version) {

@@ -19,7 +19,7 @@ struct RestoreOptions {
   std::chrono::system_clock::time_point time;
   std::chrono::system_clock::time_point until;
   bool deletes_newer = false;
-  bool allows_gaps = false;  // Restores a version although the one that replaced it is gone.
+  bool allows_gaps = false;  // Acts although a destroyed version hides the state at `time`.
   bool is_dry_run = false;
   KeyJobOptions jobs;
 };

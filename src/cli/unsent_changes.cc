@@ -7,8 +7,8 @@
 
 #include "base/empty_key_version.h"
 #include "cli/output.h"
+#include "cli/removal_traces.h"
 #include "client/objects/gateway_metadata.h"
-#include "gateway/configuration/bucket_document.h"
 #include "gateway/protocol/digest.h"
 #include "gateway/replication/copy_attributes.h"
 
@@ -76,16 +76,6 @@ WriteOptions make_write_options(const ObjectInfo& info) {
   return options;
 }
 
-gateway::LifecycleRules fetch_lifecycle_rules(ThreadedClient& client, BucketId bucket) {
-  proto::AdminRequest request;
-  request.mutable_list_lifecycle_rules()->mutable_start_after_document()->set_bucket_id(
-      to_number(bucket));
-  const proto::AdminResult result = get_or_throw(client.run_command(request));
-  const auto& documents = result.documents().documents();
-  if (documents.empty() || documents[0].bucket_id() != to_number(bucket)) return {};
-  return gateway::parse_document(proto::DOCUMENT_LIFECYCLE, documents[0].text())->lifecycle_rules;
-}
-
 }  // namespace
 
 ReturnOptions fetch_return_options(ThreadedClient& destination, const std::string& bucket,
@@ -100,7 +90,15 @@ ReturnOptions fetch_return_options(ThreadedClient& destination, const std::strin
   }
   const bool is_versioned =
       point != nullptr ? point->is_versioned : map.buckets.at(id).versioning != Versioning::kOff;
-  return {std::move(failover), is_versioned, fetch_lifecycle_rules(destination, id)};
+  const Epoch epoch = point != nullptr ? point->map_epoch : Epoch{};
+  const bool has_records = (point != nullptr ? point->feature_version : map.feature_version) >=
+                               kRemovalTraceFeatureVersion &&
+                           std::ranges::none_of(map.groups, [&](const GroupRecord& group) {
+                             return !group.losses.empty() && group.losses.back().epoch > epoch;
+                           });
+  ExpiryHistory expiry = fetch_expiry_history(destination, id);
+  if (!has_records) expiry.complete_since = Epoch{UINT64_MAX};
+  return {std::move(failover), epoch, id, is_versioned && has_records, std::move(expiry)};
 }
 
 struct UnsentChanges::KeyState {
@@ -123,13 +121,6 @@ UnsentChanges::KeyState UnsentChanges::read_state(const CandidateKey& candidate)
           list_newest_versions(destination_, candidate.key)};
 }
 
-// Whether a lifecycle rule of the destination can add a marker to `key`, or remove its last one.
-bool UnsentChanges::may_expire(const std::string& key) const {
-  return std::ranges::any_of(options_.lifecycle_rules, [&](const gateway::LifecycleRule& rule) {
-    return key.starts_with(rule.prefix) && (rule.ages.object_days || rule.expires_sole_markers());
-  });
-}
-
 // Ignores the tags. An etag proves nothing, because the native API does not check it.
 bool UnsentChanges::has_same_content(const ObjectInfo& original, const ObjectInfo& copy) {
   const WriteOptions expected = make_write_options(original);
@@ -142,14 +133,16 @@ bool UnsentChanges::has_same_content(const ObjectInfo& original, const ObjectInf
 // An upload of the same bytes restarts the age for lifecycle rules, so an older copy lacks it.
 bool UnsentChanges::is_current_copy(const ObjectInfo& original, const ObjectInfo& copy) {
   return original.tags == copy.tags &&
-         (copy.modified_time >= original.modified_time || !may_expire(copy.key)) &&
+         (copy.modified_time >= original.modified_time ||
+          !options_.destination_expiry.has_rule(copy.key)) &&
          has_same_content(original, copy);
 }
 
 // The destination has added a marker since the failover. If that is the expiry of an older object,
 // it must not delete the source's.
 void UnsentChanges::require_client_delete(const KeyState& state) {
-  if (!may_expire(state.candidate.key)) return;
+  if (!options_.destination_expiry.may_have_expired(state.candidate.key, options_.failover_epoch))
+    return;
   const ObjectInfo* deleted = state.find_newest_object();
   if (deleted != nullptr && (get_write_order(options_.failover, deleted->key, deleted->version,
                                              deleted->modified_time) == WriteOrder::kAfter ||
@@ -159,6 +152,32 @@ void UnsentChanges::require_client_delete(const KeyState& state) {
   throw_undecided_error("the second site has deleted it, or only expired an older object");
 }
 
+// The source has no object. Its rules keep running after the failover, so an expiry there must not
+// delete an object that the destination's rules keep. A key's oldest event does not tell the two
+// apart, because it stands for the later ones.
+void UnsentChanges::require_source_delete(const KeyState& state) const {
+  const Epoch epoch = state.candidate.first_event.value_or(Version{}).epoch;
+  if (options_.source_expiry.may_have_expired(state.candidate.key, epoch,
+                                              options_.destination_expiry.rules)) {
+    throw_undecided_error(
+        "the first site has deleted it, or expired it by a rule that the second lacks");
+  }
+}
+
+// By a purge, by id or by ExpiredObjectDeleteMarker, at the destination and since the failover.
+bool UnsentChanges::may_have_lost_all_versions(const std::string& key) {
+  if (!options_.has_delete_records) return true;
+  const KeyRemovals removals = get_or_throw(wait_for_result<Result<KeyRemovals>>([&](auto done) {
+    destination_.threaded_client.post([&, done](ClientCore& core) {
+      read_key_removals(core, options_.destination_bucket, key, done);
+    });
+  }));
+  // A trace has no time for this, so it may follow any --failover-time.
+  return removals.last_emptying != Version{} &&
+         get_write_order(options_.failover, key, removals.last_emptying,
+                         std::chrono::system_clock::now()) != WriteOrder::kBefore;
+}
+
 // The destination has no object, and no marker since the failover. Returns false if it may have had
 // the source's object, and destroyed it.
 bool UnsentChanges::is_object_unsent(const KeyState& state) {
@@ -166,7 +185,7 @@ bool UnsentChanges::is_object_unsent(const KeyState& state) {
   if (!first_event || options_.may_source_lack_writes) return false;
   const ObjectInfo& original = *state.original;
   if (original.version >= *first_event) {
-    return !state.versions.empty() || (options_.is_versioned && !may_expire(original.key));
+    return !state.versions.empty() || !may_have_lost_all_versions(original.key);
   }
   // After an undelete, the destination still has the object below its marker.
   const ObjectInfo* deleted = state.find_newest_object();
@@ -197,6 +216,10 @@ UnsentChanges::Action UnsentChanges::choose_action(const KeyState& state) {
       return Action::kKeep;
     }
   }
+  if ((change_order != WriteOrder::kBefore || options_.may_source_lack_writes) &&
+      is_settled(state)) {
+    return Action::kKeep;
+  }
   if (change_order == WriteOrder::kUnknown) {
     throw_undecided_error(
         fmt::format("the second site wrote it within {} minutes of --failover-time",
@@ -212,7 +235,19 @@ UnsentChanges::Action UnsentChanges::choose_action(const KeyState& state) {
   if (copy != nullptr && options_.may_source_lack_writes) {
     throw_undecided_error("the first site may have lost the second site's object");
   }
-  return original ? Action::kCopy : Action::kDelete;
+  if (original) return Action::kCopy;
+  require_source_delete(state);
+  return Action::kDelete;
+}
+
+// Whether an operator has made an undecided key equal. Such a put has a later time, and `picket
+// put` gives it no etag.
+bool UnsentChanges::is_settled(const KeyState& state) {
+  const ObjectInfo* copy = state.find_current_object();
+  if (!state.original || copy == nullptr || state.original->tags != copy->tags) return false;
+  ObjectInfo original = *state.original;
+  if (original.etag.empty() || copy->etag.empty()) original.etag = gateway::get_copy_etag(*copy);
+  return has_same_content(original, *copy);
 }
 
 void UnsentChanges::copy_object(const KeyState& state) {

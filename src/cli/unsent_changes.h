@@ -9,26 +9,31 @@
 #include <mutex>
 #include <set>
 
+#include "cli/expiry_history.h"
 #include "cli/failover_point.h"
-#include "gateway/lifecycle/lifecycle_rules.h"
 
 namespace picket {
 
 struct SiteBucket {
-  BlockingClient client;
+  ThreadedClient& threaded_client;
+  BlockingClient client;  // It uses `threaded_client`.
   std::string name;
 };
 
 struct ReturnOptions {
   Failover failover;
-  bool is_versioned = false;                // The destination, ever since the failover.
-  gateway::LifecycleRules lifecycle_rules;  // The destination's.
+  Epoch failover_epoch{};  // At the destination. It is 0 for a time.
+  BucketId destination_bucket{};
+  // Since the failover, each delete at the destination has left a marker or a trace (V9).
+  bool has_delete_records = false;
+  ExpiryHistory destination_expiry;
+  ExpiryHistory source_expiry;
   bool may_source_lack_writes = false;
   // Copies an object even if the destination may have deleted it without a marker.
   bool copies_missing_objects = false;
 };
 
-// Sets the first three fields. Throws StatusError, also for the point of another bucket.
+// Sets the fields before `source_expiry`. Throws StatusError, also for the point of another bucket.
 ReturnOptions fetch_return_options(ThreadedClient& destination, const std::string& bucket,
                                    Failover failover);
 
@@ -69,9 +74,11 @@ class UnsentChanges {
   // These throw StatusError with kInvalidArgument for a key that they cannot decide.
   Action choose_action(const KeyState& state);
   void require_client_delete(const KeyState& state);
+  void require_source_delete(const KeyState& state) const;
 
   bool is_object_unsent(const KeyState& state);
-  [[nodiscard]] bool may_expire(const std::string& key) const;
+  bool may_have_lost_all_versions(const std::string& key);
+  bool is_settled(const KeyState& state);
   bool has_same_content(const ObjectInfo& original, const ObjectInfo& copy);
   bool is_current_copy(const ObjectInfo& original, const ObjectInfo& copy);
   void copy_object(const KeyState& state);

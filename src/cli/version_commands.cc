@@ -259,7 +259,7 @@ void add_version_commands(Command& program, Command& bucket, Session& session) {
       .add("--delete-newer", arguments->deletes_newer,
            "Also delete the objects whose key had none at that time")
       .add("--allow-gaps", arguments->allows_gaps,
-           "Also restore a version whose successor was removed, and may predate that time");
+           "Also change a key whose state at that time a destroyed version may hide");
   add_job_options(restore, *arguments);
   restore.set_action(bind(restore_versions));
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/empty_key_version.h"
+#include "base/removal_trace.h"
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "base/version_state.h"
@@ -106,6 +107,22 @@ void fill_version_change(const proto::WriteRequest& request, const VersionPositi
   change.set_changes_current(target.record.is_current() || current.has_value());
   change.set_current_epoch(to_number(current.value_or(Version{}).epoch));
   change.set_current_sequence(current.value_or(Version{}).sequence);
+}
+
+void add_removal_trace(const VersionPosition& target, GroupLayout layout, proto::LogEntry& entry) {
+  const proto::VersionState& state = entry.object().version_state();
+  if (entry.type() != proto::ENTRY_REMOVE_VERSION ||
+      (state.is_delete_marker() && !target.is_only_version)) {
+    return;
+  }
+  proto::RemovalTrace& trace = *entry.mutable_version_change()->mutable_trace();
+  trace.set_placement_hash(find_trace_slot(layout, entry.object().key()));
+  trace.set_empties_key(target.is_only_version);
+  if (state.is_delete_marker()) return;
+  // The object has not been current since any of the newer versions was written.
+  proto::Attributes newest;
+  const bool is_replaced = !target.is_newest && newest.ParseFromString(target.newest_attributes);
+  trace.set_current_until_us(is_replaced ? newest.modified_time_us() : state.change_time_us());
 }
 
 }  // namespace picket

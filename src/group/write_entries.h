@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/group_layout.h"
 #include "proto/client.pb.h"
 #include "store/store.h"
 
@@ -26,5 +27,7 @@ void fill_delete(const proto::WriteRequest& request, Versioning versioning, prot
 // For a write with a history key.
 void fill_version_change(const proto::WriteRequest& request, const VersionPosition& target,
                          std::chrono::system_clock::time_point time, proto::LogEntry& entry);
+// V9: for an entry of fill_version_change(). It changes only one that removes `target`.
+void add_removal_trace(const VersionPosition& target, GroupLayout layout, proto::LogEntry& entry);
 
 }  // namespace picket

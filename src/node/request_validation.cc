@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/outbox_key.h"
+#include "base/removal_trace.h"
 #include "base/storage_key.h"
 #include "base/version_state.h"
 
@@ -12,14 +13,14 @@ constexpr std::string_view kInvalidKey = "the storage key is malformed or too lo
 
 bool is_derived_row_key(std::string_view key) {
   return key.starts_with(to_number(KeySpace::kHistory)) || is_outbox_prefix(key) ||
-         key.starts_with(to_number(KeySpace::kNullPointer));
+         key.starts_with(to_number(KeySpace::kNullPointer)) || is_trace_key(key);
 }
 
 std::string_view find_version_error(const proto::WriteRequest& write) {
   const proto::ObjectRecord& object = write.object();
   const KeySpace space = get_key_space(object.key());
-  if (space == KeySpace::kNullPointer || is_derived_row_key(write.consumed_key()) ||
-      is_derived_row_key(write.required().key())) {
+  if (space == KeySpace::kNullPointer || is_trace_key(object.key()) ||
+      is_derived_row_key(write.consumed_key()) || is_derived_row_key(write.required().key())) {
     return "the write names a row that only nodes maintain";
   }
   if (object.version_state().tags().size() > kMaxEncodedTagBytes) return "the tags exceed 16 KiB";

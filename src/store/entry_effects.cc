@@ -1,6 +1,7 @@
 #include "store/entry_effects.h"
 
 #include "base/checksum.h"
+#include "base/removal_trace.h"
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "store/index/index_rows.h"
@@ -72,6 +73,17 @@ void set_tags(const proto::LogEntry& entry, std::string_view storage_key, RowEdi
   rows.set_row(storage_key, std::move(row));
 }
 
+void update_trace_row(const proto::LogEntry& entry, RowEditor& rows) {
+  const proto::RemovalTrace& trace = entry.version_change().trace();
+  const std::string key = make_trace_key(trace.placement_hash());
+  ObjectRow row = make_empty_row(get_version(entry.object()));
+  proto::VersionState& state = *row.mutable_version_state();
+  if (const RowEditor::Row& previous = rows.get_row(key)) state = previous->version_state();
+  state.set_change_time_us(std::max(state.change_time_us(), trace.current_until_us()));
+  if (trace.empties_key()) set_move_version(row, get_version(entry.object()));
+  rows.set_row(key, std::move(row));
+}
+
 Versioning get_versioning(const proto::LogEntry& entry) {
   if (entry.object().version_state().is_versioned()) return Versioning::kEnabled;
   return entry.replaces_null_version() ? Versioning::kSuspended : Versioning::kOff;
@@ -125,6 +137,7 @@ void change_version(const proto::LogEntry& entry, RowEditor& rows) {
   if (entry.type() == proto::ENTRY_SET_TAGS) {
     return set_tags(entry, is_current ? key : make_history_key(key, version), rows);
   }
+  if (change.has_trace()) update_trace_row(entry, rows);
   if (is_current) {
     reclaim_chunks(key, *current, rows);
     rows.set_row(key, std::nullopt);
@@ -165,10 +178,11 @@ void change_coding(const proto::CodingChange& change, const proto::CodingChange:
 }
 
 bool is_derived_key(std::string_view storage_key) {
-  return !storage_key.empty() && (get_key_space(storage_key) == KeySpace::kReclaim ||
-                                  get_key_space(storage_key) == KeySpace::kOutbox ||
-                                  get_key_space(storage_key) == KeySpace::kHistory ||
-                                  get_key_space(storage_key) == KeySpace::kNullPointer);
+  return !storage_key.empty() &&
+         (get_key_space(storage_key) == KeySpace::kReclaim ||
+          get_key_space(storage_key) == KeySpace::kOutbox ||
+          get_key_space(storage_key) == KeySpace::kHistory ||
+          get_key_space(storage_key) == KeySpace::kNullPointer || is_trace_key(storage_key));
 }
 
 }  // namespace picket

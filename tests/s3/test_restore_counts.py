@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import EXIT_CONDITION_FAILED, PICKET, TIMEOUT_S, wait_until
-from known_issues import check_promise, mark_known_issue
 from s3_harness import start_small_cluster
 from test_restore import get_time, list_versions, read_bodies, restore
 
@@ -58,7 +57,7 @@ def test_suspension_during_a_restore_destroys_no_version(start_cluster, method, 
     time = get_time() if method == "PUT" else empty_time
     write_keys(gateway, "PUT", KEYS, b"bad")
     versions = list_versions(cluster, "bucket")
-    with pause_restore(cluster, time, "--delete-newer") as counts:
+    with pause_restore(cluster, time, "--delete-newer", "--allow-gaps") as counts:
         set_versioning(cluster, "bucket", "suspend")
     for key in KEYS:
         assert gateway.send_request("GET", f"/bucket/{key}?versionId=null").body == b"null"
@@ -139,15 +138,29 @@ def test_version_that_was_promoted_after_the_time_needs_allow_gaps(s3_cluster, s
     assert restore(s3_cluster, bucket, time, "--allow-gaps") == {"undeleted": 1}
 
 
-@mark_known_issue("nothing records that a marker, or a key without one, had a removed successor")
 def test_delete_newer_keeps_a_key_whose_object_at_the_time_is_gone(s3_cluster, s3, bucket):
+    def put_object(key, body=b"old"):
+        return s3.put_object(Bucket=bucket, Key=key, Body=body).get("VersionId")
+
+    put_object("null")
     set_versioning(s3_cluster, bucket, "enable")
-    version_id = s3.put_object(Bucket=bucket, Key="key", Body=b"at the time")["VersionId"]
+    ids = {key: put_object(key) for key in ("destroyed", "purged", "deleted-earlier")}
+    s3.delete_object(Bucket=bucket, Key="deleted-earlier")
     time = get_time()
-    s3.put_object(Bucket=bucket, Key="key", Body=b"newer")
-    s3.delete_object(Bucket=bucket, Key="key", VersionId=version_id)
-    s3_cluster.run("restore", bucket, "--time", time, "--delete-newer", expected_code=None)
-    check_promise(read_bodies(s3_cluster, bucket) == {"key": b"newer"}, "the key was deleted")
+    s3.delete_object(Bucket=bucket, Key="deleted-earlier", VersionId=ids["deleted-earlier"])
+    s3_cluster.run("purge", f"{bucket}/purged")
+    for key in ("destroyed", "purged", "deleted-earlier", "added"):
+        put_object(key, b"newer")
+    s3.delete_object(Bucket=bucket, Key="destroyed", VersionId=ids["destroyed"])
+    set_versioning(s3_cluster, bucket, "suspend")
+    put_object("null", b"newer")
+    set_versioning(s3_cluster, bucket, "enable")
+    s3_cluster.run("restore", bucket, "--time", time, "--delete-newer",
+                   expected_code=EXIT_CONDITION_FAILED)
+    kept_keys = ("destroyed", "null", "purged")
+    assert read_bodies(s3_cluster, bucket) == dict.fromkeys(kept_keys, b"newer")
+    assert restore(s3_cluster, bucket, time, "--delete-newer", "--allow-gaps") == {
+        "deleted": 3, "unchanged": 2}
 
 
 def test_tags_and_undeletes_after_until_stay(s3_cluster, s3, bucket):

@@ -10,7 +10,6 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from harness import EXIT_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, wait_until
-from known_issues import check_promise, mark_known_issue
 from replication_harness import SOURCE_SETTINGS, Replication, accept_losses, list_keys
 from s3_harness import MIB, Gateway, create_key, make_bytes, read_metrics
 
@@ -66,18 +65,19 @@ class Failover(Replication):
 
 @pytest.fixture
 def start_failover(clients, start_cluster, s3_cluster, bucket, tmp_path):
-    def start(destination=s3_cluster, is_versioned=True, **settings):
+    def start(destination=s3_cluster, is_versioned=True, name=bucket, **settings):
         source = start_cluster(nodes=3, monitors=1, groups=2,
                                settings={**SOURCE_SETTINGS, "feed_recheck_delay_ms": 20000,
                                          **settings})
-        return Failover(source, destination, f"{bucket}-failover", tmp_path, is_versioned)
+        return Failover(source, destination, f"{name}-failover", tmp_path, is_versioned)
 
     return start
 
 
 def put_expiry_rule(s3, bucket, prefix, days):
     s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": [
-        {"Status": "Enabled", "Filter": {"Prefix": prefix}, "Expiration": {"Days": days}}]})
+        {"ID": "expiry", "Status": "Enabled", "Filter": {"Prefix": prefix},
+         "Expiration": {"Days": days}}]})
 
 
 @dataclass(frozen=True)
@@ -152,6 +152,7 @@ class History:
     first_actions: list
     second_actions: list
     has_second_write: bool  # The newest version at the second site is from after the failover.
+    has_second_versions: bool
 
     def list_outcomes(self, is_versioned, has_gap):
         """Returns those allowed among the first site's state, the second's, and a failure."""
@@ -167,6 +168,8 @@ class History:
                               and get_body(self.first) == get_body(self.second))
             return {"second" if has_later_tags else "undecided"}
         if not is_versioned or get_body(self.first) == get_body(self.base):
+            return {"undecided"}
+        if self.second_actions and not self.has_second_versions:
             return {"undecided"}
         is_new_upload = self.first.body.startswith(b"first")
         return {"first"} if is_new_upload and not has_gap else {"first", "undecided"}
@@ -188,7 +191,9 @@ def fill_backlog(failover):
     (True, True, True, 3)])
 def test_random_histories_end_as_the_model_allows(start_failover, is_source_versioned,
                                                   is_destination_versioned, has_gap, seed):
-    failover = start_failover(is_versioned=is_destination_versioned, **SHORT_DAY_SETTINGS,
+    # The bucket's name determines which keys share a trace of their destroyed versions.
+    failover = start_failover(is_versioned=is_destination_versioned, name=f"histories-{seed}",
+                              **SHORT_DAY_SETTINGS,
                               **({"feed_max_bytes": 64 << 10} if has_gap else {}))
     bucket = failover.bucket
     if is_source_versioned:
@@ -206,6 +211,7 @@ def test_random_histories_end_as_the_model_allows(start_failover, is_source_vers
     put_expiry_rule(failover.s3, bucket, "expiring/", 1)
     wait_until(lambda: list_keys(failover.s3, bucket)[0].startswith("kept/"), "the objects expire")
     failover.mark_failover()
+    put_expiry_rule(failover.remote, bucket, "expiring/", 1)
     second_actions = map_keys(lambda key: second.run_history(key, f"second {seed} {key}"), keys)
 
     def read_history(key):
@@ -214,7 +220,7 @@ def test_random_histories_end_as_the_model_allows(start_failover, is_source_vers
                      or bool(current and current.body.startswith(b"second")))
         expiry = ["expire"] * key.startswith("expiring/")
         return History(bases[key], first.read_current(key), current, first_actions[key] + expiry,
-                       second_actions[key], has_write)
+                       second_actions[key], has_write, bool(second.list_versions(key)))
 
     histories, outcome_counts = map_keys(read_history, keys), collections.Counter()
     undecided_keys = failover.apply_changes()
@@ -306,7 +312,7 @@ def test_lifecycle_rule_of_the_second_site_deletes_no_unsent_upload(start_failov
     put_expiry_rule(failover.remote, failover.bucket, "tmp/", 30)
     for key in failover.list_remote_keys():
         failover.remote.delete_object(Bucket=failover.bucket, Key=key)
-    assert failover.apply_changes() == {"tmp/added", "tmp/replaced"}
+    assert failover.apply_changes() == {"tmp/replaced"}
     assert failover.apply_changes("--copy-missing") == {"tmp/replaced"}
     assert failover.read_remote_bodies() == {"tmp/added": b"first"}
 
@@ -374,19 +380,22 @@ def test_objects_that_the_second_site_has_lost_are_named(start_failover, start_c
     assert failover.read_remote_bodies() == {"key": b"image"}
 
 
-@mark_known_issue("an expiry at the first site counts as a delete from before the failover")
-def test_rule_that_only_the_first_site_still_has_deletes_nothing(start_failover):
+def test_rule_that_only_the_first_site_has_or_had_deletes_nothing(start_failover):
     failover = start_failover(**SHORT_DAY_SETTINGS)
-    failover.put_object("tmp/a")
+    for key in ("tmp/a", "deleted"):
+        failover.put_object(key)
     failover.stop_deliveries()
+    failover.delete_object("deleted")
     failover.mark_failover()
     put_expiry_rule(failover.s3, failover.bucket, "tmp/", 1)
     wait_until(lambda: not list_keys(failover.s3, failover.bucket), "the object expires")
-    failover.apply_changes()
-    check_promise(failover.list_remote_keys() == ["tmp/a"], "the live object was deleted")
+    put_expiry_rule(failover.remote, failover.bucket, "tmp/", 30)
+    assert failover.apply_changes() == {"tmp/a"}
+    failover.s3.delete_bucket_lifecycle(Bucket=failover.bucket)
+    assert failover.apply_changes() == {"tmp/a"}
+    assert failover.list_remote_keys() == ["tmp/a"]
 
 
-@mark_known_issue("the command knows only the second site's present lifecycle rules")
 def test_expiry_by_a_removed_rule_deletes_no_unsent_upload(start_failover, start_cluster):
     destination = start_cluster(nodes=3, monitors=1, groups=1, settings=SHORT_DAY_SETTINGS)
     failover = start_failover(destination=destination)
@@ -397,7 +406,64 @@ def test_expiry_by_a_removed_rule_deletes_no_unsent_upload(start_failover, start
     put_expiry_rule(failover.remote, failover.bucket, "tmp/", 1)
     wait_until(lambda: not failover.list_remote_keys(), "the older object expires")
     failover.remote.delete_bucket_lifecycle(Bucket=failover.bucket)
-    check_promise(failover.apply_changes() or failover.list_remote_keys(), "the upload is dropped")
+    assert failover.apply_changes() == {"tmp/a"}
+    put_expiry_rule(failover.remote, failover.bucket, "other/", 1)
+    assert failover.apply_changes() == {"tmp/a"}
+
+
+def test_rules_that_changed_before_the_failover_leave_no_key_undecided(start_failover):
+    failover = start_failover()
+    failover.put_object("key")
+    failover.stop_deliveries()
+    failover.put_object("key", b"first")
+    for prefix in ("", "tmp/"):
+        put_expiry_rule(failover.remote, failover.bucket, prefix, 30)
+    failover.mark_failover()
+    put_expiry_rule(failover.remote, failover.bucket, "tmp/", 30)
+    failover.remote.delete_object(Bucket=failover.bucket, Key="key")
+    assert not failover.apply_changes()
+    assert not failover.list_remote_keys()
+
+
+def test_marker_that_a_removed_rule_has_expired_revives_nothing(start_failover, start_cluster):
+    destination = start_cluster(nodes=3, monitors=1, groups=1, settings=SHORT_DAY_SETTINGS)
+    failover = start_failover(destination=destination)
+    remote, bucket = failover.remote, failover.bucket
+    failover.stop_deliveries()
+    failover.put_object("key")
+    failover.mark_failover()
+    remote.delete_object(Bucket=bucket, Key="key")
+    remote.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": [
+        {"Status": "Enabled", "Filter": {}, "Expiration": {"ExpiredObjectDeleteMarker": True}}]})
+    wait_until(lambda: "DeleteMarkers" not in remote.list_object_versions(Bucket=bucket),
+               "the marker expires")
+    remote.delete_bucket_lifecycle(Bucket=bucket)
+    assert failover.apply_changes() == {"key"}
+    assert not failover.list_remote_keys()
+
+
+def test_undecided_keys_are_settled_by_equal_objects_at_the_first_site(start_failover):
+    failover = start_failover()
+    remote, bucket, keys = failover.remote, failover.bucket, ("native", "s3")
+
+    def put_objects(body):
+        failover.cluster.put(f"{bucket}/native", body)
+        failover.put_object("s3", body)
+
+    put_objects(b"image")
+    failover.stop_deliveries()
+    for key in keys:
+        failover.delete_object(key)
+    failover.mark_failover()
+    put_expiry_rule(remote, bucket, "", 3650)
+    for key in keys:
+        marker_id = remote.delete_object(Bucket=bucket, Key=key)["VersionId"]
+        remote.delete_object(Bucket=bucket, Key=key, VersionId=marker_id)
+    assert failover.apply_changes() == set(keys)
+    put_objects(b"other")
+    assert failover.apply_changes() == set(keys)
+    put_objects(b"image")
+    assert not failover.apply_changes()
 
 
 def test_source_that_may_lack_objects_destroys_no_copy(start_failover):
@@ -434,16 +500,21 @@ def test_empty_source_with_a_gap_deletes_nothing(start_failover):
     assert failover.list_remote_keys() == ["extra"]
 
 
-@mark_known_issue("a key that the second site has purged looks like one that never arrived")
-def test_purge_at_the_second_site_covers_an_unsent_upload(start_failover):
-    failover = start_failover()
-    failover.put_object("key")
+def test_purge_at_the_second_site_covers_an_unsent_upload(start_failover, start_cluster):
+    destination = start_cluster(nodes=3, monitors=1, groups=3)
+    failover = start_failover(destination)
+    for key in ("purged", "purged-earlier"):
+        failover.put_object(key)
     failover.stop_deliveries()
-    failover.put_object("key", b"unsent")
+    destination.run("purge", f"{failover.bucket}/purged-earlier")
+    for key in ("purged", "purged-earlier", "rewritten", "added"):
+        failover.put_object(key, b"unsent")
     failover.mark_failover()
-    failover.destination.run("purge", f"{failover.bucket}/key")
-    failover.apply_changes()
-    check_promise(not failover.list_remote_keys(), "the purged key has an object again")
+    failover.remote.put_object(Bucket=failover.bucket, Key="rewritten", Body=b"second")
+    destination.run("purge", f"{failover.bucket}/", "--all")
+    destination.run("split", "--groups", 8, "--force")
+    assert failover.apply_changes() == {"purged", "rewritten"}
+    assert failover.list_remote_keys() == ["added", "purged-earlier"]
 
 
 def test_wrong_arguments_change_nothing(start_failover, bucket):

@@ -71,6 +71,13 @@ bool is_change_outdated(const MonitorTables& tables, const DocumentKey& key, uin
           !PICKET_WEAKENED("block_change_ignores_policy"));
 }
 
+// `document` follows `stored`.
+uint64_t get_replacement_epoch(const proto::BucketDocument& stored,
+                               const proto::BucketDocument& document) {
+  return stored.text().empty() || stored.text() == document.text() ? stored.replacement_epoch()
+                                                                   : document.epoch();
+}
+
 std::string describe_change(const proto::DocumentChange& change, const std::string& bucket) {
   const proto::BucketDocument& document = change.document();
   const bool is_deleted =
@@ -103,7 +110,8 @@ void list_documents(const MonitorTables& tables, const proto::ConfigurationQuery
                          : tables.documents.begin();
   size_t byte_count = 0;
   for (const auto& [key, document] : std::ranges::subrange(first, tables.documents.end())) {
-    if (document.text().empty() || !is_listed(key)) continue;
+    if ((document.text().empty() && !query.includes_deleted_documents()) || !is_listed(key))
+      continue;
     if (is_paged && byte_count >= kConfigurationPageBytes) return list.set_has_more_documents(true);
     proto::BucketDocument& entry = *list.add_documents();
     entry.set_bucket_id(document.bucket_id());
@@ -116,6 +124,7 @@ void list_documents(const MonitorTables& tables, const proto::ConfigurationQuery
     if (document.epoch() > query.known_epoch()) {
       entry.set_text(document.text());
       *entry.mutable_age_origins() = document.age_origins();
+      entry.set_replacement_epoch(document.replacement_epoch());
       entry.set_epoch_before_suspension(document.epoch_before_suspension());
     }
     byte_count += entry.ByteSizeLong();
@@ -164,6 +173,7 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
   if (document.is_suspended())
     event += "; suspended, because a client may have written that object";
   document.set_epoch(to_number(view.get_draft().get_next_epoch()));
+  document.set_replacement_epoch(is_stored ? get_replacement_epoch(stored->second, document) : 0);
   view.get_draft().put_document(document);
   apply_public_access_block(view.get_draft(), key.first);
   view.get_draft().add_event(event);
@@ -214,6 +224,7 @@ std::string suspend_documents(MonitorTables& tables, Epoch epoch) {
       document.set_epoch_before_suspension(document.epoch());
     }
     document.set_epoch(to_number(epoch));
+    document.set_replacement_epoch(to_number(epoch));
     ++count;
   }
   if (count == 0) return "";

@@ -1,5 +1,7 @@
 #include "store/read/version_finder.h"
 
+#include <utility>
+
 namespace picket {
 namespace {
 
@@ -44,13 +46,15 @@ Result<std::optional<VersionRow>> find_latest_history_row(IndexReader& snapshot,
   return latest;
 }
 
-// The result has no record. The history of `history_key` follows a current row if `has_current`.
+// The result has no record. `current` is the current row of `history_key`.
 Result<VersionPosition> scan_history(IndexReader& snapshot, TableId table,
-                                     std::string_view history_key, bool has_current,
+                                     std::string_view history_key,
+                                     const std::optional<VersionRow>& current,
                                      const proto::ObjectRecord& record, uint32_t max_newer_count) {
   const Version version = get_version(record);
-  VersionPosition position{.is_newest = record.is_current() || !has_current,
-                           .is_only_version = record.is_current() || !has_current};
+  VersionPosition position{.is_newest = record.is_current() || !current,
+                           .is_only_version = record.is_current() || !current};
+  if (current && !record.is_current()) position.newest_attributes = current->row.attributes();
   history_key.remove_suffix(kHistorySuffixBytes - 1);
   Status status = scan_rows<ObjectRow>(
       snapshot, make_row_range(RowKind::kObject, table, {}, history_key),
@@ -59,7 +63,8 @@ Result<VersionPosition> scan_history(IndexReader& snapshot, TableId table,
         if (get_version(row) == version) return position.is_newest;
         position.is_only_version = false;
         if (get_version(row) > version) {
-          position.is_newest = false;
+          if (std::exchange(position.is_newest, false))
+            position.newest_attributes = row.attributes();
           position.newer_count += is_object ? 1 : 0;
           return position.newer_count < max_newer_count;
         }
@@ -108,7 +113,7 @@ Result<std::optional<VersionPosition>> find_version_position(IndexReader& snapsh
   if (!current.ok()) return current.status();
   proto::ObjectRecord record = make_version_record(found->row_key, found->row);
   Result<VersionPosition> position =
-      scan_history(snapshot, table, history_key, current->has_value(), record, max_newer_count);
+      scan_history(snapshot, table, history_key, *current, record, max_newer_count);
   if (!position.ok()) return position.status();
   position->record = std::move(record);
   return std::optional(*std::move(position));

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/numbers.h"
+#include "base/removal_trace.h"
 #include "base/storage_key.h"
 #include "base/versioning_record.h"
 #include "client/objects/upload.h"
@@ -127,7 +128,7 @@ size_t ClusterTest::count_internal_records() {
     for (const proto::ObjectRecord& record : page->records) keys.push_back(record.key());
   }
   return std::ranges::count_if(keys, [&](const std::string& key) {
-    if (parse_versioning_record_key(key)) return false;
+    if (parse_versioning_record_key(key) || is_trace_key(key)) return false;
     if (get_key_space(key) != KeySpace::kPart) return true;
     if (key[kStorageKeyPrefixBytes] != kExplicitPlacementByte) return true;
     const std::string upload_id = key.substr(kStorageKeyPrefixBytes + 9, kUploadIdBytes);

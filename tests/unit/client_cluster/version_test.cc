@@ -1,4 +1,5 @@
 // Versions and tags through the client library, without faults.
+#include "base/removal_trace.h"
 #include "base/storage_key.h"
 #include "client/objects/object_reader.h"
 #include "client/records/dispatcher.h"
@@ -144,7 +145,8 @@ TEST_F(VersionTest, SuspensionKeepsOneNullVersion) {
     const auto page = run_call<Result<RecordPage>>(world, [&](auto done) {
       cluster.get_primary(GroupId{group}).get_store().scan({.groups = {GroupId{group}}}, done);
     });
-    EXPECT_THAT(page->records, IsEmpty());
+    for (const auto& record : page->records)
+      EXPECT_TRUE(is_trace_key(record.key())) << record.key();
   }
 }
 
