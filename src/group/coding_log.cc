@@ -71,10 +71,10 @@ bool CodingLog::is_clean_at(uint64_t sequence) const {
          std::ranges::all_of(record.members, is_complete);
 }
 
-uint64_t CodingLog::get_available_bytes() const {
+uint64_t CodingLog::get_headroom_bytes() const {
   uint64_t bytes = UINT64_MAX;
   for (const Member member : list_replicas(replica_.get_record())) {
-    bytes = std::min(bytes, environment_.gauges.get_available_bytes(member.node));
+    bytes = std::min(bytes, environment_.gauges.get_headroom_bytes(member.node));
   }
   return bytes;
 }

@@ -28,8 +28,8 @@ class CodingLog {
   // Whether the group is not being moved, and its three members have applied the entry `sequence`
   // and hold every body that they should (E8).
   [[nodiscard]] bool is_clean_at(uint64_t sequence) const;
-  // The least free space of a member.
-  [[nodiscard]] uint64_t get_available_bytes() const;
+  // The least space that a member has left below kMaxFill.
+  [[nodiscard]] uint64_t get_headroom_bytes() const;
 
  private:
   [[nodiscard]] const Replicator::Follower* find_follower(Member member) const;

@@ -25,6 +25,9 @@ class Gauges {
   [[nodiscard]] virtual uint64_t get_queued_bytes() const = 0;
   // The free space of this node, or what a peer last reported; unlimited if it has not.
   [[nodiscard]] virtual uint64_t get_available_bytes(NodeId node) const = 0;
+  // The part of it below kMaxFill.
+  [[nodiscard]] virtual uint64_t get_headroom_bytes(NodeId node) const = 0;
+  [[nodiscard]] virtual bool has_index_headroom() const = 0;    // As in Store.
   [[nodiscard]] virtual bool is_index_space_short() const = 0;  // As in Store.
   // The bytes on this node that count towards feed_max_bytes.
   [[nodiscard]] virtual uint64_t get_outbox_bytes(SubscriptionId subscription) const = 0;
@@ -66,10 +69,14 @@ struct Environment {
   Gauges& gauges;
   TimePoint boot_time;
 
-  // Reservations hold these three.
+  // Reservations hold these six.
   std::map<NodeId, PeerWindow> peer_windows;
   uint64_t uncommitted_bytes = 0;  // Of the groups that this node is primary for.
   uint64_t snapshot_transfer_count = 0;
+  uint64_t queued_entry_bytes =
+      0;  // The memory of the entries that are not durable, without bodies.
+  uint64_t replica_count = 0;
+  uint64_t retained_entry_count = 0;  // The applied entries in all logs.
   Ticket last_ticket{};
   GroupCounters counters;
   KeyStamps key_stamps;

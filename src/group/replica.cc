@@ -201,7 +201,7 @@ void Replica::update_archive(uint64_t replicated_sequence, uint64_t trim_sequenc
                           !needs_snapshot_ &&
                           applied_sequence - start_sequence.value_or(base_sequence) <
                               environment_.settings.log_archive_entries &&
-                          environment_.gauges.get_available_bytes(environment_.self.node) > 0;
+                          environment_.gauges.has_index_headroom();
   if (start_sequence && !(is_needed && is_allowed)) return output_.stop_archive(group_);
   if (start_sequence || !is_allowed) return;
   std::vector<proto::LogEntry> entries;

@@ -65,6 +65,13 @@ class GroupDriver final : public Output, public Gauges {
   }
   [[nodiscard]] uint64_t get_queued_bytes() const override;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const override;
+  [[nodiscard]] uint64_t get_headroom_bytes(NodeId node) const override {
+    return node == context_.self.node ? context_.store.get_headroom_bytes()
+                                      : watcher_.get_headroom_bytes(node);
+  }
+  [[nodiscard]] bool has_index_headroom() const override {
+    return context_.store.has_index_headroom();
+  }
   [[nodiscard]] bool is_index_space_short() const override {
     return context_.store.is_index_space_short();
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/numbers.h"
+
 namespace picket {
 namespace {
 
@@ -143,6 +145,8 @@ void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& env
   message.set_wall_time_s(
       std::chrono::ceil<std::chrono::seconds>(wall_time).time_since_epoch().count());
   message.set_available_bytes(store_.get_available_bytes());
+  message.set_reserved_bytes(
+      subtract_saturating(message.available_bytes(), store_.get_headroom_bytes()));
   message.set_has_hung_disk(has_hung_disk_);
   runtime_.send(make_endpoint(peer.node), lane, envelope, bodies);
 }

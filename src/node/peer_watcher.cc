@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -90,6 +91,11 @@ uint64_t PeerWatcher::get_available_bytes(NodeId node) const {
   return found == peers_.end() ? UINT64_MAX : found->second.available_bytes;
 }
 
+uint64_t PeerWatcher::get_headroom_bytes(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found == peers_.end() ? UINT64_MAX : found->second.headroom_bytes;
+}
+
 bool PeerWatcher::is_suspect(NodeId node) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.is_suspect;
@@ -104,6 +110,7 @@ void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, T
   peer->heard_time = now;
   peer->was_ever_heard = true;
   peer->available_bytes = message.available_bytes();
+  peer->headroom_bytes = subtract_saturating(message.available_bytes(), message.reserved_bytes());
   peer->has_hung_disk = message.has_hung_disk();
   set_flag(peer->is_suspect, false);
 }

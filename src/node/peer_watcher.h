@@ -32,6 +32,7 @@ class PeerWatcher {
   // The peers that are up and have missed no heartbeat, in the order of their ids.
   [[nodiscard]] std::vector<NodeId> list_responsive_peers() const;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const;
+  [[nodiscard]] uint64_t get_headroom_bytes(NodeId node) const;
   [[nodiscard]] bool is_suspect(NodeId node) const;
   [[nodiscard]] uint64_t get_probe_count() const { return probe_count_; }
 
@@ -64,6 +65,7 @@ class PeerWatcher {
     bool is_stalled = false;
     bool has_hung_disk = false;
     uint64_t available_bytes = UINT64_MAX;
+    uint64_t headroom_bytes = UINT64_MAX;
     std::optional<TimePoint> hedge_time;  // Of a hedged read that no message has followed.
     std::optional<TimePoint> probe_time;  // Of a probe that no message has followed.
     TimePoint next_probe_time;

@@ -68,12 +68,19 @@ void LogArchive::read_page(GroupId group, uint64_t sequence, Store::Done<Archive
       });
 }
 
-// On a full disk, the index's journal is reserved for deletes.
+// On a full file system, the index's journal is reserved for deletes.
+bool LogArchive::can_remove_rows() const {
+  return !pool_.is_file_system_full() && !context_.index->is_space_short();
+}
+
 void LogArchive::on_tick() {
-  if (is_removing_ || stop_count_ == groups_.get_archive_stop_count() ||
-      pool_.get_available_bytes() == 0) {
-    return;
+  if (is_removing_) return;
+  // The rows keep their space until the index is flushed, and writes may have stopped.
+  if (has_removed_rows_ && pool_.get_device_space().get_headroom_bytes() == 0) {
+    has_removed_rows_ = false;
+    writer_.request_checkpoint({});
   }
+  if (stop_count_ == groups_.get_archive_stop_count() || !can_remove_rows()) return;
   is_removing_ = true;
   stop_count_ = groups_.get_archive_stop_count();
   writer_.wait_until_written([this] { remove_rows(make_row_range(RowKind::kArchive).begin); });
@@ -84,7 +91,7 @@ void LogArchive::remove_rows(std::string begin) {
       kMaintenanceQueue,
       [this, begin = std::move(begin)] { return list_row_keys(*context_.index, begin); },
       [this](const Result<std::vector<std::string>>& keys) {
-        const bool has_failed = !keys.ok() || pool_.get_available_bytes() == 0;
+        const bool has_failed = !keys.ok() || !can_remove_rows();
         if (has_failed) stop_count_.reset();
         is_removing_ = !has_failed && !keys->empty();
         if (!is_removing_) return;
@@ -96,6 +103,7 @@ void LogArchive::remove_rows(std::string begin) {
           if (start == starts.end() || get_row_number(key) <= start->second) {
             PICKET_COVER("store_removed_archive_row");
             writer_.add_change(make_removal(key));
+            has_removed_rows_ = true;
           } else if (&key == &keys->back()) {
             next_begin = make_row_key(RowKind::kArchive, table + 1);
           }

@@ -20,6 +20,7 @@ class LogArchive {
   void on_tick();
 
  private:
+  [[nodiscard]] bool can_remove_rows() const;
   void remove_rows(std::string begin);
 
   StoreContext& context_;
@@ -28,6 +29,7 @@ class LogArchive {
   GroupTable& groups_;
   std::optional<uint64_t> stop_count_;  // Of the groups, when the last complete pass began.
   bool is_removing_ = false;
+  bool has_removed_rows_ = false;  // Since this class last requested a checkpoint.
 };
 
 }  // namespace picket

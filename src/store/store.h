@@ -424,6 +424,10 @@ class Store {
   // Bytes that new bodies may take. The store keeps a reserve beyond this for deletes, peering,
   // in-flight entries and compaction, and append() uses it; if that runs out too, bodies wait.
   [[nodiscard]] virtual uint64_t get_available_bytes() const = 0;
+  // The part of them that may be written before either device reaches kMaxFill.
+  [[nodiscard]] virtual uint64_t get_headroom_bytes() const = 0;
+  // Whether the device of the index is below kMaxFill.
+  [[nodiscard]] virtual bool has_index_headroom() const = 0;
   // Whether the file system is full, and the index needs the rest of its journal for deletes.
   [[nodiscard]] virtual bool is_index_space_short() const = 0;
   // Within this time, the store erases the bytes of a deleted body.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 #include "store/startup/stored_epochs.h"
 
@@ -181,6 +182,14 @@ void StoreParts::update_orphan_protection() {
                                                     orphan_release_ == proto::ORPHANS_KEEP);
 }
 
+bool StoreParts::exceeds_fill_limit_with_orphans() const {
+  DeviceSpace space = body_eraser->get_device_space();
+  const uint64_t orphaned_bytes = body_directory->get_files().get_reclaimable_bytes();
+  space.used_bytes += orphaned_bytes;
+  space.free_bytes = subtract_saturating(space.free_bytes, orphaned_bytes);
+  return space.get_headroom_bytes() == 0;
+}
+
 void StoreParts::erase_orphans(uint64_t elapsed_ms) {
   disk_format::State& state = state_file.get_state();
   SegmentFiles& body_files = body_directory ? body_directory->get_files() : files;
@@ -191,11 +200,14 @@ void StoreParts::erase_orphans(uint64_t elapsed_ms) {
     return;
   }
   state.set_repaired_age_ms(state.repaired_age_ms() + elapsed_ms);
-  if (state.repaired_age_ms() < count_milliseconds(context.settings.erase_time) / kOrphanDivisor) {
-    return;
-  }
+  const bool is_due =
+      state.repaired_age_ms() >= count_milliseconds(context.settings.erase_time) / kOrphanDivisor;
+  // The monitors may protect the orphans again at any time, and puts then need free space.
+  const bool is_space_needed =
+      body_directory && body_files.has_orphans() && exceeds_fill_limit_with_orphans();
+  if (!is_due && !is_space_needed) return;
   PICKET_COVER("store_erased_orphan");
-  is_erasing_orphan_ = (files.has_orphans() ? files : body_files).remove_orphan([this] {
+  is_erasing_orphan_ = (is_due && files.has_orphans() ? files : body_files).remove_orphan([this] {
     is_erasing_orphan_ = false;
     erase_orphans(0);
   });

@@ -64,6 +64,8 @@ struct StoreParts {
   [[nodiscard]] bool has_rolled_back_group() const;
   [[nodiscard]] bool has_every_body() const;
   void update_orphan_protection();
+  // Of the body directory, whose orphans must be released.
+  [[nodiscard]] bool exceeds_fill_limit_with_orphans() const;
   void erase_orphans(uint64_t elapsed_ms);
   void on_frame_durable(LocatedFrame& located);
   void on_batch_written();

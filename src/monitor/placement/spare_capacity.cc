@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/fill_limit.h"
 #include "monitor/erasure/holder_state.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/planner.h"
@@ -12,23 +13,60 @@
 namespace picket {
 namespace {
 
-constexpr double kMaxFill = 0.85;
+constexpr std::array kDevices{Device::kMain, Device::kDataDirectory};
 
-// Returns the bytes that grow with the node's replicas and fragments.
-double get_data_bytes(const proto::DiskReport& disk) {
-  return static_cast<double>(disk.live_bytes() + disk.index_bytes());
+struct DeviceReport : DeviceSpace {
+  double capacity_bytes = 0;  // 0 if it is unknown, or the node has no such device.
+
+  // Returns the bytes that grow with the node's replicas and fragments.
+  [[nodiscard]] double get_data_bytes() const { return static_cast<double>(used_bytes); }
+  [[nodiscard]] double get_non_live_bytes() const {
+    return std::max(capacity_bytes - static_cast<double>(free_bytes) - get_data_bytes(), 0.0);
+  }
+};
+
+DeviceReport get_device_report(const ClusterView& view, NodeId id, Device device) {
+  const proto::DiskReport& disk = view.get_node(id).disk;
+  if (device == Device::kMain) {
+    return {{disk.live_bytes() + disk.index_bytes(), disk.garbage_bytes(), disk.free_bytes()},
+            static_cast<double>(disk.capacity_bytes())};
+  }
+  const proto::BodyDiskReport& body = disk.body();
+  if (body.data_used_bytes() == 0) return {};
+  return {{body.data_used_bytes(), body.data_garbage_bytes(), body.data_free_bytes()},
+          static_cast<double>(body.data_capacity_bytes())};
 }
 
-double get_fragment_bytes(const ClusterView& view, NodeId id) {
+bool has_device(const ClusterView& view, NodeId id, Device device) {
+  return device == Device::kMain || get_device_report(view, id, device).capacity_bytes != 0;
+}
+
+// The file system ids are those of the main devices.
+std::vector<double> count_device_users(const ClusterView& view, Device device) {
+  return device == Device::kMain ? count_file_system_users(view)
+                                 : std::vector<double>(view.get_map().nodes.size(), 1);
+}
+
+double get_fragment_bytes(const ClusterView& view, NodeId id, Device device) {
   const HolderObservation* holder = view.get_fragments().find_holder(id);
-  if (holder == nullptr) return 0;
+  if (holder == nullptr || device != Device::kMain) return 0;
   return static_cast<double>(std::min(holder->fragment_bytes, view.get_node(id).disk.live_bytes()));
+}
+
+double get_replica_bytes(const ClusterView& view, NodeId id, Device device) {
+  return get_device_report(view, id, device).get_data_bytes() -
+         get_fragment_bytes(view, id, device);
+}
+
+std::vector<double> estimate_held_bytes(const ClusterView& view, Device device) {
+  return device == Device::kMain ? estimate_holder_bytes(view)
+                                 : std::vector<double>(view.get_map().nodes.size());
 }
 
 // E10: each node's fragments, and its part of those that `leaving` and the nodes that are out hold.
 struct FragmentShares {
-  FragmentShares(const ClusterView& view, std::span<const NodeId> leaving)
-      : held_bytes(estimate_holder_bytes(view)), gained_bytes(held_bytes.size()) {
+  FragmentShares(const ClusterView& view, std::span<const NodeId> leaving, Device device)
+      : held_bytes(estimate_held_bytes(view, device)), gained_bytes(held_bytes.size()) {
     if (view.get_map().sets.empty()) return;
     double moving_bytes = 0;
     double total_weight = 0;
@@ -53,7 +91,7 @@ uint32_t count_units(const ClusterView& view) {
 
 // Of one placement unit. Nodes that are being filled have less than their groups' bytes, so they
 // count only if all are.
-double estimate_replica_bytes(const ClusterView& view) {
+double estimate_replica_bytes(const ClusterView& view, Device device) {
   const PlacementUnits units(view.get_map().get_layout());
   for (const bool omits_incomplete_nodes : {true, false}) {
     double data_bytes = 0;
@@ -62,11 +100,11 @@ double estimate_replica_bytes(const ClusterView& view) {
       const NodeObservation& node = view.get_node(id);
       const bool is_incomplete = node.incoming_move_count != 0 || node.missing_body_count != 0;
       if (!view.get_map().get_node(id).up || !node.has_reported || node.groups.empty() ||
-          (omits_incomplete_nodes && is_incomplete)) {
+          (omits_incomplete_nodes && is_incomplete) || !has_device(view, id, device)) {
         continue;
       }
       const Member member{id, view.get_map().get_node(id).incarnation};
-      data_bytes += get_data_bytes(node.disk) - get_fragment_bytes(view, id);
+      data_bytes += get_replica_bytes(view, id, device);
       for (const GroupId group : node.groups) {
         const GroupRecord& record = view.get_map().get_group(group);
         if (contains_member(record.members, member) ||
@@ -81,95 +119,24 @@ double estimate_replica_bytes(const ClusterView& view) {
   return 0;
 }
 
-double get_non_live_bytes(const proto::DiskReport& disk) {
-  return std::max(static_cast<double>(disk.capacity_bytes()) -
-                      static_cast<double>(disk.free_bytes()) - get_data_bytes(disk),
-                  0.0);
-}
-
-// The nodes of one file system each get an equal part of its free space.
-double get_usable_bytes(const proto::DiskReport& disk, double user_count) {
-  return get_data_bytes(disk) + static_cast<double>(disk.garbage_bytes()) +
-         static_cast<double>(disk.free_bytes()) / user_count;
-}
-
-}  // namespace
-
-ReceiveSpace::ReceiveSpace(const ClusterView& view)
-    : view_(view),
-      units_(view.get_map().get_layout()),
-      replica_bytes_(estimate_replica_bytes(view)),
-      free_bytes_(view.get_map().nodes.size(), std::numeric_limits<double>::infinity()) {
-  double data_bytes = 0;
-  double body_count = 0;
-  for (const NodeId id : view.get_node_ids()) {
-    const NodeObservation& node = view.get_node(id);
-    data_bytes += get_data_bytes(node.disk) - get_fragment_bytes(view, id);
-    body_count += static_cast<double>(node.disk.object_count() -
-                                      std::min(node.disk.object_count(), node.missing_body_count));
-  }
-  body_bytes_ = data_bytes / std::max(body_count, 1.0);
-  const std::vector<double> user_counts = count_file_system_users(view);
-  const std::vector<double> holder_bytes = estimate_holder_bytes(view);
-  for (const NodeId id : view.get_node_ids()) {
-    const NodeObservation& node = view.get_node(id);
-    if (node.disk.capacity_bytes() == 0) continue;
-    // A node counts the missing bodies of a group once it has the index.
-    double incoming_bytes = static_cast<double>(node.missing_body_count) * body_bytes_;
-    incoming_bytes += std::max(holder_bytes[to_number(id)] - get_fragment_bytes(view, id), 0.0);
-    for (const uint32_t group : node.uncounted_groups) {
-      incoming_bytes += estimate_lacking_bytes(GroupId{group}, id);
-    }
-    for (const GroupId group : node.unreported_learner_epochs | std::views::keys) {
-      incoming_bytes += estimate_lacking_bytes(group, id);
-    }
-    free_bytes_[to_number(id)] =
-        kMaxFill * get_usable_bytes(node.disk, user_counts[to_number(id)]) -
-        get_data_bytes(node.disk) - incoming_bytes;
-  }
-}
-
-double ReceiveSpace::estimate_lacking_bytes(GroupId group, NodeId node) const {
-  const proto::ReplicaPosition* replica = view_.find_idle_replica(group, node);
-  const double group_bytes = replica_bytes_ * units_.get_size(group);
-  if (replica == nullptr || replica->sequence() == 0) return group_bytes;
-  const uint64_t last_sequence = view_.get_group(group).last_sequence;
-  const uint64_t missed_count = last_sequence - std::min(last_sequence, replica->sequence());
-  return std::min(group_bytes,
-                  static_cast<double>(replica->missing_body_count() + missed_count) * body_bytes_);
-}
-
-bool ReceiveSpace::reserve_replica(GroupId group, NodeId node) {
-  const double bytes = estimate_lacking_bytes(group, node);
-  if (bytes > std::max(free_bytes_[to_number(node)], 0.0)) return false;
-  free_bytes_[to_number(node)] -= bytes;
-  return true;
-}
-
-int64_t ReceiveSpace::count_free_replicas(NodeId node) const {
-  const double count = free_bytes_[to_number(node)] / replica_bytes_;
-  return replica_bytes_ == 0 ? kUnlimitedCount
-                             : static_cast<int64_t>(std::clamp<double>(count, 0, kUnlimitedCount));
-}
-
-bool has_space_for_share(const ClusterView& view, NodeId node) {
+bool has_device_space_for_share(const ClusterView& view, NodeId node, Device device) {
+  if (!has_device(view, node, device)) return true;
   std::vector<PlacementNode> nodes = list_placement_nodes(view);
   nodes[to_number(node)].weight = view.get_map().get_node(node).weight;
   const double share = compute_replica_shares(nodes, count_units(view))[to_number(node)];
-  const proto::DiskReport& disk = view.get_node(node).disk;
-  const std::vector<double> holder_bytes = estimate_holder_bytes(view);
+  const DeviceReport disk = get_device_report(view, node, device);
+  const std::vector<double> holder_bytes = estimate_held_bytes(view, device);
   double total_weight = 0;
   for (const PlacementNode& other : nodes) total_weight += other.weight;
   const double fragment_bytes = std::reduce(holder_bytes.begin(), holder_bytes.end()) *
                                 nodes[to_number(node)].weight / std::max(total_weight, 1e-9);
-  const double data_bytes =
-      std::max(get_data_bytes(disk), share * estimate_replica_bytes(view) + fragment_bytes);
-  return get_non_live_bytes(disk) + data_bytes <
-         kMaxFill * static_cast<double>(disk.capacity_bytes());
+  const double data_bytes = std::max(
+      disk.get_data_bytes(), (share * estimate_replica_bytes(view, device)) + fragment_bytes);
+  return disk.get_non_live_bytes() + data_bytes < kMaxFill * disk.capacity_bytes;
 }
 
-Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving,
-                            SpaceUsage usage) {
+Status check_device_capacity(const ClusterView& view, std::span<const NodeId> leaving,
+                             SpaceUsage usage, Device device) {
   const ClusterMap& map = view.get_map();
   std::vector<PlacementNode> nodes = list_placement_nodes(view);
   // These shares include the moves of earlier mark-outs that have not finished.
@@ -195,12 +162,12 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
             fmt::format("{} other nodes are up and in, and {} are needed", remaining_count,
                         kReplicaCount)};
   }
-  const double replica_bytes = estimate_replica_bytes(view);
+  const double replica_bytes = estimate_replica_bytes(view, device);
   // The receivers that are up also get the gain of those that are down. If all are down, each gets
   // its own when it returns.
   const double gain_factor = up_gain > 0 ? total_gain / up_gain : 1;
-  const std::vector<double> user_counts = count_file_system_users(view);
-  const FragmentShares fragments(view, leaving);
+  const std::vector<double> user_counts = count_device_users(view, device);
+  const FragmentShares fragments(view, leaving, device);
   Status first_refusal;
   double spare_bytes = 0;
   for (uint32_t node = 0; node < nodes.size(); ++node) {
@@ -211,26 +178,120 @@ Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> lea
           StatusCode::kConditionFailed,
           fmt::format("node {} would receive replicas, and has not reported its free space", node)};
     }
-    const proto::DiskReport& disk = view.get_node(NodeId{node}).disk;
-    if (disk.capacity_bytes() == 0) continue;
+    const DeviceReport disk = get_device_report(view, NodeId{node}, device);
+    if (disk.capacity_bytes == 0) continue;
     const double gained_bytes =
         get_gain(node) * gain_factor * replica_bytes + fragments.gained_bytes[node];
     const double expected_bytes =
-        std::max(get_data_bytes(disk),
+        std::max(disk.get_data_bytes(),
                  old_shares[node] * replica_bytes + fragments.held_bytes[node]) +
-        gained_bytes + (usage == SpaceUsage::kAllBytes ? get_non_live_bytes(disk) : 0);
+        gained_bytes + (usage == SpaceUsage::kAllBytes ? disk.get_non_live_bytes() : 0);
     const double usable_bytes = usage == SpaceUsage::kAllBytes
-                                    ? static_cast<double>(disk.capacity_bytes())
-                                    : get_usable_bytes(disk, user_counts[node]);
+                                    ? disk.capacity_bytes
+                                    : disk.get_usable_bytes(user_counts[node]);
     spare_bytes += std::max(kMaxFill * usable_bytes - expected_bytes, -gained_bytes);
     const double fill = expected_bytes / std::max(usable_bytes, 1.0);
     if (fill <= kMaxFill || !first_refusal.ok()) continue;
     first_refusal = {StatusCode::kNoSpace,
-                     fmt::format("node {} would be {:.0f}% full, and the limit is {:.0f}%", node,
+                     fmt::format("{}node {} would be {:.0f}% full, and the limit is {:.0f}%",
+                                 device == Device::kMain ? "" : "the data_dir of ", node,
                                  100 * fill, 100 * kMaxFill)};
   }
   // The planner gives the other receivers what one has no space for.
   return usage == SpaceUsage::kLiveBytes && spare_bytes > 0 ? Status() : first_refusal;
+}
+
+}  // namespace
+
+ReceiveSpace::ReceiveSpace(const ClusterView& view)
+    : view_(view),
+      units_(view.get_map().get_layout()),
+      devices_{estimate_device(Device::kMain), estimate_device(Device::kDataDirectory)} {}
+
+ReceiveSpace::DeviceEstimate ReceiveSpace::estimate_device(Device device) const {
+  DeviceEstimate estimate{.replica_bytes = estimate_replica_bytes(view_, device)};
+  estimate.free_bytes.resize(view_.get_map().nodes.size(), std::numeric_limits<double>::infinity());
+  double data_bytes = 0;
+  double body_count = 0;
+  for (const NodeId id : view_.get_node_ids()) {
+    if (!has_device(view_, id, device)) continue;
+    const NodeObservation& node = view_.get_node(id);
+    data_bytes += get_replica_bytes(view_, id, device);
+    body_count += static_cast<double>(node.disk.object_count() -
+                                      std::min(node.disk.object_count(), node.missing_body_count));
+  }
+  estimate.body_bytes = data_bytes / std::max(body_count, 1.0);
+  const std::vector<double> user_counts = count_device_users(view_, device);
+  const std::vector<double> holder_bytes = estimate_held_bytes(view_, device);
+  for (const NodeId id : view_.get_node_ids()) {
+    const NodeObservation& node = view_.get_node(id);
+    const DeviceReport disk = get_device_report(view_, id, device);
+    if (disk.capacity_bytes == 0) continue;
+    // A node counts the missing bodies of a group once it has the index.
+    double incoming_bytes = static_cast<double>(node.missing_body_count) * estimate.body_bytes;
+    incoming_bytes +=
+        std::max(holder_bytes[to_number(id)] - get_fragment_bytes(view_, id, device), 0.0);
+    for (const uint32_t group : node.uncounted_groups) {
+      incoming_bytes += estimate_lacking_bytes(estimate, GroupId{group}, id);
+    }
+    for (const GroupId group : node.unreported_learner_epochs | std::views::keys) {
+      incoming_bytes += estimate_lacking_bytes(estimate, group, id);
+    }
+    estimate.free_bytes[to_number(id)] =
+        disk.get_bytes_to_limit(user_counts[to_number(id)]) - incoming_bytes;
+  }
+  return estimate;
+}
+
+double ReceiveSpace::estimate_lacking_bytes(const DeviceEstimate& device, GroupId group,
+                                            NodeId node) const {
+  const proto::ReplicaPosition* replica = view_.find_idle_replica(group, node);
+  const double group_bytes = device.replica_bytes * units_.get_size(group);
+  if (replica == nullptr || replica->sequence() == 0) return group_bytes;
+  const uint64_t last_sequence = view_.get_group(group).last_sequence;
+  const uint64_t missed_count = last_sequence - std::min(last_sequence, replica->sequence());
+  return std::min(group_bytes, static_cast<double>(replica->missing_body_count() + missed_count) *
+                                   device.body_bytes);
+}
+
+bool ReceiveSpace::reserve_replica(GroupId group, NodeId node) {
+  for (const DeviceEstimate& device : devices_) {
+    const double free_bytes = std::max(device.free_bytes[to_number(node)], 0.0);
+    if (estimate_lacking_bytes(device, group, node) > free_bytes) return false;
+  }
+  for (DeviceEstimate& device : devices_) {
+    device.free_bytes[to_number(node)] -= estimate_lacking_bytes(device, group, node);
+  }
+  return true;
+}
+
+int64_t ReceiveSpace::count_free_replicas(NodeId node) const {
+  double count = kUnlimitedCount;
+  for (const DeviceEstimate& device : devices_) {
+    if (device.replica_bytes == 0) continue;
+    count = std::min(count, device.free_bytes[to_number(node)] / device.replica_bytes);
+  }
+  return static_cast<int64_t>(std::max(count, 0.0));
+}
+
+// A fragment's row is small, so the data directory counts only once it has reached the limit.
+double ReceiveSpace::get_free_bytes(NodeId node) const {
+  const auto get_bytes = [&](Device device) {
+    return devices_.at(to_number(device)).free_bytes[to_number(node)];
+  };
+  const double main_bytes = get_bytes(Device::kMain);
+  return get_bytes(Device::kDataDirectory) > 0 ? main_bytes : std::min(main_bytes, 0.0);
+}
+
+bool has_space_for_share(const ClusterView& view, NodeId node) {
+  return std::ranges::all_of(
+      kDevices, [&](Device device) { return has_device_space_for_share(view, node, device); });
+}
+
+Status check_spare_capacity(const ClusterView& view, std::span<const NodeId> leaving,
+                            SpaceUsage usage) {
+  const Status status = check_device_capacity(view, leaving, usage, Device::kMain);
+  return status.ok() ? check_device_capacity(view, leaving, usage, Device::kDataDirectory) : status;
 }
 
 }  // namespace picket

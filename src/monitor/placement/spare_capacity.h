@@ -1,6 +1,7 @@
 // Estimates how full each node would be after its moves, or after others have been marked out.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "monitor/cluster_view.h"
@@ -13,8 +14,13 @@ enum class SpaceUsage : uint8_t {
   kAllBytes,   // With the store's garbage and reserves, and the files of other programs.
 };
 
-// The bytes that each node can still receive before it is 85% full. All placement units are taken
-// to have the same size.
+enum class Device : uint8_t {
+  kMain,           // A node's body_dir, or its data_dir if it has none.
+  kDataDirectory,  // The data_dir beside a body_dir. Other nodes' counts as unlimited.
+};
+
+// The bytes that each node can still receive before one of its devices reaches kMaxFill. All
+// placement units are taken to have the same size.
 class ReceiveSpace {
  public:
   explicit ReceiveSpace(const ClusterView& view);
@@ -24,16 +30,23 @@ class ReceiveSpace {
   bool reserve_replica(GroupId group, NodeId node);
   // Returns how many further replicas of whole units fit on `node`.
   [[nodiscard]] int64_t count_free_replicas(NodeId node) const;
-  [[nodiscard]] double get_free_bytes(NodeId node) const { return free_bytes_[to_number(node)]; }
+  // For fragments.
+  [[nodiscard]] double get_free_bytes(NodeId node) const;
 
  private:
-  [[nodiscard]] double estimate_lacking_bytes(GroupId group, NodeId node) const;
+  struct DeviceEstimate {
+    double replica_bytes = 0;  // Of one unit.
+    double body_bytes = 0;
+    std::vector<double> free_bytes;  // By node. Infinite if its capacity is unknown.
+  };
+
+  [[nodiscard]] DeviceEstimate estimate_device(Device device) const;
+  [[nodiscard]] double estimate_lacking_bytes(const DeviceEstimate& device, GroupId group,
+                                              NodeId node) const;
 
   const ClusterView& view_;
   PlacementUnits units_;
-  double replica_bytes_;  // Of one unit.
-  double body_bytes_ = 0;
-  std::vector<double> free_bytes_;  // Infinite for a node whose capacity is unknown.
+  std::array<DeviceEstimate, 2> devices_;  // By Device.
 };
 
 // Fails, with the cause, if the nodes that would receive the replicas and fragments of `leaving`

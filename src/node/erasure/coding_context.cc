@@ -2,17 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/fill_limit.h"
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 #include "map/fragment_sets.h"
 
 namespace picket {
-namespace {
-
-// A holder with less than this share of its capacity left needs deleted fragments erased soon.
-constexpr double kFullAvailableShare = 0.15;
-
-}  // namespace
-
 SourceBoots list_source_boots(const ClusterMap& map, GroupId group) {
   SourceBoots sources;
   const auto add_source = [&](Member member, std::optional<FragmentTableId> table) {
@@ -37,9 +32,10 @@ void HolderState::record_answer(const Result<HolderAnswer>& answer, Version base
              PICKET_WEAKENED("trust_holder_with_old_list");
   missing_count = state.missing_count();
   missing_bytes = state.missing_bytes();
-  available_bytes = state.available_bytes();
-  is_full = static_cast<double>(available_bytes) <
-            kFullAvailableShare * static_cast<double>(state.capacity_bytes());
+  available_bytes = subtract_saturating(state.available_bytes(), state.reserved_bytes());
+  // Such a holder needs deleted fragments erased soon.
+  is_full = static_cast<double>(state.available_bytes()) <
+            (1 - kMaxFill) * static_cast<double>(state.capacity_bytes());
 }
 
 bool GroupCoding::can_code(const ClusterMap& map) const {

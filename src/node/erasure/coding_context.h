@@ -43,7 +43,7 @@ struct HolderState {
   bool has_list = false;  // It had merged the last list.
   uint64_t missing_count = 0;
   uint64_t missing_bytes = 0;
-  uint64_t available_bytes = 0;
+  uint64_t available_bytes = 0;  // For the fragments of bodies that are not coded yet.
   bool is_full = false;
   TimePoint poll_time;  // Of the next query.
 

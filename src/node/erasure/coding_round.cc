@@ -275,7 +275,7 @@ bool CodingRound::is_decodable(size_t row_index) const {
 
 void CodingRound::convert_rows_back(const CodingLog& log) {
   if (context_.node.store.is_index_space_short() || map_.recovery_paused) return finish_round();
-  SpaceQuota quota(log.get_available_bytes());
+  SpaceQuota quota(log.get_headroom_bytes());
   const ListedRows& rows = *scanned_.rows;
   for (size_t index = 0; index < rows.size() && fetched_rows_.size() < kMaxRoundBodyCount;
        ++index) {

@@ -4,10 +4,12 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 #include "erasure/codec.h"
 #include "map/fragment_sets.h"
 #include "map/losses.h"
+#include "map/members.h"
 
 namespace picket {
 namespace {
@@ -277,9 +279,30 @@ proto::FragmentRangeState FragmentHolder::record_answer(FragmentTableId table, G
   state.set_needs_list(base.is_released || base.list_checksum == 0 ||
                        (is_rolled_back && !answered.is_merged));
   state.set_available_bytes(context_.store.get_available_bytes());
+  if (!does_coding_free_space()) {
+    state.set_reserved_bytes(
+        subtract_saturating(state.available_bytes(), context_.store.get_headroom_bytes()));
+  }
   state.set_capacity_bytes(context_.store.get_disk_report().capacity_bytes());
   if (missing.count == 0) clear_rollbacks();
   return state;
+}
+
+// Keys are hashed, so each group has the part of the data that its range has of the hashes.
+bool FragmentHolder::does_coding_free_space() {
+  const ClusterMap& map = context_.map;
+  if (std::exchange(coding_effect_epoch_, map.epoch) == map.epoch) return coding_frees_space_;
+  const GroupLayout layout = map.get_layout();
+  double replica_share = 0;
+  double held_share = 0;
+  for (uint32_t id = layout.split_count; id < layout.get_end_id(); ++id) {
+    const GroupId group{id};
+    const double share = 1.0 / static_cast<double>(layout.count_groups_at(layout.get_depth(group)));
+    const SetRecord* set = find_set(map, group);
+    if (contains_member(map.get_group(group).members, context_.self)) replica_share += share;
+    if (set != nullptr && std::ranges::count(set->holders, context_.self) != 0) held_share += share;
+  }
+  return coding_frees_space_ = held_share < replica_share * map.erasure_code.data_count;
 }
 
 bool FragmentHolder::is_complete(FragmentTableId table) const {

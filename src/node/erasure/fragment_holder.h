@@ -88,6 +88,9 @@ class FragmentHolder {
                     std::vector<FragmentId> missing_fragments, const Done& done);
   proto::FragmentRangeState record_answer(FragmentTableId table, GroupId group,
                                           const FragmentBase& base, FragmentCounts missing);
+  // Whether this node loses more bytes of full copies than it gains in fragments. If so, coding
+  // may take it beyond kMaxFill meanwhile.
+  bool does_coding_free_space();
   [[nodiscard]] bool may_release(const proto::FragmentRelease::Range& range) const;
   void release_group(const proto::FragmentRelease::Range& range, GroupId group);
   void discard_marks(FragmentTableId table, GroupId group, Version highest_mark);
@@ -99,6 +102,8 @@ class FragmentHolder {
   const HolderContext context_;
   FragmentStore& store_;
   std::map<FragmentTableId, TableState> states_;
+  std::optional<Epoch> coding_effect_epoch_;  // Of the map from which the next value is computed.
+  bool coding_frees_space_ = false;
 };
 
 }  // namespace picket

@@ -19,6 +19,8 @@ constexpr size_t kMaxRowsPerStep = 16384;
 constexpr size_t kMaxHolesPerRequest = 64;
 // A file is moved once at most this share of it is left, which bounds the number of files.
 constexpr uint64_t kSparseDivisor = 8;
+// While space is short, a file that cannot have holes is moved if this share of it is garbage.
+constexpr uint64_t kMinGainDivisor = 16;
 // Garbage is freed from this share of the available space on.
 constexpr uint64_t kAvailableSpaceDivisor = 16;
 // Unless space is short, the time between two selections in probe intervals, and in scan times.
@@ -37,10 +39,21 @@ uint64_t get_garbage(const Segment& segment) {
          subtract_saturating(allocated_bytes, segment.size);
 }
 
+double get_garbage_share(const Segment& segment) {
+  return static_cast<double>(get_garbage(segment)) /
+         static_cast<double>(std::max<uint64_t>(segment.get_allocated_bytes(), 1));
+}
+
 }  // namespace
 
 bool BodyEraser::is_space_short() const {
   return allocator_.get_available_bytes() < 2 * allocator_.get_segment_size();
+}
+
+// Half of the free space stays for the bodies in flight.
+bool BodyEraser::can_move_into_reserve(const Segment& segment) const {
+  return get_garbage(segment) >= segment.get_allocated_bytes() / kMinGainDivisor &&
+         2 * segment.get_live_bytes() <= directory_.get_files().get_unallocated_bytes(0);
 }
 
 void BodyEraser::on_tick() {
@@ -62,15 +75,22 @@ std::map<uint64_t, BodyEraser::Target> BodyEraser::select_targets() {
   std::map<uint64_t, Target> targets;
   std::vector<std::pair<uint64_t, const Segment*>> candidates;
   size_t moved_count = 0;
+  const Segment* best_move = nullptr;
   garbage_bytes_ = 0;
   for (const auto& [id, segment] : pool_.get_extent_segments()) {
     if (!pool_.is_closed(id) || segment.file_name.empty()) continue;
     const uint64_t garbage_bytes = get_garbage(segment);
     garbage_bytes_ += garbage_bytes;
     if (segment.get_live_bytes() == 0 || postponed_ids_.contains(id)) continue;
-    const bool is_moved = !is_short && moved_count < kMaxMovedCount &&
-                          (segment.get_allocated_bytes() <= segment.size / kSparseDivisor ||
-                           unerasable_ids_.contains(id));
+    const bool is_unerasable = unerasable_ids_.contains(id);
+    if (is_short && is_unerasable) {
+      if (best_move == nullptr || get_garbage_share(segment) > get_garbage_share(*best_move))
+        best_move = &segment;
+      continue;
+    }
+    const bool is_moved =
+        !is_short && moved_count < kMaxMovedCount &&
+        (segment.get_allocated_bytes() <= segment.size / kSparseDivisor || is_unerasable);
     if (targets.size() < kMaxTargetCount &&
         (is_moved || files.needs_erasure(segment, wall_time_ms))) {
       targets[id] = {segment.size, is_moved};
@@ -78,6 +98,11 @@ std::map<uint64_t, BodyEraser::Target> BodyEraser::select_targets() {
     } else if (garbage_bytes != 0) {
       candidates.emplace_back(garbage_bytes, &segment);
     }
+  }
+  if (best_move != nullptr && can_move_into_reserve(*best_move)) {
+    PICKET_COVER("store_moved_into_body_reserve");
+    targets[best_move->name.id] = {
+        .file_size = best_move->size, .is_moved = true, .uses_reserve = true};
   }
   const auto excess_bytes =
       static_cast<uint64_t>(static_cast<double>(pool_.get_body_directory_live_bytes()) *
@@ -232,8 +257,11 @@ void BodyEraser::erase_next(const SweepPointer& sweep) {
         if (segment != nullptr && !status.ok()) {
           log(LogLevel::kError, "cannot erase deleted bodies: {}", status.message());
           // The file goes once its live bodies are elsewhere.
-          unerasable_ids_.insert(id);
-          return target.is_moved ? move_next(sweep) : skip_target(sweep);
+          const bool is_first_refusal = unerasable_ids_.insert(id).second;
+          if (target.is_moved) return move_next(sweep);
+          if (!is_first_refusal) return skip_target(sweep);
+          sweep->targets.erase(id);
+          return erase_next(sweep);
         }
         if (segment == nullptr || !target.holes.empty()) return erase_next(sweep);
         PICKET_COVER("store_erased_in_place");
@@ -248,8 +276,10 @@ void BodyEraser::erase_next(const SweepPointer& sweep) {
 }
 
 void BodyEraser::move_next(const SweepPointer& sweep) {
-  std::vector<BodyReference>& bodies = sweep->targets.begin()->second.bodies;
-  if (bodies.empty() || is_space_short() || context_.index->is_space_short()) {
+  Target& target = sweep->targets.begin()->second;
+  std::vector<BodyReference>& bodies = target.bodies;
+  if (bodies.empty() || (is_space_short() && !target.uses_reserve) ||
+      context_.index->is_space_short()) {
     // The segment is dead once the index has the copies, unless a body was left out.
     return writer_.wait_until_written([this, sweep] { skip_target(sweep); });
   }

@@ -34,8 +34,12 @@ class BodyEraser {
         groups_(groups) {}
 
   void on_tick();
-  // What sweeps could free, as of a few seconds ago.
-  [[nodiscard]] uint64_t get_garbage_bytes() const { return garbage_bytes_; }
+  // The garbage is what sweeps could free, as of a few seconds ago.
+  [[nodiscard]] DeviceSpace get_device_space() const {
+    return {.used_bytes = pool_.get_body_directory_live_bytes(),
+            .garbage_bytes = garbage_bytes_,
+            .free_bytes = allocator_.get_available_bytes()};
+  }
   [[nodiscard]] uint64_t get_freed_bytes() const { return freed_bytes_; }
 
  private:
@@ -49,6 +53,7 @@ class BodyEraser {
   struct Target {
     uint64_t file_size = 0;
     bool is_moved = false;
+    bool uses_reserve = false;  // The move is the only way to free space.
     std::vector<LiveExtent> extents;
     uint64_t row_bytes = 0;
     std::vector<BodyReference> bodies;  // If `is_moved`.
@@ -69,6 +74,7 @@ class BodyEraser {
   using SweepPointer = std::shared_ptr<Sweep>;
 
   [[nodiscard]] bool is_space_short() const;
+  [[nodiscard]] bool can_move_into_reserve(const Segment& segment) const;
   std::map<uint64_t, Target> select_targets();
   void start_sweep(std::map<uint64_t, Target> targets);
   void continue_scan(const SweepPointer& sweep);

@@ -5,11 +5,13 @@
 #include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
+#include <rocksdb/table_properties.h>
 
 #include <algorithm>
 #include <cstdarg>
 
 #include "base/thread_scheduling.h"
+#include "store/index/index_rows.h"
 
 namespace picket {
 namespace {
@@ -98,6 +100,39 @@ class ProgressListener final : public rocksdb::EventListener {
   const std::atomic<bool>& compacts_early_;
 };
 
+// A row of a log archive holds up to 64 entries, so RocksDB underestimates what its deletion frees.
+// A table with such deletions is compacted downwards until they have met their rows.
+class ArchiveDeletionCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  rocksdb::Status AddUserKey(const rocksdb::Slice& key, const rocksdb::Slice& /*value*/,
+                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
+                             uint64_t /*file_size*/) override {
+    if (type == rocksdb::kEntryDelete && !key.empty() && RowKind{key[0]} == RowKind::kArchive) {
+      ++deletion_count_;
+    }
+    return rocksdb::Status::OK();
+  }
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
+    return rocksdb::Status::OK();
+  }
+  [[nodiscard]] rocksdb::UserCollectedProperties GetReadableProperties() const override {
+    return {};
+  }
+  [[nodiscard]] const char* Name() const override { return "ArchiveDeletionCollector"; }
+  [[nodiscard]] bool NeedCompact() const override { return deletion_count_ != 0; }
+
+ private:
+  uint64_t deletion_count_ = 0;
+};
+
+class ArchiveDeletionCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+    return new ArchiveDeletionCollector();
+  }
+  [[nodiscard]] const char* Name() const override { return "ArchiveDeletionCollectorFactory"; }
+};
+
 // RocksDB calls these on the background thread that does the work.
 class BatchScheduling final : public rocksdb::EventListener {
  public:
@@ -125,6 +160,8 @@ rocksdb::Options make_rocksdb_options(rocksdb::Env& environment, uint64_t cache_
   options.create_if_missing = true;
   options.db_host_id.clear();
   options.listeners.push_back(std::make_shared<BatchScheduling>());
+  options.table_properties_collector_factories.push_back(
+      std::make_shared<ArchiveDeletionCollectorFactory>());
   options.info_log = std::make_shared<SilentLogger>();
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kMemtableBytes;

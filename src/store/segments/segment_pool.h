@@ -20,6 +20,7 @@
 #include <set>
 #include <vector>
 
+#include "base/fill_limit.h"
 #include "store/segments/segment_files.h"
 #include "store/segments/segment_id_map.h"
 
@@ -133,6 +134,7 @@ class SegmentPool {
   // becomes a spare itself, but another program may take the space of an extent segment.
   [[nodiscard]] uint64_t get_delete_reserve(uint64_t id) const;
   [[nodiscard]] uint64_t get_available_bytes() const;
+  [[nodiscard]] DeviceSpace get_device_space() const;
   [[nodiscard]] bool is_file_system_full() const;
   [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] uint64_t get_segment_size() const;

@@ -79,6 +79,12 @@ uint64_t SegmentPool::get_available_bytes() const {
   return subtract_saturating(get_writable_bytes(), reserve + (2 * get_compaction_reserve()));
 }
 
+DeviceSpace SegmentPool::get_device_space() const {
+  return {.used_bytes = live_bytes_ + context_.index->get_disk_bytes() + files_.get_index_reserve(),
+          .garbage_bytes = get_garbage_bytes(),
+          .free_bytes = get_available_bytes()};
+}
+
 bool SegmentPool::is_space_short() const {
   return get_available_bytes() < std::max(2 * get_segment_size(), live_bytes_ / 16);
 }

@@ -10,6 +10,14 @@ namespace {
 
 // The reserve file is this many times the longest queue so far, so it grows ahead of a burst.
 constexpr uint64_t kReserveFileFactor = 4;
+// Of the file system, in segments. Below one, puts are refused however many spares there are.
+constexpr uint64_t kMinFreeSegmentCount = 4;
+
+// Whether a store may keep more spares than deletes and compaction need.
+bool can_afford_spares(const SegmentFiles& files, uint64_t segment_size) {
+  return files.get_free_bytes() >=
+         std::max(files.get_index_reserve(), kMinFreeSegmentCount * segment_size);
+}
 
 }  // namespace
 
@@ -47,13 +55,13 @@ uint64_t SegmentPool::get_spare_target() const {
   const uint64_t size = get_segment_size();
   const bool is_almost_empty = head_id_ == 1 && head_offset_ + live_bytes_ < size / 2;
   const uint64_t count = is_almost_empty ? 1 : 2;
-  if (files_.get_free_bytes() < files_.get_index_reserve()) return count * size;
+  if (!can_afford_spares(files_, get_segment_size())) return count * size;
   return std::clamp(tick_write_bytes_ + previous_tick_write_bytes_, count * size, 4 * size);
 }
 
 // A checkpoint releases many files at once. Keeping them saves the creation of as many.
 uint64_t SegmentPool::get_spare_limit() const {
-  if (files_.get_free_bytes() < files_.get_index_reserve()) return get_spare_target();
+  if (!can_afford_spares(files_, get_segment_size())) return get_spare_target();
   return std::max({get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()),
                    std::min(recent_write_bytes_ / 2, 3 * context_.settings.checkpoint_bytes)});
 }

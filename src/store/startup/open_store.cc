@@ -302,6 +302,16 @@ class SegmentStore final : public Store {
     return bytes > kMaxBodyBytes ? body_bytes : std::min(bytes, body_bytes);
   }
 
+  [[nodiscard]] uint64_t get_headroom_bytes() const override {
+    const uint64_t bytes = parts_->pool.get_device_space().get_headroom_bytes();
+    if (!parts_->body_eraser || bytes == 0) return bytes;
+    return parts_->body_eraser->get_device_space().get_headroom_bytes();
+  }
+
+  [[nodiscard]] bool has_index_headroom() const override {
+    return parts_->pool.get_device_space().get_headroom_bytes() != 0;
+  }
+
   [[nodiscard]] bool is_index_space_short() const override {
     return parts_->context.index->is_space_short();
   }
@@ -396,10 +406,13 @@ class SegmentStore final : public Store {
     body.set_data_capacity_bytes(report.capacity_bytes());
     body.set_has_orphans(parts_->body_directory->get_files().has_orphans() ||
                          parts_->pool.has_longer_files());
-    body.set_data_free_bytes(parts_->pool.get_available_bytes());
+    const DeviceSpace data_space = parts_->pool.get_device_space();
+    body.set_data_used_bytes(data_space.used_bytes);
+    body.set_data_garbage_bytes(data_space.garbage_bytes);
+    body.set_data_free_bytes(data_space.free_bytes);
     report.set_capacity_bytes(parts_->body_directory->get_files().get_capacity_bytes());
     report.set_index_bytes(0);
-    report.set_garbage_bytes(parts_->body_eraser->get_garbage_bytes());
+    report.set_garbage_bytes(parts_->body_eraser->get_device_space().garbage_bytes);
     // The groups' entries hang with either device.
     if (std::chrono::microseconds(body.max_us()) >= kHungSyncThreshold) {
       report.set_sync_max_us(std::max(report.sync_max_us(), body.max_us()));

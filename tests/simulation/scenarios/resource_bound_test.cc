@@ -10,7 +10,7 @@ namespace {
 
 using ResourceBounds = FeedScenario;
 
-TEST_F(ResourceBounds, KnownIssueMetadataThatWaitsForAHungDiskIsBounded) {
+TEST_F(ResourceBounds, MetadataThatWaitsForAHungDiskIsBounded) {
   constexpr uint64_t kQueueBytes = 200'000;
   constexpr uint64_t kMetadataBytes = 7000;
   start_with_bucket({.settings = {{"write_queue_bytes", std::to_string(kQueueBytes)}}});
@@ -20,11 +20,11 @@ TEST_F(ResourceBounds, KnownIssueMetadataThatWaitsForAHungDiskIsBounded) {
   for (int index = 0; index < 500; ++index) ASSERT_TRUE(calls->put("key", "", options).ok());
   const uint64_t queued_bytes =
       kMetadataBytes * (get_replica(*c).last_version.sequence - durable_sequence);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued_bytes, 4 * kQueueBytes), "queued_bytes");
+  EXPECT_LT(queued_bytes, 4 * kQueueBytes);
 }
 
 // The file system has space, but less than the reserve for an index that the archive has enlarged.
-TEST_F(ResourceBounds, KnownIssueStoreThatRefusesPutsRemovesItsDeadArchive) {
+TEST_F(ResourceBounds, StoreThatRefusesPutsRemovesItsDeadArchive) {
   start_cluster({.settings = {{"log_retention_entries", "4"}}});
   const auto count_archive_rows = [&] {
     write_checkpoint(*b);
@@ -43,7 +43,26 @@ TEST_F(ResourceBounds, KnownIssueStoreThatRefusesPutsRemovesItsDeadArchive) {
   run_for(1min);
   ASSERT_EQ(b->get_store().get_available_bytes(), 0);
   const auto row_count = count_archive_rows();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 0), "row_count");
+  EXPECT_EQ(row_count, 0);
+  b->get_index().disk_bytes = 0;
+}
+
+// The simulated index reports the size that the test sets.
+TEST_F(ResourceBounds, ArchiveEndsAtTheFillLimitWhilePutsAreAccepted) {
+  start_cluster({.settings = {{"log_retention_entries", "4"}}});
+  c->kill();
+  wait_until([&] { return !is_up(*c); });
+  put_objects("key", 100);
+  const GroupId group = get_replica(*b).group;
+  ASSERT_TRUE(b->get_store().find_archive_start(group));
+  // With its reserve, the index takes nine times the free space.
+  b->get_index().disk_bytes = uint64_t{16} << 30;
+  b->get_disk().conditions.capacity_bytes = uint64_t{6400} << 20;
+  put_objects("later", 100);
+  run_for(5s);
+  EXPECT_GT(b->get_store().get_available_bytes(), 0);
+  EXPECT_FALSE(b->get_store().find_archive_start(group));
+  EXPECT_TRUE(p->get_store().find_archive_start(group));
   b->get_index().disk_bytes = 0;
 }
 

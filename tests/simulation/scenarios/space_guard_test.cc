@@ -70,7 +70,7 @@ TEST_F(SpaceGuard, KnownIssueAcceptedDrainOfAHolderFinishes) {
   skip_final_checks();
 }
 
-TEST_F(SpaceGuard, KnownIssueDrainLeavesSpaceInTheDataDirectoryBesideABodyDirectory) {
+TEST_F(SpaceGuard, DrainLeavesSpaceInTheDataDirectoryBesideABodyDirectory) {
   options.node_racks = {0, 1, 2, 0};
   options.group_count = 16;
   options.body_directory_mask = UINT64_MAX;
@@ -81,12 +81,12 @@ TEST_F(SpaceGuard, KnownIssueDrainLeavesSpaceInTheDataDirectoryBesideABodyDirect
   try_drain(get_node(0));
   run_for(1min);
   const size_t refused_count = count_refused_puts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  EXPECT_EQ(refused_count, 0);
   skip_final_checks();
 }
 
 // Each node must hold a fragment of every body, and node 3 lacks the space for that.
-TEST_F(SpaceGuard, KnownIssueCodingLeavesASmallNodeSpaceForPuts) {
+TEST_F(SpaceGuard, CodingLeavesASmallNodeSpaceForPuts) {
   options.node_racks = {0, 1, 2, 3};
   options.group_count = 32;
   start_cluster(options);
@@ -99,11 +99,31 @@ TEST_F(SpaceGuard, KnownIssueCodingLeavesASmallNodeSpaceForPuts) {
   std::ignore = run_command(make_erasure_command("2+2"));
   run_for(1min);
   const size_t refused_count = count_refused_puts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  EXPECT_EQ(refused_count, 0);
   skip_final_checks();
 }
 
-TEST_F(SpaceGuard, KnownIssueConvertingBackLeavesSpaceForPuts) {
+// Each node loses more bytes of full copies than it gains in fragments.
+TEST_F(SpaceGuard, CodingFreesNodesThatAreBeyondTheLimit) {
+  options.group_count = 12;
+  start_cluster(options);
+  put_objects("photo", 600, kPhotoBytes);
+  run_for(5s);
+  for (uint32_t id = 0; id < 6; ++id) {
+    auto& disk = get_node(id).get_disk();
+    disk.conditions.capacity_bytes = disk.get_used_bytes() + (2 * kMebibyte);
+  }
+  run_for(5s);
+  const auto has_headroom = [&](uint32_t id) {
+    return get_node(id).get_store().get_headroom_bytes() != 0;
+  };
+  ASSERT_TRUE(std::ranges::none_of(std::views::iota(0U, 6U), has_headroom));
+  set_erasure_code("4+2");
+  wait_until([&] { return std::ranges::all_of(std::views::iota(0U, 6U), has_headroom); }, 5min);
+  skip_final_checks();
+}
+
+TEST_F(SpaceGuard, ConvertingBackLeavesSpaceForPuts) {
   options.group_count = 12;
   start_cluster(options);
   set_capacities({16, 16, 16, 16, 16, 16});
@@ -117,12 +137,12 @@ TEST_F(SpaceGuard, KnownIssueConvertingBackLeavesSpaceForPuts) {
   std::ignore = run_command(make_erasure_command("replicas"));
   size_t refused_count = 0;
   for (int round = 0; round < 3; ++round) refused_count += count_refused_puts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+  EXPECT_EQ(refused_count, 0);
   skip_final_checks();
 }
 
 // The old files fill the space that the refill has left, and are protected while any group is down.
-TEST_F(SpaceGuard, KnownIssueRefilledNodeTakesPutsWhileAnotherGroupIsDown) {
+TEST_F(SpaceGuard, RefilledNodeTakesPutsWhileAnotherGroupIsDown) {
   options.node_racks = {0, 1, 2, 0, 1, 2};
   options.group_count = 32;
   options.settings["store_reserve_bytes"] = std::to_string(2 * kMebibyte);
@@ -151,7 +171,7 @@ TEST_F(SpaceGuard, KnownIssueRefilledNodeTakesPutsWhileAnotherGroupIsDown) {
   while (!has_running_members(key) && key.size() < kMaxKeyBytes) key += 'x';
   ASSERT_TRUE(has_running_members(key));
   const bool is_refused = client->put(key, {kMebibyte}).code == StatusCode::kNoSpace;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
+  EXPECT_FALSE(is_refused);
 }
 
 }  // namespace

@@ -112,6 +112,31 @@ TEST_F(RocksDbStoreTest, IndexShrinksAfterMostRowsAreRemoved) {
   EXPECT_LE(index->get_disk_bytes(), max_bytes);
 }
 
+TEST_F(RocksDbStoreTest, IndexShrinksAfterAFewLargeArchiveRowsAreRemoved) {
+  std::filesystem::create_directory(directory);
+  const auto index = create_rocksdb_index(directory, settings);
+  ASSERT_TRUE(index->open().ok());
+  std::vector<IndexChange> changes;
+  while (changes.size() < 20'000) {
+    changes.push_back({IndexChange::Type::kPut, fmt::format("o{}", changes.size())});
+  }
+  ASSERT_TRUE(index->write(changes).ok());
+  ASSERT_TRUE(index->flush().ok());
+  const uint64_t max_bytes = index->get_disk_bytes() + 1'000'000;
+  for (const auto type : {IndexChange::Type::kPut, IndexChange::Type::kRemove}) {
+    changes.clear();
+    while (changes.size() < 20) {
+      changes.push_back({type, fmt::format("a{}", changes.size()), std::string(400'000, 'e')});
+    }
+    ASSERT_TRUE(index->write(changes).ok());
+    ASSERT_TRUE(index->flush().ok());
+  }
+  for (int count = 0; count < 6000 && index->get_disk_bytes() > max_bytes; ++count) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_LE(index->get_disk_bytes(), max_bytes);
+}
+
 // A node destroys its loop, with the completions that it has not delivered, after its store.
 TEST_F(RocksDbStoreTest, SnapshotOutlivesItsIndex) {
   std::filesystem::create_directory(directory);

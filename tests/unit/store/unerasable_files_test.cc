@@ -1,6 +1,4 @@
 // A body directory on a file system that cannot punch holes.
-#include <gtest/gtest-spi.h>
-
 #include "unit/store/body_fixture.h"
 
 namespace picket::test {
@@ -8,7 +6,7 @@ namespace {
 
 using UnerasableFilesTest = BodyStoreTest;
 
-TEST_F(UnerasableFilesTest, KnownIssueDeletesFreeAFullDevice) {
+TEST_F(UnerasableFilesTest, DeletesFreeAFullDevice) {
   settings.erase_time = 20s;
   settings.reserve_bytes = 4 << 20;
   body_disk.conditions.capacity_bytes = 32 << 20;
@@ -21,8 +19,7 @@ TEST_F(UnerasableFilesTest, KnownIssueDeletesFreeAFullDevice) {
   world.run_for(3 * settings.erase_time);
   EXPECT_EQ(verify_bodies(kGroup), 0);
   const uint64_t available_bytes = store->get_available_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(available_bytes, uint64_t{kPhotoBytes} * count / 4),
-                          "available_bytes");
+  EXPECT_GT(available_bytes, uint64_t{kPhotoBytes} * count / 4);
 }
 
 }  // namespace
