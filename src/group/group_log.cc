@@ -78,6 +78,12 @@ size_t get_variable_bytes(const proto::LogEntry& entry) {
          (entry.has_coding_change() ? entry.coding_change().ByteSizeLong() : 0);
 }
 
+uint64_t GroupLog::get_undurable_variable_bytes() const {
+  if (durable_sequence_ == get_last_sequence()) return 0;
+  return slots_.back().metadata_offset + get_variable_bytes(slots_.back().entry) -
+         get_slot(durable_sequence_ + 1).metadata_offset;
+}
+
 uint64_t GroupLog::find_base_within(uint64_t max_bytes) const {
   if (applied_sequence_ == base_.sequence()) return applied_sequence_;
   const uint64_t offset =

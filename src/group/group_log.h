@@ -52,6 +52,9 @@ class GroupLog {
   }
   [[nodiscard]] uint64_t get_body_bytes() const { return body_bytes_; }
 
+  // The sum of get_variable_bytes() over the entries that are not durable.
+  [[nodiscard]] uint64_t get_undurable_variable_bytes() const;
+
   // These require a sequence from the base (for get_slot(), above it) to the last.
   [[nodiscard]] Version get_version_at(uint64_t sequence) const;
   [[nodiscard]] proto::LogBase describe_entry(uint64_t sequence) const;

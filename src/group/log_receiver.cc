@@ -134,6 +134,10 @@ LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
         PICKET_COVER("body_refused_by_slow_replica");
         break;
       }
+      if (replica_.is_entry_queue_full()) {
+        PICKET_COVER("entry_refused_by_slow_replica");
+        break;
+      }
       transfer_.reset();
       replica_.append_entry(entry, std::move(body), commit_sequence);
     }

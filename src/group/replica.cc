@@ -17,6 +17,15 @@ constexpr uint64_t kPinnedRetentionFactor = 16;
 constexpr uint64_t kMinimumRetentionDivisor = 256;
 // Fewer entries are retained if their keys and attributes are larger than this on average.
 constexpr uint64_t kRetainedBytesPerEntry = 512;
+// A node retains this multiple of log_retention_entries. Beyond it, its groups get equal shares.
+constexpr uint64_t kNodeRetentionFactor = 32;
+// The measured memory of an entry that waits for the disk, and the copies of its variable fields.
+constexpr uint64_t kQueuedEntryBytes = 1024;
+constexpr uint64_t kQueuedCopyCount = 2;
+// Divisors of write_queue_bytes: the share of such entries, and what each group may queue even
+// beyond that. Other groups may wait for space.
+constexpr uint64_t kEntryQueueDivisor = 4;
+constexpr uint64_t kGroupEntryQueueDivisor = 512;
 // S10: the last feature version at which nodes of release 0.4.0 run.
 constexpr uint32_t kLeaseFeatureVersion = 4;
 // The default of release 0.4.0, with its drift margin.
@@ -103,6 +112,22 @@ void Replica::append_entry(proto::LogEntry entry, std::optional<Buffer> body,
   requests_.add_entry(entry, now);
   log_.append({std::move(entry), std::move(body), ticket});
   log_.advance_commit(commit_sequence);
+  count_queued_entries();
+}
+
+uint64_t Replica::get_queued_entry_bytes() const {
+  return (kQueuedEntryBytes * (log_.get_last_sequence() - log_.get_durable_sequence())) +
+         (kQueuedCopyCount * log_.get_undurable_variable_bytes());
+}
+
+void Replica::count_queued_entries() {
+  queued_entries_ = Reservation(environment_.queued_entry_bytes, get_queued_entry_bytes());
+}
+
+bool Replica::is_entry_queue_full() const {
+  const uint64_t queue_bytes = environment_.settings.write_queue_bytes;
+  return environment_.queued_entry_bytes > queue_bytes / kEntryQueueDivisor &&
+         get_queued_entry_bytes() > queue_bytes / kGroupEntryQueueDivisor;
 }
 
 void Replica::advance_commit(uint64_t sequence) {
@@ -115,6 +140,7 @@ void Replica::on_durable(Ticket ticket) {
   durable_ticket_ = std::max(durable_ticket_, ticket);
   if (is_installing()) return;
   log_.advance_durable(durable_ticket_);
+  count_queued_entries();
   apply_entries();
 }
 
@@ -163,20 +189,31 @@ void Replica::accept_scan(uint64_t sequence) {
   digest_.Clear();
 }
 
+// The archive has the entries that a lower retention leaves out.
+uint64_t Replica::get_retention() const {
+  const uint64_t retention = environment_.settings.log_retention_entries;
+  const uint64_t node_retention = retention * kNodeRetentionFactor;
+  if (environment_.retained_entry_count <= node_retention) return retention;
+  return std::clamp<uint64_t>(node_retention / environment_.replica_count, 1, retention);
+}
+
 void Replica::trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence) {
   if (is_installing()) return;
   const uint64_t applied = log_.get_applied_sequence();
-  const uint64_t retention = environment_.settings.log_retention_entries;
+  const uint64_t retention = get_retention();
   uint64_t sequence =
       std::clamp(replicated_sequence, subtract_saturating(applied, retention),
                  subtract_saturating(applied, retention / kMinimumRetentionDivisor));
   sequence = std::max(sequence, log_.find_base_within(retention * kRetainedBytesPerEntry));
   if (pinned_sequence) {
-    const uint64_t oldest_kept = subtract_saturating(applied, retention * kPinnedRetentionFactor);
+    const uint64_t oldest_kept = subtract_saturating(
+        applied, environment_.settings.log_retention_entries * kPinnedRetentionFactor);
     sequence = std::min(sequence, std::max(*pinned_sequence, oldest_kept));
   }
   update_archive(replicated_sequence, sequence);
   log_.trim(sequence);
+  retained_entries_ =
+      Reservation(environment_.retained_entry_count, applied - log_.get_base_sequence());
   if (requests_.size() == 0) return;
   const uint64_t expired_sequence = requests_.expire_records(applied, get_time());
   if (expired_sequence != 0) output_.trim_requests(group_, expired_sequence);
@@ -232,6 +269,7 @@ void Replica::install_snapshot(const proto::LogBase& base,
 void Replica::finish_install() {
   PICKET_CHECK(installed_base_);
   log_.reset(*installed_base_);
+  count_queued_entries();
   installed_sequence_ = log_.get_base_sequence();
   installed_base_.reset();
   needs_snapshot_ = has_failed_check_ = false;

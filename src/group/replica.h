@@ -11,6 +11,7 @@
 #include "group/group_log.h"
 #include "group/quorum.h"
 #include "group/request_table.h"
+#include "group/reservation.h"
 #include "store/store.h"
 
 namespace picket {
@@ -44,6 +45,8 @@ class Replica {
   void append_entry(proto::LogEntry entry, std::optional<Buffer> body, uint64_t commit_sequence);
   void advance_commit(uint64_t sequence);
   void on_durable(Ticket ticket);
+  // Whether so many entries wait for the disk that a backup must refuse even those without a body.
+  [[nodiscard]] bool is_entry_queue_full() const;
   // Forgets old requests, and the entries up to `replicated_sequence` or beyond the retention.
   // Entries after `pinned_sequence` are retained for longer. Starts and stops the archive.
   void trim_history(uint64_t replicated_sequence, std::optional<uint64_t> pinned_sequence);
@@ -104,6 +107,9 @@ class Replica {
 
  private:
   void apply_entries();
+  [[nodiscard]] uint64_t get_queued_entry_bytes() const;
+  void count_queued_entries();
+  [[nodiscard]] uint64_t get_retention() const;
   void update_archive(uint64_t replicated_sequence, uint64_t trim_sequence);
 
   Environment& environment_;
@@ -126,6 +132,9 @@ class Replica {
   // S10: until then, an earlier process of release 0.4.0 may hold or honor a read lease.
   TimePoint lease_expiry_;
   proto::IndexDigest digest_;
+  Reservation replica_share_{environment_.replica_count, 1};
+  Reservation queued_entries_;
+  Reservation retained_entries_;
   Lifetime lifetime_;
 };
 

@@ -66,6 +66,29 @@ TEST_F(Archive, ReplacesTheSnapshotAndIsThenRemoved) {
   for (NodeServer* node : {p, b, c}) EXPECT_EQ(count_archive_rows(*node), 0);
 }
 
+TEST_F(Archive, HoldsWhatExceedsTheRetentionOfTheNode) {
+  constexpr uint32_t kGroupCount = 128;
+  constexpr size_t kRetention = 16;
+  constexpr size_t kNodeRetention = 32 * kRetention;
+  start_cluster({.group_count = kGroupCount,
+                 .settings = {{"log_retention_entries", std::to_string(kRetention)}}});
+  offer_count_ = &count_messages({.kind = GroupMessage::kSnapshotOffer});
+  stop_backup();
+  values_ = put_objects("key", 2500);
+  run_for(5s);
+  for (NodeServer* node : {p, b}) {
+    size_t entry_count = 0;
+    for (uint32_t group = 0; group < kGroupCount; ++group) {
+      entry_count += node->find_replica(GroupId{group}).value().log_entry_count;
+    }
+    EXPECT_LT(entry_count, 2 * kNodeRetention);
+  }
+  c->start();
+  wait_until_clean();
+  EXPECT_EQ(*offer_count_, 0);
+  expect_values(values_);
+}
+
 TEST_F(Archive, IsNotReadIfASnapshotIsFarSmaller) {
   start_with_short_log();
   stop_backup();
