@@ -96,7 +96,7 @@ void Compactor::update() {
   if (context_.has_failed) return;
   if (pool_.has_dead_segments() && !writer_.is_checkpoint_running() &&
       (dead_tick_count_ >= kMaxDeadTicks || pool_.is_space_short() ||
-       pool_.get_dead_bytes() >= context_.settings.checkpoint_bytes)) {
+       pool_.get_dead_bytes() >= pool_.get_release_threshold())) {
     dead_tick_count_ = 0;
     writer_.request_checkpoint({});
   }

@@ -153,7 +153,7 @@ uint64_t ExtentAllocator::get_spare_limit() const {
   if (context_.body_queue || pool_.get_available_bytes() < pool_.get_extent_segment_size())
     return 0;
   const uint64_t max_bytes =
-      std::min(3 * context_.settings.checkpoint_bytes, pool_.get_available_bytes() / 8);
+      std::min(3 * pool_.get_extent_release_threshold(), pool_.get_available_bytes() / 8);
   return std::max(get_spare_target(), std::min(recent_bytes_ / 2, max_bytes));
 }
 

@@ -145,6 +145,9 @@ class SegmentPool {
   [[nodiscard]] uint64_t get_live_bytes() const { return live_bytes_; }
   [[nodiscard]] uint64_t get_dead_bytes() const { return dead_bytes_; }
   [[nodiscard]] bool has_dead_segments() const { return !dead_ids_.empty(); }
+  // The dead bytes that start a checkpoint, which releases their files.
+  [[nodiscard]] uint64_t get_release_threshold() const;
+  [[nodiscard]] uint64_t get_extent_release_threshold() const;
   // What compaction could gain.
   [[nodiscard]] uint64_t get_garbage_bytes() const;
   // About the bytes written in the last 10 s.

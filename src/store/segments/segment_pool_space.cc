@@ -11,6 +11,8 @@ namespace {
 // Extent segments grow until a store has about this many, or they have the largest size.
 constexpr uint64_t kTargetExtentSegmentCount = 2048;
 constexpr uint64_t kMaxExtentSizeFactor = 16;
+// Large bodies change few rows, so their checkpoints are cheap and can be this much more frequent.
+constexpr uint64_t kExtentReleaseDivisor = 4;
 
 }  // namespace
 
@@ -87,6 +89,15 @@ DeviceSpace SegmentPool::get_device_space() const {
 
 bool SegmentPool::is_space_short() const {
   return get_available_bytes() < std::max(2 * get_segment_size(), live_bytes_ / 16);
+}
+
+uint64_t SegmentPool::get_release_threshold() const {
+  const bool has_dead_extents = !dead_ids_.empty() && is_extent_segment(*dead_ids_.rbegin());
+  return has_dead_extents ? get_extent_release_threshold() : context_.settings.checkpoint_bytes;
+}
+
+uint64_t SegmentPool::get_extent_release_threshold() const {
+  return context_.settings.checkpoint_bytes / kExtentReleaseDivisor;
 }
 
 uint64_t SegmentPool::get_garbage_bytes() const {

@@ -190,6 +190,18 @@ TEST_F(LargeBodyTest, CompactionReadsOnlyTheLiveBodiesAndObeysItsRate) {
   for (size_t index = 0; index < entries.size(); index += 4) expect_body(entries[index]);
 }
 
+TEST_F(LargeBodyTest, DeadExtentSegmentsAreReusedBeforeACheckpointIsDue) {
+  settings.checkpoint_bytes = 64 << 20;
+  settings.index_batch_entries = 4;
+  uint64_t max_used_bytes = 0;
+  for (int index = 0; index < 150; ++index) {
+    put_object(kGroup, "a", kLargeBytes);
+    world.run_for(10ms);
+    max_used_bytes = std::max(max_used_bytes, disk.get_used_bytes());
+  }
+  EXPECT_LT(max_used_bytes, settings.checkpoint_bytes);
+}
+
 TEST_F(LargeBodyTest, SegmentsGrowWithTheStore) {
   settings.min_segment_bytes = settings.max_segment_bytes = 32 << 10;
   settings.large_body_bytes = 10'000;
