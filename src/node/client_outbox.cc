@@ -43,6 +43,7 @@ void ClientOutbox::send_reply(const ClientCall& call, const Buffer* body) {
   reply.set_clock_ns(now.time_since_epoch().count());
   reply.set_stamp_ns(echoes_.make_stamp(now).time_since_epoch().count());
   reply.set_has_body(body != nullptr);
+  reply.set_has_body_directory(has_body_directory_);
   ++reply_counts_.at(reply.status());
   if (!call.is_unthrottled) ++throttled_reply_count_;
   if (call.operation == proto::ClientRequest::kRead ||

@@ -17,8 +17,13 @@ namespace picket {
 class ClientOutbox {
  public:
   ClientOutbox(Runtime& runtime, const ClusterMap& map, EchoTable& echoes, HotKeyTable& hot_keys,
-               BootId boot_id)
-      : runtime_(runtime), map_(map), echoes_(echoes), hot_keys_(hot_keys), boot_id_(boot_id) {}
+               BootId boot_id, bool has_body_directory)
+      : runtime_(runtime),
+        map_(map),
+        echoes_(echoes),
+        hot_keys_(hot_keys),
+        boot_id_(boot_id),
+        has_body_directory_(has_body_directory) {}
 
   // Returns the reply to fill; send_reply() must follow at once.
   proto::ClientReply& begin_reply(proto::ReplyStatus status, Epoch interval_epoch = {});
@@ -53,6 +58,7 @@ class ClientOutbox {
   EchoTable& echoes_;
   HotKeyTable& hot_keys_;
   BootId boot_id_;
+  bool has_body_directory_;
   proto::Envelope envelope_;
   std::array<uint64_t, proto::ReplyStatus_ARRAYSIZE> reply_counts_{};
   uint64_t throttled_reply_count_ = 1;  // A client takes 0 for no count.

@@ -76,6 +76,7 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
               scrubber_.get_total_mismatch_count());
   fragment_server_.collect_metrics(sink);
   assembler_.collect_metrics(sink);
+  request_router_.collect_metrics(sink);
 
   feed_.collect_metrics(sink);
 

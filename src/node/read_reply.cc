@@ -59,12 +59,9 @@ uint64_t get_reply_length(const ReadCall& read, const proto::ObjectRecord& recor
 
 void announce_delayed_body(ClientOutbox& clients, const ReadCall& read,
                            const proto::ObjectRecord& record, Duration delay) {
-  // A disk with a longer queue is overloaded or hangs, so another holder should be asked.
-  constexpr Duration kMaxDelay = std::chrono::milliseconds(500);
   proto::ClientReply& reply = begin_object_reply(clients, read, proto::REPLY_OK, record);
   reply.set_body_follows(true);
-  reply.set_body_delay_us(
-      static_cast<uint32_t>(std::min(delay, kMaxDelay) / std::chrono::microseconds(1)));
+  reply.set_body_delay_us(static_cast<uint32_t>(delay / std::chrono::microseconds(1)));
   clients.send_reply(read.call);
 }
 

@@ -16,6 +16,9 @@ struct ReadCall {
   bool announces_large_body = false;
   BodyRange range;
   ReadPosition position;
+  // Only on a node with a body directory.
+  TimePoint deadline;
+  bool waits_in_overload = false;
 };
 
 ReadCall make_read_call(const ClientCall& call, const proto::ReadRequest& request,

@@ -39,6 +39,7 @@ class RequestRouter {
   // `tick_delay` is how late this call is.
   void on_tick(Duration tick_delay);
 
+  void collect_metrics(MetricSink& sink) const { reads_.collect_metrics(sink); }
   [[nodiscard]] uint64_t get_request_count(proto::ClientRequest::OperationCase operation) const {
     return request_counts_.at(operation);
   }

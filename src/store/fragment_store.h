@@ -82,8 +82,10 @@ class FragmentStore {
   virtual void write_fragment(FragmentTableId table, const FragmentId& fragment, Buffer bytes,
                               std::function<void()> done) = 0;
   // The result is verified. Fails with kNotFound if the fragment is absent or unreadable.
+  // `on_body_delay` is as in Store::read_range().
   virtual void read_fragment(FragmentTableId table, const FragmentId& fragment, BodyRange range,
-                             bool is_background, Store::Done<Buffer> done) = 0;
+                             bool is_background, BodyDelayCallback on_body_delay,
+                             Store::Done<Buffer> done) = 0;
   // Works in steps, each of which is atomic. A failure stops the node.
   virtual void merge_list(FragmentTableId table, FragmentMerge merge,
                           std::function<void(FragmentMergeResult)> done) = 0;

@@ -36,6 +36,7 @@
 #include "picket/result.h"
 #include "proto/object.pb.h"
 #include "proto/report.pb.h"
+#include "store/body_device/read_ticket.h"
 #include "store/index/index_checksum.h"
 #include "store/segments/body_location.h"
 
@@ -107,6 +108,7 @@ struct BodyRange {
   uint64_t length = UINT64_MAX;
   // If more of the range lies within the object, the body is neither read nor returned.
   uint64_t max_bytes = UINT64_MAX;
+  bool skips_body_directory = false;  // Likewise if the body would have to be read from there.
 
   [[nodiscard]] uint64_t get_length_within(uint64_t size) const {
     return offset < size ? std::min(length, size - offset) : 0;
@@ -122,10 +124,13 @@ struct ReadResult {
   bool is_from_disk = false;        // `body` was not cached.
   // Ranges of this coded body are read so often that it should be assembled whole, and cached.
   bool is_worth_caching = false;
+  bool is_body_omitted = false;  // By BodyRange::skips_body_directory.
 };
 
-// Says that the body of `record` waits for a body directory, for about `delay`.
-using BodyDelayCallback = std::function<void(const proto::ObjectRecord& record, Duration delay)>;
+// Says that the body of `record` waits for a body directory, for about `delay`. `ticket` exists
+// until the read ends.
+using BodyDelayCallback = std::function<void(const proto::ObjectRecord& record, Duration delay,
+                                             const ReadTicketPointer& ticket)>;
 
 struct ScanRequest {
   std::vector<GroupId> groups;

@@ -1,6 +1,8 @@
 // The window bounds the bytes that are requested or buffered, the piece being delivered included.
 // Unless the caller sets it, it grows by each delivered piece, which doubles it in a round trip, up
 // to what the consumer takes in kReadAheadTime.
+//
+// A chunk on a hard disk is one piece, unless the caller has set a smaller window.
 #include "client/objects/chunk_reader.h"
 
 #include <fmt/format.h>
@@ -9,6 +11,7 @@
 #include <bit>
 #include <deque>
 
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "client/objects/upload.h"
 
@@ -77,6 +80,17 @@ class ChunkReader final : public ObjectReader,
     if (done_) deliver_piece();
   }
 
+  uint64_t get_min_window_bytes() {
+    if (pieces_.empty()) {
+      if (cursor_.remaining_bytes == 0) return 0;
+      const ChunkPart part = find_next_part();
+      return is_on_hard_disk(part.key) ? part.length : 0;
+    }
+    const bool has_hard_disk_piece =
+        std::ranges::any_of(pieces_, [](const auto& piece) { return piece->is_on_hard_disk; });
+    return has_hard_disk_piece ? get_held_bytes() : 0;
+  }
+
  private:
   // The position of a request in the object's extents.
   struct Cursor {
@@ -88,8 +102,38 @@ class ChunkReader final : public ObjectReader,
   struct Piece {
     Cursor start;
     uint64_t chunk_size = 0;
+    bool is_on_hard_disk = false;
     std::optional<Result<Buffer>> result;  // Empty while in flight.
   };
+
+  // The bytes of one chunk that are in the range, and not yet requested.
+  struct ChunkPart {
+    std::string key;
+    uint64_t chunk_size = 0;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
+  ChunkPart find_next_part() {
+    while (cursor_.extent_offset >= object_.extents[cursor_.extent_index].size()) {
+      cursor_.extent_offset -= object_.extents[cursor_.extent_index++].size();
+    }
+    const proto::Extent& extent = object_.extents[cursor_.extent_index];
+    const uint64_t index = cursor_.extent_offset / extent.chunk_bytes();
+    const uint64_t offset = cursor_.extent_offset % extent.chunk_bytes();
+    const uint64_t chunk_size =
+        std::min<uint64_t>(extent.chunk_bytes(), extent.size() - index * extent.chunk_bytes());
+    return {make_chunk_key(object_.upload_prefix, extent.writer_id(), index), chunk_size, offset,
+            std::min(chunk_size - offset, cursor_.remaining_bytes)};
+  }
+
+  // False until the chunk's primary has answered this client once.
+  bool is_on_hard_disk(std::string_view key) {
+    const ClusterMap& map = dispatcher_.get_map();
+    if (map.groups.empty() || PICKET_WEAKENED("hard_disk_reads_small_pieces")) return false;
+    const NodeId primary = map.get_group(map.find_group(get_placement_hash(key))).primary;
+    return dispatcher_.get_node_state(primary).has_body_directory;
+  }
 
   [[nodiscard]] uint64_t get_held_bytes() const {
     return pieces_.empty() ? 0 : pieces_.front()->start.remaining_bytes - cursor_.remaining_bytes;
@@ -144,33 +188,35 @@ class ChunkReader final : public ObjectReader,
     });
   }
 
+  [[nodiscard]] uint64_t select_piece_length(const ChunkPart& part, bool is_hard_disk) const {
+    if (is_hard_disk && (!is_window_fixed_ || part.length <= window_bytes_)) return part.length;
+    // One piece travels while another is consumed. A piece ends at a multiple of its size, so that
+    // no two load the same block of a chunk.
+    const uint64_t piece_bytes =
+        std::bit_floor(std::max(window_bytes_ / 2, std::min(window_bytes_, kMinPieceBytes)));
+    return std::min(piece_bytes - part.offset % piece_bytes, part.length);
+  }
+
   // Returns false if the range or the window has no room for another piece.
   bool request_piece() {
     if (cursor_.remaining_bytes == 0 || is_waiting_) return false;
     if (pieces_.size() >= dispatcher_.get_settings().chunk_parallelism) return false;
     if (!pieces_.empty() && !dispatcher_.get_backlog().allows_parallel_request()) return false;
-    while (cursor_.extent_offset >= object_.extents[cursor_.extent_index].size()) {
-      cursor_.extent_offset -= object_.extents[cursor_.extent_index++].size();
+    // If the first piece is refused, the disks would have read the others in vain.
+    if (!pieces_.empty() && delivered_piece_bytes_ == 0 &&
+        dispatcher_.get_time() < dispatcher_.get_large_reads().refusal_end) {
+      return false;
     }
-    const proto::Extent& extent = object_.extents[cursor_.extent_index];
-    const uint64_t index = cursor_.extent_offset / extent.chunk_bytes();
-    const uint64_t offset = cursor_.extent_offset % extent.chunk_bytes();
-    const uint64_t chunk_size =
-        std::min<uint64_t>(extent.chunk_bytes(), extent.size() - index * extent.chunk_bytes());
-    // One piece travels while another is consumed. A piece ends at a multiple of its size, so that
-    // no two load the same block of a chunk.
-    const uint64_t piece_bytes =
-        std::bit_floor(std::max(window_bytes_ / 2, std::min(window_bytes_, kMinPieceBytes)));
-    const uint64_t length = std::min(
-        {piece_bytes - offset % piece_bytes, chunk_size - offset, cursor_.remaining_bytes});
-    if (get_held_bytes() + length > window_bytes_) return false;
+    ChunkPart part = find_next_part();
+    const bool is_hard_disk = is_on_hard_disk(part.key);
+    const uint64_t length = select_piece_length(part, is_hard_disk);
+    if (!pieces_.empty() && get_held_bytes() + length > window_bytes_) return false;
 
-    ReadSpec spec{.key = make_chunk_key(object_.upload_prefix, extent.writer_id(), index),
-                  .include_body = true};
-    if (length < chunk_size) spec.range = {offset, length};
     const bool is_first = cursor_.remaining_bytes == object_.range.length;
+    ReadSpec spec{.key = std::move(part.key), .include_body = true, .continues_stream = !is_first};
+    if (length < part.chunk_size) spec.range = {part.offset, length};
     const std::weak_ptr<Piece> piece =
-        pieces_.emplace_back(std::make_shared<Piece>(cursor_, chunk_size));
+        pieces_.emplace_back(std::make_shared<Piece>(cursor_, part.chunk_size, is_hard_disk));
     cursor_.extent_offset += length;
     cursor_.remaining_bytes -= length;
     TransferWindow& link = dispatcher_.get_read_window();
@@ -237,6 +283,10 @@ class ChunkReader final : public ObjectReader,
 
 std::shared_ptr<ObjectReader> make_chunk_reader(ClientContext& context, OpenedObject object) {
   return std::make_shared<ChunkReader>(context, std::move(object));
+}
+
+uint64_t get_min_window_bytes(ObjectReader& reader) {
+  return dynamic_cast<ChunkReader&>(reader).get_min_window_bytes();
 }
 
 }  // namespace picket

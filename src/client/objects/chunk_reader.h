@@ -22,4 +22,9 @@ struct OpenedObject {
 // The reader requests nothing before its first read().
 std::shared_ptr<ObjectReader> make_chunk_reader(ClientContext& context, OpenedObject object);
 
+// A hard disk reads a piece of a chunk at nearly the cost of the whole. Returns the smallest window
+// with which `reader` reads no such chunk twice, or 0 if its next bytes are on no hard disk.
+// `reader` is from make_chunk_reader(), and has no read() in progress.
+uint64_t get_min_window_bytes(ObjectReader& reader);
+
 }  // namespace picket

@@ -26,6 +26,9 @@ proto::Envelope& make_read_request(Dispatcher& dispatcher, const ReadSpec& spec,
   request.set_accepts_witnesses(false);
   request.clear_tier();
   request.set_relayed_count(0);
+  request.set_boot_id(0);
+  request.set_deadline_ns(0);
+  request.set_waits_in_overload(false);
   return envelope;
 }
 

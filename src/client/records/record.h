@@ -47,12 +47,14 @@ struct ReadSpec {
   std::shared_ptr<const ResolvedRecord> resolved;
   bool omits_large_body = false;  // The result lacks a large body unless `cached` has it.
   uint32_t relayed_count = 0;     // As in ReadRequest.
+  bool continues_stream = false;  // Overloaded disks do not refuse it.
 };
 
 // Two reads of a key can share a result only if these values are equal.
 inline auto get_requested_bytes(const ReadSpec& spec) {
   const ByteRange range = spec.range.value_or(ByteRange{});
-  return std::tuple(spec.include_body, spec.range.has_value(), range.offset, range.length);
+  return std::tuple(spec.include_body, spec.range.has_value(), range.offset, range.length,
+                    spec.continues_stream);
 }
 
 // Fails with kNotFound only if the key has no record.

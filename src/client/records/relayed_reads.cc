@@ -40,7 +40,8 @@ class RelayedReads::Queue final : public Operation {
         spec_{.key = spec.key,
               .include_body = spec.include_body,
               .range = spec.range,
-              .omits_large_body = spec.omits_large_body},
+              .omits_large_body = spec.omits_large_body,
+              .continues_stream = spec.continues_stream},
         done_(std::move(done)) {}
 
   [[nodiscard]] bool can_share(const ReadSpec& spec) const {

@@ -102,16 +102,23 @@ Task<Buffer> read_range(ObjectReader& reader) {
 }
 
 // The header waits for the first bytes, so that a failure to read them gets an error response.
-Task<> send_pieces(Exchange& exchange, ObjectReader& reader) {
+Task<> send_pieces(Exchange& exchange, ObjectReader& reader, DownloadBuffer& buffer) {
   ReadWindow window(reader, exchange.services.shared.read_ahead_budget, exchange.request.bucket);
   const uint64_t length = reader.get_range().length;
   exchange.take_blocked_time();
   for (uint64_t sent_bytes = 0; sent_bytes < length;) {
-    if (sent_bytes > 0) {
-      window.release_piece();
-      // A slow client's next piece then goes straight to the kernel.
-      if (window.get_byte_count() == ReadWindow::kMinBytes)
-        co_await exchange.wait_for_output_space();
+    if (!window.prepare_read()) {
+      co_await buffer.reserve_chunk(window.get_byte_count(), sent_bytes == 0);
+      Buffer chunk = co_await read_piece(reader);
+      const size_t chunk_bytes = chunk.size();
+      co_await buffer.send_chunk(length, chunk);
+      sent_bytes += chunk_bytes;
+      window.record_progress(chunk_bytes, exchange.take_blocked_time());
+      continue;
+    }
+    // A slow client's next piece then goes straight to the kernel.
+    if (sent_bytes > 0 && window.get_byte_count() == ReadWindow::kMinBytes) {
+      co_await exchange.wait_for_output_space();
     }
     const Buffer piece = co_await read_piece(reader);
     for (size_t offset = 0; offset < piece.size(); offset += kSendStepBytes) {
@@ -152,7 +159,7 @@ Task<bool> send_object(Exchange& exchange, ObjectReader& reader, const ReadOptio
     Buffer body = co_await read_range(reader);
     co_await buffer.send_response(body);
   } else {
-    co_await send_pieces(exchange, reader);
+    co_await send_pieces(exchange, reader, buffer);
   }
   co_return true;
 }

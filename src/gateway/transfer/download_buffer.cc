@@ -25,19 +25,30 @@ Task<> DownloadBuffer::wait_for_memory() {
   }
 }
 
-Task<> DownloadBuffer::send_response(Buffer& body) {
+Task<> DownloadBuffer::reserve_chunk(uint64_t byte_count, bool is_first) {
+  spool_reservation_.try_resize(0);
+  // New downloads must not keep out those that would be truncated.
+  if (!is_first) spool_account_ = "/spooled-chunks";
+  const TimePoint start_time = exchange_.services.runtime.get_time();
+  while (!spool_reservation_.try_resize(byte_count)) co_await exchange_.wait_for_memory(start_time);
+}
+
+Task<> DownloadBuffer::send_response(Buffer& body) { return send_chunk(body.size(), body); }
+
+Task<> DownloadBuffer::send_chunk(uint64_t content_length, Buffer& body) {
   if (spool_reservation_.get_byte_count() > 0) {
-    const bool is_sent = co_await send_from_spool_file(body);
+    const bool is_sent = co_await send_from_spool_file(content_length, body);
     if (is_sent) co_return;
   }
   for (size_t offset = 0; offset < body.size(); offset += kSendStepBytes) {
     if (offset > 0) co_await yield_to_loop(exchange_.services.runtime);
     const std::string_view bytes = body.view().substr(offset, kSendStepBytes);
-    co_await exchange_.send_body_bytes(body.size(), bytes);
+    co_await exchange_.send_body_bytes(content_length, bytes);
   }
+  spool_reservation_.try_resize(0);
 }
 
-Task<bool> DownloadBuffer::send_from_spool_file(Buffer& body) {
+Task<bool> DownloadBuffer::send_from_spool_file(uint64_t content_length, Buffer& body) {
   constexpr size_t kBlockBytes = kUnreservedBytes;
   SpoolFile spool(exchange_.services.runtime, shared_.settings.spool_directory);
   const std::string_view bytes = body.view();
@@ -60,7 +71,7 @@ Task<bool> DownloadBuffer::send_from_spool_file(Buffer& body) {
       throw_s3_error(kServiceUnavailable, "the gateway has lost a part of the download: {}",
                      status.message());
     }
-    co_await exchange_.send_body_bytes(length, block);
+    co_await exchange_.send_body_bytes(content_length, block);
   }
   co_return true;
 }

@@ -1,6 +1,8 @@
 // Holds the bytes of an object that is not chunked until its download ends, because the nodes keep
 // no replaced version. They stay in memory if the transfer budget has room. Otherwise they go to a
 // spool file, and take memory only until it is written.
+//
+// A chunk from a hard disk that finds no read-ahead memory is spooled in the same way.
 #pragma once
 
 #include <string>
@@ -22,15 +24,20 @@ class DownloadBuffer {
   // Sends the response, whose `body` must have been reserved. May release `body`.
   Task<> send_response(Buffer& body);
 
+  // Waits until a chunk of `byte_count` bytes may be read for send_chunk().
+  Task<> reserve_chunk(uint64_t byte_count, bool is_first);
+  // Sends the next bytes of a response with `content_length`. May release `body`.
+  Task<> send_chunk(uint64_t content_length, Buffer& body);
+
  private:
   // Returns false, and keeps `body`, if the spool file cannot be written.
-  Task<bool> send_from_spool_file(Buffer& body);
+  Task<bool> send_from_spool_file(uint64_t content_length, Buffer& body);
 
   Exchange& exchange_;
   SharedState& shared_ = exchange_.services.shared;
   // Downloads have shares of their own, so that they cannot keep out the bucket's uploads.
   const std::string account_ = exchange_.request.bucket + "/downloads";
-  const std::string spool_account_ = "/spooled";
+  std::string spool_account_ = "/spooled";
   MemoryReservation reservation_{shared_.transfer_budget, account_};
   MemoryReservation spool_reservation_{shared_.transfer_budget, spool_account_};
   bool is_refused_ = false;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/objects/chunk_reader.h"
+
 namespace picket::gateway {
 namespace {
 
@@ -23,7 +25,21 @@ ReadWindow::ReadWindow(ObjectReader& reader, MemoryBudget& budget, const std::st
   reader_.set_window_limit(window_bytes_);
 }
 
-void ReadWindow::release_piece() { reserve_memory(window_bytes_); }
+bool ReadWindow::prepare_read() {
+  const uint64_t min_bytes = get_min_window_bytes(reader_);
+  if (!std::exchange(is_on_hard_disk_, min_bytes != 0) && min_bytes == 0) {
+    return reserve_memory(window_bytes_);  // The last piece may have come from a larger window.
+  }
+  window_bytes_ = std::max(target_bytes_, min_bytes);
+  bool is_reserved = reserve_memory(window_bytes_);
+  if (!is_reserved) {
+    window_bytes_ = std::max(target_bytes_ = kMinBytes, min_bytes);
+    is_reserved = reserve_memory(window_bytes_);
+  }
+  if (!is_reserved) reserve_memory(kMinBytes);
+  reader_.set_window_limit(window_bytes_);
+  return is_reserved;
+}
 
 void ReadWindow::record_progress(uint64_t byte_count, Duration blocked_time) {
   period_bytes_ += byte_count;
@@ -45,6 +61,10 @@ void ReadWindow::record_progress(uint64_t byte_count, Duration blocked_time) {
 }
 
 void ReadWindow::resize_window(uint64_t byte_count) {
+  if (is_on_hard_disk_) {
+    target_bytes_ = byte_count;
+    return;
+  }
   // The caller may hold a piece of the old window.
   const uint64_t piece_bytes = std::min<uint64_t>(window_bytes_ / 2, kMaxBodyBytes);
   if (byte_count == window_bytes_ ||
@@ -53,7 +73,7 @@ void ReadWindow::resize_window(uint64_t byte_count) {
                           : std::min(byte_count + piece_bytes, window_bytes_))) {
     return;
   }
-  window_bytes_ = byte_count;
+  window_bytes_ = target_bytes_ = byte_count;
   reader_.set_window_limit(window_bytes_);
 }
 

@@ -2,6 +2,8 @@
 //
 // The smallest window needs no reservation, so a download is never refused for memory. A
 // larger one comes from gateway_read_ahead_bytes, and a stream that gets none is only slower.
+//
+// A hard disk must read each chunk once, so the window then also holds the next chunk whole.
 #pragma once
 
 #include "base/types.h"
@@ -24,8 +26,10 @@ class ReadWindow {
 
   [[nodiscard]] uint64_t get_byte_count() const { return window_bytes_; }
 
-  // Call it after releasing a piece, which may have come from a larger window.
-  void release_piece();
+  // Call it before each read, after releasing the last piece. Returns false if the budget has no
+  // room for the next chunk of a hard disk. The read then delivers get_byte_count() bytes, for
+  // which the caller must account.
+  [[nodiscard]] bool prepare_read();
   // The consumer has taken `byte_count` bytes, and made the gateway wait for `blocked_time`.
   void record_progress(uint64_t byte_count, Duration blocked_time);
 
@@ -36,6 +40,8 @@ class ReadWindow {
   ObjectReader& reader_;
   MemoryReservation reservation_;
   uint64_t window_bytes_ = kMinBytes;
+  uint64_t target_bytes_ = kMinBytes;  // By the consumer's rate alone.
+  bool is_on_hard_disk_ = false;       // The window then changes only between two pieces.
   // Since the window was last evaluated.
   uint64_t period_bytes_ = 0;
   Duration period_blocked_time_{};

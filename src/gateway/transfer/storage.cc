@@ -232,7 +232,10 @@ Task<CopySource> CopySource::open(Exchange& exchange) {
 Task<std::string_view> CopySource::read_bytes() {
   if (offset_ == buffer_.size()) {
     exchange_->require_connected_client();
-    if (window_) window_->record_progress(buffer_.size(), {});
+    if (window_) {
+      window_->record_progress(buffer_.size(), {});
+      if (!window_->prepare_read()) exchange_->reserve_memory(window_->get_byte_count());
+    }
     Completion<Result<Buffer>> read;
     reader_->read(read.get_callback());
     Result<Buffer> result = co_await read;

@@ -82,7 +82,7 @@ class CopySource final : public ByteSource {
   [[nodiscard]] const std::optional<ObjectInfo>& get_base_version() const { return base_version_; }
 
  private:
-  const Exchange* exchange_ = nullptr;
+  Exchange* exchange_ = nullptr;
   std::shared_ptr<ObjectReader> reader_;
   std::unique_ptr<ReadWindow> window_;
   Buffer buffer_;

@@ -16,6 +16,13 @@ namespace {
 constexpr uint64_t kMaxInFlightBytes = uint64_t{64} << 20;
 // Its client has asked another member long before this.
 constexpr Duration kMaxQueueTime = std::chrono::seconds(5);
+// For kQueueMemory after a fragment has taken longer than kTargetLatency, only as many reads run as
+// end within that latency, and kMinInFlightCount more.
+constexpr Duration kTargetLatency = std::chrono::milliseconds(200);
+constexpr Duration kQueueMemory = std::chrono::seconds(5);
+constexpr size_t kMinInFlightCount = 2;
+// The rate is measured over this many latencies, because reads that start together end together.
+constexpr int kRateLatencyCount = 5;
 constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(2);
 constexpr Duration kBackgroundHedgeDelay = std::chrono::seconds(2);
 // The hedge of a range reads the whole body.
@@ -23,6 +30,10 @@ constexpr int kRangeHedgeFactor = 2;
 
 Status make_failure(std::string_view cause) {
   return {StatusCode::kUnavailable, fmt::format("the coded body is unavailable: {}", cause)};
+}
+
+auto make_body_key(const proto::ObjectRecord& record) {
+  return std::tuple(get_placement_hash(record.key()), get_version(record), record.checksum());
 }
 
 Buffer join_pieces(const std::vector<Buffer>& pieces) {
@@ -60,6 +71,7 @@ struct BodyAssembler::Assembly {
   TimerId timer{};
   bool has_ended = false;  // It takes no further fragments.
   std::vector<Done> callbacks;
+  std::vector<ReadTicketPointer> tickets;  // None is null.
 };
 
 struct BodyAssembler::RangeRead {
@@ -122,23 +134,48 @@ void BodyAssembler::assemble_body(const proto::ObjectRecord& record, Done done) 
   runtime_.defer([this, assembly] { request_fragments(assembly); });
 }
 
-void BodyAssembler::read_whole_body(const proto::ObjectRecord& record, Done done) {
-  const BodyKey key{get_placement_hash(record.key()), get_version(record), record.checksum()};
+BodyAssembler::AssemblyPointer BodyAssembler::join_assembly(const proto::ObjectRecord& record,
+                                                            const ReadTicketPointer& ticket,
+                                                            Done done) {
+  const BodyKey key = make_body_key(record);
   const auto [item, is_new] = shared_assemblies_.try_emplace(key);
-  if (!is_new) {
+  if (is_new) {
+    ++read_count_;
+    item->second = create_assembly(record);
+    item->second->callbacks.emplace_back(
+        [this, key](const Result<Buffer>& /*body*/) { shared_assemblies_.erase(key); });
+  } else {
     PICKET_COVER("coded_read_is_shared");
-    return item->second->callbacks.push_back(std::move(done));
   }
-  ++read_count_;
-  const AssemblyPointer assembly = item->second = create_assembly(record);
-  assembly->callbacks.emplace_back(
-      [this, key](const Result<Buffer>& /*body*/) { shared_assemblies_.erase(key); });
-  assembly->callbacks.push_back(std::move(done));
-  acquire_bytes(record.size(), [this, assembly](bool is_admitted) {
-    if (!is_admitted) return finish_assembly(*assembly, make_failure("the node is overloaded"));
-    assembly->callbacks.emplace_back([this, size = assembly->record.size()](
-                                         const Result<Buffer>& /*body*/) { release_bytes(size); });
+  if (ticket) {
+    ticket->is_started = true;
+    item->second->tickets.push_back(ticket);
+  }
+  item->second->callbacks.push_back(std::move(done));
+  return is_new ? item->second : nullptr;
+}
+
+// A read with a ticket shares no assembly while it waits, so that it can be dropped by itself.
+void BodyAssembler::read_whole_body(const proto::ObjectRecord& record,
+                                    const ReadTicketPointer& ticket, Done done) {
+  const uint64_t size = record.size();
+  const auto start_assembly = [this, size](const AssemblyPointer& assembly) {
+    assembly->callbacks.emplace_back(
+        [this, size](const Result<Buffer>& /*body*/) { release_bytes(size); });
     request_fragments(assembly);
+  };
+  if (ticket && !shared_assemblies_.contains(make_body_key(record))) {
+    return acquire_bytes(size, ticket, [=, this, done = std::move(done)](bool is_admitted) {
+      if (!is_admitted) return done(make_failure("the node is overloaded"));
+      const AssemblyPointer assembly = join_assembly(record, ticket, done);
+      assembly ? start_assembly(assembly) : release_bytes(size);
+    });
+  }
+  const AssemblyPointer assembly = join_assembly(record, ticket, std::move(done));
+  if (!assembly) return;
+  acquire_bytes(size, nullptr, [this, assembly, start_assembly](bool is_admitted) {
+    if (!is_admitted) return finish_assembly(*assembly, make_failure("the node is overloaded"));
+    start_assembly(assembly);
   });
 }
 
@@ -150,9 +187,12 @@ void BodyAssembler::request_fragments(const AssemblyPointer& assembly) {
   };
   auto covered_count = std::ranges::count_if(
       std::views::iota(0U, static_cast<uint32_t>(state.fragments.size())), is_covered);
+  // A decode costs less than a disk's queue.
+  const bool has_queues = !state.tickets.empty() && runtime_.get_time() < queue_end_time_;
   for (; covered_count < state.code.data_count; ++covered_count) {
     const auto best = std::ranges::min_element(state.sources, {}, [&](Assembly::Source source) {
-      return std::pair(is_covered(source.index), rank_source(source.node));
+      return std::tuple(is_covered(source.index), rank_source(source.node),
+                        has_queues ? request_counts_[source.node] : 0);
     });
     if (best == state.sources.end() || is_covered(best->index)) break;
     const auto [index, node] = *best;
@@ -162,10 +202,7 @@ void BodyAssembler::request_fragments(const AssemblyPointer& assembly) {
     state.requests.emplace_back(
         index, send_request({node, {state.code, index}}, read,
                             std::bind_front(&BodyAssembler::on_fragment, this, assembly, index)));
-    runtime_.cancel_timer(state.timer);
-    state.timer =
-        runtime_.start_timer(state.is_background ? kBackgroundHedgeDelay : get_hedge_delay(),
-                             [this, assembly] { on_hedge_time(assembly); });
+    start_hedge_timer(assembly);
   }
   std::set<uint32_t> possible_indexes;
   for (const auto& [index, request] : state.requests) {
@@ -180,10 +217,31 @@ void BodyAssembler::request_fragments(const AssemblyPointer& assembly) {
   }
 }
 
+void BodyAssembler::start_hedge_timer(const AssemblyPointer& assembly) {
+  runtime_.cancel_timer(assembly->timer);
+  assembly->timer =
+      runtime_.start_timer(assembly->is_background ? kBackgroundHedgeDelay : get_hedge_delay(),
+                           [this, assembly] { on_hedge_time(assembly); });
+}
+
 void BodyAssembler::on_hedge_time(const AssemblyPointer& assembly) {
+  bool has_late_request = false;
+  for (const auto& [index, request] : assembly->requests) {
+    if (request->is_answered) continue;
+    if (request->queued_time > runtime_.get_time() - kBackgroundHedgeDelay) {
+      start_hedge_timer(assembly);
+    } else {
+      mark_late(*request);
+      has_late_request = true;
+    }
+  }
+  if (!has_late_request) return;
   PICKET_COVER("coded_read_hedges");
   ++hedge_count_;
-  for (const auto& [index, request] : assembly->requests) mark_late(*request);
+  if (assembly->sources.empty()) {
+    // Another member may reach the holders, so the announcements end.
+    for (const ReadTicketPointer& ticket : assembly->tickets) ticket->progress_time = nullptr;
+  }
   request_fragments(assembly);
 }
 
@@ -227,16 +285,17 @@ void BodyAssembler::finish_assembly(Assembly& assembly, const Result<Buffer>& bo
   for (const Done& done : std::exchange(assembly.callbacks, {})) done(body);
 }
 
-void BodyAssembler::read_range(const proto::ObjectRecord& record, BodyRange range, Done done) {
+void BodyAssembler::read_range(const proto::ObjectRecord& record, BodyRange range, Done done,
+                               const ReadTicketPointer& ticket) {
+  if (ticket) ticket->progress_time = &progress_time_;
   const uint64_t length = range.get_length_within(record.size());
-  const BodyKey key{get_placement_hash(record.key()), get_version(record), record.checksum()};
-  if (length == 0 || length == record.size() || shared_assemblies_.contains(key) ||
-      !get_erasure_code(record).is_valid()) {
-    return read_whole_body(record, std::move(done));
+  if (length == 0 || length == record.size() ||
+      shared_assemblies_.contains(make_body_key(record)) || !get_erasure_code(record).is_valid()) {
+    return read_whole_body(record, ticket, std::move(done));
   }
   const auto read = std::make_shared<RangeRead>(RangeRead{
       record, static_cast<uint32_t>(range.offset), static_cast<uint32_t>(length), std::move(done)});
-  acquire_bytes(length, [this, read](bool is_admitted) {
+  acquire_bytes(length, ticket, [this, read](bool is_admitted) {
     if (!is_admitted) return read->finish(make_failure("the node is overloaded"));
     read->holds_bytes = true;
     request_pieces(read);
@@ -296,18 +355,22 @@ void BodyAssembler::fall_back(const std::shared_ptr<RangeRead>& read) {
   if (std::exchange(read->has_fallen_back, true)) return;
   PICKET_COVER("coded_range_reads_whole_body");
   runtime_.cancel_timer(read->timer);
-  read_whole_body(read->record, [read](Result<Buffer> body) { read->finish(std::move(body)); });
+  read_whole_body(read->record, nullptr,
+                  [read](Result<Buffer> body) { read->finish(std::move(body)); });
   // The whole body may wait for these bytes.
   if (std::exchange(read->holds_bytes, false)) release_bytes(read->length);
 }
 
-BodyAssembler::RequestPointer BodyAssembler::send_request(FragmentAddress holder,
-                                                          const FragmentRead& read, Done done) {
+BodyAssembler::RequestPointer BodyAssembler::send_request(FragmentAddress holder, FragmentRead read,
+                                                          Done done) {
   auto request = std::make_shared<Request>(Request{holder.node});
+  ++request_counts_[holder.node];
+  read.on_queued = [this, request] { request->queued_time = runtime_.get_time(); };
   client_.read_fragment(holder, read,
                         [this, request, done = std::move(done), is_timed = !read.is_background,
                          send_time = runtime_.get_time()](Result<Buffer> bytes) {
                           request->is_answered = true;
+                          --request_counts_[request->node];
                           if (request->is_late && --late_counts_[request->node] == 0) {
                             late_counts_.erase(request->node);
                           }
@@ -331,28 +394,57 @@ Duration BodyAssembler::estimate_delay() const {
 }
 
 void BodyAssembler::add_latency(Duration latency) {
+  progress_time_ = runtime_.get_time();
+  if (latency > kTargetLatency) queue_end_time_ = progress_time_ + kQueueMemory;
   // The answers of a node that resumes say nothing about the next request.
   const Duration error = std::min(latency, 2 * get_hedge_delay()) - mean_latency_;
   mean_latency_ += error / 32;
   latency_deviation_ += (std::chrono::abs(error) - latency_deviation_) / 32;
 }
 
-void BodyAssembler::acquire_bytes(uint64_t size_bytes, std::function<void(bool)> start) {
-  waiters_.push_back({size_bytes, runtime_.get_time(), std::move(start)});
-  if (waiters_.size() == 1) release_bytes(0);
+void BodyAssembler::acquire_bytes(uint64_t size_bytes, ReadTicketPointer ticket,
+                                  std::function<void(bool)> start) {
+  waiters_.push_back({size_bytes, runtime_.get_time(), std::move(ticket), std::move(start)});
+  admit_waiters();
 }
 
 void BodyAssembler::release_bytes(uint64_t size_bytes) {
   in_flight_bytes_ -= size_bytes;
-  for (; !waiters_.empty(); waiters_.pop_front()) {
-    Waiter& waiter = waiters_.front();
-    const bool is_admitted = runtime_.get_time() - waiter.arrival_time < kMaxQueueTime;
-    if (is_admitted && in_flight_bytes_ + waiter.size_bytes > kMaxInFlightBytes) {
-      PICKET_COVER("coded_read_waits_for_memory");
-      return;
+  --in_flight_count_;
+  end_times_.push_back(runtime_.get_time());
+  admit_waiters();
+}
+
+bool BodyAssembler::has_room(const Waiter& waiter) const {
+  if (in_flight_bytes_ + waiter.size_bytes > kMaxInFlightBytes) {
+    PICKET_COVER("coded_read_waits_for_memory");
+    return false;
+  }
+  return !waiter.ticket || runtime_.get_time() >= queue_end_time_ ||
+         in_flight_count_ < kMinInFlightCount + end_times_.size() / kRateLatencyCount ||
+         PICKET_WEAKENED("assembler_fills_disk_queues");
+}
+
+void BodyAssembler::admit_waiters() {
+  const TimePoint now = runtime_.get_time();
+  while (!end_times_.empty() && now - end_times_.front() > kRateLatencyCount * kTargetLatency) {
+    end_times_.pop_front();
+  }
+  const auto has_expired = [now](const Waiter& waiter) {
+    return waiter.ticket ? waiter.ticket->is_dropped : now - waiter.arrival_time >= kMaxQueueTime;
+  };
+  while (!waiters_.empty()) {
+    const auto next =
+        has_expired(waiters_.front()) ? waiters_.begin() : find_next_request(waiters_);
+    const bool is_admitted = !has_expired(*next);
+    if (is_admitted) {
+      if (!has_room(*next)) return;
+      in_flight_bytes_ += next->size_bytes;
+      ++in_flight_count_;
+      if (next->ticket) next->ticket->is_started = true;
     }
-    if (is_admitted) in_flight_bytes_ += waiter.size_bytes;
-    runtime_.defer(std::bind_front(std::move(waiter.start), is_admitted));
+    runtime_.defer(std::bind_front(std::move(next->start), is_admitted));
+    waiters_.erase(next);
   }
 }
 

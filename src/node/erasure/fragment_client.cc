@@ -10,7 +10,6 @@ namespace picket {
 namespace {
 
 constexpr Duration kQueryTimeout = std::chrono::seconds(5);
-constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr Duration kMergeTimeout = std::chrono::seconds(20);
 
 auto make_answer_handler(FragmentClient::Done<HolderAnswer> done) {
@@ -32,7 +31,7 @@ void FragmentClient::store_fragment(FragmentAddress holder, const FragmentId& fr
   proto::Envelope envelope;
   encode_fragment_id(fragment,
                      *envelope.mutable_fragment_request()->mutable_store()->mutable_fragment());
-  send_request(holder, envelope, bytes, Lane::kBackground, kTransferTimeout,
+  send_request(holder, envelope, bytes, Lane::kBackground, kFragmentTimeout,
                [done = std::move(done)](const Status& status, const proto::FragmentReply& /*reply*/,
                                         const Buffer& /*body*/) { done(status); });
 }
@@ -47,6 +46,7 @@ void FragmentClient::read_fragment(FragmentAddress holder, const FragmentRead& r
   request.set_offset(read.offset);
   request.set_length(length);
   request.set_is_background(read.is_background);
+  request.set_accepts_queued_replies(read.is_background);
   auto on_reply = [=, done = std::move(done)](
                       const Status& status, const proto::FragmentReply& reply, const Buffer& body) {
     if (!status.ok()) return done(status);
@@ -58,7 +58,8 @@ void FragmentClient::read_fragment(FragmentAddress holder, const FragmentRead& r
     done(Status(StatusCode::kUnavailable,
                 fmt::format("node {} has sent a damaged fragment", to_number(holder.node))));
   };
-  send_request(holder, envelope, {}, Lane::kData, kTransferTimeout, std::move(on_reply));
+  send_request(holder, envelope, {}, Lane::kData, kFragmentTimeout, std::move(on_reply),
+               read.on_queued);
 }
 
 void FragmentClient::merge_list(FragmentAddress holder, const FragmentList& list,
@@ -96,8 +97,8 @@ void FragmentClient::list_lost_bodies(GroupId group, Done<HolderAnswer> done) {
 }
 
 void FragmentClient::send_request(FragmentAddress holder, proto::Envelope& envelope,
-                                  const Buffer& body, Lane lane, Duration timeout,
-                                  OnReply on_reply) {
+                                  const Buffer& body, Lane lane, Duration timeout, OnReply on_reply,
+                                  std::function<void()> on_queued) {
   if (last_request_id_ == 0) last_request_id_ = runtime_.get_random() / 2;
   const uint64_t id = ++last_request_id_;
   proto::FragmentRequest& request = *envelope.mutable_fragment_request();
@@ -110,18 +111,31 @@ void FragmentClient::send_request(FragmentAddress holder, proto::Envelope& envel
       to_number(holder.node) < map_.nodes.size() ? map_.get_node(holder.node) : kUnknownNode;
   // A node that is marked down may still serve a read for which no other holder remains.
   const bool is_sent = node.up || (request.has_read() && node.incarnation != 0);
-  const TimerId timer = runtime_.start_timer(is_sent ? timeout : Duration(), [this, id, is_sent] {
-    fail_call(id, is_sent ? "has not answered" : "is down");
-  });
-  calls_[id] = {holder.node, node.boot_id, node.up, timer, std::move(on_reply)};
+  const TimerId timer =
+      is_sent ? start_timeout(id, timeout, "has not answered") : start_timeout(id, {}, "is down");
+  calls_[id] = {holder.node, node.boot_id,        node.up,
+                timer,       std::move(on_reply), std::move(on_queued)};
   if (!is_sent) return;
   runtime_.send(make_endpoint(holder.node), lane, envelope, {&body, body.empty() ? 0U : 1U});
+}
+
+// `cause` is a literal.
+TimerId FragmentClient::start_timeout(uint64_t request_id, Duration timeout,
+                                      std::string_view cause) {
+  return runtime_.start_timer(timeout, [this, request_id, cause] { fail_call(request_id, cause); });
 }
 
 void FragmentClient::on_reply(NodeId sender, const proto::FragmentReply& reply,
                               std::span<const Buffer> bodies) {
   const auto found = calls_.find(reply.request_id());
   if (found == calls_.end() || found->second.node != sender) return;
+  if (reply.status() == proto::FRAGMENT_QUEUED) {
+    Call& call = found->second;
+    runtime_.cancel_timer(call.timer);
+    call.timer = start_timeout(found->first, kFragmentTimeout, "has not answered");
+    if (call.on_queued) call.on_queued();
+    return;
+  }
   const Call call = std::move(calls_.extract(found).mapped());
   runtime_.cancel_timer(call.timer);
   call.on_reply(decode_status(reply), reply, bodies.empty() ? Buffer() : bodies.front());

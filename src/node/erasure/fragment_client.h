@@ -18,6 +18,9 @@
 
 namespace picket {
 
+// Of a request that stores or reads a fragment.
+inline constexpr Duration kFragmentTimeout = std::chrono::seconds(10);
+
 struct FragmentAddress {
   NodeId node{};
   FragmentTableId table;
@@ -40,7 +43,9 @@ struct FragmentRead {
   FragmentId fragment;
   uint32_t offset = 0;
   uint32_t length = UINT32_MAX;
+  // Such a read does not time out while the holder reports that it waits for a disk that works.
   bool is_background = false;
+  std::function<void()> on_queued;  // Runs at each such report. May be empty.
 };
 
 class FragmentClient {
@@ -77,10 +82,13 @@ class FragmentClient {
     bool was_up = false;
     TimerId timer{};
     OnReply on_reply;
+    std::function<void()> on_queued;
   };
 
   void send_request(FragmentAddress holder, proto::Envelope& envelope, const Buffer& body,
-                    Lane lane, Duration timeout, OnReply on_reply);
+                    Lane lane, Duration timeout, OnReply on_reply,
+                    std::function<void()> on_queued = nullptr);
+  TimerId start_timeout(uint64_t request_id, Duration timeout, std::string_view cause);
   void fail_calls(const std::function<bool(const Call&)>& is_affected, std::string_view cause);
   void fail_call(uint64_t request_id, std::string_view cause);
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/test_hooks.h"
+#include "node/erasure/fragment_client.h"
 #include "node/erasure/fragment_messages.h"
 #include "proto/envelope.pb.h"
 
@@ -12,6 +13,7 @@ constexpr uint64_t kMaxPendingBytes = uint64_t{96} << 20;
 constexpr uint64_t kRequestOverheadBytes = 1024;
 constexpr uint64_t kMaxPendingReadBytes = uint64_t{128} << 20;
 constexpr Duration kMaxHoldTime = std::chrono::seconds(1);
+constexpr Duration kQueuedReplyInterval = std::chrono::milliseconds(500);
 
 Status make_busy_status() { return {StatusCode::kUnavailable, "the holder is overloaded"}; }
 
@@ -66,8 +68,30 @@ void FragmentServer::retry_requests() {
   }
 }
 
+bool FragmentServer::check_queued_read(QueuedRead& read) {
+  const ReadTicketPointer ticket = read.ticket.lock();
+  if (!ticket || ticket->is_started) return false;
+  const TimePoint now = context_.runtime.get_time();
+  if (now - read.reply_time >= kFragmentTimeout) {
+    PICKET_COVER("holder_drops_expired_read");
+    ticket->is_dropped = true;
+    return false;
+  }
+  if (read.accepts_queued_replies && now - read.reply_time >= kQueuedReplyInterval &&
+      ticket->has_progressed_since(now - kQueuedReplyInterval) &&
+      !PICKET_WEAKENED("holder_omits_queued_reply")) {
+    PICKET_COVER("holder_reports_queued_read");
+    read.reply_time = now;
+    proto::FragmentReply reply;
+    reply.set_status(proto::FRAGMENT_QUEUED);
+    send_reply(read.call, std::move(reply), {}, Lane::kData);
+  }
+  return true;
+}
+
 void FragmentServer::on_tick() {
   retry_requests();
+  std::erase_if(queued_reads_, [this](QueuedRead& read) { return !check_queued_read(read); });
   if (lost_hashes_.empty() || context_.map.groups.empty()) return;
   std::set<GroupId> groups;
   for (const uint64_t hash : std::exchange(lost_hashes_, {})) {
@@ -123,12 +147,20 @@ void FragmentServer::read_fragment(const Call& call, FragmentTableId table,
                                    const proto::FragmentRequest::Read& read) {
   if (pending_read_bytes_ >= kMaxPendingReadBytes) return send_status(call, make_busy_status());
   // The disk reads whole checksummed blocks.
-  const uint64_t cost_bytes = std::min<uint64_t>(read.length(), kMaxBodyBytes) + kMinBulkBodyBytes;
-  pending_read_bytes_ += cost_bytes;
+  const auto cost_bytes = std::make_shared<uint64_t>(
+      std::min<uint64_t>(read.length(), kMaxBodyBytes) + kMinBulkBodyBytes);
+  pending_read_bytes_ += *cost_bytes;
+  const auto on_delay = [this, call, cost_bytes, accepts = read.accepts_queued_replies()](
+                            const proto::ObjectRecord& /*record*/, Duration /*delay*/,
+                            const ReadTicketPointer& ticket) {
+    pending_read_bytes_ -=
+        std::exchange(*cost_bytes, kRequestOverheadBytes) - kRequestOverheadBytes;
+    queued_reads_.push_back({call, ticket, accepts, context_.runtime.get_time()});
+  };
   const FragmentId fragment = decode_fragment_id(read.fragment());
   const auto on_read = [this, call, cost_bytes, size = fragment.size,
                         is_background = read.is_background()](const Result<Buffer>& bytes) {
-    pending_read_bytes_ -= cost_bytes;
+    pending_read_bytes_ -= *cost_bytes;
     if (!bytes.ok()) return send_status(call, bytes.status());
     read_bytes_ += bytes->size();
     proto::FragmentReply reply;
@@ -137,7 +169,7 @@ void FragmentServer::read_fragment(const Call& call, FragmentTableId table,
                is_background ? Lane::kBackground : select_lane({&*bytes, 1}));
   };
   context_.store.get_fragments().read_fragment(table, fragment, {read.offset(), read.length()},
-                                               read.is_background(), on_read);
+                                               read.is_background(), on_delay, on_read);
 }
 
 void FragmentServer::send_status(const Call& call, const Status& status) {

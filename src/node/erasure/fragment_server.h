@@ -42,7 +42,17 @@ class FragmentServer {
     TimePoint arrival_time;
   };
 
+  // A read that waits for the body directory.
+  struct QueuedRead {
+    Call call;
+    std::weak_ptr<ReadTicket> ticket;
+    bool accepts_queued_replies = false;
+    TimePoint reply_time;  // Of its arrival, or of the last FRAGMENT_QUEUED.
+  };
+
   void retry_requests();
+  // Returns false if the read has ended.
+  bool check_queued_read(QueuedRead& read);
   void execute_request(const Call& call, const proto::FragmentRequest& request, const Buffer& body);
   void read_fragment(const Call& call, FragmentTableId table,
                      const proto::FragmentRequest::Read& read);
@@ -51,10 +61,11 @@ class FragmentServer {
 
   const HolderContext context_;
   FragmentHolder holder_;
-  std::deque<HeldRequest> held_;    // E3: they wait for their sender's map.
-  std::set<uint64_t> lost_hashes_;  // Since the last tick.
-  uint64_t pending_bytes_ = 0;      // Of the unanswered requests, apart from reads.
-  uint64_t pending_read_bytes_ = 0;
+  std::deque<HeldRequest> held_;     // E3: they wait for their sender's map.
+  std::set<uint64_t> lost_hashes_;   // Since the last tick.
+  uint64_t pending_bytes_ = 0;       // Of the unanswered requests, apart from reads.
+  uint64_t pending_read_bytes_ = 0;  // A queued read has no buffer yet, and costs little.
+  std::vector<QueuedRead> queued_reads_;
   uint64_t stored_bytes_ = 0;
   uint64_t read_bytes_ = 0;
   bool has_stopped_ = false;

@@ -61,7 +61,8 @@ void FragmentTables::write_fragment(FragmentTableId table, const FragmentId& fra
 
 // The cache keeps no row of a fragment table, so a merge need not update it.
 void FragmentTables::read_fragment(FragmentTableId table, const FragmentId& fragment,
-                                   BodyRange range, bool is_background, Store::Done<Buffer> done) {
+                                   BodyRange range, bool is_background,
+                                   BodyDelayCallback on_body_delay, Store::Done<Buffer> done) {
   const bool is_searching = context_.may_find_bodies(groups_.find_table(get_store_group(table)));
   auto on_read = [done = std::move(done), is_searching](Result<ReadResult> result) {
     if (!result.ok()) return done(result.status());
@@ -77,7 +78,8 @@ void FragmentTables::read_fragment(FragmentTableId table, const FragmentId& frag
                        .include_body = true,
                        .done = std::move(on_read),
                        .caching = is_background ? Caching::kOff : Caching::kOn,
-                       .range = range});
+                       .range = range,
+                       .on_body_delay = std::move(on_body_delay)});
 }
 
 void FragmentTables::merge_list(FragmentTableId table, FragmentMerge merge,

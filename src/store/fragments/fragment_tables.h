@@ -31,7 +31,8 @@ class FragmentTables final : public FragmentStore {
   void write_fragment(FragmentTableId table, const FragmentId& fragment, Buffer bytes,
                       std::function<void()> done) override;
   void read_fragment(FragmentTableId table, const FragmentId& fragment, BodyRange range,
-                     bool is_background, Store::Done<Buffer> done) override;
+                     bool is_background, BodyDelayCallback on_body_delay,
+                     Store::Done<Buffer> done) override;
   void merge_list(FragmentTableId table, FragmentMerge merge,
                   std::function<void(FragmentMergeResult)> done) override;
   void count_missing_fragments(FragmentTableId table, HashRange range,

@@ -14,6 +14,7 @@ struct BodyRead {
   uint64_t checksum = 0;
   Caching caching = Caching::kOn;
   std::function<void(Result<Buffer>)> done;
+  ReadTicketPointer ticket;
 
   [[nodiscard]] bool has_succeeded(const Result<Buffer>& bytes) const {
     return bytes.ok() && is_body_intact(bytes->view(), size, checksum);
@@ -50,18 +51,19 @@ std::function<void()> begin_measurement(StoreContext& context, uint64_t segment)
 }
 
 void read_file(StoreContext& context, uint64_t segment, const std::string& name, uint64_t offset,
-               uint64_t length, Caching caching, std::function<void(Result<Buffer>)> done) {
+               uint64_t length, Caching caching, const ReadTicketPointer& ticket,
+               std::function<void(Result<Buffer>)> done) {
   if (!context.is_in_body_directory(segment)) {
     return context.disk.read_once(name, offset, length, std::move(done));
   }
   const auto priority = caching == Caching::kOn ? DiskPriority::kClient : DiskPriority::kBackground;
-  context.body_queue->read(priority, name, offset, length, std::move(done));
+  context.body_queue->read(priority, name, offset, length, std::move(done), ticket);
 }
 
 void repeat_read(StoreContext& context, const BodyRead& read) {
   PICKET_COVER("store_repeated_body_read");
   read_file(context, read.segment, read.file_name, read.offset, read.size, read.caching,
-            [read](Result<Buffer> bytes) {
+            read.ticket, [read](Result<Buffer> bytes) {
               if (!bytes.ok() || read.has_succeeded(bytes)) return read.done(std::move(bytes));
               read.done(make_damage_status());
             });
@@ -71,11 +73,13 @@ void repeat_read(StoreContext& context, const BodyRead& read) {
 
 void read_segment(StoreContext& context, const Segment& segment, uint64_t offset, uint64_t length,
                   Caching caching, std::function<void(Result<Buffer>)> done) {
-  read_file(context, segment.name.id, segment.file_name, offset, length, caching, std::move(done));
+  read_file(context, segment.name.id, segment.file_name, offset, length, caching, nullptr,
+            std::move(done));
 }
 
 void read_stored_body(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
-                      Caching caching, std::function<void(Result<Buffer>)> done) {
+                      Caching caching, std::function<void(Result<Buffer>)> done,
+                      const ReadTicketPointer& ticket) {
   const uint64_t offset = body.location.offset;
   const uint32_t size = body.object.size();
   const Segment* segment = pool.find_readable(body.location, size);
@@ -83,11 +87,13 @@ void read_stored_body(StoreContext& context, const SegmentPool& pool, const Body
   const uint64_t id = segment->name.id;
   const bool is_cached = caching == Caching::kOn && !body.is_unreadable &&
                          !context.settings.is_large_body(size) && !context.is_in_body_directory(id);
-  const auto read = std::make_shared<BodyRead>(BodyRead{
-      id, segment->file_name, offset, size, body.object.checksum(), caching, std::move(done)});
+  const auto read = std::make_shared<BodyRead>(BodyRead{id, segment->file_name, offset, size,
+                                                        body.object.checksum(), caching,
+                                                        std::move(done), ticket});
   auto on_read = [&context, end_measurement = begin_measurement(context, id),
                   read](const Result<Buffer>& bytes) {
     end_measurement();
+    if (is_dropped(read->ticket)) return read->done(make_drop_status());
     context.process_body(
         read->size, [read, bytes] { return read->has_succeeded(bytes); },
         [&context, read, bytes](bool is_intact) {
@@ -95,11 +101,11 @@ void read_stored_body(StoreContext& context, const SegmentPool& pool, const Body
         });
   };
   if (is_cached) return context.disk.read(segment->file_name, offset, size, std::move(on_read));
-  read_segment(context, *segment, offset, size, caching, std::move(on_read));
+  read_file(context, id, segment->file_name, offset, size, caching, ticket, std::move(on_read));
 }
 
 void read_extent_range(StoreContext& context, const SegmentPool& pool, const BodyReference& body,
-                       uint64_t offset, uint64_t length,
+                       uint64_t offset, uint64_t length, const ReadTicketPointer& ticket,
                        std::function<void(std::optional<Buffer>)> done) {
   const Segment* segment = pool.find_readable(body.location, body.object.size());
   if (segment == nullptr || body.location.offset < kExtentHeaderBytes) return done(std::nullopt);
@@ -123,13 +129,13 @@ void read_extent_range(StoreContext& context, const SegmentPool& pool, const Bod
         });
   };
   if (context.is_in_body_directory(segment->name.id)) {
-    return read_segment(context, *segment, read->header_offset, kExtentHeaderBytes + end_offset,
-                        Caching::kOn, [on_read, start_offset](const Result<Buffer>& result) {
-                          const Buffer bytes = result.ok() ? *result : Buffer();
-                          on_read(&RangeRead::header, bytes.slice(0, kExtentHeaderBytes));
-                          on_read(&RangeRead::blocks,
-                                  bytes.slice(kExtentHeaderBytes + start_offset));
-                        });
+    return read_file(context, segment->name.id, segment->file_name, read->header_offset,
+                     kExtentHeaderBytes + end_offset, Caching::kOn, ticket,
+                     [on_read, start_offset](const Result<Buffer>& result) {
+                       const Buffer bytes = result.ok() ? *result : Buffer();
+                       on_read(&RangeRead::header, bytes.slice(0, kExtentHeaderBytes));
+                       on_read(&RangeRead::blocks, bytes.slice(kExtentHeaderBytes + start_offset));
+                     });
   }
   // A viewer reads one range after the other, so the header is worth caching.
   context.disk.read(segment->file_name, read->header_offset, kExtentHeaderBytes,

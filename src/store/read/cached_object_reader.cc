@@ -163,16 +163,25 @@ void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record
   const uint64_t size = record.size();
   const uint64_t length = request.range.get_length_within(size);
   if (length == 0) return request.done(ReadResult{std::move(record), Buffer()});
-  // A body whose ranges are read again and again is loaded whole, and so is cached.
+  const bool is_on_body_device = context_.is_in_body_directory(entry.row.segment());
+  if (is_on_body_device && request.range.skips_body_directory) {
+    return request.done(ReadResult{.record = std::move(record), .is_body_omitted = true});
+  }
+  // A body whose ranges are read again and again is loaded whole, and so is cached. On a hard disk,
+  // a range costs nearly as much as that, so the second of a sequence of ranges is enough.
   entry.range_read_bytes += length;
-  const bool is_read_often = entry.range_read_bytes > kRangeReadFactor * size;
+  const uint64_t offset = request.range.offset;
+  const bool continues_range = std::exchange(entry.range_end_offset, offset + length) == offset;
+  const bool is_read_often = entry.range_read_bytes > kRangeReadFactor * size ||
+                             (is_on_body_device && continues_range && offset != 0);
   if (entry.row.segment() == 0) {  // It is coded.
     if (is_read_often) entry.range_read_bytes = 0;
     return request.done(ReadResult{.record = std::move(record), .is_worth_caching = is_read_often});
   }
-  if (request.on_body_delay && context_.is_in_body_directory(entry.row.segment())) {
-    std::exchange(request.on_body_delay, nullptr)(record,
-                                                  context_.body_queue->estimate_delay(size));
+  if (request.on_body_delay && is_on_body_device) {
+    request.ticket = std::make_shared<ReadTicket>();
+    std::exchange(request.on_body_delay, nullptr)(record, context_.body_queue->estimate_delay(size),
+                                                  request.ticket);
   }
   const auto read = std::make_shared<BodyRead>(BodyRead{
       {request.group, std::move(record), get_location(entry.row), entry.row.is_unreadable()},
@@ -182,7 +191,7 @@ void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record
     entry.range_read_bytes = 0;
     return read_whole_body(read);
   }
-  read_extent_range(context_, pool_, read->reference, read->request.range.offset, length,
+  read_extent_range(context_, pool_, read->reference, offset, length, read->request.ticket,
                     [this, read](std::optional<Buffer> bytes) {
                       if (!bytes) return read_whole_body(read);
                       read->request.done(ReadResult{.record = std::move(read->reference.object),
@@ -192,7 +201,9 @@ void CachedObjectReader::read_body(CacheEntry& entry, proto::ObjectRecord record
 }
 
 void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) {
+  if (is_dropped(read->request.ticket)) return read->request.done(make_drop_status());
   auto on_read = [this, read](Result<Buffer> body) {
+    if (is_dropped(read->request.ticket)) return read->request.done(make_drop_status());
     proto::ObjectRecord& object = read->reference.object;
     if (!body.ok()) {
       // The body is unreadable, or has moved and its old copy was erased. The index knows which.
@@ -210,7 +221,8 @@ void CachedObjectReader::read_whole_body(const std::shared_ptr<BodyRead>& read) 
                                   .body = body->slice(range.offset, range.length),
                                   .is_from_disk = true});
   };
-  read_stored_body(context_, pool_, read->reference, read->request.caching, std::move(on_read));
+  read_stored_body(context_, pool_, read->reference, read->request.caching, std::move(on_read),
+                   read->request.ticket);
 }
 
 void CachedObjectReader::cache_body(TableId table, const proto::ObjectRecord& record,

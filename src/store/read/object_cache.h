@@ -32,6 +32,7 @@ struct ReadRequest {
   Caching caching = Caching::kOn;
   BodyRange range;
   BodyDelayCallback on_body_delay;
+  ReadTicketPointer ticket;      // Set once `on_body_delay` has run.
   BodyLocation failed_location;  // This request could not read the body there.
   std::string history_key;       // Set once the request is known to be for one.
 };
@@ -55,6 +56,7 @@ struct CacheEntry : boost::intrusive::list_base_hook<CacheLinkMode> {
   Buffer body;  // Empty unless it is cached.
   uint32_t charged_bytes = 0;
   uint32_t range_read_bytes = 0;  // Since the body was last read whole.
+  uint32_t range_end_offset = 0;  // Of the last such range.
   LargeBodyHook large_body_hook;  // Linked while a large body is cached.
   std::vector<ReadRequest> waiting_reads;
   boost::intrusive::list_member_hook<CacheLinkMode> segment_hook;

@@ -116,6 +116,10 @@ void FaultInjector::draw_fault_kinds() {
     fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 10 + 1,
                         {"unmounted body directories", &Self::unmount_body_directories});
   }
+  if (plan_.overloads_body_devices) {
+    fault_kinds_.insert(fault_kinds_.end(), fault_kinds_.size() / 4 + 1,
+                        {"overloaded body devices", &Self::overload_body_devices});
+  }
   if (plan_.rebuilds_monitors) {
     // After these, a backup would name servers that are gone, and the rebuild would need --force.
     std::erase_if(fault_kinds_, [](const FaultKind& kind) {

@@ -129,6 +129,9 @@ class FaultInjector {
   // late_reply_faults.cc
   bool delay_replies_across_failover(const Target& target);
 
+  // overload_faults.cc
+  bool overload_body_devices(const Target& target);
+
   // disk_faults.cc
   void change_disk(SimulatedDisk& disk, const std::function<void(DiskConditions&)>& change);
   bool slow_disk(const Target& target);

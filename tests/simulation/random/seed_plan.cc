@@ -225,6 +225,7 @@ SeedPlan draw_seed_plan(uint64_t seed, bool forces_coding) {
   if (seed % 5 == 2 || seed % 10 == 1) {
     plan.cluster.body_directory_mask = random.draw_bool(0.6) ? UINT64_MAX : random.draw_bits() | 1;
     plan.cluster.settings["store_body_dir_min_bytes"] = random.draw_choice({"1", "100", "200"});
+    plan.overloads_body_devices = seed % 3 == 1;
   }
   draw_previous_feature_version(random, plan);
   // A rebuild also loses events.

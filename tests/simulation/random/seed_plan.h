@@ -38,9 +38,10 @@ struct SeedPlan {
   bool splits_groups = false;  // On command, and without `cluster.group_count` by themselves too.
   // The run is long enough for request ids to expire and for chunks to be reclaimed.
   bool is_long = false;
-  bool has_small_disks = false;  // They fill up during the run.
-  bool has_feed = false;         // A FeedWorkload runs too.
-  bool has_versions = false;     // A VersionWorkload runs too.
+  bool has_small_disks = false;         // They fill up during the run.
+  bool has_feed = false;                // A FeedWorkload runs too.
+  bool has_versions = false;            // A VersionWorkload runs too.
+  bool overloads_body_devices = false;  // During the faults, and once more after the repair.
   // The codes that erasure_code takes in turn with its other values. Empty: coding stays off.
   std::vector<ErasureCode> erasure_codes = {};
   uint32_t hot_key_count = 0;

@@ -10,6 +10,7 @@
 #include "simulation/cluster/convergence.h"
 #include "simulation/random/fault_injector.h"
 #include "simulation/random/feed_workload.h"
+#include "simulation/random/overload_faults.h"
 #include "simulation/random/version_workload.h"
 #include "simulation/random/workload.h"
 
@@ -99,6 +100,9 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   };
   if (result.violations.empty() && !cluster.wait_until(has_newest_features, 30s)) {
     result.violations.emplace_back("the feature version differs from max_feature_version");
+  }
+  if (plan.overloads_body_devices && result.violations.empty()) {
+    result.violations = check_overload_recovery(cluster);
   }
   result.operation_count = workload.get_operation_count();
   result.fault_count = injector.get_fault_count();

@@ -1,6 +1,5 @@
 // What the download of a chunked object costs the nodes' hard disks.
-#include <gtest/gtest-spi.h>
-
+#include "base/test_hooks.h"
 #include "gateway/transfer/read_window.h"
 #include "unit/client_cluster/cluster_fixture.h"
 
@@ -34,7 +33,8 @@ class DownloadCostTest : public testing::Test {
     const uint64_t start_bytes = count_read_bytes();
     const std::shared_ptr<ObjectReader> reader = *calls_->open_reader("video");
     ReadWindow window(*reader, budget, bucket);
-    for (size_t sent_bytes = 0; sent_bytes < kObjectBytes; window.release_piece()) {
+    for (size_t sent_bytes = 0; sent_bytes < kObjectBytes;) {
+      if (!window.prepare_read()) ++spooled_count;
       const size_t piece_end = sent_bytes + calls_->read(*reader)->size();
       while (sent_bytes < piece_end) {
         const size_t step_bytes = std::min(kSendStepBytes, piece_end - sent_bytes);
@@ -49,6 +49,7 @@ class DownloadCostTest : public testing::Test {
 
   const std::string bucket = sim::kBucket;
   MemoryBudget budget{uint64_t{32} << 20};
+  size_t spooled_count = 0;  // Of the chunks for which the window had no memory.
 
  private:
   uint64_t count_read_bytes() {
@@ -64,16 +65,27 @@ class DownloadCostTest : public testing::Test {
   std::optional<UploadCalls> calls_;
 };
 
-TEST_F(DownloadCostTest, KnownIssueDownloadWithoutReadAheadMemoryReadsEachChunkAboutOnce) {
+TEST_F(DownloadCostTest, DownloadWithoutReadAheadMemoryReadsEachChunkOnce) {
   MemoryReservation other_downloads(budget, bucket);
   ASSERT_TRUE(other_downloads.try_resize(uint64_t{24} << 20));
-  const double amplification = measure_amplification(100'000'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(amplification, 5), "amplification");
+  EXPECT_NEAR(measure_amplification(100'000'000), 1, 0.05);
+  EXPECT_EQ(spooled_count, 3);
 }
 
-TEST_F(DownloadCostTest, KnownIssueSlowViewerReadsEachChunkAboutOnce) {
-  const double amplification = measure_amplification(250'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(amplification, 5), "amplification");
+TEST_F(DownloadCostTest, ViewerReadsEachChunkOnce) {
+  EXPECT_NEAR(measure_amplification(250'000), 1, 0.05);
+  EXPECT_EQ(spooled_count, 0);
+}
+
+TEST_F(DownloadCostTest, FastDownloadReadsEachChunkOnce) {
+  EXPECT_NEAR(measure_amplification(100'000'000), 1, 0.05);
+}
+
+// As from a gateway of release 0.5.0, or from a player that requests small ranges.
+TEST_F(DownloadCostTest, NodeCachesAChunkAtItsSecondSequentialRange) {
+  test_hooks.weakened_rule = "hard_disk_reads_small_pieces";
+  EXPECT_LT(measure_amplification(250'000), 1.1);
+  test_hooks.weakened_rule = {};
 }
 
 }  // namespace

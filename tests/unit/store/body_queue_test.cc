@@ -72,20 +72,58 @@ TEST_F(BodyQueueTest, WithoutPrioritiesAClientWaitsForAll) {
   EXPECT_GT(read_behind_background_work(), 160ms);
 }
 
-TEST_F(BodyQueueTest, ClientsDoNotStarveBackgroundWork) {
-  const std::vector<proto::LogEntry> photos = put_photos(2);
-  const std::function<void()> read_again = [&] {
-    store->read(kGroup, photos[0].object().key(), true, {}, [&](const auto&) { read_again(); });
+TEST_F(BodyQueueTest, BackgroundWorkGetsATwelfthOfABusyDisk) {
+  const std::vector<proto::LogEntry> photos = put_photos(8);
+  std::array<int, 2> counts{};
+  const std::function<void(size_t)> read_again = [&](size_t index) {
+    const bool is_background = index >= 4;
+    const auto done = [&, index, is_background](const auto&) {
+      ++counts.at(is_background ? 1 : 0);
+      read_again(index);
+    };
+    const std::string& key = photos[index].object().key();
+    is_background ? store->read_once(kGroup, key, done) : store->read(kGroup, key, true, {}, done);
   };
-  for (int count = 0; count < 4; ++count) read_again();
-  world.run_for(100ms);
-  const Duration time = measure_time([&] {
-    wait_for_result<ReadResult>(
-        [&](auto done) { store->read_once(kGroup, photos[1].object().key(), done); });
-  });
+  for (size_t index = 0; index < photos.size(); ++index) read_again(index);
+  world.run_for(10s);
   stop_process();
-  EXPECT_GT(time, 200ms);
-  EXPECT_LT(time, 300ms);
+  EXPECT_NEAR(1.0 * counts[1] / (counts[0] + counts[1]), 1.0 / 12, 0.01);
+}
+
+TEST_F(BodyQueueTest, QueuedReadsOfTheSameBytesShareAnOperation) {
+  const proto::LogEntry photo = put_object(kGroup, "photo", kLargePhotoBytes);
+  int pending_count = 20;
+  const auto check_body = [&](const Result<ReadResult>& result) {
+    EXPECT_EQ(result->body->view(), make_body(photo.object()).view());
+    --pending_count;
+  };
+  EXPECT_EQ(count_operations([&] {
+              for (int count = 0; count < 20; ++count) {
+                store->read(kGroup, photo.object().key(), true, {}, check_body);
+              }
+              wait_until([&] { return pending_count == 0; });
+            }),
+            1);
+}
+
+TEST_F(BodyQueueTest, ADroppedReadCostsNoOperationAndLeavesItsBodyReadable) {
+  const proto::LogEntry photo = put_object(kGroup, "photo", kLargePhotoBytes);
+  const auto drop_read = [](const auto&, Duration, const ReadTicketPointer& ticket) {
+    ticket->is_dropped = true;
+  };
+  for (const BodyRange range : {BodyRange{}, BodyRange{5, 1000}}) {
+    std::optional<StatusCode> code;
+    EXPECT_EQ(count_operations([&] {
+                store->read_range(kGroup, photo.object().key(), range, {}, drop_read,
+                                  [&](const auto& result) { code = result.status().code(); });
+                wait_until([&] { return code.has_value(); });
+              }),
+              0);
+    EXPECT_EQ(code, StatusCode::kOverloaded);
+  }
+  world.run_for(2s);
+  EXPECT_EQ(store->get_missing_body_count(kGroup), 0);
+  expect_body(photo);
 }
 
 TEST_F(BodyQueueTest, RestoredBodiesShareWrites) {
@@ -127,11 +165,15 @@ TEST_F(BodyQueueTest, AHungDiskTakesABoundedAmountOfEarlyWrites) {
 }
 
 TEST_F(BodyQueueTest, TheReportShowsTheDeviceAndNotItsQueue) {
-  const proto::LogEntry photo = put_object(kGroup, "photo", kLargePhotoBytes);
+  std::vector<proto::LogEntry> photos;
+  while (photos.size() < 20) {
+    photos.push_back(put_object(kGroup, std::to_string(photos.size()), kLargePhotoBytes));
+  }
+  world.run_for(21s);  // The samples of the writes expire.
   for (const Duration seek_time : {8ms, 200ms}) {
     body_disk.conditions.seek_time = seek_time;
     int pending_count = 20;
-    for (int count = 0; count < 20; ++count) {
+    for (const proto::LogEntry& photo : photos) {
       store->read(kGroup, photo.object().key(), true, {}, [&](const auto&) { --pending_count; });
     }
     wait_until([&] { return pending_count == 0; });

@@ -242,7 +242,7 @@ TEST_F(BodyRelinkerTest, AFragmentIsNotFoundOnlyOnceTheOrphansHaveBeenSearched) 
   });
   const auto read_fragment = [&] {
     std::optional<StatusCode> code;
-    fragments.read_fragment(table, fragment, {}, true,
+    fragments.read_fragment(table, fragment, {}, true, nullptr,
                             [&](const Result<Buffer>& bytes) { code = bytes.status().code(); });
     wait_until([&] { return code.has_value(); });
     return *code;
