@@ -50,9 +50,29 @@ void RequestTable::remove_after(uint64_t sequence) {
   }
 }
 
+// Origins of one interval are times on one clock, and are at most kMaxRequestTimeout ahead of it.
+uint64_t RequestTable::find_old_sequence() const {
+  constexpr int64_t kMinAgeNs = Duration(kRetention + kMaxRequestTimeout).count();
+  if (records_.size() < kMinDatedRecordCount || records_.back().origin_bound_ns <= kMinAgeNs)
+    return 0;
+  const Epoch epoch = records_.back().result.version.epoch;
+  const WriteOrigin limit(epoch, records_.back().origin_bound_ns - kMinAgeNs);
+  const auto end = std::ranges::partition_point(records_, [&](const Record& record) {
+    return WriteOrigin(record.result.version.epoch, record.origin_bound_ns) < limit;
+  });
+  if (end == records_.begin()) return 0;
+  const Record& record = *std::prev(end);
+  // The bound is 1 until an interval has logged a write with an origin on its own clock.
+  const bool is_dated = record.result.version.epoch == epoch && record.origin_bound_ns > 1;
+  return is_dated ? record.result.version.sequence : 0;
+}
+
 uint64_t RequestTable::expire_records(uint64_t applied_sequence, TimePoint now) {
   uint64_t removed_sequence = 0;
-  while (records_.size() > 1 && now - records_[1].time > kRetention &&
+  const uint64_t old_sequence = find_old_sequence();
+  while (records_.size() > 1 &&
+         (now - records_[1].time > kRetention ||
+          records_[1].result.version.sequence <= old_sequence) &&
          records_[1].result.version.sequence <= applied_sequence) {
     removed_sequence = records_.front().result.version.sequence;
     if (const RequestId id = records_.front().id; is_indexed_) {

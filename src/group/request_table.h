@@ -39,6 +39,8 @@ class RequestTable {
   using RequestId = std::pair<uint64_t, uint64_t>;  // Client id and request sequence.
   static constexpr Duration kRetention = kMaxRequestTimeout + std::chrono::seconds(5);
   static constexpr size_t kMaxExpiredClientCount = 1024;
+  // In a smaller table, a record is old only kRetention after it was added.
+  static constexpr size_t kMinDatedRecordCount = 512;
 
   // Records are added in the order of their sequences.
   void add_entry(const proto::LogEntry& entry, TimePoint now);
@@ -65,6 +67,9 @@ class RequestTable {
   };
 
   void add_record(const Record& record);
+  // A replica that catches up adds a day's records within minutes. Returns the sequence of the last
+  // record that the newest one's origin bound shows to be old, or 0.
+  [[nodiscard]] uint64_t find_old_sequence() const;
   // Of the origins of all removed records.
   [[nodiscard]] WriteOrigin get_origin_bound() const;
   void forget_expired_sequences();

@@ -50,6 +50,33 @@ TEST(RequestTable, KeepsAnOldRecordUntilItsSuccessorIsOld) {
   EXPECT_TRUE(table.may_have_expired({7, 101}, {Epoch{1}, 5}));
 }
 
+// The entries were logged at ten a second, and all arrive at once.
+TEST(RequestTable, KeepsOnlyTheRecentRecordsOfACatchUp) {
+  constexpr Duration kInterval = std::chrono::milliseconds(100);
+  constexpr uint64_t kCount = 10'000;
+  RequestTable table;
+  for (uint64_t sequence = 1; sequence <= kCount; ++sequence) {
+    proto::LogEntry entry;
+    entry.set_type(proto::ENTRY_DELETE);
+    entry.set_client_id(7);
+    entry.set_request_sequence(sequence);
+    // The second interval begins at sequence 5,001, on another clock.
+    const int64_t step_count = static_cast<int64_t>(sequence % (kCount / 2 + 1));
+    entry.set_origin_bound_ns(std::max<int64_t>(kInterval.count() * step_count, 1));
+    set_version(*entry.mutable_object(), {Epoch{sequence <= kCount / 2 ? 1U : 2U}, sequence});
+    table.add_entry(entry, {});
+  }
+  EXPECT_EQ(table.expire_records(100, {}), 99);
+  table.expire_records(kCount, {});
+  const uint64_t kept_count = (RequestTable::kRetention + kMaxRequestTimeout) / kInterval;
+  EXPECT_NEAR(table.size(), kept_count, 2);
+  table.set_indexed(true);
+  const Duration newest_origin = kInterval * (kCount / 2 - 1);
+  const Duration oldest_origin = newest_origin - RequestTable::kRetention - kMaxRequestTimeout;
+  EXPECT_FALSE(table.may_have_expired({7, kCount + 1}, {Epoch{2}, oldest_origin.count()}));
+  EXPECT_TRUE(table.may_have_expired({7, 1}, {Epoch{1}, 1}));
+}
+
 TEST(RequestTable, KnowsWhichOriginsMayHaveExpired) {
   RequestTable table = make_table(3);
   EXPECT_FALSE(table.may_have_expired({7, 101}, {Epoch{1}, 5}));
