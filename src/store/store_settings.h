@@ -26,7 +26,7 @@ struct StoreSettings {
   uint64_t index_batch_entries = 2048;
   Duration index_batch_delay = std::chrono::seconds(1);
   uint64_t cache_bytes = uint64_t{384} << 20;
-  uint64_t index_cache_bytes = uint64_t{128} << 20;
+  uint64_t index_cache_bytes = uint64_t{32} << 20;
   uint64_t page_bytes = uint64_t{1} << 20;
   double max_space_amplification = 1.35;
   uint64_t burst_garbage_bytes = uint64_t{384} << 20;
