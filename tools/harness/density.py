@@ -16,6 +16,8 @@ FAILED_NODE = 1
 BODY_BYTES = 16
 WRITES_PER_OBJECT_AND_HOUR = 25_000 * 3600 / 2.5e9
 TIMEOUT_S = 4 * 3600
+IDLE_WINDOW_S = 10
+MAX_IDLE_READ_COUNT = 200  # In that time. The nodes probe their disks.
 COUNTERS = {
     "bodies copied (MiB)": ("node_recovered_bytes_total", MIB),
     "snapshots installed": ("node_snapshots_installed_total", 1),
@@ -82,6 +84,12 @@ def mark_node_out(cluster: PicketCluster) -> None:
     cluster.run_client("node", "out", f"node:{FAILED_NODE}")
 
 
+def label_figures(run: ScenarioRun, first_index: int, stage: str) -> None:
+    run.figures[first_index:] = [
+        replace(figure, name=f"{stage}: {figure.name}") for figure in run.figures[first_index:]
+    ]
+
+
 def measure_repair(
     run: ScenarioRun,
     stage: str,
@@ -113,9 +121,21 @@ def measure_repair(
     run.add_steady_figures()
     run.add_p99_figures("during the repair", [(STEADY_S, math.ceil(end_s) + 1)], None)
     run.add_health_figures([FAILED_NODE])
-    run.figures[first_index:] = [
-        replace(figure, name=f"{stage}: {figure.name}") for figure in run.figures[first_index:]
-    ]
+    label_figures(run, first_index, stage)
+
+
+def measure_split(run: ScenarioRun) -> None:
+    """Doubles the groups under load."""
+    first_index = len(run.figures)
+    run.marks.clear()
+    with run.run_load(TIMEOUT_S, [], ["--seed", first_index + 2]) as load:
+        start_s = run.add_mark("split")
+        run.cluster.run_client("split", "--wait")
+        end_s = run.add_mark("doubled")
+        load.interrupt()
+    run.add_figure("until the groups have doubled (s)", end_s - start_s)
+    run.add_figure("peak memory (MiB)", get_peak_memory_mib(run.cluster), 1024)
+    label_figures(run, first_index, "split")
 
 
 def count_reads(cluster: PicketCluster) -> tuple[float, float]:
@@ -132,7 +152,19 @@ def count_reads(cluster: PicketCluster) -> tuple[float, float]:
     return read_count, lookup_count
 
 
+def wait_for_compactions(cluster: PicketCluster) -> None:
+    """Compactions read the index too, far more often than a few clients do."""
+
+    def is_idle() -> bool:
+        start_count = count_reads(cluster)[0]
+        time.sleep(IDLE_WINDOW_S)
+        return count_reads(cluster)[0] - start_count < MAX_IDLE_READ_COUNT
+
+    wait_until(is_idle, TIMEOUT_S, "the nodes have finished their compactions")
+
+
 def measure_cold_reads(run: ScenarioRun) -> None:
+    wait_for_compactions(run.cluster)
     duration_s = STEADY_S + 10
     with run.run_load(duration_s, [], ["--read-fraction", 1]) as load:
         start_counts = count_reads(run.cluster)
@@ -168,4 +200,5 @@ def run_density(run: ScenarioRun) -> None:
         run.add_figure("absence: writes that the node missed", missed_share * counts[FAILED_NODE])
         measure_repair(run, "absence", restart_node)
         measure_repair(run, "wipe", wipe_node)
+        measure_split(run)
         measure_repair(run, "mark-out", mark_node_out)
