@@ -43,7 +43,7 @@ compared with the source.
 | G5, O5: full disks serve deletes and restarts | Not behind a body that two members lack, or beyond the index's journal | [bugs/open-availability-limits.md](bugs/open-availability-limits.md), [bugs/deletes-overflow-index-journal.md](bugs/deletes-overflow-index-journal.md) |
 | C10: a completion is atomic | It can drop a replaced part of an upload that 0.1.0 created, or with an older client | [bugs/completion-and-part-replacement.md](bugs/completion-and-part-replacement.md) |
 | S9: no commit is sent after the client closes | Not behind over 64 KiB of pipelined requests | [bugs/close-notify-not-seen.md](bugs/close-notify-not-seen.md) |
-| S16: deleted bytes leave within 30 days | Not from a file with an unreadable body that no node can supply | [bugs/unreadable-body-prevents-erasure.md](bugs/unreadable-body-prevents-erasure.md) |
+| S16: deleted bytes leave within 30 days | Not from a file with an unreadable body that no node can supply. Now only the blocks of that body stay. | [bugs/unreadable-body-prevents-erasure.md](bugs/unreadable-body-prevents-erasure.md) |
 | L4: lateness of at most 9% | Not if all gateways restart on full disks | [bugs/full-disks-restart-the-ages.md](bugs/full-disks-restart-the-ages.md) |
 | O1, O3: no move fills a node beyond 85% | Nodes on one file system each count all of its free space | [bugs/drain-guard-ignores-free-space.md](bugs/drain-guard-ignores-free-space.md) |
 | O6: a scrub reports its repairs | One can be missing after a primary's restart | [bugs/scrub-counts-requested-rebuild.md](bugs/scrub-counts-requested-rebuild.md) |

@@ -24,4 +24,12 @@ Ending the wait without that command was rejected: the monitors cannot know whet
 **Limit.** They are still not repaired, so M+1 disk failures destroy them, however far apart. A repair was considered and not built. The size and checksums of a body are only in its row, which is on the absent disk,
 so it needs a second kind of list, from the holders' marks. The health warns for as long as a node keeps fragments.
 
+A second look, by reading only, found no way without a change of the protocol, so this is still not attempted. A fix exists, and needs three things:
+
+- A request that lists a holder's kept fragments with their marks. An emptied holder has no row that says what it lacks.
+- A store that carries the mark. Otherwise the next list marks the fragment with a base after the loss, and an agreed list erases it (E4, E5).
+- A decode without the row's checksums (E1). With exactly K fragments nothing can verify it, so it would rely on each fragment's own checksum.
+
+The rows of those bodies are on one absent disk, so even repaired fragments leave the objects one failure from their loss.
+
 **Tests.** `LostCommitTest`, `LifecycleLossTest`, and `KeptFragments.SurviveEveryDiskReplacementThatOkToStopApproves`. `KeptFragments.KnownIssueAreRepairedAfterEachDiskFailure` is an expected failure for the limit.

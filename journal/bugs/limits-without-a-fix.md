@@ -34,4 +34,7 @@ a wrong 304. Test: `ModifiedTimeTest.KnownIssueWriterAndMostNodesWithFastClocksA
 
 RocksDB's block checksums cover what a disk does to the index. What remains is a bug in RocksDB or a memory error, for which no trigger is known. A fix exists, and
 was not built: every "not found" and every listing page would need a second replica's answer, or rows that name their successor. The first doubles the
-index reads of those calls, and the second is a new format. A scrub finds and repairs such an index. Test: `CheckedIndex.KnownIssueLookupDetectsAMissingRow`.
+index reads of those calls, and the second is a new format.
+RocksDB's own protections were tried, and do not help. A test program flipped one bit of 100 keys in its memtable, and of 100 in its
+block cache. RocksDB 7.8 answered all 200 lookups with "not found", also with `memtable_protection_bytes_per_key`, `protection_bytes_per_key`, `paranoid_file_checks` and
+`detect_filter_construct_corruption`. So an uncorrected memory error would be a trigger. A scrub finds and repairs an index that lacks a row. Test: `CheckedIndex.KnownIssueLookupDetectsAMissingRow`.
