@@ -11,7 +11,10 @@ namespace {
 constexpr size_t kNodeWindowSize = 131'072;
 constexpr size_t kMinWindowSize = 4;
 constexpr size_t kMaxRunningScanCount = 2;
+// A survey visits every stream, so its interval grows with their number.
 constexpr Duration kSurveyInterval = std::chrono::milliseconds(500);
+constexpr Duration kSurveyIntervalPerStream = std::chrono::microseconds(100);
+constexpr size_t kMaxTickedStreamCount = 1024;  // In one tick. The others follow in rotation.
 // A stream that has been empty for this long, while the index counts rows, starts again.
 constexpr Duration kMaxDisagreementTime = std::chrono::seconds(10);
 constexpr Duration kMaxEchoAge = std::chrono::milliseconds(800);
@@ -97,8 +100,8 @@ const std::shared_ptr<StreamTable::Slot>& StreamTable::get_slot(SlotKey key, Epo
   if (slot) return slot;
   stream_context_.window_size = std::clamp<size_t>(kNodeWindowSize / slots_.size(), kMinWindowSize,
                                                    context_.settings.feed_window_events);
-  slot = std::make_shared<Slot>(stream_context_, key.first, get_kind(key.first), key.second,
-                                interval_epoch);
+  slot = std::make_shared<Slot>(stream_context_, key.subscription, get_kind(key.subscription),
+                                key.group, interval_epoch);
   mark_dirty(slot);
   return slot;
 }
@@ -135,20 +138,31 @@ void StreamTable::on_tick() {
   if (slots_.empty() && context_.store.get_outbox_bytes().empty()) return;
   const TimePoint now = context_.runtime.get_time();
   if (now >= survey_time_) {
-    survey_time_ = now + kSurveyInterval;
     erase_outdated_slots();
     find_stored_rows();
     update_exempt_bytes();
+    survey_time_ = now + std::max(kSurveyInterval, std::ssize(slots_) * kSurveyIntervalPerStream);
   }
-  std::erase_if(busy_slots_, [&](SlotKey key) {
-    const auto found = slots_.find(key);
-    if (found == slots_.end()) return true;
-    found->second->activity_time = now;
-    if (found->second->stream.is_empty()) return true;
-    mark_dirty(found->second);
-    return false;
-  });
+  tick_busy_slots();
   log_due_trims();
+}
+
+// A stream in a ready queue needs no tick until it leaves that queue.
+void StreamTable::tick_busy_slots() {
+  auto key = busy_slots_.upper_bound(last_ticked_key_);
+  for (size_t count = std::min(busy_slots_.size(), kMaxTickedStreamCount); count > 0; --count) {
+    if (key == busy_slots_.end()) key = busy_slots_.begin();
+    last_ticked_key_ = *key;
+    const auto found = slots_.find(*key);
+    if (found != slots_.end()) found->second->activity_time = context_.runtime.get_time();
+    if (found == slots_.end() || found->second->stream.is_empty() ||
+        found->second->is_in_ready_queue) {
+      key = busy_slots_.erase(key);
+    } else {
+      mark_dirty(found->second);
+      ++key;
+    }
+  }
 }
 
 void StreamTable::find_stored_rows() {
@@ -264,7 +278,7 @@ Primary* StreamTable::find_connected_primary(const Slot& slot) {
   return nullptr;
 }
 
-// A stream that is dropped here returns with the next tick.
+// A stream that is dropped here returns with its next tick.
 std::shared_ptr<StreamTable::Slot> StreamTable::find_ready_stream(SubscriptionId subscription) {
   const auto found = ready_queues_.find(subscription);
   if (found == ready_queues_.end()) return nullptr;
@@ -279,6 +293,7 @@ std::shared_ptr<StreamTable::Slot> StreamTable::find_ready_stream(SubscriptionId
       return slot;
     }
     slot->is_in_ready_queue = false;
+    busy_slots_.emplace(slot->subscription, slot->group);
   }
   ready_queues_.erase(found);
   return nullptr;
@@ -302,7 +317,7 @@ bool StreamTable::is_backlog_deep(SubscriptionId subscription, GroupId group) co
 
 void StreamTable::add_group_backlog(SlotKey key, const OutboxTotals& totals,
                                     proto::FeedBacklog& backlog) const {
-  if (const Slot* slot = find_slot(key.first, key.second)) {
+  if (const Slot* slot = find_slot(key.subscription, key.group)) {
     slot->stream.add_backlog(totals, backlog);
   } else if (totals.row_count != 0) {
     backlog.set_pending_count(backlog.pending_count() + totals.row_count);

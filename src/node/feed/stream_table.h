@@ -67,7 +67,15 @@ class StreamTable {
   [[nodiscard]] uint64_t get_scan_count() const { return scan_count_; }
 
  private:
-  using SlotKey = std::pair<SubscriptionId, GroupId>;
+  struct SlotKey {
+    SubscriptionId subscription{};
+    GroupId group{};
+
+    // Surveys and reports go group by group, and so find the slots in their order.
+    bool operator<(const SlotKey& other) const {
+      return std::tie(group, subscription) < std::tie(other.group, other.subscription);
+    }
+  };
 
   // Returns the group's interval if its primary may have streams.
   [[nodiscard]] std::optional<Epoch> find_interval(GroupId group) const;
@@ -81,6 +89,7 @@ class StreamTable {
   void erase_outdated_slots();
   void find_stored_rows();
   void update_exempt_bytes();
+  void tick_busy_slots();
   void mark_dirty(const std::shared_ptr<Slot>& slot);
   void update_dirty_slots();
   void update_slot(const std::shared_ptr<Slot>& slot);
@@ -99,6 +108,7 @@ class StreamTable {
   uint64_t scan_count_ = 0;
   std::map<SubscriptionId, std::deque<SlotRef>> ready_queues_;  // None is empty.
   std::set<SlotKey> busy_slots_;                                // Those that need ticks.
+  SlotKey last_ticked_key_;
   std::map<GroupId, TimePoint> trim_times_;  // When each group must log its queued trims.
   std::map<SubscriptionId, uint64_t> exempt_bytes_;
   TimePoint survey_time_ = TimePoint::min();

@@ -80,7 +80,7 @@ TEST_F(ResourceBounds, KnownIssuePromotionIsRefusedWhileTheBackupsJournalsAreSho
 }
 
 // A node may have a stream for each subscription and group, so 66,000 with the default groups.
-TEST_F(ResourceBounds, KnownIssueStreamsWithoutAConsumerAreNotUpdatedAtEachTick) {
+TEST_F(ResourceBounds, StreamsWithoutAConsumerAreNotUpdatedAtEachTick) {
   constexpr uint64_t kStreamCount = 16;
   start_with_bucket({.group_count = kStreamCount});
   ASSERT_TRUE(subscribe(make_subscription(kFeedBucket, proto::SUBSCRIPTION_WEBHOOK, "hook")).ok());
@@ -89,7 +89,7 @@ TEST_F(ResourceBounds, KnownIssueStreamsWithoutAConsumerAreNotUpdatedAtEachTick)
   uint64_t& update_count = test_hooks.coverage_counts["feed_stream_updated"];
   ASSERT_GT(std::exchange(update_count, 0), 0);
   run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(update_count, 10 * kStreamCount), "update_count");
+  EXPECT_LE(update_count, 10 * kStreamCount);
 }
 
 }  // namespace
