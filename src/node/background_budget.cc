@@ -151,6 +151,7 @@ void BackgroundBudget::start_waiters() {
     const Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     body_bucket_.credit_bytes -= static_cast<double>(waiter.size_bytes);
+    period_.has_started_work = true;
     waiter.start();
   }
   is_scheduled_ = false;
@@ -228,6 +229,7 @@ void BackgroundBudget::adjust_rate(Duration latency, bool is_saturated) {
        .is_window_full = waiters_.empty() && get_waiter_count() != 0,
        .is_rate_used =
            period_.has_refused_snapshot || used_rate_ >= controller_.get_rate() * kMinUsedShare,
+       .has_started_work = period_.has_started_work,
        .peer_rate = peer_count == 0 ? 0 : std::exp(period_.peer_log_rate_sum / peer_count),
        .min_rate = std::max({floor_rate, get_deadline_rate(), peer_deadline_rate_})});
 }

@@ -76,6 +76,7 @@ class BackgroundBudget {
   };
   struct PeriodCounters {
     double used_bytes = 0;
+    bool has_started_work = false;
     bool has_refused_snapshot = false;
     double peer_log_rate_sum = 0;
     uint64_t peer_rate_count = 0;

@@ -7,16 +7,15 @@
 namespace picket {
 namespace {
 
-constexpr size_t kReferencePeriodCount = 42;  // Six pauses.
-constexpr Duration kLatencySlack = std::chrono::milliseconds(5);
 // With 4 writes in a period, this share of late periods is below 1% of the writes.
-constexpr double kAllowedScore = 0.03;
-constexpr double kLateScore = 0.5;
-// The factors for one period. The first applies at a score of 1.
+constexpr double kAllowedLateShare = 0.03;
+constexpr uint32_t kStandingPeriodCount = 5;
+// The factors for one period.
 constexpr double kRateDecrease = 0.8;
 constexpr double kStartRateIncrease = 1.06;
+constexpr double kResumeRateIncrease = 1.1;
 constexpr double kIdleRateIncrease = 1.2;
-constexpr double kWindowDecrease = 0.6;  // At a score of 1.
+constexpr double kWindowDecrease = 0.6;
 constexpr double kFullWindowIncrease = 1.25;
 constexpr double kUnusedWindowDecay = 0.95;
 constexpr double kMaxWindowSeconds = 2;
@@ -25,20 +24,19 @@ constexpr double kRecentMaxDecay = 0.998;
 constexpr uint32_t kLimitPeriodCount = 6;
 // After this many periods without a late one, the limit has probably moved.
 constexpr uint32_t kRestartPeriodCount = 60;
-constexpr double kPauseMaxDecay = 0.7;  // For each pause that finds no noise.
+// A return ends at this share of the recent maximum, or at the start rate.
+constexpr double kResumeShare = 0.5;
+// Each return that meets a late period delays the next by this factor, until the rate has exceeded
+// the end of a return by the second.
+constexpr double kResumeBackoff = 1.25;
+constexpr double kResumeSuccessFactor = 1.5;
+constexpr double kSaturatedMaxDecay = 0.95;  // For each saturated period.
+constexpr double kPauseMaxDecay = 0.7;       // For each pause that finds no noise.
 constexpr double kSteepFallFactor = 3;
-// A pause with a mean score beyond this differs from the reference.
-constexpr double kChangedScore = 0.2;
-// After a steep fall, one late period of a pause is evidence of noise too.
-constexpr double kSuspectScore = 0.1;
 // In each period, the rate moves this share of the way to the peers' rate, but by no more than
 // kMaxPeerCorrection, so that the node's own latency prevails.
 constexpr double kPeerWeight = 0.05;
 constexpr double kMaxPeerCorrection = 1.03;
-
-bool is_clearly_slower(Duration latency, Duration other) {
-  return latency > other + std::max(other / 2, kLatencySlack);
-}
 
 }  // namespace
 
@@ -46,51 +44,61 @@ void RateController::restart() {
   rate_ = recent_max_rate_ = last_used_rate_ = kStartRate;
   window_seconds_ = kMinWindowSeconds;
   is_starting_ = true;
+  resume_period_count_ = kMinResumePeriodCount;
   timely_period_count_ = kLimitPeriodCount;
 }
 
-double RateController::get_score(Duration latency) const {
-  double sum = 0;
-  for (const Duration other : reference_) {
-    if (is_clearly_slower(latency, other)) ++sum;
-    if (is_clearly_slower(other, latency)) --sum;
-  }
-  return sum / static_cast<double>(reference_.size());
+bool RateController::add_latency(Duration latency) {
+  const LatencyReference::Limits& limits = reference_.get_limits();
+  standing_period_count_ = latency > limits.standing ? standing_period_count_ + 1 : 0;
+  return latency > limits.tail || standing_period_count_ >= kStandingPeriodCount;
 }
 
-// A noisy reference misjudges every period alike, so its standard error is allowed too.
-double RateController::get_allowed_score() const {
-  double square_sum = 0;
-  for (const Duration latency : reference_) square_sum += std::pow(get_score(latency), 2);
-  return kAllowedScore + (std::sqrt(square_sum) / static_cast<double>(reference_.size()));
-}
-
-void RateController::adjust_window(double score, bool is_full) {
+void RateController::adjust_window(bool is_late, bool is_full) {
   const double factor =
-      std::pow(kWindowDecrease, score) * (is_full ? kFullWindowIncrease : kUnusedWindowDecay);
+      (is_late ? kWindowDecrease : 1) * (is_full ? kFullWindowIncrease : kUnusedWindowDecay);
   window_seconds_ = std::clamp(window_seconds_ * factor, kMinWindowSeconds, kMaxWindowSeconds);
+}
+
+double RateController::get_resume_rate() const {
+  return std::max(kStartRate, recent_max_rate_ * kResumeShare);
+}
+
+void RateController::count_period(bool is_late, bool has_started_work) {
+  if (rate_ > get_resume_rate() * kResumeSuccessFactor) {
+    resume_period_count_ = kMinResumePeriodCount;
+  } else if (is_late && timely_work_count_ >= resume_period_count_) {
+    resume_period_count_ *= kResumeBackoff;
+  }
+  if (is_late && timely_period_count_ < kLimitPeriodCount) is_starting_ = false;
+  timely_period_count_ = is_late ? 0 : timely_period_count_ + 1;
+  timely_work_count_ = is_late ? 0 : timely_work_count_ + (has_started_work ? 1 : 0);
+}
+
+double RateController::get_fast_increase(bool has_clients) const {
+  if (!has_clients) return kIdleRateIncrease;
+  if (timely_work_count_ >= resume_period_count_ && rate_ < get_resume_rate()) {
+    return kResumeRateIncrease;
+  }
+  return is_starting_ || timely_period_count_ >= kRestartPeriodCount ? kStartRateIncrease : 1;
 }
 
 void RateController::add_working_period(const Period& period) {
   if (period.is_saturated) {
-    rate_ = recent_max_rate_ = last_used_rate_ = std::max(rate_ / 2, period.min_rate);
+    rate_ = last_used_rate_ = std::max(rate_ / 2, period.min_rate);
+    recent_max_rate_ = std::max(recent_max_rate_ * kSaturatedMaxDecay, rate_);
     window_seconds_ = kMinWindowSeconds;
-    timely_period_count_ = 0;
+    timely_period_count_ = timely_work_count_ = 0;
     return;
   }
-  const double score = get_score(period.latency);
-  adjust_window(score, period.is_window_full);
-  double factor = std::pow(kRateDecrease, score - get_allowed_score());
-  if (score > kLateScore) {
-    if (std::exchange(timely_period_count_, 0) < kLimitPeriodCount) is_starting_ = false;
-  } else {
-    if (++timely_period_count_ > kRestartPeriodCount || is_starting_) {
-      factor = std::max(factor, kStartRateIncrease);
-    }
-    if (!period.has_clients) factor = kIdleRateIncrease;
-  }
+  const bool is_late = add_latency(period.latency);
+  adjust_window(is_late, period.is_window_full);
+  const double allowed_share = kAllowedLateShare + reference_.get_limits().usual_late_share;
+  double factor = std::pow(kRateDecrease, (is_late ? 1 : 0) - allowed_share);
+  if (!is_late) factor = std::max(factor, get_fast_increase(period.has_clients));
+  count_period(is_late, period.has_started_work);
   if (period.is_rate_used) last_used_rate_ = rate_;
-  // If an unused rate could only fall, noise with a mean score of 0 would take it to the floor.
+  // If an unused rate could only fall, the usual noise would take it to the floor.
   const double max_rate = period.is_rate_used ? kMaxRate : std::max(rate_, last_used_rate_);
   rate_ = std::min(rate_ * factor, max_rate);
   if (period.peer_rate > 0) {
@@ -101,30 +109,17 @@ void RateController::add_working_period(const Period& period) {
   recent_max_rate_ = std::max(recent_max_rate_ * kRecentMaxDecay, rate_);
 }
 
-void RateController::add_idle_period(Duration latency) {
-  reference_.push_back(latency);
-  if (reference_.size() > kReferencePeriodCount) reference_.pop_front();
-}
-
 bool RateController::has_fallen_steeply() const {
   return rate_ * kSteepFallFactor < recent_max_rate_;
 }
 
 void RateController::end_pause() {
   if (paused_latencies_.empty()) return;
-  double score = 0;
-  for (const Duration latency : paused_latencies_) score += get_score(latency);
-  score /= static_cast<double>(paused_latencies_.size());
-  const bool has_new_noise = score > (has_fallen_steeply() ? kSuspectScore : kChangedScore);
-  if (std::abs(score) > kChangedScore) {
-    reference_.clear();
-  } else if (has_new_noise) {
-    while (reference_.size() > paused_latencies_.size()) reference_.pop_front();
-  }
-  for (const Duration latency : paused_latencies_) add_idle_period(latency);
+  // After a steep fall, one late period of a pause is evidence of noise too.
+  const bool has_new_noise = reference_.add_pause(paused_latencies_, has_fallen_steeply() ? 1 : 2);
   paused_latencies_.clear();
   if (has_new_noise) {
-    rate_ = recent_max_rate_;
+    // Not at once to its maximum: the noise may be the work of nodes that have not paused.
     is_starting_ = true;
   } else {
     // One short pause can miss the noise, so a steep fall gets more than one.

@@ -8,13 +8,16 @@ namespace {
 using RecoveryProgress = ScenarioWith<uint64_t>;
 INSTANTIATE_TEST_SUITE_P(Seed, RecoveryProgress, testing::Range<uint64_t>(1, 4));
 
-// A group that is omitted or counted twice is an error of about 0.12.
+// A group that is omitted or counted twice is an error of about 0.12. The snapshots are 8 s apart,
+// so most groups are uncounted at first.
 TEST_P(RecoveryProgress, MatchesTheCopiedBodiesAcrossChangesOfLeader) {
   constexpr int kObjectCount = 800;
   constexpr int kObjectBytes = 32768;
   start_cluster({.seed = GetParam(),
                  .group_count = 8,
-                 .settings = {{"recovery_mode", "fixed"}, {"recovery_rate_bytes", "524288"}}});
+                 .settings = {{"recovery_mode", "fixed"},
+                              {"recovery_rate_bytes", "524288"},
+                              {"recovery_snapshot_cost_bytes", "4194304"}}});
   put_objects("key", kObjectCount, kObjectBytes);
   run_for(2s);
   c->kill();

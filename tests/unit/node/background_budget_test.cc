@@ -156,6 +156,71 @@ TEST_P(NoisyBudget, ClientsAreProtectedAgainAfterTheNoiseEnds) {
   EXPECT_LT(run_disk(600, kDiskRate), 0.06);
 }
 
+TEST_P(NoisyBudget, NoiseDoesNotHideASaturatedDisk) {
+  constexpr double kDiskRate = 40 << 20;
+  // Beyond half of the periods, the noise is the median too.
+  const double noise_probability = GetParam() * 0.4;
+  run_disk(200, kDiskRate, noise_probability);
+  start_work();
+  EXPECT_LT(run_disk(600, kDiskRate, noise_probability), 0.2);
+}
+
+// The host stalls often, and the work makes every period a third slower at any rate.
+TEST_F(Budget, SlowdownWithinTheTailOfTheHostIsAccepted) {
+  std::lognormal_distribution<double> latency_ms(3, 0.8);
+  const auto run_noise = [&](int period_count, double factor) {
+    for (int period = 0; period < period_count; ++period) {
+      run_periods(1, milliseconds(std::lround(latency_ms(random_) * factor)));
+    }
+  };
+  run_noise(200, 1);
+  start_work();
+  run_noise(100, 1.33);
+  EXPECT_GT(copied_bytes_, 10 * (16 << 20));
+}
+
+TEST_F(Budget, EarlierBurstOfLoadDoesNotRaiseTheLimit) {
+  constexpr double kDiskRate = 40 << 20;
+  run_periods(40, milliseconds(50));
+  run_periods(160, milliseconds(1));
+  start_work();
+  EXPECT_LT(run_disk(100, kDiskRate), 0.06);
+}
+
+// The moves at the start of a re-copy cause such a burst.
+TEST_F(Budget, RateReturnsAfterABurstOfLatePeriods) {
+  run_periods(205, milliseconds(1));
+  start_work();
+  run_periods(5, milliseconds(20));
+  ASSERT_LT(budget_.get_rate(), 3 << 20);
+  run_periods(20, milliseconds(1));
+  EXPECT_GE(budget_.get_rate(), 6 << 20);
+}
+
+// Every return toward the start rate fails.
+TEST_F(Budget, RateStaysBelowWhatAVerySlowDiskGives) {
+  constexpr double kDiskRate = 6 << 20;
+  start_work();
+  run_disk(300, kDiskRate);
+  copied_bytes_ = 0;
+  EXPECT_LT(run_disk(600, kDiskRate), 0.06);
+  EXPECT_LT(copied_bytes_, kDiskRate * 60);
+}
+
+TEST_F(Budget, RateReturnsAfterAShortSaturation) {
+  sim::CapacityModel& capacity = world_.get_network().get_capacity_model();
+  capacity.set_capacity(host_, {.packet_cost = milliseconds(800), .stall_probability = 0});
+  start_work();
+  run_periods(1, milliseconds(20));
+  run_periods(1, milliseconds(1));
+  run_periods(1, milliseconds(20));
+  capacity.charge_send(host_, other_host_, Lane::kData);
+  run_periods(8, milliseconds(1));
+  ASSERT_LT(budget_.get_rate(), settings_.floor_bytes);
+  run_periods(20, milliseconds(1));
+  EXPECT_GE(budget_.get_rate(), 6 << 20);
+}
+
 TEST_F(Budget, LatencyThatWasHighBeforeIsNotBlamedOnRecovery) {
   run_periods(20, milliseconds(20));
   start_work();
