@@ -15,8 +15,6 @@ constexpr size_t kPausedSampleCount = 42;
 // of a short reference.
 constexpr size_t kBlockCount = 8;
 constexpr Duration kLatencySlack = std::chrono::milliseconds(5);
-// The noise has ended if this share of the reference is far above every sample of a pause.
-constexpr double kQuietPauseShare = 0.25;
 
 Duration add_slack(Duration latency) { return latency + std::max(latency / 2, kLatencySlack); }
 
@@ -46,9 +44,9 @@ bool LatencyReference::add_pause(std::span<const Duration> latencies, size_t min
   const Limits& limits = get_limits();
   const bool is_noisier = count_above(latencies, limits.tail) >= min_late_count ||
                           std::ranges::min(latencies) > limits.standing;
+  // A noisy host has quiet seconds too, so the pause must be far below most of the reference.
   const bool is_quieter =
-      static_cast<double>(count_above(samples_, add_slack(std::ranges::max(latencies)))) >
-      kQuietPauseShare * static_cast<double>(samples_.size());
+      2 * count_above(samples_, add_slack(std::ranges::max(latencies))) >= samples_.size();
   const size_t count = std::max(samples_.size() / 2, kPausedSampleCount);
   samples_.insert(samples_.end(), latencies.begin(), latencies.end());
   keep_last_samples(is_noisier || is_quieter ? 2 * latencies.size() : count);
