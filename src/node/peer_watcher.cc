@@ -18,8 +18,11 @@ constexpr int kQueueDelayFactor = 3;
 // Up to a tenth of all reads are hedged, so it takes two within this time to cause a probe. Under
 // light traffic a second one may be far off, so once in this time a single one suffices.
 constexpr Duration kHedgeWindow = 100ms;
-// A busy node's reads are hedged all the time, and it must not be probed all the time.
+// A busy node's reads are hedged all the time, and it must not be probed all the time. The gap
+// between one peer's probes grows with the number of peers, so that all of them send 40 a second.
+constexpr Duration kProbeGapPerPeer = 25ms;
 constexpr Duration kMinProbeGap = 200ms;
+constexpr Duration kMaxProbeGap = 1s;
 // A timer that is late by this fraction of the heartbeat interval causes no extra heartbeat.
 constexpr int kTimerJitterDivisor = 40;
 // Two copies exceed the burst of a link that is policed to 10 Mbit/s. The wait counts from
@@ -132,7 +135,8 @@ void PeerWatcher::on_hedged_read(NodeId primary) {
   const bool is_repeat = previous_time && now - *previous_time <= kHedgeWindow;
   if (now < peer->next_probe_time || (!is_repeat && now < next_single_probe_time_)) return;
   if (!is_repeat) next_single_probe_time_ = now + kHedgeWindow;
-  peer->next_probe_time = now + kMinProbeGap;
+  peer->next_probe_time =
+      now + std::clamp<Duration>(kProbeGapPerPeer * std::ssize(peers_), kMinProbeGap, kMaxProbeGap);
   send_probe(primary);
 }
 

@@ -34,6 +34,7 @@ void WitnessTable::on_reply(NodeId node, const proto::ClientReply& reply) {
   State& state = get_state(node);
   if (reply.tag() <= state.answered_tag || reply.tag() > state.sent_tag) return;
   state.answered_tag = reply.tag();
+  state.suspicion_end = TimePoint::min();
   state.boot_id = BootId{reply.boot_id()};
   state.epoch = Epoch{reply.map_epoch()};
   if (state.timed_tag != 0 && state.timed_tag <= reply.tag()) {
@@ -80,8 +81,13 @@ void WitnessTable::notify_waiters(NodeId node) {
   }
 }
 
+void WitnessTable::suspect_node(NodeId node) {
+  get_state(node).suspicion_end = runtime_.get_time() + kSampleLifetime;
+}
+
 Duration WitnessTable::estimate_delay(NodeId node, TimePoint now) {
   const State& state = get_state(node);
+  if (now < state.suspicion_end) return kSampleLifetime;
   if (now > state.timed_send_time + kSampleLifetime) return {};
   return std::max(state.round_trip,
                   state.timed_tag == 0 ? Duration() : now - state.timed_send_time);
@@ -89,9 +95,8 @@ Duration WitnessTable::estimate_delay(NodeId node, TimePoint now) {
 
 bool WitnessTable::request_witness(const BackupNodes& backups, Duration max_delay) {
   const TimePoint now = runtime_.get_time();
-  if (std::ranges::all_of(backups, [&](NodeId node) {
-        return get_state(node).timed_tag != 0 && estimate_delay(node, now) > max_delay;
-      })) {
+  if (std::ranges::all_of(backups,
+                          [&](NodeId node) { return estimate_delay(node, now) > max_delay; })) {
     return false;
   }
   schedule_query(backups);

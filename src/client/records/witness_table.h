@@ -76,8 +76,12 @@ class WitnessTable {
 
   // Of the last on_request().
   [[nodiscard]] uint64_t get_last_tag() const { return last_tag_; }
-  // Asks one of `backups` at the end of this loop iteration. Returns false if each has left a query
-  // unanswered for over `max_delay`.
+  // `node` counts as late until it replies, or for a second.
+  void suspect_node(NodeId node);
+  // The time that a query of the last second took, or has been unanswered for.
+  [[nodiscard]] Duration estimate_delay(NodeId node, TimePoint now);
+  // Asks one of `backups` at the end of this loop iteration. Returns false if the delay of each
+  // exceeds `max_delay`.
   bool request_witness(const BackupNodes& backups, Duration max_delay);
   // Asks each witness that has not been asked since `start_tag`.
   void repeat_queries(const Confirmation& confirmation, uint64_t start_tag);
@@ -101,12 +105,12 @@ class WitnessTable {
     uint64_t timed_tag = 0;
     TimePoint timed_send_time = TimePoint::min();
     Duration round_trip{};
+    TimePoint suspicion_end = TimePoint::min();
     // In the order of their start tags.
     boost::intrusive::list<Waiter::Link, boost::intrusive::constant_time_size<false>> waiters;
   };
 
   State& get_state(NodeId node);
-  [[nodiscard]] Duration estimate_delay(NodeId node, TimePoint now);
   void schedule_query(const BackupNodes& candidates);
   void send_queries();
   [[nodiscard]] NodeId choose_witness(const BackupNodes& candidates, TimePoint now);

@@ -9,7 +9,7 @@ namespace {
 
 // With at least one node in this many down, most groups have lost a member.
 constexpr int kDownShareDivisor = 5;
-constexpr uint32_t kMinThrottledPercent = 50;
+constexpr uint32_t kMinThrottledPercent = 30;
 // If more than one node in this many is throttled, the others could not take their roles.
 constexpr size_t kThrottledShareDivisor = 8;
 // Longer than the clients remember one stall.

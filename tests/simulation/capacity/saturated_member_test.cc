@@ -20,6 +20,14 @@ class SaturatedMember : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(cluster_.start().ok()); }
 
+  void weaken_first_host() {
+    HostCapacity weak_capacity = kUsualCapacity;
+    weak_capacity.packet_cost = 480us;
+    weak_capacity.batched_message_cost = 120us;
+    cluster_.get_network().get_capacity_model().set_capacity(cluster_.get_node(0).get_host(),
+                                                             weak_capacity);
+  }
+
   void fail_rack(double load_factor) {
     cluster_.set_load({.factor = load_factor});
     cluster_.run_for(5s);
@@ -46,20 +54,27 @@ class SaturatedMember : public testing::Test {
 };
 
 TEST_F(SaturatedMember, IsRelievedWhileAThirdOfTheNodesIsDown) {
-  HostCapacity weak_capacity = kUsualCapacity;
-  weak_capacity.packet_cost = 480us;
-  weak_capacity.batched_message_cost = 120us;
-  cluster_.get_network().get_capacity_model().set_capacity(cluster_.get_node(0).get_host(),
-                                                           weak_capacity);
+  weaken_first_host();
   fail_rack(0.95);
   cluster_.run_for(6s);
-  EXPECT_THAT(list_saturated_nodes(), testing::Contains(NodeId{0}));
   const DurationRange period = cluster_.run_for(4s);
   EXPECT_THAT(cluster_.finish(), testing::IsEmpty());
   const PeriodSummary summary = cluster_.summarize(period);
   fmt::print("{}\n", format_summary(summary));
   EXPECT_EQ(summary.all_calls.error_count, 0);
-  EXPECT_LE(summary.all_calls.get_latency(0.999), 1500ms);
+  EXPECT_LE(summary.all_calls.get_latency(0.999), 750ms);
+}
+
+// A host that is weak from the start often loses its primaries earlier, for an unanswered probe.
+TEST_F(SaturatedMember, IsDemotedIfClientsHoldRequestsBack) {
+  for (NodeServer* node : cluster_.get_rack(2)) node->pause();
+  cluster_.run_for(2s);
+  ASSERT_GT(cluster_.count_primaries(NodeId{0}), 0);
+  weaken_first_host();
+  cluster_.set_load({.factor = 0.95});
+  cluster_.run_for(6s);
+  EXPECT_THAT(list_saturated_nodes(), testing::Contains(NodeId{0}));
+  EXPECT_THAT(cluster_.finish(), testing::IsEmpty());
 }
 
 TEST_F(SaturatedMember, KeepsItsRolesIfTheOthersAreSaturatedToo) {

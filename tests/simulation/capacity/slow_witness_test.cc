@@ -1,7 +1,6 @@
 // A demoted host also stops being a witness (S9), which would otherwise keep it saturated.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/capacity/capacity_cluster.h"
 
@@ -33,10 +32,8 @@ TEST(SlowWitness, IsRelievedWhileAThirdOfTheNodesIsDown) {
   const PeriodSummary degraded = cluster.summarize(degraded_period);
   fmt::print("failover: {}\ndegraded: {}\n", format_summary(failover), format_summary(degraded));
   EXPECT_EQ(failover.all_calls.error_count + degraded.all_calls.error_count, 0);
-  EXPECT_LE(degraded.all_calls.get_latency(0.999), 250ms);
-  // A known issue: during the failover, hedged reads queue on the demoted host.
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_LE(failover.get_calls(CallKind::kColdRead).get_latency(0.999), 500ms), "get_latency");
+  EXPECT_LE(failover.get_calls(CallKind::kColdRead).get_latency(0.999), 250ms);
+  EXPECT_LE(degraded.all_calls.get_latency(0.999), 100ms);
 }
 
 }  // namespace
