@@ -1,11 +1,12 @@
-# A healthy node is demoted while uploads saturate every link
+# A healthy node was demoted while uploads saturated every link
 
-Open. `run_saturating_load` in `tests/cluster/test_saturated_links.py` keeps 48 uploads in flight to three nodes with 200 Mbit/s each. In
-16 of 16 runs one node ended demoted, because "large bodies waited on its link" longer than on its peers'. Release 0.4.0 did so in 2 of 4.
-The likely cause is that a closed loop collects at the node with the most keys. No request failed, and the thumbnails' p99 stayed below 170 ms.
-
-`KnownOverloads.SaturatedLinksDemoteNoHealthyNode` in `capacity_test` is the expected failure, and supports that cause. With uniform keys, no simulated run of 6 s had a demotion.
-With 60% of the keys at one primary, five of six seeds had one within 10 s.
-
-`test_thumbnails_do_not_wait_for_photos` failed once, with a p99 of 819 ms, beside compilers and three other suites. The demotion was
-the first suspect, but it also occurs in every run that passes. The test compares latencies, so it now runs alone, with the same limits.
+- **Found by:** A model, in the events of `tests/cluster/test_saturated_links.py`, which keeps 48 uploads in flight to three nodes with 200 Mbit/s each.
+- **How it showed:** In 16 of 16 runs one node ended demoted, because "large bodies waited on its link" longer than on its peers'. No request failed.
+- **Cause:** A closed loop collects at one node. Only a load of 1.5 times the median excused its waits, and a full link cannot carry that.
+- **Fix:** Each node reports the rate of its fastest link while that had unacknowledged bodies. A node whose load, in both directions, is 1.5 times the
+  median of those rates has a full link of the usual capacity, which excuses its waits for 2 s. A lossy or narrow link carries far less than that.
+  With real processes, 0 of 4 runs had a demotion, against 4 of 4. Without the 2 s, one simulated run of 20 had one.
+- **Not chosen, on paper:** An excuse for any load above the median's: a lossy link carries the usual load, and so would be excused half of the time.
+  An excuse by the surge that began the waits: the queue later drifts to another node.
+- **Cost:** One field in the report. A faulty link that still carries as much as a healthy one can is not demoted for its waits.
+- **Test:** `KnownOverloads.SaturatedLinksDemoteNoHealthyNode`, with 20 seeds.

@@ -12,6 +12,4 @@ Considered on paper:
 - Commit an entry before a primary leases its first earlier row, so that a successor without that entry keeps counting. That works, but it adds state to the log,
   which snapshots and splits must carry. It was not built.
 
-Three random seeds demoted a node every few seconds without end, and never trimmed their held rows. The seeds' last phase therefore paused demotions
-from its start, which would also have hidden a webhook that starves. Now the outboxes first get their 10 minutes with demotions. Only if rows remain then, and every event of every webhook
-has been delivered, do the demotions pause.
+Three random seeds demoted a node every few seconds without end, and never trimmed their held rows: see [endless-demotions.md](endless-demotions.md).

@@ -115,8 +115,11 @@ constexpr double kMinBusyLoad = 256;
 constexpr double kFullLinkRatio = 1.5;
 constexpr Duration kFullLinkMemory = 2s;  // A wait is reported for that long after its cause.
 
-// A slow node stays so for this long after its last outlier, whatever flap_backoff is.
+// A slow node stays so for this long after its last outlier, whatever flap_backoff is. The second
+// time applies if its previous demotion ended within kRepeatWindow before that outlier.
 constexpr Duration kMinDemotionTime = 2s;
+constexpr Duration kMinRepeatedDemotionTime = 16s;
+constexpr Duration kRepeatWindow = 1min;
 constexpr Duration kBandwidthTestTime = 1500ms;
 // A node that is not demoted counts as slow for this long after its last outlier.
 constexpr Duration kFindingLifetime = 10s;
@@ -630,7 +633,12 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
   if (!record.up && !record.slow) node.is_backing_off = history.is_tested = false;
   if (!node.is_backing_off || !view_.has_recent_report(id)) return;
   if (settings.demote_slow_disks || !record.slow) {
-    if (now < node.backoff_end_time || now - history.confirmed_time < kMinDemotionTime) return;
+    const bool is_repeat = history.confirmed_time < history.repeat_window_end_time &&
+                           !PICKET_WEAKENED("short_repeated_demotion");
+    if (now < node.backoff_end_time ||
+        now - history.confirmed_time < (is_repeat ? kMinRepeatedDemotionTime : kMinDemotionTime)) {
+      return;
+    }
     if (!history.is_tested && now < history.restore_time) return;
     if (!history.is_tested && settings.flap_backoff > 0s &&
         !PICKET_WEAKENED("return_without_bandwidth_test")) {
@@ -645,6 +653,7 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
   history.is_tested = false;
   view_.end_backoff(id);
   if (!record.slow) return;
+  history.repeat_window_end_time = now + kRepeatWindow;
   forget_finding(id);
   view_.get_draft().edit_node(id).slow = false;
   view_.get_draft().add_event(fmt::format("node {} is no longer slow", to_number(id)));

@@ -75,6 +75,7 @@ class HealthEvaluator {
     std::optional<TimePoint> silent_time;  // When the node was last down or not heard.
     Cause cause = Cause::kNone;            // Of NodeObservation::slow_reason.
     TimePoint confirmed_time;              // When an outlier last called for its demotion.
+    TimePoint repeat_window_end_time;      // Until then, a demotion repeats the previous one.
     // The first and the last outlier of its disk since its demotion, without a long gap.
     std::optional<std::pair<TimePoint, TimePoint>> slow_disk_times;
     bool is_tested = false;  // Its bandwidth, at the end of this backoff.

@@ -310,20 +310,8 @@ std::vector<std::string> FeedWorkload::check_deliveries(const ConvergenceOptions
     if (!is_drained()) busy_time = world_.get_time();
     return world_.get_time() - busy_time > 1500ms;
   };
-  const auto wait_until_drained = [&] {
-    return cluster_.wait_until(has_stayed_drained, 10min, 100ms);
-  };
-  if (!wait_until_drained()) {
-    // A known issue: with a seed's limits, a node may be demoted every few seconds, and each change
-    // of primary holds the replications' rows again. That excuses no event of a webhook.
-    std::ranges::move(checker_.find_violations(cluster_.get_write_recorder()),
-                      std::back_inserter(violations_));
-    bool& demotes_nodes = cluster_.get_settings().monitor.demote_slow_disks;
-    const bool demoted_nodes = std::exchange(demotes_nodes, false);
-    if (!demoted_nodes || !wait_until_drained()) {
-      return {"F3: the outboxes did not drain: " + describe_backlogs()};
-    }
-    demotes_nodes = true;
+  if (!cluster_.wait_until(has_stayed_drained, 10min, 100ms)) {
+    return {"F3: the outboxes did not drain: " + describe_backlogs()};
   }
   for (const auto& [id, destination] : destinations_) compare_destination(destination);
   std::ranges::move(checker_.find_violations(cluster_.get_write_recorder()),

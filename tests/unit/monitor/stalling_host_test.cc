@@ -92,6 +92,15 @@ TEST_P(StallingHostTest, AHostThatStallsOnlyAsAPrimaryLosesItsRolesOnce) {
   EXPECT_EQ(wait_until([&] { return count_primaries(0) > 0; }, 30s), GetParam());
 }
 
+TEST_P(StallingHostTest, DemotionsAreRareWithoutABackoffToo) {
+  settings.flap_backoff = 0s;
+  start_loaded_cluster("short_repeated_demotion");
+  on_map = [this] { get_load(0).set_queue_delay_us(count_primaries(0) > 0 ? 50'000 : 0); };
+  on_map();
+  world.run_for(1min);
+  EXPECT_EQ(get_max_primary_change_count() <= 9, GetParam()) << get_max_primary_change_count();
+}
+
 TEST_P(StallingHostTest, ASilenceMustOutlastLongStallsThatHaveEnded) {
   start_loaded_cluster("ignore_stall_noise");
   for (const uint32_t node : {0, 1, 2}) {
