@@ -85,11 +85,9 @@ constexpr double kMaxStallLimitFactor = 3.75;
 // A host without primary roles has less load and stalls less. So its backoff lasts until its stalls
 // have been below this share of the limit for kFindingLifetime.
 constexpr int kRestoreStallDivisor = 2;
-// Load that saturates a healthy host delays its timers by up to this multiple of slow_link_floor in
-// a second. That is excused while the load is kSaturatingLoadRatio times its long-term average. The
-// share of a failed zone is less, because a host that stalls under it is a weak one.
-constexpr int kSaturationFloorFactor = 4;
-constexpr double kSaturatingLoadRatio = 1.5;
+// Hosts that stall are common, and the worst one with primary roles sets the tail latency. So their
+// limit is this many times slow_disk_max_fraction, and they take no slot of another cause.
+constexpr double kStallSlotFactor = 3;
 
 // A node has room while its queue is shorter than this.
 constexpr Duration kMaxQueueDelay = 8ms;
@@ -141,15 +139,6 @@ void store_reason(ClusterView& view, NodeId id) {
 
 double get_load(const ClusterView& view, NodeId id) {
   return view.get_node(id).load.messages_per_s() / get_weight(view, id);
-}
-
-// Of a sample that covers `interval`, in an exponential average over `period`.
-double get_sample_weight(Duration interval, Duration period) {
-  return std::min(1.0, 1.0 * interval / period);
-}
-
-void update_average(double& average, double sample, Duration interval, Duration period) {
-  average += (sample - average) * get_sample_weight(interval, period);
 }
 
 // In the unit of LoadReport::messages_per_s. Infinite unless two nodes have measured theirs.
@@ -208,6 +197,7 @@ void HealthEvaluator::update_nodes(bool has_spare_epoch) {
 
 void HealthEvaluator::update_loads(Duration interval) {
   const TimePoint now = view_.get_time();
+  const double weight = std::min(1.0, 1.0 * interval / kUsualLoadPeriod);
   std::vector<double> loads;
   std::vector<double> average_loads;
   for (const NodeId id : reporting_nodes_) {
@@ -216,13 +206,11 @@ void HealthEvaluator::update_loads(Duration interval) {
     const double load = loads.emplace_back(get_load(view_, id));
     // Averages that began at zero would make each change of the leader a surge.
     if (!std::exchange(history.has_load, true) && !PICKET_WEAKENED("election_is_surge")) {
-      history.usual_load = history.average_load = history.long_term_load = load;
+      history.usual_load = history.average_load = load;
     }
     node.has_room = microseconds(node.load.queue_delay_us()) < kMaxQueueDelay;
-    if (node.has_room) update_average(history.usual_load, load, interval, kUsualLoadPeriod);
-    update_average(history.long_term_load, load, interval, kSurgeMemory);
-    update_average(history.average_load, load, interval, kUsualLoadPeriod);
-    average_loads.push_back(history.average_load);
+    if (node.has_room) history.usual_load += (load - history.usual_load) * weight;
+    average_loads.push_back(history.average_load += (load - history.average_load) * weight);
   }
   const double median_load = compute_median(std::move(loads));
   const double median_average = compute_median(std::move(average_loads));
@@ -238,9 +226,7 @@ void HealthEvaluator::update_loads(Duration interval) {
     if (is_loaded && messages_per_s >= kFullLinkRatio * link_capacity) {
       history.full_link_end_time = now + kFullLinkMemory;
     }
-    history.may_be_saturated =
-        is_loaded && (history.average_load > kSaturatingLoadRatio * history.long_term_load ||
-                      (history.average_load > kHighBusyRatio * median_average && !node.has_room));
+    history.has_extra_load = is_loaded && history.average_load > kHighBusyRatio * median_average;
     history.is_hot = is_loaded && (history.average_load > kHotRatio * median_average ||
                                    load > kSuddenHotRatio * median_average);
     if (!node.has_room || node.load.has_new_queue() ||
@@ -259,23 +245,23 @@ void HealthEvaluator::update_loads(Duration interval) {
 }
 
 void HealthEvaluator::update_stalls(Duration interval) {
-  const Duration saturation_stall = kSaturationFloorFactor * view_.get_settings().slow_link_floor;
+  const double weight = std::min(1.0, 1.0 * interval / kStallAveragePeriod);
   for (const NodeId id : reporting_nodes_) {
     History& history = histories_[to_number(id)];
-    Duration stall = microseconds(view_.get_node(id).load.loop_stall_us());
-    if (history.is_hot || PICKET_WEAKENED("ignore_stalls") ||
-        (history.is_busy && PICKET_WEAKENED("surge_excuses_stalls"))) {
-      stall = 0s;
-    } else if (history.may_be_saturated && !PICKET_WEAKENED("demote_saturated_loop")) {
-      stall -= std::min(stall, saturation_stall);
-    }
+    const NodeObservation& node = view_.get_node(id);
+    // A surge of the cluster is no excuse: it raises the median node's stalls, and so the limit.
+    const bool is_saturated = PICKET_WEAKENED("surge_excuses_stalls")
+                                  ? history.is_busy
+                                  : history.has_extra_load && !node.has_room;
+    const bool is_excused = is_saturated || history.is_hot || PICKET_WEAKENED("ignore_stalls");
+    Duration stall = is_excused ? 0s : Duration(microseconds(node.load.loop_stall_us()));
     const Duration limit = PICKET_WEAKENED("fixed_stall_cap") ? compute_limit(kLoopStall, {})
                                                               : history.signals[kLoopStall].limit;
     if (stall > limit * kMaxStallLimitFactor) {
       stall = std::chrono::duration_cast<Duration>(limit * kMaxStallLimitFactor);
     }
-    history.average_stall += std::chrono::duration_cast<Duration>(
-        (stall - history.average_stall) * get_sample_weight(interval, kStallAveragePeriod));
+    history.average_stall +=
+        std::chrono::duration_cast<Duration>((stall - history.average_stall) * weight);
     if (history.average_stall > limit / kRestoreStallDivisor &&
         !PICKET_WEAKENED("restore_stalling_node")) {
       history.restore_time = view_.get_time() + kFindingLifetime;
@@ -552,14 +538,20 @@ void HealthEvaluator::demote_node(NodeId id, Severity severity) {
   const MonitorSettings& settings = view_.get_settings();
   if (!settings.demote_slow_disks) return;
   if (!view_.get_map().get_node(id).slow) {
+    const bool is_stall =
+        histories_[to_number(id)].cause == Cause::kStall && !PICKET_WEAKENED("stalls_share_slots");
     size_t node_count = 0;
     size_t slow_count = 0;
-    for (const NodeRecord& record : view_.get_map().nodes) {
+    for (const NodeId other : view_.get_node_ids()) {
+      const NodeRecord& record = view_.get_map().get_node(other);
+      const bool takes_slot = is_stall || histories_[to_number(other)].cause != Cause::kStall ||
+                              PICKET_WEAKENED("stalls_share_slots");
       node_count += record.in ? 1 : 0;
-      slow_count += record.in && record.up && record.slow ? 1 : 0;
+      slow_count += record.in && record.up && record.slow && takes_slot ? 1 : 0;
     }
-    const size_t slot_count = std::max<size_t>(
-        2, static_cast<size_t>(settings.slow_disk_max_fraction * static_cast<double>(node_count)));
+    const double max_fraction = settings.slow_disk_max_fraction * (is_stall ? kStallSlotFactor : 1);
+    const size_t slot_count =
+        std::max<size_t>(2, static_cast<size_t>(max_fraction * static_cast<double>(node_count)));
     const bool is_disk_overloaded =
         histories_[to_number(id)].cause == Cause::kDisk &&
         microseconds(view_.get_node(id).load.backlog_us()) >= kHangThreshold;

@@ -64,13 +64,12 @@ class HealthEvaluator {
     TimePoint restore_time;  // Until then, its stalls prolong its backoff.
     bool has_load = false;   // The averages have a sample.
     double average_load = 0;
-    double long_term_load = 0;
     double usual_load = 0;                 // Its average while the node had room.
     TimePoint queue_time;                  // When it last had a queue or a stall.
     TimePoint surge_end_time;              // Until then, a rise of load explains its queue.
     bool is_hot = false;                   // It has far more load than the median node.
     bool is_busy = false;                  // Load explains why its messages are late.
-    bool may_be_saturated = false;         // Load explains short stalls.
+    bool has_extra_load = false;           // It has somewhat more load than the median node.
     TimePoint full_link_end_time;          // Until then, load explains the waits of its bodies.
     std::optional<TimePoint> silent_time;  // When the node was last down or not heard.
     Cause cause = Cause::kNone;            // Of NodeObservation::slow_reason.

@@ -56,14 +56,25 @@ TEST_P(StallingHostTest, TheShareOfAFailedZoneExcusesNoStall) {
   EXPECT_EQ(wait_until_slow(0, 10s), GetParam());
 }
 
-// A closed loop collects at one of several equal hosts.
-TEST_P(StallingHostTest, ThreeTimesTheLoadExcusesOnlyShortStalls) {
-  start_loaded_cluster("demote_saturated_loop");
+// Node 0 carries too little for the surge to explain its stalls.
+TEST_P(StallingHostTest, StallsOfASaturatedClusterRaiseTheLimit) {
+  start_loaded_cluster("surge_excuses_stalls");
   set_loads(3000);
-  set_stall(0, 90ms);
-  set_stall(1, 300ms);
-  EXPECT_EQ(wait_until_slow(0, 15s), !GetParam());
-  EXPECT_TRUE(map.nodes[1].slow);
+  get_load(0).set_messages_per_s(1000);
+  for (uint32_t node = 0; node < nodes.size(); ++node) {
+    get_load(node).set_queue_delay_us(node == 0 ? 0 : 20'000);
+    set_stall(node, node == 0 ? 90ms : 60ms);
+  }
+  EXPECT_EQ(wait_until_slow(0, 20s), !GetParam());
+}
+
+TEST_P(StallingHostTest, HostsThatStallHaveMoreSlotsAndTakeNoneOfADisk) {
+  start_loaded_cluster("stalls_share_slots");
+  for (uint32_t node = 0; node < 8; ++node) set_stall(node, 140ms);
+  world.run_for(30s);
+  EXPECT_EQ(std::ranges::count(map.nodes, true, &NodeRecord::slow), GetParam() ? 6 : 2);
+  nodes[10].report_template.mutable_disk()->set_sync_median_us(300'000);
+  EXPECT_EQ(wait_until_slow(10, 10s), GetParam());
 }
 
 TEST_P(StallingHostTest, AnElectionExcusesNoQueue) {
