@@ -40,6 +40,7 @@ struct SignalType {
   const CountingRule& rule;
   Duration MonitorSettings::* floor;
   double floor_factor = 1;
+  double ratio_factor = 1;  // Of slow_disk_ratio.
 };
 const std::array<SignalType, 12> kSignalTypes{{
     {"its slowest sync took", kDiskRule, &MonitorSettings::slow_disk_tail_floor},
@@ -57,8 +58,9 @@ const std::array<SignalType, 12> kSignalTypes{{
     {"its link delayed some messages by", kMessageRule, &MonitorSettings::slow_link_floor, 3},
     {"its link delays every message by", kQueueRule, &MonitorSettings::slow_link_floor},
     {"its messages were queued for", kQueueRule, &MonitorSettings::slow_link_floor, 0.2},
+    // Near saturation, equal hosts differ tenfold.
     {"stalls of its process delayed its timers in each second by", kStallRule,
-     &MonitorSettings::slow_link_floor, 1.6},
+     &MonitorSettings::slow_link_floor, 1.6, 2},
 }};
 
 // The median of fewer operations varies like a maximum, so only the limit for maxima applies.
@@ -331,9 +333,10 @@ Duration HealthEvaluator::compute_limit(Signal signal, const std::vector<NodeId>
   }
   const MonitorSettings& settings = view_.get_settings();
   const SignalType& type = kSignalTypes[signal];
+  const double ratio =
+      settings.slow_disk_ratio * (PICKET_WEAKENED("common_stall_ratio") ? 1 : type.ratio_factor);
   return std::chrono::duration_cast<Duration>(
-      std::max(settings.*type.floor * type.floor_factor,
-               compute_median(std::move(peaks)) * settings.slow_disk_ratio));
+      std::max(settings.*type.floor * type.floor_factor, compute_median(std::move(peaks)) * ratio));
 }
 
 HealthEvaluator::DeviceKind HealthEvaluator::get_device_kind(NodeId id, Signal signal) const {

@@ -123,6 +123,13 @@ TEST_P(StallingHostTest, ASilenceMustOutlastLongStallsThatHaveEnded) {
   EXPECT_EQ(count_primaries(3), 0);
 }
 
+// These are the figures of equal one-core hosts.
+TEST_P(StallingHostTest, TheBottleneckOfAClosedLoopIsNoOutlier) {
+  start_loaded_cluster("common_stall_ratio");
+  for (uint32_t node = 0; node < nodes.size(); ++node) set_stall(node, node == 0 ? 135ms : 15ms);
+  EXPECT_EQ(wait_until_slow(0, 30s), !GetParam());
+}
+
 // A host hands over every 2.5 s, and gets its roles back in five steps.
 TEST_P(StallingHostTest, ReturnsKeepTheEpochsAtOneASecond) {
   settings.flap_backoff = 1s;
