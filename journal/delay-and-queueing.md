@@ -53,8 +53,7 @@ In an overload of photos on real processes, admitted requests had a p95 of 8.4 s
 - Steps of growth had to be within 2 s, which a few photos a second do not reach.
 - The first chunks of large objects wait before they are requests, so their growth was not counted.
 
-The p95 is now 819 ms, and 193 ms a second later. **Still open:** no limit applies to the bodies in flight to one node. With one node's link at half of the
-others' rate, and itself overloaded, the simulated p90 was 2.0 to 3.8 s.
+The p95 is now 819 ms, and 193 ms a second later. The bodies in flight from one node have their own limit ([node-backlog.md](node-backlog.md)).
 
 ## The client's thread
 
