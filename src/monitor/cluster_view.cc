@@ -317,7 +317,12 @@ void ClusterView::accept_idle_replicas(const proto::NodeReport& report) {
       node.idle_replicas[group] = replica;
     }
   }
-  if (node.idle_replicas_epoch >= node.up_epoch && std::exchange(node.is_returning, false)) {
+  // A split that cannot finish may need the space of the strays, which stay until this is cleared.
+  constexpr Duration kMaxSplitWait = std::chrono::minutes(10);
+  const bool has_listed_all =
+      node.unsplit_groups.empty() || time_ - node.transition_time > kMaxSplitWait;
+  if (node.idle_replicas_epoch >= node.up_epoch && has_listed_all &&
+      std::exchange(node.is_returning, false)) {
     request_placement(false);
   }
   if (node.unsplit_groups.empty()) persist_kept_copies(draft_, NodeId{report.node()}, node);
