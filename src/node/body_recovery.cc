@@ -193,8 +193,32 @@ void BodyRecovery::adjust_reply_timeout(TimePoint progress_time) {
                               kBodyRequestTimeout, kMaxReplyTimeout);
 }
 
+size_t BodyRecovery::get_rank(GroupId id) const {
+  if (!needs_bodies(id)) return 0;
+  const Group& group = *groups_.find_without_waking(id);
+  const size_t up_count =
+      std::ranges::count_if(context_.map.get_group(id).members, [this](Member member) {
+        return member != context_.self && is_member_up(context_.map, member);
+      });
+  const size_t complete_count = group.get_backup() != nullptr
+                                    ? group.get_backup()->count_complete_replicas()
+                                    : group.get_primary()->count_complete_replicas();
+  return complete_count == 0 && stalled_groups_.contains(id) ? kReplicaCount
+                                                             : std::min(up_count, complete_count);
+}
+
+// The pass over a large group takes many minutes. It ends after its current batch, and later
+// starts again with the bodies that are still missing.
+void BodyRecovery::preempt_pass(size_t rank) {
+  for (const auto& fetch : fetches_) {
+    if (fetch->is_urgent || get_rank(fetch->group) <= rank) continue;
+    fetch->is_preempted = true;
+    return;
+  }
+}
+
 void BodyRecovery::start_passes() {
-  if (context_.map.recovery_paused || count_fetches(false) >= settings_.slots) return;
+  if (context_.map.recovery_paused) return;
   std::vector<std::pair<size_t, GroupId>> candidates;
   for (const auto& [id, group] : groups_.get_groups()) {
     const auto is_its_pass = [group_id = id](const auto& fetch) {
@@ -207,21 +231,11 @@ void BodyRecovery::start_passes() {
         std::ranges::any_of(fetches_, is_its_pass)) {
       continue;
     }
-    const size_t up_count =
-        std::ranges::count_if(context_.map.get_group(id).members, [this](Member member) {
-          return member != context_.self && is_member_up(context_.map, member);
-        });
-    const size_t complete_count = group->get_backup() != nullptr
-                                      ? group->get_backup()->count_complete_replicas()
-                                      : group->get_primary()->count_complete_replicas();
-    candidates.emplace_back(complete_count == 0 && stalled_groups_.contains(id)
-                                ? kReplicaCount
-                                : std::min(up_count, complete_count),
-                            id);
+    candidates.emplace_back(get_rank(id), id);
   }
   std::ranges::sort(candidates);
-  for (const auto& [copy_count, id] : candidates) {
-    if (count_fetches(false) >= settings_.slots) return;
+  for (const auto& [rank, id] : candidates) {
+    if (count_fetches(false) >= settings_.slots) return preempt_pass(rank);
     Fetch& fetch = add_fetch(id, false);
     fetch.cursor = "";
     fetch.lost_bodies.emplace(context_.map, id);
@@ -264,7 +278,8 @@ void BodyRecovery::fetch_copy(GroupId group, const proto::ObjectRecord& record,
 
 void BodyRecovery::list_batch(Fetch& fetch) {
   fetch.slot = {};
-  if (!fetch.cursor || context_.map.recovery_paused || !needs_bodies(fetch.group)) {
+  if (!fetch.cursor || fetch.is_preempted || context_.map.recovery_paused ||
+      !needs_bodies(fetch.group)) {
     finish_fetch(fetch);
     return;
   }

@@ -79,6 +79,7 @@ class BodyRecovery {
     uint64_t unpaid_cost = 0;  // What the current batch still owes the budget's rate.
     ByteWindow::Slot slot;
     bool is_overdue = false;
+    bool is_preempted = false;
     TimePoint progress_time;  // When the request was sent, or last reported as queued.
     TimePoint poll_time;
     size_t restore_count = 0;  // Bodies on their way to the disk, or from it.
@@ -107,6 +108,9 @@ class BodyRecovery {
   void count_missing_bodies();
   void adjust_reply_timeout(TimePoint progress_time);
   proto::BodyRequest& add_request(const Fetch& fetch);
+  // Groups of a lower rank go first. It is the number of complete copies, unless no source helps.
+  [[nodiscard]] size_t get_rank(GroupId id) const;
+  void preempt_pass(size_t rank);
   void start_passes();
   Fetch& add_fetch(GroupId group, bool is_urgent);
   void list_batch(Fetch& fetch);

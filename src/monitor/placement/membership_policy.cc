@@ -16,12 +16,13 @@ using namespace std::chrono_literals;
 // A joint interval needs more replicas than `members` does, so one that stalls is aborted.
 constexpr Duration kJointTimeout = 10s;
 
-// A learner that reports no missing body, and is not complete, has not applied its log yet.
-bool lacks_fewer_bodies(const ClusterView& view, GroupId group, Member learner, Member member) {
+// A learner that reports no missing body, and is not complete, has not applied its log yet. Both
+// lack the bodies that no disk has, so the learner can never lack fewer than `member` then.
+bool lacks_no_more_bodies(const ClusterView& view, GroupId group, Member learner, Member member) {
   const ReplicaObservation* first = view.find_replica(group, learner);
   const ReplicaObservation* second = view.find_replica(group, member);
   return first != nullptr && second != nullptr && first->missing_body_count != 0 &&
-         first->missing_body_count < second->missing_body_count;
+         first->missing_body_count <= second->missing_body_count;
 }
 
 }  // namespace
@@ -104,7 +105,7 @@ void MembershipPolicy::promote_learners(GroupId group) {
     // A planned move waits for the bodies; the replacement of a lost member does not. Nor does a
     // disk that has returned, because its replacement would go on copying in the meantime.
     if (view_.is_available(*leaving) && !view_.is_complete(group, learner) &&
-        !lacks_fewer_bodies(view_, group, learner, *leaving)) {
+        !lacks_no_more_bodies(view_, group, learner, *leaving)) {
       continue;
     }
     if (leaving->node == record.primary) {
@@ -132,11 +133,34 @@ void MembershipPolicy::clear_former_members(GroupId group) {
   view_.update_group(group, std::move(record));
 }
 
-bool MembershipPolicy::has_free_slot(GroupId group, NodeId receiver) const {
+bool MembershipPolicy::is_repair(GroupId group, NodeId receiver, size_t learner_index) const {
+  const auto& members = view_.get_map().get_group(group).members;
+  const size_t kept_count = std::ranges::count_if(members, [&](Member member) {
+    return view_.is_available(member) || planner_.is_target(group, member.node);
+  });
+  return contains_node(members, receiver) || kept_count + learner_index < kReplicaCount;
+}
+
+void MembershipPolicy::count_repair(GroupId group, NodeId receiver, size_t learner_index) {
+  if (!is_repair(group, receiver, learner_index)) return;
+  ++repair_counts_[receiver].incoming;
+  ++repair_counts_[view_.get_map().get_group(group).primary].outgoing;
+}
+
+// A planned move holds its slots until it has every body, so a repair counts only other repairs.
+bool MembershipPolicy::has_free_slot(GroupId group, NodeId receiver, size_t learner_index) const {
   const uint64_t limit = view_.get_settings().max_moves_per_node;
   const NodeId primary = view_.get_map().get_group(group).primary;
-  return limit == 0 || (view_.get_node(receiver).incoming_move_count < limit &&
-                        view_.get_node(primary).outgoing_move_count < limit);
+  if (limit == 0 || (view_.get_node(receiver).incoming_move_count < limit &&
+                     view_.get_node(primary).outgoing_move_count < limit)) {
+    return true;
+  }
+  const auto get_counts = [this](NodeId node) {
+    const auto found = repair_counts_.find(node);
+    return found == repair_counts_.end() ? RepairCounts() : found->second;
+  };
+  return get_counts(receiver).incoming < limit && get_counts(primary).outgoing < limit &&
+         is_repair(group, receiver, learner_index);
 }
 
 boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_new_learners(
@@ -147,10 +171,13 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
   if (!record.next_members.empty()) return learners;
   boost::container::static_vector<Member, kReplicaCount> strays;
   for (const NodeId node : planner_.get_target(group).nodes) {
-    if (node == kNoNode || !has_free_slot(group, node) || view_.has_kept_copy(group, node))
+    const size_t learner_index = record.learners.size() + learners.size();
+    if (node == kNoNode || !has_free_slot(group, node, learner_index) ||
+        view_.has_kept_copy(group, node)) {
       continue;
+    }
     const Member member{node, map.get_node(node).incarnation};
-    const bool has_room = record.learners.size() + learners.size() < kReplicaCount;
+    const bool has_room = learner_index < kReplicaCount;
     if (has_room && view_.is_available(member) && view_.has_recent_report(node) &&
         !view_.has_hung_disk(node) && !contains_member(record.members, member) &&
         !contains_node(record.learners, node)) {
@@ -171,6 +198,13 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
 
 void MembershipPolicy::start_moves() {
   if (!planner_.is_plan_current() || view_.get_map().recovery_paused) return;
+  repair_counts_.clear();
+  for (const GroupId group : planner_.get_misplaced_groups()) {
+    size_t index = 0;
+    for (const Member& learner : view_.get_map().get_group(group).learners) {
+      count_repair(group, learner.node, index++);
+    }
+  }
   std::array<std::vector<GroupId>, kReplicaCount + 1> groups_by_copy_count;
   for (const GroupId group : planner_.get_misplaced_groups()) {
     const GroupRecord& record = view_.get_map().get_group(group);
@@ -202,6 +236,7 @@ void MembershipPolicy::start_moves() {
         // The plan restores a third copy beyond the limit only if no other node has the space.
         if (space->reserve_replica(group, learner.node) || record.members.size() < kReplicaCount ||
             contains_node(record.members, learner.node)) {
+          count_repair(group, learner.node, record.learners.size());
           add_learner(learner, record);
         } else {
           planner_.note_lack_of_space();

@@ -6,6 +6,8 @@
 // abort is always safe.
 #pragma once
 
+#include <unordered_map>
+
 #include "monitor/cluster_view.h"
 #include "monitor/placement/planner.h"
 #include "monitor/placement/primary_policy.h"
@@ -26,12 +28,20 @@ class MembershipPolicy {
   void start_moves();
 
  private:
+  struct RepairCounts {
+    uint32_t incoming = 0;
+    uint32_t outgoing = 0;  // Of groups that the node is primary for.
+  };
+
   void update_joint_interval(GroupId group);
   void drop_obsolete_learners(GroupId group);
   void promote_learners(GroupId group);
   [[nodiscard]] std::optional<Member> choose_leaving_member(GroupId group, Member learner) const;
   void clear_former_members(GroupId group);
-  [[nodiscard]] bool has_free_slot(GroupId group, NodeId receiver) const;
+  // Whether `receiver`, as the group's learner number `learner_index`, replaces a lost member.
+  [[nodiscard]] bool is_repair(GroupId group, NodeId receiver, size_t learner_index) const;
+  void count_repair(GroupId group, NodeId receiver, size_t learner_index);
+  [[nodiscard]] bool has_free_slot(GroupId group, NodeId receiver, size_t learner_index) const;
   // Returns the target nodes that could become learners now.
   [[nodiscard]] boost::container::static_vector<Member, kReplicaCount> find_new_learners(
       GroupId group) const;
@@ -39,6 +49,7 @@ class MembershipPolicy {
   ClusterView& view_;
   Planner& planner_;
   PrimaryPolicy& primaries_;
+  std::unordered_map<NodeId, RepairCounts> repair_counts_;  // Valid within start_moves().
 };
 
 }  // namespace picket

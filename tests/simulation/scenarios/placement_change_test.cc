@@ -63,7 +63,7 @@ class PlacementChange : public OperatorScenario {
   }
 };
 
-TEST_F(PlacementChange, KnownIssueNodeThatMissedASplitReusesItsReplicas) {
+TEST_F(PlacementChange, NodeThatMissedASplitReusesItsReplicas) {
   constexpr size_t kTotalBytes = 600'000;
   start_cluster({.node_racks = {0, 1, 2, 0, 1, 2, 0, 1, 2},
                  .group_count = 24,
@@ -80,7 +80,7 @@ TEST_F(PlacementChange, KnownIssueNodeThatMissedASplitReusesItsReplicas) {
   wait_until_clean();
   ASSERT_GT(count_replicas(node), 0);
   const double fetched_bytes = node.get_metric("node_recovered_bytes_total");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fetched_bytes, 0.15 * kTotalBytes / 3), "fetched_bytes");
+  EXPECT_LT(fetched_bytes, 0.15 * kTotalBytes / 3);
 }
 
 TEST_F(PlacementChange, KnownIssueLowerWeightGivesANodeItsShare) {
@@ -147,7 +147,7 @@ TEST_F(PlacementChange, KnownIssueConvertingBackReleasesALostHolder) {
   skip_final_checks();
 }
 
-TEST_F(PlacementChange, KnownIssueLostBodiesBlockNoMoveOfAnotherGroup) {
+TEST_F(PlacementChange, LostBodiesBlockNoMoveOfAnotherGroup) {
   options = {.node_racks = {0, 1, 2, 0, 1, 2}, .group_count = 48, .settings = options.settings};
   options.settings["max_moves_per_node"] = "1";
   start_cluster(options);
@@ -175,7 +175,10 @@ TEST_F(PlacementChange, KnownIssueLostBodiesBlockNoMoveOfAnotherGroup) {
     degraded_count += !damaged_groups.contains(group) &&
                       contains_node(cluster->get_map().get_group(group).members, lost_node);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(degraded_count, 0), "degraded_count");
+  EXPECT_EQ(degraded_count, 0);
+  EXPECT_TRUE(std::ranges::all_of(cluster->get_map().groups, [](const GroupRecord& record) {
+    return record.learners.empty();
+  }));
   skip_final_checks();
 }
 
