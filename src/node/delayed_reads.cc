@@ -1,6 +1,7 @@
 #include "node/delayed_reads.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/body_delay.h"
 #include "base/test_hooks.h"
@@ -14,8 +15,12 @@ constexpr Duration kCheckInterval = 25ms;
 // An overload begins with four steps of growth. Its further rounds have shorter steps.
 constexpr Duration kFirstStepTime = 250ms;
 constexpr Duration kStepTime = 100ms;
-// It ends after such a period with a steady number of reads.
-constexpr Duration kOverloadPeriod = 1s;
+// It ends after a period without growth, once the reads that other nodes have refused are here.
+constexpr Duration kPeriod = 2s;
+constexpr Duration kSettleTime = 300ms;
+// A closed loop's reads wander between the nodes, so growth must exceed that of a random walk.
+constexpr double kMinGrowthDeviations = 3;
+constexpr Duration kMaxBaselineAge = 10s;
 // A shorter queue is no overload, even if it grows.
 constexpr Duration kMinOverloadDelay = 500ms;
 // A client waits for the announced delay, and a further second.
@@ -43,6 +48,10 @@ void DelayedReads::add_read(const ReadCall& read, const proto::ObjectRecord& rec
   if (entries_.size() > max_pending_reads_ / 2) return drop_read(entry, proto::REPLY_OVERLOADED);
   announce_read(entry, delay);
   ticket->yields_to_newest = !read.waits_in_overload && is_overloaded();
+  if (entries_.empty()) baseline_ = {now};
+  ++baseline_.arrival_count;
+  baseline_.burst_count =
+      std::max(baseline_.burst_count, ++recent_arrival_counts_[0] + recent_arrival_counts_[1]);
   entries_.push_back(std::move(entry));
   schedule_check();
 }
@@ -78,6 +87,7 @@ void DelayedReads::schedule_check() {
 
 void DelayedReads::check_reads() {
   is_check_scheduled_ = false;
+  recent_arrival_counts_ = {0, recent_arrival_counts_[0]};
   std::erase_if(entries_, [](const Entry& entry) { return entry.ticket.expired(); });
   if (entries_.empty()) return;
   const TimePoint refusal_time = update_overload();
@@ -85,33 +95,44 @@ void DelayedReads::check_reads() {
   schedule_check();
 }
 
-void DelayedReads::start_period(size_t count) {
-  overload_end_ = runtime_.get_time() + kOverloadPeriod;
-  start_count_ = peak_count_ = count;
+// The reads that have starved are refused, or new ones would wait behind them after the overload.
+TimePoint DelayedReads::end_period() {
+  const TimePoint now = runtime_.get_time();
+  const bool has_grown = 8 * entries_.size() > 9 * settled_count_;
+  settle_time_ = now + kSettleTime;
+  overload_end_ = has_grown ? now + 2 * kPeriod : settle_time_;
+  detector_ = OverloadDetector(kStepTime);
+  return now - kMinOverloadDelay;
+}
+
+bool DelayedReads::is_growth_significant() const {
+  const auto growth = static_cast<double>(entries_.size() - baseline_.count);
+  const double step_count = 2 * static_cast<double>(baseline_.arrival_count) - growth;
+  // One burst may be what another node has refused.
+  return growth - static_cast<double>(baseline_.burst_count) >
+             kMinGrowthDeviations * std::sqrt(step_count) ||
+         PICKET_WEAKENED("disk_refuses_at_random_growth");
 }
 
 TimePoint DelayedReads::update_overload() {
   const TimePoint now = runtime_.get_time();
   const size_t count = entries_.size();
-  peak_count_ = std::max(peak_count_, count);
-  TimePoint refusal_time = TimePoint::min();
+  if (count <= baseline_.count || now > baseline_.time + kMaxBaselineAge) baseline_ = {now, count};
+  if (now < settle_time_) settled_count_ = count;
   if (overload_end_ != TimePoint::min() && !is_overloaded()) {
-    const bool is_draining = 8 * count < 7 * peak_count_;
-    if (is_draining) refusal_time = now - kOverloadPeriod;
-    const bool has_plateau = !is_draining && 8 * count <= 9 * start_count_;
-    if (has_plateau || now > overload_end_ + kOverloadPeriod) {
-      overload_end_ = TimePoint::min();
-      detector_ = OverloadDetector(kFirstStepTime);
-    } else {
-      start_period(count);
-    }
+    overload_end_ = TimePoint::min();
+    detector_ = OverloadDetector(kFirstStepTime);
   }
-  if (!detector_.update_level(now, {count}) ||
+  const int64_t period = runtime_.get_wall_time().time_since_epoch() / kPeriod;
+  if (std::exchange(period_, period) != period && is_overloaded()) return end_period();
+  if (!detector_.update_level(now, {count}) || !is_growth_significant() ||
       (!is_overloaded() && now - entries_.front().start_time < kMinOverloadDelay)) {
-    return refusal_time;
+    return TimePoint::min();
   }
   detector_ = OverloadDetector(kStepTime);
-  start_period(0);
+  baseline_ = {};
+  settled_count_ = 0;
+  overload_end_ = now + 2 * kPeriod;
   return now - kStepTime;
 }
 

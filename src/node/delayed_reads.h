@@ -5,11 +5,14 @@
 // announcement is repeated while its queue advances, so the client does not send it again.
 //
 // The reads of a closed loop wait in order. If their number keeps growing, the old ones are
-// refused, and for a while the newest go first. Refused reads move to other nodes, so each round of
-// refusals needs the whole evidence again: a single step of growth would sustain them for ever.
+// refused, and for a while the newest go first. Each round of refusals needs new growth.
+//
+// The refused callers of a closed loop come back to other nodes, where they look like growth. All
+// nodes therefore discard their evidence at the same instants of the wall clock. Without refusals
+// anywhere, only a real overload grows again.
 #pragma once
 
-#include <functional>
+#include <array>
 #include <vector>
 
 #include "base/metrics.h"
@@ -39,11 +42,20 @@ class DelayedReads {
     TimePoint expiry_time;
   };
 
+  // The lowest recent number of reads.
+  struct Baseline {
+    TimePoint time = TimePoint::min();
+    size_t count = 0;
+    size_t arrival_count = 0;  // Since then.
+    size_t burst_count = 0;    // The most arrivals between three checks.
+  };
+
   void schedule_check();
   void check_reads();
   [[nodiscard]] bool is_overloaded() const { return runtime_.get_time() < overload_end_; }
-  void start_period(size_t count);
-  // Returns the time up to which the reads that have arrived are refused.
+  [[nodiscard]] bool is_growth_significant() const;
+  // These return the time up to which the reads that have arrived are refused.
+  TimePoint end_period();
   TimePoint update_overload();
   void announce_read(Entry& entry, Duration delay);
   // Returns false if the entry has ended.
@@ -55,10 +67,12 @@ class DelayedReads {
   const uint64_t& max_pending_reads_;
   std::vector<Entry> entries_;  // Oldest first.
   OverloadDetector detector_;
+  Baseline baseline_;
+  std::array<size_t, 2> recent_arrival_counts_{};  // Since the last check, and before it.
+  int64_t period_ = 0;                             // Counted on the wall clock.
   TimePoint overload_end_ = TimePoint::min();
-  // Of `entries_`, in the period that ends then.
-  size_t start_count_ = 0;
-  size_t peak_count_ = 0;
+  TimePoint settle_time_ = TimePoint::min();
+  size_t settled_count_ = 0;  // Of `entries_` at that time, or 0 after a later round of refusals.
   uint64_t refused_count_ = 0;
   uint64_t abandoned_count_ = 0;
   bool is_check_scheduled_ = false;

@@ -32,7 +32,10 @@ class HardDiskLoadScenario : public OperatorScenario {
   }
 
   const Call& start_read(SimulatedClient& reader, std::optional<ByteRange> range) {
-    return reader.start_get("photo" + std::to_string(read_count_++ % photo_count_), range);
+    const size_t index = has_random_keys
+                             ? cluster->get_world().get_random().draw_index(photo_count_)
+                             : read_count_++ % photo_count_;
+    return reader.start_get("photo" + std::to_string(index), range);
   }
 
   Calls run_closed_loop(size_t caller_count, Duration duration, std::optional<ByteRange> range) {
@@ -72,6 +75,7 @@ class HardDiskLoadScenario : public OperatorScenario {
   }
 
   std::vector<SimulatedClient*> readers;
+  bool has_random_keys = false;  // Otherwise they take turns, so that no cache helps.
 
  private:
   size_t photo_count_ = 0;

@@ -101,7 +101,11 @@ TEST_P(HardDiskOverload, RefusalsEndOnceAClosedLoopHasStoppedGrowing) {
   run_closed_loop(300, 10s, range);
   const Calls calls = run_closed_loop(300, 10s, range);
   run_for(11s);
-  EXPECT_EQ(get_success_fraction(calls), 1);
+  EXPECT_TRUE(std::ranges::all_of(calls, [](const Call* call) {
+    return call->is_ok() || call->end_time.value() - call->start_time >= 10s;
+  }));
+  // A coded read waits half of its timeout on average, and a node's queue can be twice the mean.
+  EXPECT_GE(get_success_fraction(calls), operations_per_read == 1 ? 1 : 0.99);
   skip_final_checks();
 }
 
@@ -111,6 +115,18 @@ INSTANTIATE_TEST_SUITE_P(Loads, HardDiskOverload,
                                           testing::Values(1, 12, 150)));
 
 using HardDiskQueue = HardDiskOverloadScenario;
+
+// Each node has only a few of the reads, so their number often doubles by chance.
+TEST_F(HardDiskQueue, AClosedLoopThatWandersBetweenNodesIsNotRefused) {
+  start_overloadable_cluster(ReadKind::kCoded);
+  add_readers(2);
+  has_random_keys = true;
+  const Calls calls = run_closed_loop(70, 90s, range);
+  run_for(11s);
+  EXPECT_EQ(sum_metric("node_delayed_reads_refused_total"), 0);
+  EXPECT_EQ(get_success_fraction(calls), 1);
+  skip_final_checks();
+}
 
 TEST_F(HardDiskQueue, UploadsDoNotWaitBehindReads) {
   start_overloadable_cluster(ReadKind::kShortRange);
