@@ -7,37 +7,26 @@ about 25 GB in --body-directory.
 
 import argparse
 import contextlib
+import math
 import os
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import system
+from harness import hard_disks, system
 from harness.figures import Figure
+from harness.hard_disks import MEGABYTES_PER_S, DeviceUse
 from harness.load import Load, count_wrong_results, start_load
 from harness.picket_cluster import PicketCluster, StatusWatcher, is_clean
 from harness.system import HarnessError, Json, run_command
 
-SEEK_MS = 8
-MEGABYTES_PER_S = 200
 PHOTO_BYTES = 3_000_000
 THUMBNAIL_FRACTION = 0.73
 # Of cinderlane-media, for each node. It keeps an uncached device busy for 60% of the time.
 MEDIA_RATE = 58
 WARMUP_S = 3
-
-
-@dataclass(frozen=True)
-class DeviceUse:
-    """Of all nodes' body devices."""
-
-    operation_count: float
-    busy_s: float
-
-    def subtract(self, earlier: "DeviceUse") -> "DeviceUse":
-        return DeviceUse(self.operation_count - earlier.operation_count,
-                         self.busy_s - earlier.busy_s)
+CHUNK_BYTES = 4 << 20
 
 
 @dataclass(frozen=True)
@@ -49,11 +38,9 @@ class Bench:
         run_command([self.options.program, "bench", *arguments, "--phase", "preload",
                      "--concurrency", 8, "--config", self.cluster.config_path])
 
-    def simulate_hard_disks(self, target: str = "all", seek_ms: int = SEEK_MS) -> None:
-        if self.options.without_device:
-            return
-        self.cluster.inject_fault("slow_disk", target, device="body", seek_ms=seek_ms,
-                                  megabytes_per_s=MEGABYTES_PER_S)
+    def simulate_hard_disks(self) -> None:
+        if not self.options.without_device:
+            hard_disks.simulate_hard_disks(self.cluster)
 
     @contextlib.contextmanager
     def start_load(self, *arguments: object, duration_s: float,
@@ -63,18 +50,11 @@ class Bench:
             yield load
 
     def get_device_use(self) -> DeviceUse:
-        count = byte_count = 0.0
-        for node in range(self.options.nodes):
-            for name, value in self.cluster.fetch_node_metrics(node).items():
-                if name.startswith(("body_disk_operations_total", "body_disk_file_changes")):
-                    count += value
-                elif name.startswith("body_disk_bytes_total"):
-                    byte_count += value
-        return DeviceUse(count, count * SEEK_MS / 1e3 + byte_count / (MEGABYTES_PER_S * 1e6))
+        return hard_disks.get_device_use(self.cluster, self.options.nodes)
 
 
 @contextlib.contextmanager
-def start_bench(options: argparse.Namespace) -> Iterator[Bench]:
+def start_bench(options: argparse.Namespace, gateway_count: int = 0) -> Iterator[Bench]:
     """No cache holds a photo, so each get reaches a device."""
     settings = {"client_cache_bytes": 0, "store_cache_bytes": 4 << 20, **dict(options.set)}
     with (system.create_work_directory(options.work_directory) as directory,
@@ -83,7 +63,8 @@ def start_bench(options: argparse.Namespace) -> Iterator[Bench]:
         (directory / "cluster/bodies").symlink_to(body_directory)
         cluster = PicketCluster(options.program, directory / "cluster",
                                 sorted(os.sched_getaffinity(0)), has_body_dirs=True)
-        with cluster.start({"nodes": options.nodes, "monitors": 1}, settings):
+        shape = {"nodes": options.nodes, "monitors": 1, "gateways": gateway_count}
+        with cluster.start(shape, {"gateway_spool_directory": directory, **settings}):
             cluster.run_client("bucket", "create", "bench")
             yield Bench(cluster, options)
 
@@ -170,8 +151,41 @@ def measure_refill(options: argparse.Namespace) -> list[Figure]:
             Figure("refill, MB/s", megabytes / elapsed_s, minimum=MEGABYTES_PER_S / 2)]
 
 
+def measure_overload(options: argparse.Namespace) -> list[Figure]:
+    """Gets keep the devices half busy, then exceed their capacity, and then fall again."""
+    size, begin_s = options.size, 8
+    end_s = begin_s + int(options.duration / 6)
+    capacity = options.nodes / hard_disks.compute_busy_s(math.ceil(size / CHUNK_BYTES), size)
+    arguments = ["--size", size, "--objects", options.objects, "--zipf", 0]
+    steps = [f"{begin_s}:{options.overload_factor * capacity}", f"{end_s}:{capacity / 2}"]
+    with start_bench(options, gateway_count=int(options.api == "s3")) as bench:
+        bench.preload_objects(*arguments)
+        bench.simulate_hard_disks()
+        arguments += ["--read-fraction", 1, "--rate", capacity / 2, "--rate-step", *steps,
+                      "--clients", options.clients, "--api", options.api]
+        arguments += ["--attempts", 1, "--connections", 2000] if options.api == "s3" else []
+        with bench.start_load(*arguments, duration_s=end_s + 12) as load:
+            seconds = [second["get"] for second in wait_for_checked_report(load)["seconds"]]
+
+    def get_worst_ms(first_s: int, last_s: int) -> float:
+        return max(math.inf if second["error_count"] else float(second["p99_ms"])
+                   for second in seconds[first_s:last_s])
+
+    overload = seconds[begin_s + 2:end_s]
+    served_count = sum(second["count"] - second["error_count"] for second in overload)
+    normal_ms = get_worst_ms(0, begin_s - 1)
+    return [
+        Figure("capacity, gets a second", capacity),
+        Figure("goodput, % of it", 100 * served_count / len(overload) / capacity, minimum=90),
+        Figure("the worst second's p99 before, ms", normal_ms),
+        Figure("the same from 1 s after the end", get_worst_ms(end_s + 1, end_s + 12),
+               maximum=2 * normal_ms),
+        Figure("the same from 3 s after the end", get_worst_ms(end_s + 3, end_s + 12)),
+    ]
+
+
 CASES = {"thumbnails": measure_thumbnails, "operations": measure_operations,
-         "refill": measure_refill}
+         "refill": measure_refill, "overload": measure_overload}
 
 
 def main() -> int:
@@ -182,6 +196,10 @@ def main() -> int:
     add("--duration", type=float, default=120, help="seconds of each load (default: 120)")
     add("--objects", type=int, default=1000, help="scales the preloads (default: 1000)")
     add("--media-rate", type=float, default=MEDIA_RATE, help="requests a second and node")
+    add("--size", type=int, default=100_000, help="of the overload's objects (default: 100000)")
+    add("--overload-factor", type=float, default=3, help="times the capacity (default: 3)")
+    add("--clients", type=int, default=12, help="of the overload (default: 12)")
+    add("--api", choices=["native", "s3"], default="native", help="of the overload")
     add("--without-device", action="store_true", help="a control: simulates no hard disk")
     add("--set", type=system.parse_assignment, action="append", default=[], metavar="KEY=VALUE")
     add("--program", type=Path, default=system.DEFAULT_PROGRAM, help="the picket executable")

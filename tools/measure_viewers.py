@@ -3,6 +3,7 @@
 
 Each viewer starts at its own offset of a video, reads at a fixed rate, and verifies every byte.
 With --upload-bytes, the clients instead upload one object after another at that rate.
+With --hard-disks, each body_dir is a simulated hard disk, and no cache holds a chunk.
 """
 
 import argparse
@@ -26,6 +27,7 @@ from pathlib import Path
 
 from harness import system
 from harness.figures import Figure
+from harness.hard_disks import get_device_use, simulate_hard_disks
 from harness.picket_cluster import PicketCluster
 
 BYTES_PER_S = 125_000
@@ -33,9 +35,11 @@ READ_INTERVAL_S = 0.5
 # A viewer that falls further behind its rate has stalled.
 PLAYER_BUFFER_S = 2
 RAMP_S = 10
+# On hard disks, the viewers start within the time for which a chunk lasts.
+HARD_DISK_RAMP_S = 34
 VIDEO_COUNT = 16
 VIDEO_BYTES = 64 << 20
-PHOTO_OPTIONS = ["--size", 1_200_000, "--objects", 200, "--read-fraction", 1, "--rate", 200]
+PHOTO_OPTIONS = ["--size", 1_200_000, "--objects", 200, "--read-fraction", 1]
 
 
 @dataclass
@@ -128,7 +132,7 @@ def start_client(
 
 
 def count_served_viewers(
-    s3: system.Json, viewer_count: int, duration_s: float, upload_bytes: int
+    s3: system.Json, viewer_count: int, duration_s: float, ramp_s: float, upload_bytes: int
 ) -> int:
     random.seed()
     video = make_video()
@@ -137,7 +141,7 @@ def count_served_viewers(
     start_time = time.monotonic()
     for tick in range(int(duration_s / READ_INTERVAL_S) * viewer_count):
         time.sleep(max(0, start_time + tick * READ_INTERVAL_S / viewer_count - time.monotonic()))
-        if len(viewers) < min(viewer_count, tick * READ_INTERVAL_S / RAMP_S):
+        if len(viewers) < min(viewer_count, tick * READ_INTERVAL_S / ramp_s):
             viewers.append(start_client(s3, tls, duration_s, upload_bytes))
         if tick % viewer_count < len(viewers):
             viewer = viewers[tick % viewer_count]
@@ -156,17 +160,25 @@ def measure_figures(cluster: PicketCluster, options: argparse.Namespace) -> list
         cluster.run_client("put", f"videos/{index}", video_path)
     s3 = json.loads((cluster.directory / "cluster.json").read_text())["s3"]
     bench = ["bench", "--api", "s3", *PHOTO_OPTIONS, "--duration", options.duration]
+    bench += ["--rate", 10 * options.nodes if options.hard_disks else 200]
     cluster.run_client(*bench, "--phase", "preload")
+    if options.hard_disks:
+        simulate_hard_disks(cluster)
+    ramp_s = HARD_DISK_RAMP_S if options.hard_disks else RAMP_S
     bench += ["--phase", "run", "--warmup", 1]
     alone = cluster.run_client(*bench)
     pids = [cluster.list_pids(role=role) for role in ("gateway", "node")]
     with ProcessPoolExecutor(options.processes) as executor:
-        duration_s = RAMP_S + options.duration + 8
-        arguments = (s3, options.viewers // options.processes, duration_s, options.upload_bytes)
+        duration_s = ramp_s + options.duration + 8
+        viewer_count = options.viewers // options.processes
+        arguments = (s3, viewer_count, duration_s, ramp_s, options.upload_bytes)
         jobs = [executor.submit(count_served_viewers, *arguments) for _ in range(options.processes)]
-        time.sleep(RAMP_S + 3)
+        time.sleep(ramp_s + 3)
+        start_use = get_device_use(cluster, options.nodes)
         start_time, start_cpu_s = time.monotonic(), list(map(system.get_cpu_seconds, pids))
         beside = cluster.run_client(*bench)
+        use = get_device_use(cluster, options.nodes).subtract(start_use)
+        busy_fraction = use.busy_s / (time.monotonic() - start_time) / options.nodes
         core_counts = [
             (system.get_cpu_seconds(role_pids) - cpu_s) / (time.monotonic() - start_time)
             for role_pids, cpu_s in zip(pids, start_cpu_s)
@@ -179,6 +191,7 @@ def measure_figures(cluster: PicketCluster, options: argparse.Namespace) -> list
         Figure("the gateway's peak RSS, MiB", rss_mib, maximum=1024),
         Figure("the gateway's CPU, cores", core_counts[0]),
         Figure("the nodes' CPU, cores", core_counts[1]),
+        *([Figure("devices busy, %", 100 * busy_fraction)] if options.hard_disks else []),
         Figure("photo p99 alone, ms", alone_ms),
         Figure("photo p99 beside the viewers, ms", beside["get"]["p99_ms"], maximum=2 * alone_ms),
     ]
@@ -191,6 +204,8 @@ def main() -> int:
     add("--upload-bytes", type=int, default=0, help="upload objects of this size, up to 64 MiB")
     add("--processes", type=int, default=5, help="that share the viewers equally (default: 5)")
     add("--duration", type=float, default=30, help="seconds of each photo run (default: 30)")
+    add("--nodes", type=int, default=6, help="(default: 6)")
+    add("--hard-disks", action="store_true", help="simulate a hard disk for each node")
     add("--tls", action="store_true", help="use HTTPS, and TLS inside the cluster")
     add("--server-cpus", type=system.parse_cpu_list, default=[], help="such as 0-11 (default: all)")
     add("--program", type=Path, default=system.DEFAULT_PROGRAM, help="the picket executable")
@@ -198,11 +213,15 @@ def main() -> int:
     options = parser.parse_args()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    settings = {"tls": "on", "gateway_tls": "on"} if options.tls else {}
+    settings: dict[str, object] = {"client_cache_bytes": 0}
+    settings |= {"tls": "on", "gateway_tls": "on"} if options.tls else {}
+    settings |= {"store_cache_bytes": 4 << 20} if options.hard_disks else {}
     with system.create_work_directory(options.work_directory) as directory:
-        cluster = PicketCluster(options.program, directory / "picket", options.server_cpus)
+        cluster = PicketCluster(options.program, directory / "picket", options.server_cpus,
+                                has_body_dirs=options.hard_disks)
+        settings["gateway_spool_directory"] = str(directory)
         os.environ["SSL_CERT_FILE"] = str(cluster.directory / "config/ca.pem")
-        with cluster.start({"nodes": 6, "gateways": 1}, {"client_cache_bytes": 0, **settings}):
+        with cluster.start({"nodes": options.nodes, "gateways": 1}, settings):
             os.sched_setaffinity(0, os.sched_getaffinity(0) - set(options.server_cpus))
             figures = measure_figures(cluster, options)
     print(*(figure.format_line() for figure in figures), sep="\n")
