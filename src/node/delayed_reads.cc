@@ -18,6 +18,7 @@ constexpr Duration kStepTime = 100ms;
 // It ends after a period without growth, once the reads that other nodes have refused are here.
 constexpr Duration kPeriod = 2s;
 constexpr Duration kSettleTime = 300ms;
+constexpr size_t kMinPeriodGrowth = 8;
 // A closed loop's reads wander between the nodes, so growth must exceed that of a random walk.
 constexpr double kMinGrowthDeviations = 3;
 constexpr Duration kMaxBaselineAge = 10s;
@@ -98,7 +99,8 @@ void DelayedReads::check_reads() {
 // The reads that have starved are refused, or new ones would wait behind them after the overload.
 TimePoint DelayedReads::end_period() {
   const TimePoint now = runtime_.get_time();
-  const bool has_grown = 8 * entries_.size() > 9 * settled_count_;
+  const bool has_grown = std::exchange(has_refused_, false) ||
+                         entries_.size() > settled_count_ * 9 / 8 + kMinPeriodGrowth;
   settle_time_ = now + kSettleTime;
   overload_end_ = has_grown ? now + 2 * kPeriod : settle_time_;
   detector_ = OverloadDetector(kStepTime);
@@ -131,7 +133,7 @@ TimePoint DelayedReads::update_overload() {
   }
   detector_ = OverloadDetector(kStepTime);
   baseline_ = {};
-  settled_count_ = 0;
+  has_refused_ = true;
   overload_end_ = now + 2 * kPeriod;
   return now - kStepTime;
 }

@@ -72,7 +72,8 @@ class DelayedReads {
   int64_t period_ = 0;                             // Counted on the wall clock.
   TimePoint overload_end_ = TimePoint::min();
   TimePoint settle_time_ = TimePoint::min();
-  size_t settled_count_ = 0;  // Of `entries_` at that time, or 0 after a later round of refusals.
+  size_t settled_count_ = 0;  // Of `entries_` at that time.
+  bool has_refused_ = false;  // For growth, in this period.
   uint64_t refused_count_ = 0;
   uint64_t abandoned_count_ = 0;
   bool is_check_scheduled_ = false;

@@ -41,7 +41,8 @@ def test_viewers_beyond_the_read_ahead_budget_read_each_chunk_once(start_cluster
             for index, viewer in enumerate(viewers):
                 expected = video[index + offset:index + offset + STEP_BYTES]
                 assert viewer.read(len(expected)) == expected
-    # Smaller pieces would each be read from the start of their chunk. A late holder's body may be read twice.
+    # Smaller pieces would each be read from the start of their chunk.
+    # A late holder's body may be read twice.
     assert count_read_bytes(cluster) - start_bytes < 2 * (VIEWER_COUNT + 1) * len(video)
     assert gateway.send_request("GET", "/bucket/copy").body == video
     assert (read_metrics(process)["picket_gateway_spooled_bytes_total"] > 0) == has_spool_directory
