@@ -69,6 +69,8 @@ constexpr uint32_t kMinMedianOperationCount = 16;
 constexpr Duration kIgnoredTimeAfterSilence = 2s;
 constexpr Duration kPeakPeriod = 1s;
 constexpr Duration kHangThreshold = 2s;
+// Round trips that are late in every report for this long are no chance, however noisy the hosts.
+constexpr Duration kMaxLateRoundTripTime = 2s;
 // Where many nodes have had an outlier within the window, it takes more of them, so that at most
 // this many nodes are expected to reach the count by chance.
 constexpr double kMaxChanceCount = 0.1;
@@ -457,15 +459,19 @@ bool HealthEvaluator::record_outlier(NodeId id, Signal signal, Duration limit) {
 bool HealthEvaluator::is_repeated(NodeId id, Signal signal, Severity severity,
                                   size_t affected_count) const {
   const CountingRule& rule = kSignalTypes[signal].rule;
+  const SignalHistory& history = histories_[to_number(id)].signals[signal];
+  const bool is_continuous = signal == kLateRoundTrip && history.excess_time &&
+                             view_.get_time() - *history.excess_time >= kMaxLateRoundTripTime &&
+                             !PICKET_WEAKENED("continuous_delay_is_chance");
   const auto node_count = static_cast<double>(reporting_nodes_.size());
   const double probability = (static_cast<double>(affected_count) - 1) / node_count;
   size_t count = rule.min_counts[severity];
-  while (count < kMaxOutlierCount &&
+  while (count < kMaxOutlierCount && !is_continuous &&
          (node_count * std::pow(probability, count) > kMaxChanceCount) &&
          !PICKET_WEAKENED("ignore_chance_of_outliers")) {
     ++count;
   }
-  const auto& times = histories_[to_number(id)].signals[signal].outlier_times[severity];
+  const auto& times = history.outlier_times[severity];
   return times.size() >= count && view_.get_time() - times.back() <= rule.max_gap &&
          times.back() - times[times.size() - count] <= rule.max_gap * (count - 1);
 }

@@ -130,6 +130,25 @@ TEST_P(StallingHostTest, TheBottleneckOfAClosedLoopIsNoOutlier) {
   EXPECT_EQ(wait_until_slow(0, 30s), !GetParam());
 }
 
+TEST_P(StallingHostTest, ALossyLinkIsDemotedWithinThreeSeconds) {
+  start_loaded_cluster("continuous_delay_is_chance");
+  const auto report_late_messages = [this](uint32_t node) {
+    for (ScriptedNode& reporter : nodes) {
+      proto::LatePeer& peer = *reporter.report_template.add_late_peers();
+      peer.set_node(node);
+      peer.set_round_trip_ms(200);
+    }
+  };
+  for (uint32_t node = 1; node < 7; ++node) {
+    report_late_messages(node);
+    world.run_for(1s);
+    for (ScriptedNode& reporter : nodes) reporter.report_template.clear_late_peers();
+  }
+  report_late_messages(0);
+  EXPECT_EQ(wait_until([&] { return count_primaries(0) == 0; }, 3s), GetParam());
+  EXPECT_LE(std::ranges::count(map.nodes, true, &NodeRecord::slow), 1);
+}
+
 // A host hands over every 2.5 s, and gets its roles back in five steps.
 TEST_P(StallingHostTest, ReturnsKeepTheEpochsAtOneASecond) {
   settings.flap_backoff = 1s;
