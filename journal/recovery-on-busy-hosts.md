@@ -21,6 +21,7 @@ The rule is also younger than the run on 40 hosts that reached 1.7 MiB/s, so it 
 
 ## Not changed
 
-- A snapshot costs 4 MiB of the rate, whatever its size. That sets the time when groups are smaller than that.
+- A snapshot cost 4 MiB of the rate, whatever its size. That set the time when groups were smaller than that, and was
+  [changed later](recovery-tail-limit.md).
 - With bodies of 400 kB on one shared disk, steering took 26 s and a fixed rate 19 s, at a PUT p99 of 15.9 and 16.6 ms.
   The unthrottled time was 8.2 s.

@@ -1,6 +1,7 @@
 # Recovery of large bodies, and a rate that tests its own effect
 
-[recovery-rate.md](recovery-rate.md) has the first two controllers.
+[recovery-rate.md](recovery-rate.md) has the first two controllers. [recovery-tail-limit.md](recovery-tail-limit.md) replaced the score
+of this one, and overturns its last section: on later one-core hosts, a fixed rate took 1.6 times the unthrottled time.
 
 ## Requests that wait for the source
 

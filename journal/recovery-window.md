@@ -29,7 +29,8 @@ the median share of the disk that recovery used. "Noise" makes a fifth of the sy
 
 **The pauses stay.** Without them, noise stops recovery. They cause the worst seeds on a shared disk, probably
 because a node that pauses alone takes the others' work for noise. Restoring the rate only to the geometric mean
-after such a pause cut 46 ms to 28, and cost up to a tenth of the rate under noise. It was not taken.
+after such a pause cut 46 ms to 28, and cost up to a tenth of the rate under noise. It was not taken. The
+[next controller](recovery-tail-limit.md) restores no rate at once.
 
 ## On processes
 
