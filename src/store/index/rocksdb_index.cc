@@ -105,7 +105,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
   Result<Values> get_values(std::span<const std::string_view> keys) override {
     if (keys.empty()) return Values();
-    return create_reader(false)->get_values(keys);
+    return create_reader(/*is_snapshot=*/keys.size() > kMaxKeysPerLookup)->get_values(keys);
   }
 
   Status scan_range(std::string_view begin, std::string_view end, const Visitor& visit) override {

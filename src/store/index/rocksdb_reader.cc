@@ -37,21 +37,21 @@ class RocksDbReader final : public IndexReader {
     std::vector<std::string_view> distinct_keys(keys.begin(), keys.end());
     std::ranges::sort(distinct_keys);
     distinct_keys.erase(std::ranges::unique(distinct_keys).begin(), distinct_keys.end());
-    const std::vector<rocksdb::Slice> slices(distinct_keys.begin(), distinct_keys.end());
-    std::vector<rocksdb::PinnableSlice> found(slices.size());
-    std::vector<rocksdb::Status> statuses(slices.size());
-    rocksdb::ReadOptions options;
-    options.snapshot = snapshot_.snapshot();
-    database_->MultiGet(options, database_->DefaultColumnFamily(), slices.size(), slices.data(),
-                        found.data(), statuses.data(), /*sorted_input=*/true);
+    Values distinct_values;
+    distinct_values.reserve(distinct_keys.size());
+    for (std::span rest(distinct_keys); !rest.empty();) {
+      const size_t count = std::min(rest.size(), kMaxKeysPerLookup);
+      const Status status = append_values(rest.first(count), distinct_values);
+      if (!status.ok()) return status;
+      rest = rest.subspan(count);
+    }
+    const bool has_repeated_key = distinct_keys.size() != keys.size();
     Values values;
     values.reserve(keys.size());
     for (const std::string_view key : keys) {
       const size_t index = std::ranges::lower_bound(distinct_keys, key) - distinct_keys.begin();
-      std::optional<std::string>& value = values.emplace_back();
-      if (statuses[index].IsNotFound()) continue;
-      if (!statuses[index].ok()) return convert_status(statuses[index]);
-      value.emplace(found[index].data(), found[index].size());
+      std::optional<std::string>& value = distinct_values[index];
+      has_repeated_key ? values.push_back(value) : values.push_back(std::move(value));
     }
     return values;
   }
@@ -78,6 +78,24 @@ class RocksDbReader final : public IndexReader {
   }
 
  private:
+  // `keys` are sorted and distinct.
+  Status append_values(std::span<const std::string_view> keys, Values& values) {
+    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
+    std::vector<rocksdb::PinnableSlice> found(slices.size());
+    std::vector<rocksdb::Status> statuses(slices.size());
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_.snapshot();
+    database_->MultiGet(options, database_->DefaultColumnFamily(), slices.size(), slices.data(),
+                        found.data(), statuses.data(), /*sorted_input=*/true);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      std::optional<std::string>& value = values.emplace_back();
+      if (statuses[index].IsNotFound()) continue;
+      if (!statuses[index].ok()) return convert_status(statuses[index]);
+      value.emplace(found[index].data(), found[index].size());
+    }
+    return {};
+  }
+
   std::shared_ptr<rocksdb::DB> database_;
   rocksdb::ManagedSnapshot snapshot_;
   bool verifies_scans_;

@@ -9,6 +9,10 @@
 
 namespace picket {
 
+// A lookup pins a block of 4 KiB for each key, beyond the cache's size. So a reader looks up more
+// keys in several steps, which see one state only if it is a snapshot.
+inline constexpr size_t kMaxKeysPerLookup = 4096;
+
 // If `verifies_scans`, each scan is repeated in reverse, and fails if the keys differ.
 std::shared_ptr<IndexReader> create_rocksdb_reader(std::shared_ptr<rocksdb::DB> database,
                                                    bool is_snapshot, bool verifies_scans);

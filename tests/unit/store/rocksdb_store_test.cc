@@ -137,6 +137,32 @@ TEST_F(RocksDbStoreTest, IndexShrinksAfterAFewLargeArchiveRowsAreRemoved) {
   EXPECT_LE(index->get_disk_bytes(), max_bytes);
 }
 
+TEST_F(RocksDbStoreTest, LookupOfManyKeysReturnsEachValueInOrder) {
+  constexpr size_t kKeyCount = 10'000;
+  std::filesystem::create_directory(directory);
+  const auto index = create_rocksdb_index(directory, settings);
+  ASSERT_TRUE(index->open().ok());
+  std::vector<IndexChange> changes;
+  std::vector<std::string> keys;
+  IndexReader::Values expected_values;
+  for (size_t number = kKeyCount; number > 0; --number) {
+    keys.push_back(fmt::format("o{}", number));
+    expected_values.emplace_back();
+    if (number % 3 == 0) continue;
+    expected_values.back() = fmt::format("value {}", number);
+    changes.push_back({IndexChange::Type::kPut, keys.back(), *expected_values.back()});
+  }
+  ASSERT_TRUE(index->write(changes).ok());
+  ASSERT_TRUE(index->flush().ok());
+  std::vector<std::string_view> key_views(keys.begin(), keys.end());
+  EXPECT_EQ(*index->get_values(key_views), expected_values);
+  key_views.push_back(keys.front());
+  expected_values.push_back(expected_values.front());
+  EXPECT_EQ(*index->get_values(key_views), expected_values);
+  ASSERT_TRUE(index->open_read_only().ok());
+  EXPECT_EQ(*index->get_values(key_views), expected_values);
+}
+
 // A node destroys its loop, with the completions that it has not delivered, after its store.
 TEST_F(RocksDbStoreTest, SnapshotOutlivesItsIndex) {
   std::filesystem::create_directory(directory);
