@@ -25,8 +25,12 @@ Puts, repairs, compaction and the removal of rows and files ignore the limit.
 | Change | Refused puts |
 | --- | --- |
 | A node also keeps a tenth of the usable space free. A ninth of each disk was garbage that compaction did not free. | 295 |
-| A store keeps extra spare segments only while the file system has four segments free. Its spares had filled the file system, which refuses puts, with 17% of the disk unused. | 199 |
+| A store adds extra spare segments only while the file system has four segments free. Its spares had filled the file system, which refuses puts, with 17% of the disk unused. | 199 |
 | Both | 0 |
+
+Removing the extra spares as well failed `PermanentlyFullDiskTest.CompactionLeavesASpareIfTheSpaceIsTakenLater`, in which another program takes their space.
+That test's index has no size. A real store does remove them once less than its index's reserve is free, so the known issue of compaction on a shared
+full disk may be wider than the test shows.
 
 Counting no garbage as free was rejected without a run: a busy store may hold as much garbage as free space, so conversions could have stopped at 70%.
 

@@ -26,13 +26,13 @@ Before each start, the directory's files were dropped from the page cache.
 | Cold GET, p50 and p99 | | 0.36 and 0.68 ms; the p99 is 5.4 ms in the first second after the crash |
 
 A node adds its own logs and request tables to this memory, and peering to this time.
-`store_cache_bytes` (384 MiB) and `store_index_cache_bytes` (128 MiB) set most of the store's share.
+`store_cache_bytes` (384 MiB) and `store_index_cache_bytes` (128 MiB in these runs) set most of the store's share.
 
 ## A cluster with a tenth of that density
 
     tools/run_scenarios.py t12-density --param density_replicas_per_node=1250000
 
-One run of a test build of 0.5.0, at a load average of 60 to 110. It had no error and no wrong result. The full size was not run: it needs about 20 GB.
+One run of a test build of 0.5.0, at a load average of 60 to 110. It had no error and no wrong result.
 
 | Stage | Until clean, s | Peak RSS, MiB (target 1,024) | Snapshots |
 | --- | --- | --- | --- |
@@ -41,7 +41,7 @@ One run of a test build of 0.5.0, at a load average of 60 to 110. It had no erro
 | Empty disk | 63 | The same peak | 201 |
 | Mark-out | 65 | 945 | 201 |
 
-A cold GET counted **4.4** disk reads, against 2. That count includes every read of the nodes' other threads, such as compactions after the fill. Neither miss was traced.
+A cold GET counted **4.4** disk reads, against 2. That count includes every read of the nodes' other threads, such as compactions after the fill. [Whole nodes at full density](../node-memory.md) has the causes of both misses, and the current figures.
 
 ## The segment count of a full node
 
