@@ -13,7 +13,8 @@ constexpr uint64_t kReserveFileFactor = 4;
 // Of the file system, in segments. Below one, puts are refused however many spares there are.
 constexpr uint64_t kMinFreeSegmentCount = 4;
 
-// Whether a store may keep more spares than deletes and compaction need.
+// Whether a store may add spares beyond those that deletes and compaction need. It keeps those
+// that it has, because another program may be what takes the space.
 bool can_afford_spares(const SegmentFiles& files, uint64_t segment_size) {
   return files.get_free_bytes() >=
          std::max(files.get_index_reserve(), kMinFreeSegmentCount * segment_size);
@@ -61,7 +62,7 @@ uint64_t SegmentPool::get_spare_target() const {
 
 // A checkpoint releases many files at once. Keeping them saves the creation of as many.
 uint64_t SegmentPool::get_spare_limit() const {
-  if (!can_afford_spares(files_, get_segment_size())) return get_spare_target();
+  if (files_.get_free_bytes() < files_.get_index_reserve()) return get_spare_target();
   return std::max({get_spare_target(), std::min(recent_write_bytes_, 6 * get_segment_size()),
                    std::min(recent_write_bytes_ / 2, 3 * context_.settings.checkpoint_bytes)});
 }
@@ -99,7 +100,9 @@ void SegmentPool::dispose_of_file(const Segment& file) {
       (file.size >= size / 2 && file.size <= size * 2) ||
       (is_disk_full && get_spare_bytes() == 0) ||
       (file.size >= size / 8 && (is_disk_full || recent_write_bytes_ > 4 * size));
-  if (!has_useful_size || file.size < required_bytes_ || get_spare_bytes() >= get_spare_limit() ||
+  const uint64_t spare_limit =
+      can_afford_spares(files_, size) ? get_spare_limit() : get_spare_target();
+  if (!has_useful_size || file.size < required_bytes_ || get_spare_bytes() >= spare_limit ||
       (!files_.is_recyclable(file) && !is_disk_full)) {
     return remove_file(file);
   }
