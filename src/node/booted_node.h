@@ -45,14 +45,7 @@ class BootedNode {
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,
                        std::span<const Buffer> bodies);
   void on_client_request(const Endpoint& client, const proto::ClientRequest& request,
-                         std::span<const Buffer> bodies) {
-    // Probes follow from a delay, so they must not explain it.
-    if (request.operation_case() != proto::ClientRequest::OPERATION_NOT_SET ||
-        request.is_witness_query()) {
-      delays_.count_request(bodies, context_.runtime.get_time());
-    }
-    request_router_.on_request(client, request, bodies);
-  }
+                         std::span<const Buffer> bodies);
   void on_forward_request(const Endpoint& client, const proto::ForwardRequest& request,
                           std::span<const Buffer> bodies);
   void on_comparison(NodeId sender, const proto::Comparison& message) {

@@ -1,0 +1,48 @@
+// A closed loop of writes collects at one host that is short of CPU, and its clients resend them.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/test_hooks.h"
+#include "simulation/capacity/capacity_cluster.h"
+#include "simulation/capacity/steal_time.h"
+
+namespace picket::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The parameter is whether the rule is in force.
+class ResentWrites : public testing::TestWithParam<bool> {
+ protected:
+  ResentWrites() { test_hooks.weakened_rule = GetParam() ? "" : "resends_are_load"; }
+  ~ResentWrites() override { test_hooks.weakened_rule.clear(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Rule, ResentWrites, testing::Bool());
+
+TEST_P(ResentWrites, ExcuseNoStalls) {
+  constexpr size_t kClientCount = 120;
+  CapacityCluster cluster({.seed = 1,
+                           .nodes_per_rack = 3,
+                           .client_count = kClientCount,
+                           .capacity = {.packet_cost = 40us, .batched_message_cost = 10us}});
+  ASSERT_TRUE(cluster.start().ok());
+  StealTime steal_time(cluster.get_world(), 1);
+  steal_time.set_fraction(cluster.get_node(0).get_host(), 0.8);
+  for (size_t index = 0; index < kClientCount; ++index) {
+    // This stands for the backlog in the sockets of its clients, which its peers do not share.
+    cluster.get_network().set_delay(cluster.get_node(0).get_host(),
+                                    cluster.get_client(index).get_host(), 2s);
+    cluster.start_closed_loop(cluster.get_client(index), 6, CallKind::kColdWrite);
+  }
+  const Duration start_time = cluster.get_time();
+  EXPECT_EQ(cluster.get_cluster().wait_until(
+                [&] { return cluster.get_cluster().get_map().nodes[0].slow; }, 10s),
+            GetParam());
+  fmt::print("{} ms: {}\n", (cluster.get_time() - start_time) / 1ms,
+             format_summary(cluster.summarize({start_time, cluster.get_time()})));
+  EXPECT_THAT(cluster.finish(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace picket::sim
