@@ -78,6 +78,8 @@ The header with the block checksums precedes the body, so a range read took two 
 The store gives the device one request at a time, so that clients overtake background work. That gives up the drive's own reordering, which the simulated device does not have.
 A real disk may do better with a deeper queue. Queued appends to one file share a write of up to 8 MiB, which a refill needs to exceed half of the sequential rate.
 
+What the queue does in an overload is in [its own entry](hard-disk-overload.md).
+
 ## Thumbnails
 
 A second device was not enough. A thumbnail still waited for a photo in two places.

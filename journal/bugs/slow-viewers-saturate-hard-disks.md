@@ -1,10 +1,11 @@
-# Open: slow video viewers saturate hard disks
+# Slow video viewers saturate hard disks
 
 - **Found by:** A model tester of release 0.5.0.
-- **How it shows:** 96 viewers read uncached videos at 2 Mbit/s. Three disks read 9,161 MiB to deliver 617 MiB, and 22 of 39 reads of new
+- **How it showed:** 96 viewers read uncached videos at 2 Mbit/s. Three disks read 9,161 MiB to deliver 617 MiB, and 22 of 39 reads of new
   photos got 503.
 - **Cause:** `ReadWindow` shrinks to 250 ms of the viewer's rate. Each piece costs a seek and the chunk's prefix, and a node caches a chunk
   only after three full passes.
-- **Possible fix, not tried:** Cache a chunk of a `body_dir` at its second sequential range.
-- **Expected failure:** `DownloadCostTest.KnownIssueSlowViewerReadsEachChunkAboutOnce` shows the cause: the disks read 33 times the object's
-  bytes, and 2.2 times for a fast client.
+- **Fix:** A chunk on a hard disk is read whole. The gateway holds it in `gateway_read_ahead_bytes`, or else in a spool file, which costs
+  4 MiB there for each slow viewer. For other readers, a node caches a chunk at its second sequential range. The case went from 551 to 36 ms
+  of disk time for 4.4 MB. See [the design](../hard-disk-overload.md).
+- **Test:** `DownloadCostTest.ViewerReadsEachChunkOnce` and `NodeCachesAChunkAtItsSecondSequentialRange`.
