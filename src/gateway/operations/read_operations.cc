@@ -108,10 +108,8 @@ Task<> send_pieces(Exchange& exchange, ObjectReader& reader, DownloadBuffer& buf
   exchange.take_blocked_time();
   for (uint64_t sent_bytes = 0; sent_bytes < length;) {
     if (!window.prepare_read()) {
-      co_await buffer.reserve_chunk(window.get_byte_count(), sent_bytes == 0);
-      Buffer chunk = co_await read_piece(reader);
-      const size_t chunk_bytes = chunk.size();
-      co_await buffer.send_chunk(length, chunk);
+      const uint64_t chunk_bytes =
+          co_await buffer.relay_chunk(reader, window.get_byte_count(), sent_bytes == 0);
       sent_bytes += chunk_bytes;
       window.record_progress(chunk_bytes, exchange.take_blocked_time());
       continue;

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "gateway/transfer/storage.h"
 
 namespace picket::gateway {
 
@@ -25,17 +26,28 @@ Task<> DownloadBuffer::wait_for_memory() {
   }
 }
 
-Task<> DownloadBuffer::reserve_chunk(uint64_t byte_count, bool is_first) {
+Task<uint64_t> DownloadBuffer::relay_chunk(ObjectReader& reader, uint64_t byte_count,
+                                           bool is_first) {
   spool_reservation_.try_resize(0);
   // New downloads must not keep out those that would be truncated.
   if (!is_first) spool_account_ = "/spooled-chunks";
   const TimePoint start_time = exchange_.services.runtime.get_time();
   while (!spool_reservation_.try_resize(byte_count)) co_await exchange_.wait_for_memory(start_time);
+  // In an overload, new downloads must wait for the disks, which refuse them, and not for memory.
+  if (is_first) spool_reservation_.try_resize(0);
+  Buffer chunk = co_await read_piece(reader);
+  const uint64_t chunk_bytes = chunk.size();
+  if (!spool_reservation_.try_resize(chunk_bytes)) {
+    throw_s3_error(kSlowDown, "spooled downloads use their share of gateway_buffer_bytes ({})",
+                   shared_.settings.buffer_bytes);
+  }
+  co_await send_bytes(reader.get_range().length, chunk);
+  co_return chunk_bytes;
 }
 
-Task<> DownloadBuffer::send_response(Buffer& body) { return send_chunk(body.size(), body); }
+Task<> DownloadBuffer::send_response(Buffer& body) { return send_bytes(body.size(), body); }
 
-Task<> DownloadBuffer::send_chunk(uint64_t content_length, Buffer& body) {
+Task<> DownloadBuffer::send_bytes(uint64_t content_length, Buffer& body) {
   if (spool_reservation_.get_byte_count() > 0) {
     const bool is_sent = co_await send_from_spool_file(content_length, body);
     if (is_sent) co_return;

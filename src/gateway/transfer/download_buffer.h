@@ -9,6 +9,7 @@
 
 #include "gateway/server/exchange.h"
 #include "gateway/transfer/spool_file.h"
+#include "picket/client.h"
 
 namespace picket::gateway {
 
@@ -24,12 +25,13 @@ class DownloadBuffer {
   // Sends the response, whose `body` must have been reserved. May release `body`.
   Task<> send_response(Buffer& body);
 
-  // Waits until a chunk of `byte_count` bytes may be read for send_chunk().
-  Task<> reserve_chunk(uint64_t byte_count, bool is_first);
-  // Sends the next bytes of a response with `content_length`. May release `body`.
-  Task<> send_chunk(uint64_t content_length, Buffer& body);
+  // Reads the next `byte_count` bytes of `reader`, which are one piece, and sends them through a
+  // spool file. Returns how many it has sent.
+  Task<uint64_t> relay_chunk(ObjectReader& reader, uint64_t byte_count, bool is_first);
 
  private:
+  // Sends the next bytes of a response with `content_length`. May release `body`.
+  Task<> send_bytes(uint64_t content_length, Buffer& body);
   // Returns false, and keeps `body`, if the spool file cannot be written.
   Task<bool> send_from_spool_file(uint64_t content_length, Buffer& body);
 
