@@ -5,6 +5,6 @@
   15,917 were duplicates, and 18,791 had expired.
 - **Cause:** Those counted as load. With 1.5 times the median node's load, a node is hot, which excuses every delay but its disk's.
   That was inferred from the counters: the monitors' inputs were not recorded.
-- **Fix:** A write that is a duplicate or has expired is no load, like a probe. In the simulator, the host is then demoted after 5 to 6.4 s, and without the fix not within 15 s.
+- **Fix:** A write that is a duplicate or has expired is no load, like a probe. In the simulator, the host is then demoted after 5.1 to 6.4 s, and without the fix not within 15 s.
 - **Not covered:** A node cannot recognize a resent read, so those still count.
 - **Test:** `ResentWrites.ExcuseNoStalls`.
