@@ -33,22 +33,25 @@ Task<uint64_t> DownloadBuffer::relay_chunk(ObjectReader& reader, uint64_t byte_c
   if (!is_first) spool_account_ = "/spooled-chunks";
   const TimePoint start_time = exchange_.services.runtime.get_time();
   while (!spool_reservation_.try_resize(byte_count)) co_await exchange_.wait_for_memory(start_time);
-  // In an overload, new downloads must wait for the disks, which refuse them, and not for memory.
-  if (is_first) spool_reservation_.try_resize(0);
+  // A read that waits for its disk takes no memory. Otherwise an overload's downloads would wait
+  // here, in no order, and nothing would refuse the new ones.
+  spool_reservation_.try_resize(0);
   Buffer chunk = co_await read_piece(reader);
   const uint64_t chunk_bytes = chunk.size();
-  if (!spool_reservation_.try_resize(chunk_bytes)) {
+  if (!spool_reservation_.try_resize(chunk_bytes) && is_first) {
     throw_s3_error(kSlowDown, "spooled downloads use their share of gateway_buffer_bytes ({})",
                    shared_.settings.buffer_bytes);
   }
-  co_await send_bytes(reader.get_range().length, chunk);
+  co_await send_bytes(reader.get_range().length, chunk, /*uses_spool=*/true);
   co_return chunk_bytes;
 }
 
-Task<> DownloadBuffer::send_response(Buffer& body) { return send_bytes(body.size(), body); }
+Task<> DownloadBuffer::send_response(Buffer& body) {
+  return send_bytes(body.size(), body, spool_reservation_.get_byte_count() > 0);
+}
 
-Task<> DownloadBuffer::send_bytes(uint64_t content_length, Buffer& body) {
-  if (spool_reservation_.get_byte_count() > 0) {
+Task<> DownloadBuffer::send_bytes(uint64_t content_length, Buffer& body, bool uses_spool) {
+  if (uses_spool) {
     const bool is_sent = co_await send_from_spool_file(content_length, body);
     if (is_sent) co_return;
   }

@@ -31,7 +31,7 @@ class DownloadBuffer {
 
  private:
   // Sends the next bytes of a response with `content_length`. May release `body`.
-  Task<> send_bytes(uint64_t content_length, Buffer& body);
+  Task<> send_bytes(uint64_t content_length, Buffer& body, bool uses_spool);
   // Returns false, and keeps `body`, if the spool file cannot be written.
   Task<bool> send_from_spool_file(uint64_t content_length, Buffer& body);
 
