@@ -78,7 +78,7 @@ Refusing a fragment would waste the other fragments, so reads wait in the node t
 | Spool it | Chosen beyond that. 1,500 viewers took 494 MiB. |
 
 The first version reserved the spool's memory before it read a first chunk. The excess of an overload then waited for memory, where nothing refused it,
-and the p99 was 11 s for over 3 s after the end. Chunks on SSDs are read as before: 5,000 viewers took 243 and 249 MiB, against 393 and 290.
+and the p99 was 11 s for over 3 s after the end. Later chunks [starved there](bugs/started-downloads-starved-for-memory.md) too. Chunks on SSDs are read as before: 5,000 viewers took 243 and 249 MiB, against 393 and 290.
 
 ## What remains
 
