@@ -99,6 +99,25 @@ TEST_F(LateNode, LateWriteIsNotReportedBesideASilentBackup) {
   EXPECT_GT(report_count, 0);
 }
 
+TEST_F(LateNode, RepeatedStallCausesNoProbe) {
+  const auto put_during_stall = [this] {
+    set_delays({0ms, 0ms, 0ms});
+    EXPECT_TRUE(calls_.get("key").ok());
+    set_delays({120ms, 0ms, 0ms});
+    EXPECT_TRUE(calls_.put("key", "").ok());
+    const size_t probe_count = count_probes();
+    cluster_.world.run_for(500ms);
+    return probe_count;
+  };
+  EXPECT_GT(put_during_stall(), 0);
+  EXPECT_EQ(put_during_stall(), 0);
+  test_hooks.weakened_rule = "probe_busy_node";
+  EXPECT_GT(put_during_stall(), 0);
+  test_hooks.weakened_rule = {};
+  cluster_.world.run_for(3s);
+  EXPECT_GT(put_during_stall(), 0);
+}
+
 TEST_F(LateNode, ReadsThatWaitForTheWindowCauseNoProbe) {
   set_delays({300ms, std::nullopt, std::nullopt});
   for (int index = 0; index < 25; ++index) {
