@@ -43,6 +43,7 @@ struct ReadSpec {
   std::shared_ptr<const Record> cached;
   std::shared_ptr<Transfer> transfer;  // If set, the body's share of the read window.
   bool is_popular = false;             // It has waited for another read of the same bytes.
+  bool is_for_relay = false;  // A relay has one such read in flight, for all of its readers.
   // If set, it is the result, unless no node has its body any more.
   std::shared_ptr<const ResolvedRecord> resolved;
   bool omits_large_body = false;  // The result lacks a large body unless `cached` has it.

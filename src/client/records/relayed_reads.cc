@@ -284,6 +284,7 @@ class RelayedReads::Queue final : public Operation {
     waiters_.front().spec.transfer = nullptr;
     spec.resolved = std::move(resolved);
     spec.is_popular = true;
+    spec.is_for_relay = route_.self && !PICKET_WEAKENED("relay_hedges_like_client");
     if (!spec.resolved) spec.relayed_count = std::exchange(unreported_count_, 0);
     owner_.callbacks_.read_record(std::move(spec), dispatcher_.make_deadline(),
                                   [this](const Result<Record>& result) { on_fetched(result); });

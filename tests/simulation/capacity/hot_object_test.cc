@@ -97,6 +97,26 @@ TEST_P(ViralObject, DelaysNoOtherObjectWhileItsRateDoubles) {
   EXPECT_LE(get_p99(viral, CallKind::kHotRead), 2 * get_p99(viral, CallKind::kColdRead) + 20ms);
 }
 
+// The delay is too short for a demotion, and it is the only one that the relays' percentiles see.
+TEST(SlowHotPrimary, IsAvoidedByTheRelays) {
+  constexpr Duration kDelay = 20ms;
+  CapacityCluster cluster({.nodes_per_rack = 3, .hot_key_count = 1});
+  ASSERT_TRUE(cluster.start().ok());
+  const NodeId primary = cluster.find_primary(cluster.get_hot_key(0));
+  cluster.set_load({.factor = 0.3, .hot_writes_per_s = 5, .extra_hot_reads_per_s = 2000});
+  cluster.run_for(1s);
+  cluster.get_network().set_link_conditions(cluster.get_node(to_number(primary)).get_host(),
+                                            {.delay = kDelay});
+  cluster.run_for(2s);
+  const DurationRange period = cluster.run_for(1s);
+  EXPECT_EQ(cluster.find_primary(cluster.get_hot_key(0)), primary);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_EQ(summary.all_calls.error_count, 0);
+  EXPECT_LT(summary.get_calls(CallKind::kHotRead).get_latency(0.5), kDelay + 5ms);
+}
+
 // While the members are paused, every relay is late. The clients' hedges must not keep them so.
 TEST(BusyRelays, RecoverFromAStallOfAllMembers) {
   CapacityCluster cluster(
