@@ -41,6 +41,7 @@ void WitnessTable::on_reply(NodeId node, const proto::ClientReply& reply) {
     // A later request's reply shows only that the query was lost.
     const bool is_query = std::exchange(state.timed_tag, 0) == reply.tag();
     state.round_trip = is_query ? runtime_.get_time() - state.timed_send_time : Duration();
+    state.last_round_trips = {state.round_trip, state.last_round_trips[0]};
   }
 }
 
@@ -93,10 +94,18 @@ Duration WitnessTable::estimate_delay(NodeId node, TimePoint now) {
                   state.timed_tag == 0 ? Duration() : now - state.timed_send_time);
 }
 
+Duration WitnessTable::estimate_queueing_delay(NodeId node, TimePoint now) {
+  const State& state = get_state(node);
+  const Duration delay = estimate_delay(node, now);
+  if (now < state.suspicion_end) return delay;
+  const Duration age = state.timed_tag == 0 ? Duration() : now - state.timed_send_time;
+  return std::min(delay, std::max(age, std::ranges::min(state.last_round_trips)));
+}
+
 bool WitnessTable::request_witness(const BackupNodes& backups, Duration max_delay) {
   const TimePoint now = runtime_.get_time();
-  if (std::ranges::all_of(backups,
-                          [&](NodeId node) { return estimate_delay(node, now) > max_delay; })) {
+  if (std::ranges::all_of(
+          backups, [&](NodeId node) { return estimate_queueing_delay(node, now) > max_delay; })) {
     return false;
   }
   schedule_query(backups);

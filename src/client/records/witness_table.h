@@ -78,8 +78,9 @@ class WitnessTable {
   [[nodiscard]] uint64_t get_last_tag() const { return last_tag_; }
   // `node` counts as late until it replies, or for a second.
   void suspect_node(NodeId node);
-  // The time that a query of the last second took, or has been unanswered for.
-  [[nodiscard]] Duration estimate_delay(NodeId node, TimePoint now);
+  // The time that a recent query has been unanswered for, or that both of the last two took. One
+  // late reply has met a stall, and two have met a queue.
+  [[nodiscard]] Duration estimate_queueing_delay(NodeId node, TimePoint now);
   // Asks one of `backups` at the end of this loop iteration. Returns false if the delay of each
   // exceeds `max_delay`.
   bool request_witness(const BackupNodes& backups, Duration max_delay);
@@ -105,12 +106,14 @@ class WitnessTable {
     uint64_t timed_tag = 0;
     TimePoint timed_send_time = TimePoint::min();
     Duration round_trip{};
+    std::array<Duration, 2> last_round_trips{};  // Unlike `round_trip`, they do not expire.
     TimePoint suspicion_end = TimePoint::min();
     // In the order of their start tags.
     boost::intrusive::list<Waiter::Link, boost::intrusive::constant_time_size<false>> waiters;
   };
 
   State& get_state(NodeId node);
+  [[nodiscard]] Duration estimate_delay(NodeId node, TimePoint now);
   void schedule_query(const BackupNodes& candidates);
   void send_queries();
   [[nodiscard]] NodeId choose_witness(const BackupNodes& candidates, TimePoint now);
