@@ -91,7 +91,7 @@ TEST_F(BusyNodes, KeepTheirRolesWhileAllAreSaturated) {
 
 TEST_F(BusyNodes, KeepTheirRolesWhileOneKeySaturatesItsMembers) {
   start_cluster({.nodes_per_rack = 3, .hot_key_count = 1, .capacity = kCapacity});
-  start_load(0.5, {.hot_writes_per_s = 100});
+  start_load(0.5, {.hot_writes_per_s = 130});
   const PeriodSummary summary = run_overload(150, 1, CallKind::kHotRead);
   EXPECT_GT(summary.max_utilization, 0.95);
   expect_no_role_change(summary);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/test_hooks.h"
+#include "proto/envelope.pb.h"
 #include "simulation/capacity/capacity_cluster.h"
 #include "simulation/capacity/steal_time.h"
 
@@ -25,14 +26,19 @@ TEST_P(ResentWrites, ExcuseNoStalls) {
   CapacityCluster cluster({.seed = 1,
                            .nodes_per_rack = 3,
                            .client_count = kClientCount,
+                           .settings = {{"probe_timeout_ms", "700"}},
                            .capacity = {.packet_cost = 40us, .batched_message_cost = 10us}});
   ASSERT_TRUE(cluster.start().ok());
   StealTime steal_time(cluster.get_world(), 1);
   steal_time.set_fraction(cluster.get_node(0).get_host(), 0.8);
+  // A client that has seen a late result resends less, so none arrives.
+  cluster.get_network().set_filter([](const MessageView& message) {
+    return message.sender == make_endpoint(NodeId{0}) &&
+                   message.envelope.client_reply().has_object()
+               ? Verdict::kDrop
+               : Verdict::kDeliver;
+  });
   for (size_t index = 0; index < kClientCount; ++index) {
-    // This stands for the backlog in the sockets of its clients, which its peers do not share.
-    cluster.get_network().set_delay(cluster.get_node(0).get_host(),
-                                    cluster.get_client(index).get_host(), 2s);
     cluster.start_closed_loop(cluster.get_client(index), 6, CallKind::kColdWrite);
   }
   const Duration start_time = cluster.get_time();
