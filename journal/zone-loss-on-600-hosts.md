@@ -115,6 +115,8 @@ The detector has not run on hosts, so its threshold of 50% is unchecked there. T
 
 ## Open
 
+[request-tail.md](request-tail.md) continues with the first seconds of the failure, the PUT tail and the hot object's primary.
+
 | Observation | Evidence | Not tried |
 | --- | --- | --- |
 | The top key's median was 70 to 140 ms without a fault. It has 1.8% of the reads, and so sets the p99: 168 ms, against 90 without it. | Its relays were saturated. The model now has 34 ms, which still misses T7's limit. | Fewer relays while their hosts have spare capacity. |
