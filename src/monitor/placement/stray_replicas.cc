@@ -36,11 +36,25 @@ bool needs_full_copies(const ClusterView& view, GroupId group) {
          get_complete_indexes(view, group).count() < view.get_map().erasure_code.data_count;
 }
 
-// Two strays that are up must not keep replacing each other in a full list.
-bool can_add_former_member(const ClusterView& view, const GroupRecord& record) {
-  return record.former_members.size() < kMaxFormerMemberCount ||
-         !std::ranges::all_of(
-             record.former_members, [&](Member member) { return view.is_available(member); });
+// In a full list of nodes that are up, `stray` replaces the one that lacks the most bodies. It must
+// lack fewer, so that two strays do not keep replacing each other.
+void restore_former_member(ClusterView& view, GroupId group, Member stray) {
+  GroupRecord record = view.get_map().get_group(group);
+  ThinVector<Member>& former = record.former_members;
+  if (former.size() == kMaxFormerMemberCount &&
+      std::ranges::all_of(former, [&](Member member) { return view.is_available(member); })) {
+    const auto count_missing_bodies = [&](Member member) -> uint64_t {
+      const proto::ReplicaPosition* replica = view.find_idle_replica(group, member.node);
+      const bool has_copy = replica != nullptr && get_version(*replica) != Version{};
+      return has_copy ? replica->missing_body_count() : UINT64_MAX;
+    };
+    const Member replaced = *std::ranges::max_element(former, {}, count_missing_bodies);
+    if (count_missing_bodies(stray) >= count_missing_bodies(replaced)) return;
+    former.erase(replaced);
+  }
+  PICKET_COVER("stray_became_former_member");
+  add_former_member(view.get_map(), stray, record);
+  view.update_group(group, std::move(record));
 }
 
 }  // namespace
@@ -107,12 +121,8 @@ proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& p
       released.set_group(to_number(group));
       released.set_interval_epoch(to_number(record.interval_epoch));
     } else if (get_version(replica) != Version{} && view.is_available(member) &&
-               (is_target || has_missing_bodies(view, group) || lacks_holders(view, group)) &&
-               can_add_former_member(view, record)) {
-      PICKET_COVER("stray_became_former_member");
-      GroupRecord next = record;
-      add_former_member(map, member, next);
-      view.update_group(group, std::move(next));
+               (is_target || has_missing_bodies(view, group) || lacks_holders(view, group))) {
+      restore_former_member(view, group, member);
     }
   }
   return release;

@@ -306,6 +306,37 @@ TEST_F(MembershipTest, GroupMovesAlthoughItsListOfFormerMembersIsFull) {
   EXPECT_EQ(map.groups[0].former_members.size(), kMaxFormerMemberCount);
 }
 
+TEST_F(MembershipTest, StrayWithMoreBodiesEntersAFullListOfFormerMembersAndStays) {
+  start_cluster(make_racks(kMaxFormerMemberCount + 5, 1), 1);
+  const NodeId holder = map.groups[0].members[0].node;
+  for (uint32_t id = 0; id < nodes.size(); ++id) {
+    nodes[id].has_bodies = false;
+    nodes[id].edit_report = [=, this](proto::NodeReport& report) {
+      for (proto::GroupReport& group : *report.mutable_groups()) {
+        for (auto& replica : *group.mutable_replicas()) replica.set_missing_body_count(5);
+      }
+      if (map.nodes[id].in) return;
+      proto::ReplicaPosition& replica = *report.add_idle_replicas();
+      set_version(replica, {Epoch{1}, 1});
+      replica.set_missing_body_count(NodeId{id} == holder ? 0 : 5);
+    };
+  }
+  nodes[to_number(holder)].host.cut_power();
+  for (size_t move_count = 0; move_count < kMaxFormerMemberCount + 1; ++move_count) {
+    const NodeId leaving = move_count == 0 ? holder : map.groups[0].members[0].node;
+    ASSERT_TRUE(change_node(to_number(leaving), proto::NODE_MARK_OUT).ok());
+    ASSERT_TRUE(wait_until([&] { return !contains_node(map.groups[0].members, leaving); }, 30s));
+  }
+  ASSERT_FALSE(contains_node(map.groups[0].former_members, holder));
+
+  nodes[to_number(holder)].start();
+  ASSERT_TRUE(wait_until([&] { return contains_node(map.groups[0].former_members, holder); }, 30s));
+  const GroupRecord record = map.groups[0];
+  on_map = [&] { EXPECT_TRUE(map.groups[0].former_members == record.former_members); };
+  world.run_for(1min);
+  on_map = nullptr;
+}
+
 TEST_F(MembershipTest, TheLastRunningNodeOfARackLeavesOnlyByForce) {
   start_cluster(make_racks(3, 2), 20);
   nodes[3].host.cut_power();
