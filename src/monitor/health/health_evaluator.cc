@@ -540,6 +540,15 @@ void HealthEvaluator::forget_finding(NodeId id) {
   histories_[to_number(id)].slow_disk_times.reset();
 }
 
+// Stalls below the limit also prolong a demotion whose cause has ended, or precedes this leader.
+bool HealthEvaluator::is_demoted_for_stalls(NodeId id) const {
+  const History& history = histories_[to_number(id)];
+  const TimePoint now = view_.get_time();
+  return history.cause == Cause::kStall ||
+         (now < history.restore_time &&
+          (history.cause == Cause::kNone || now - history.confirmed_time > kFindingLifetime));
+}
+
 // Half of the slots are kept for severe outliers. A node that is down has no roles in any case, so
 // it takes no slot. A disk that hangs, or is slow and has a write queue that does not drain, needs
 // none, because its node would refuse puts as a primary.
@@ -553,8 +562,8 @@ void HealthEvaluator::demote_node(NodeId id, Severity severity) {
     size_t slow_count = 0;
     for (const NodeId other : view_.get_node_ids()) {
       const NodeRecord& record = view_.get_map().get_node(other);
-      const bool takes_slot = is_stall || histories_[to_number(other)].cause != Cause::kStall ||
-                              PICKET_WEAKENED("stalls_share_slots");
+      const bool takes_slot =
+          is_stall || !is_demoted_for_stalls(other) || PICKET_WEAKENED("stalls_share_slots");
       node_count += record.in ? 1 : 0;
       slow_count += record.in && record.up && record.slow && takes_slot ? 1 : 0;
     }

@@ -106,6 +106,7 @@ class HealthEvaluator {
   [[nodiscard]] Finding explain_outlier(NodeId node, Signal signal, Duration limit) const;
   void record_finding(NodeId node, Finding finding);
   void forget_finding(NodeId node);
+  [[nodiscard]] bool is_demoted_for_stalls(NodeId id) const;
   void demote_node(NodeId node, Severity severity);
   void drain_node(NodeId node);
   void mark_in_if_due(NodeId node);

@@ -77,6 +77,18 @@ TEST_P(StallingHostTest, HostsThatStallHaveMoreSlotsAndTakeNoneOfADisk) {
   EXPECT_EQ(wait_until_slow(10, 10s), GetParam());
 }
 
+TEST_P(StallingHostTest, HostsThatStayDemotedForStallsTakeNoSlotOfADiskAfterAnElection) {
+  start_loaded_cluster("stalls_share_slots");
+  for (uint32_t node = 0; node < 2; ++node) set_stall(node, 140ms);
+  ASSERT_TRUE(wait_until_slow(0, 30s) && wait_until_slow(1, 30s));
+  for (uint32_t node = 0; node < 2; ++node) set_stall(node, 30ms);
+  monitor_hosts[find_leader().value()]->kill_process();
+  world.run_for(1min);
+  ASSERT_TRUE(map.nodes[0].slow && map.nodes[1].slow);
+  nodes[10].report_template.mutable_disk()->set_sync_median_us(300'000);
+  EXPECT_EQ(wait_until_slow(10, 10s), GetParam());
+}
+
 TEST_P(StallingHostTest, AnElectionExcusesNoQueue) {
   start_loaded_cluster("election_is_surge");
   monitor_hosts[find_leader().value()]->kill_process();
