@@ -41,7 +41,7 @@ The changes overlap, so removing one gains less than adding it first. These are 
 
 | Change | Test | Without | With |
 | --- | --- | --- | --- |
-| The hedge rule alone | First 3 s, six seeds: GET p99.9 | 1,068 | 724 |
+| The hedge rule alone | First 3 s, six seeds: GET p99.9 | 1,068 | 687 |
 | The probes and reports alone, with a forwarder's filter that was later dropped | The same | 1,068 | 771 |
 | The hedge rule | `SlowWitness`, failover: GET p99.9 | 970 to 1,150 | 80 to 90 |
 | Handovers as a hint | The same | 570 to 810 | 80 to 90 |
@@ -60,7 +60,7 @@ Six new seeds, in windows of 10 s. A cell has the mean in ms, then the mean limi
 
 | Window | | GET p99 | GET p99.9 | PUT p99 | PUT p99.9 | Messages a node sends |
 | --- | --- | --- | --- | --- | --- | --- |
-| Steady | Before | 20, 71, 0.4 | 61, 210, 0.4 | 114, 121, 1.1 | 394, 389, 1.1 | 963 |
+| Steady | Before | 21, 71, 0.4 | 61, 210, 0.4 | 114, 121, 1.1 | 394, 389, 1.1 | 963 |
 | | After | 21, 58, 0.5 | 62, 176, 0.4 | 95, 96, 1.1 | 299, 309, 1.1 | 952 |
 | First 10 s | Before | 286, 197, 1.7 | 769, 382, 3.0 | 374, 351, 1.3 | 892, 650, 1.8 | 842 |
 | | After | 90, 74, 1.3 | 199, 156, 1.4 | 114, 118, 1.0 | 254, 237, 1.2 | 837 |
