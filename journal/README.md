@@ -25,6 +25,9 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Witness reads and re-copies on 40 one-core hosts](witness-reads-on-hosts.md)
 - [What reads wait for while a rack is silent](two-replicas-floor.md)
 - [A zone's loss on 600 hosts](zone-loss-on-600-hosts.md)
+- [Where the time goes in release 0.5.0, on 360 nodes](where-the-time-goes-0.5.0.md)
+- [The main job on hosts: recovery and the tail](main-job-on-hosts.md)
+- [The tail of requests while a zone is down](request-tail.md)
 - [The gateway's key check travels with the read](key-check-with-the-read.md)
 - [Hedged reads, retries and warm connections](hedging.md)
 - [The client cache and hot objects](client-cache.md)
@@ -40,6 +43,8 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [What the health says](health.md)
 - [Slow-disk detection](slow-disk-detection.md)
 - [Nodes whose messages are late](slow-node-detection.md)
+- [Epochs and demotions on hosts that stall](stalling-hosts.md)
+- [The bodies in flight from one node](node-backlog.md)
 - [Failure detection and epochs](failure-detection.md)
 - [Fast handovers](fast-handover.md)
 
@@ -47,6 +52,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 
 - [Catching up without a snapshot](log-archive.md)
 - [The recovery rate](recovery-rate.md)
+- [Why a re-copy took ten times its limit](recovery-tail-limit.md)
 - [A window for recovery](recovery-window.md)
 - [Recovery of large bodies, and a rate that tests its own effect](recovery-pauses.md)
 - [What limits a re-copy on busy hosts](recovery-on-busy-hosts.md)
@@ -80,8 +86,11 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [Compaction](compaction.md)
 - [Deleted data, and compaction on a full-size node](deleted-data.md)
 - [Full disks, unreadable sectors and the segments of a lost index](full-disks.md)
+- [One fill limit for all background writers](fill-limit.md)
+- [A whole node with 12.5 million objects (T12)](node-memory.md)
 - [Large bodies in the store](large-bodies.md)
 - [Hard disks: a second directory, and erasure in place](hard-disks.md)
+- [Hard disks in an overload](hard-disk-overload.md)
 - [Large objects](large-objects.md)
 - [Transport](transport.md)
 - [The bulk lane](bulk-lane.md)
@@ -97,6 +106,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [URLs as applications make them](urls-as-applications-make-them.md)
 - [Versions below the gateway](versions.md)
 - [Restoring a prefix, and versions through S3](restore.md)
+- [Traces of destroyed versions](removal-traces.md)
 - [Replicating a bucket: late requests, loops and the initial copy](bucket-replication.md)
 - [Lifecycle rules without a wall clock](lifecycle.md)
 - [Each primary expires its own objects](expiry-on-primaries.md)
