@@ -29,6 +29,9 @@ FILE_BLOCK_COUNT = 1024
 MAX_PENDING_COUNT = 10_000
 PROBES_PER_NODE = 15  # Each second. More would add noticeably to the hosts' load.
 PUT_FRACTION = 0.4
+# Hosts to which one host copies PUT probes. Each pair then has steady traffic, as a node and its
+# peers have: an overlay network may take seconds to deliver the first packet of an idle pair.
+PEER_COUNT = 16
 TIMEOUT_S = 2
 
 
@@ -112,7 +115,9 @@ def send_probes(
         while (now_s := get_time_s()) < end_s + TIMEOUT_S:
             if due_s <= now_s < end_s:
                 probe_id = random.getrandbits(64)
-                node, *others = random.sample(range(len(addresses)), 3)
+                node = random.randrange(len(addresses))
+                offsets = random.sample(range(1, min(len(addresses), PEER_COUNT + 1)), 2)
+                others = [(node + offset) % len(addresses) for offset in offsets]
                 size = 1024 + int(15 * 1024 * random.random() ** 2)  # As in `cinderlane`.
                 is_put = random.random() < PUT_FRACTION
                 probes[probe_id] = {"time_s": due_s, "kind": ("get", "put")[is_put], "node": node}
