@@ -26,6 +26,10 @@ class HealthEvaluator {
   void update_nodes(bool has_spare_epoch);
 
  private:
+  // A node that is not demoted counts as slow for this long after its last outlier.
+  static constexpr Duration kFindingLifetime = std::chrono::seconds(10);
+  static constexpr Duration kHangThreshold = std::chrono::seconds(2);
+
   enum Signal : uint8_t {
     kSlowestSync,
     kMedianSync,
