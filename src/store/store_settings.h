@@ -29,7 +29,7 @@ struct StoreSettings {
   uint64_t index_cache_bytes = uint64_t{32} << 20;
   uint64_t page_bytes = uint64_t{1} << 20;
   double max_space_amplification = 1.35;
-  uint64_t burst_garbage_bytes = uint64_t{384} << 20;
+  uint64_t burst_garbage_bytes = uint64_t{1} << 30;
   Duration probe_interval = std::chrono::milliseconds(500);
   Duration erase_time = std::chrono::days(30);
   Duration read_error_timeout = std::chrono::minutes(10);

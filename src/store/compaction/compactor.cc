@@ -22,6 +22,9 @@ constexpr double kUnlimitedRate = 1e12;
 // Compaction at this multiple of the clients' write rate keeps up with them.
 constexpr double kMaxWriteRateFactor = 5;
 constexpr double kCatchUpSeconds = 10;
+// Of settings.burst_garbage_bytes, for large bodies, whose moves cost little CPU time. See
+// journal/large-puts.md.
+constexpr double kExtentBurstFactor = 0.375;
 // Ratios of the garbage to its allowance.
 constexpr double kRampRatio = 1.02;
 constexpr double kBehindRatio = 1.1;
@@ -39,11 +42,13 @@ constexpr Duration kMaxPostponement = std::chrono::minutes(10);
 
 void Compactor::on_tick() {
   idle_tick_count_ -= idle_tick_count_ == 0 ? 0 : 1;
-  const uint64_t bytes = sequencer_.get_entry_bytes();
   const std::chrono::duration<double> interval = context_.settings.probe_interval;
-  const double bytes_per_s =
-      static_cast<double>(bytes - std::exchange(tick_entry_bytes_, bytes)) / interval.count();
-  client_bytes_per_s_ = (client_bytes_per_s_ + bytes_per_s) / 2;
+  const auto update_rate = [interval](double& bytes_per_s, uint64_t& tick_bytes, uint64_t bytes) {
+    const auto added_bytes = static_cast<double>(bytes - std::exchange(tick_bytes, bytes));
+    bytes_per_s = (bytes_per_s + (added_bytes / interval.count())) / 2;
+  };
+  update_rate(client_bytes_per_s_, tick_entry_bytes_, sequencer_.get_entry_bytes());
+  update_rate(logged_bytes_per_s_, tick_logged_bytes_, log_.get_entry_bytes());
   const uint64_t position = log_.get_tail().position();
   if (std::exchange(tick_position_, position) != position ||
       ++tick_count_ % kFutilePauseTicks == 0 ||
@@ -133,8 +138,12 @@ double Compactor::get_garbage_ratio() const {
   // Spares and dead segments take turns, so their sum is about constant.
   const uint64_t overhead_bytes = context_.index->get_disk_bytes() + (7 * pool_.get_segment_size());
   // A small, busy store may hold more: most of its bodies are replaced before they would be moved.
+  const double extent_share =
+      (client_bytes_per_s_ - logged_bytes_per_s_) / std::max(client_bytes_per_s_, 1.0);
+  const double burst_bytes = static_cast<double>(settings.burst_garbage_bytes) *
+                             std::lerp(1.0, kExtentBurstFactor, extent_share);
   const uint64_t busy_bytes =
-      std::min(pool_.get_recent_write_bytes() * 2, settings.burst_garbage_bytes);
+      std::min(pool_.get_recent_write_bytes() * 2, static_cast<uint64_t>(burst_bytes));
   const uint64_t allowed_bytes = std::max(
       std::min(std::max(excess_bytes - std::min(overhead_bytes, excess_bytes / 2), busy_bytes),
                get_free_space_allowance()),

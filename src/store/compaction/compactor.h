@@ -73,7 +73,9 @@ class Compactor {
   uint64_t rate_bytes_per_s_ = uint64_t{32} << 20;
   double client_bytes_per_s_ =
       0;  // Without compaction's own writes, which must not raise its rate.
+  double logged_bytes_per_s_ = 0;  // The part of that outside extents.
   uint64_t tick_entry_bytes_ = 0;
+  uint64_t tick_logged_bytes_ = 0;
   uint64_t tick_count_ = 0;
   uint64_t tick_position_ = 0;
   uint64_t lowest_garbage_bytes_ = 0;  // Since the last entry.
