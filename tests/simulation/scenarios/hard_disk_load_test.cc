@@ -68,6 +68,26 @@ TEST_F(HardDiskLoad, FragmentRepairProgressesAndReportsNoBodyAsUndecodable) {
       0);
 }
 
+TEST_F(HardDiskLoad, HolderDropsTheFragmentReadsThatHaveTimedOut) {
+  options.settings["store_body_dir_min_bytes"] = "500";
+  options.settings["demote_slow_disks"] = "false";
+  start_with_photos(200, kBodyBytes, {});
+  set_erasure_code("4+2");
+  wait_until_settled();
+  set_seek_time(8ms);
+  SimulatedDisk& disk = get_node(0).get_body_disk();
+  disk.conditions.seek_time = 12s;
+  add_readers(1);
+  const Calls calls = run_open_loop(1ms, 200ms);
+  disk.conditions.seek_time = 8ms;
+  run_for(11s);
+  EXPECT_EQ(get_success_fraction(calls), 1);
+  const uint64_t operation_count = disk.get_operation_count();
+  wait_until([&] { return disk.get_pending_count() == 0; });
+  EXPECT_EQ(disk.get_operation_count(), operation_count);
+  skip_final_checks();
+}
+
 TEST_F(HardDiskLoad, NoPutWaitsForThreeSlowDisksOfOneRack) {
   options.node_racks = {0, 1, 2, 0, 1, 2, 0, 1, 2};
   options.group_count = 36;
