@@ -54,6 +54,8 @@ does not affect a store of more than about 4 GiB, whose allowance is larger anyw
 runs were erratic (1,592 to 3,331 ops/s, with writes of over 100 ms), possibly because the host has to
 back more fresh blocks.
 
+Large bodies have since got three eighths of it ([large-puts.md](large-puts.md)), which also explains the gap below.
+
 **What remains.** The last row was 89% of the `fio` run after it, and looked like a pass. Three rounds
 beside Ceph at `ebf7a3e` gave 55%, and three alone 59 to 64%, with the disk always busy and compaction
 about 5% of its writes. `fio` itself takes only about 1,600 MiB/s while it first fills its files, against

@@ -30,6 +30,8 @@ and filling of tmpfs pages 22%.
 
 ## Why the disk took 55% of fio's rate
 
+The main cause was found later: the size of the files ([large-puts.md](large-puts.md)).
+
 `fio` with 12 jobs of synced writes, in MiB/s:
 
 | Pattern | Three runs |
