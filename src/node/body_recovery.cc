@@ -280,6 +280,8 @@ void BodyRecovery::list_batch(Fetch& fetch) {
   fetch.slot = {};
   if (!fetch.cursor || fetch.is_preempted || context_.map.recovery_paused ||
       !needs_bodies(fetch.group)) {
+    // Deletes could make the length of a partial list match the number of missing bodies.
+    if (fetch.cursor) fetch.lost_bodies.reset();
     finish_fetch(fetch);
     return;
   }
@@ -523,8 +525,8 @@ void BodyRecovery::finish_fetch(Fetch& fetch) {
   }
   if (!fetch.is_urgent) {
     lost_bodies_.erase(fetch.group);
-    if (!(fetch.has_silent_source || fetch.has_installing_source) ||
-        PICKET_WEAKENED("silent_replica_lacks_body")) {
+    if (fetch.lost_bodies && (!(fetch.has_silent_source || fetch.has_installing_source) ||
+                              PICKET_WEAKENED("silent_replica_lacks_body"))) {
       lost_bodies_.emplace(fetch.group, *std::move(fetch.lost_bodies));
     }
     if (fetch.has_restored) {

@@ -151,6 +151,44 @@ TEST_F(LostBodyLists, BodyThatNoReplicaHasIsListed) {
   EXPECT_EQ(count_listed_bodies(), 0);
 }
 
+// After enough deletes, its bodies would be as many as the missing ones, but other ones.
+TEST_F(LostBodyLists, InterruptedPassGivesNoList) {
+  constexpr size_t kBodyCount = 20;
+  lists_lost_bodies = true;
+  start_cluster({.settings = {{"store_cache_bytes", "0"}}});
+  std::vector<Value> damaged_values;
+  while (damaged_values.size() < kBodyCount) {
+    damaged_values.push_back(put_object(std::to_string(damaged_values.size()), 70'000));
+  }
+  run_for(1s);
+  for (NodeServer* node : {p, b, c}) {
+    write_checkpoint(*node);
+    for (const Value damaged : damaged_values) {
+      ASSERT_EQ(node->get_disk().corrupt_occurrences(make_body_token(damaged)), 1);
+    }
+  }
+  start_scrub();
+  const Duration end_time = get_time() + 1min;
+  while (count_listed_bodies() != kBodyCount && get_time() < end_time) run_for(200ms);
+  ASSERT_EQ(count_listed_bodies(), kBodyCount);
+
+  for (NodeServer* node : {b, c}) {
+    cluster->get_network().set_delay(node->get_host(), p->get_host(), 30ms);
+  }
+  const size_t& request_count = count_messages({.from = p, .kind = GroupMessage::kBodyRequest});
+  wait_until([&] { return request_count != 0; });
+  set_recovery_paused(true);
+  run_for(5s);
+  for (size_t index = 0; index + 1 < kBodyCount; ++index) {
+    remove_object(std::to_string(index));
+    run_for(2s);
+    EXPECT_EQ(count_listed_bodies(), std::nullopt) << "after delete " << index;
+  }
+  remove_object(std::to_string(kBodyCount - 1));
+  set_recovery_paused(false);
+  wait_until_clean();
+}
+
 TEST_F(LostBodyLists, BodyOfASilentReplicaIsNotListed) {
   start_with_damaged_body({&p, &c});
   drop_messages({.from = b, .kind = GroupMessage::kBodyReply});
