@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/aligned_memory.h"
-#include "base/check.h"
 #include "base/checksum.h"
 #include "base/test_hooks.h"
 #include "store/segments/extent_format.h"
@@ -15,13 +14,6 @@ namespace {
 constexpr uint64_t kMaxEarlyBytes = uint64_t{64} << 20;
 // A body that no record has taken by then belongs to a write that was refused.
 constexpr Duration kEarlyBodyLifetime = std::chrono::seconds(4);
-// Of the bodies in one write. So it delays the log's writes no more than a single body can.
-constexpr uint64_t kMaxBatchBytes = kMaxBodyBytes;
-
-// The space in its segment after `extent`. The next extent that fits into it is allocated there.
-uint64_t get_following_bytes(const Extent& extent) {
-  return extent.segment.size - extent.offset - extent.length;
-}
 
 }  // namespace
 
@@ -120,87 +112,50 @@ void ExtentWriter::start_writes() {
     while (
         !stream.queued_writes.empty() && !context_.has_failed &&
         (stream.running_count < context_.settings.max_concurrent_writes || context_.body_queue)) {
-      if (!start_next_batch(id)) break;
+      const uint64_t size = stream.queued_writes.front().body.size();
+      const Result<Extent> extent = allocator_.allocate_extent(id, get_extent_length(size));
+      if (extent.status().code() == StatusCode::kUnavailable) break;
+      Write write = std::move(stream.queued_writes.front());
+      stream.queued_writes.pop_front();
+      queued_bytes_ -= size;
+      if (extent.ok()) {
+        start_write(stream, std::move(write), *extent);
+      } else {
+        PICKET_COVER("store_logged_large_body");
+        write.done(std::nullopt);
+      }
     }
   }
 }
 
-bool ExtentWriter::start_next_batch(ExtentStream id) {
-  Stream& stream = streams_.at(to_number(id));
-  std::deque<Write>& queue = stream.queued_writes;
-  Batch batch;
-  uint64_t batch_bytes = 0;
-  while (!queue.empty()) {
-    const uint64_t size = queue.front().body.size();
-    const uint64_t length = get_extent_length(size);
-    // A BodyQueue joins adjacent appends itself.
-    if (!batch.empty() && (context_.body_queue || batch_bytes + size > kMaxBatchBytes ||
-                           length > get_following_bytes(batch.back().extent))) {
-      break;
-    }
-    const Result<Extent> extent = allocator_.allocate_extent(id, length);
-    PICKET_CHECK(batch.empty() ||
-                 (extent.ok() && extent->segment.id == batch[0].extent.segment.id));
-    if (extent.status().code() == StatusCode::kUnavailable) return false;
-    Write write = std::move(queue.front());
-    queue.pop_front();
-    queued_bytes_ -= size;
-    if (!extent.ok()) {
-      PICKET_COVER("store_logged_large_body");
-      write.done(std::nullopt);
-      return true;
-    }
-    write.extent = *extent;
-    batch.push_back(std::move(write));
-    batch_bytes += size;
-  }
-  if (batch.size() > 1) PICKET_COVER("store_batched_extents");
-  start_batch(stream, std::move(batch));
-  return true;
-}
-
-void ExtentWriter::start_batch(Stream& stream, Batch writes) {
+void ExtentWriter::start_write(Stream& stream, Write write, const Extent& extent) {
   ++stream.running_count;
-  const auto batch = std::make_shared<Batch>(std::move(writes));
-  const Extent first = batch->front().extent;
-  uint64_t processed_bytes = 0;
-  for (const Write& write : *batch) {
-    written_bytes_ += write.extent.length;
-    // A body that is not aligned is also copied.
-    processed_bytes += write.body.size() * (is_aligned(write.body.data()) ? 1 : 2);
-  }
-  const auto confirm_writes = [batch] {
-    for (const Write& write : *batch) write.done(write.extent);
-  };
+  written_bytes_ += extent.length;
   const bool confirms_early = PICKET_WEAKENED("store_log_before_extent");
-  if (confirms_early) context_.runtime.defer(confirm_writes);
-  auto on_written = [=, this, &stream,
+  if (confirms_early) context_.runtime.defer([done = write.done, extent] { done(extent); });
+  auto on_written = [=, this, &stream, done = std::move(write.done),
                      start_time = context_.runtime.get_time()](const Status& status) {
     write_times_.record_duration(context_.runtime.get_time() - start_time);
     if (!status.ok()) context_.stop_on_failure("write a large body", status);
     if (context_.has_failed) return;
     --stream.running_count;
-    if (!confirms_early) confirm_writes();
+    if (!confirms_early) done(extent);
     start_writes();
   };
-  Append* const append = context_.body_queue ? &stream.appends.emplace_back(first) : nullptr;
+  Append* const append = context_.body_queue ? &stream.appends.emplace_back(extent) : nullptr;
+  // A body that is not aligned is also copied.
+  const uint64_t processed_bytes = write.body.size() * (is_aligned(write.body.data()) ? 1 : 2);
   context_.process_body(
       processed_bytes,
-      [batch] {
-        std::vector<Buffer> parts;
-        for (Write& write : *batch) {
-          std::ranges::move(encode_extent(write.record, std::exchange(write.body, {}),
-                                          write.extent.segment, write.extent.offset),
-                            std::back_inserter(parts));
-        }
-        return parts;
+      [extent, record = std::move(write.record), body = std::move(write.body)] {
+        return encode_extent(record, body, extent.segment, extent.offset);
       },
       [=, this, &stream, on_written = std::move(on_written)](std::vector<Buffer> parts) {
         if (append == nullptr) {
-          return context_.disk.write_extent(format_segment_name(first.segment), first.offset,
+          return context_.disk.write_extent(format_segment_name(extent.segment), extent.offset,
                                             std::move(parts), on_written);
         }
-        *append = {first, std::move(parts), on_written};
+        *append = {extent, std::move(parts), on_written};
         submit_appends(stream);
       });
 }

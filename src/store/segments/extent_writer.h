@@ -3,8 +3,6 @@
 // The log record that refers to an extent is written only after the extent is durable. A crash can
 // therefore leave only an extent that nothing refers to, and recovery reads none.
 //
-// Bodies that have had to wait share one write, and so one sync.
-//
 // In a body directory, a body may be written *ahead* of its entry, which then waits for no seek.
 #pragma once
 
@@ -46,9 +44,7 @@ class ExtentWriter {
     disk_format::Record record;
     Buffer body;
     Done done;
-    Extent extent;  // Once it is allocated.
   };
-  using Batch = std::vector<Write>;  // With adjacent extents.
   struct Append {
     Extent extent;
     std::vector<Buffer> parts;  // Empty until they are encoded.
@@ -69,9 +65,7 @@ class ExtentWriter {
   };
 
   void queue_write(ExtentStream stream, disk_format::Record record, Buffer body, Done done);
-  // Returns false if the first queued write has to wait for a segment.
-  bool start_next_batch(ExtentStream id);
-  void start_batch(Stream& stream, Batch batch);
+  void start_write(Stream& stream, Write write, const Extent& extent);
   void submit_appends(Stream& stream);
   void finish_early_write(EarlyBodies::iterator early, std::optional<Extent> extent);
 

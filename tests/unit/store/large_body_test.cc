@@ -64,29 +64,6 @@ TEST_F(LargeBodyTest, OnlyItsOwnGroupAndBarriersWaitForASlowExtent) {
   EXPECT_EQ(restart().position, after_barrier);
 }
 
-// The sizes leave a partial block after each body, and the bodies fill several segments.
-TEST_F(LargeBodyTest, QueuedBodiesShareWritesAndSurviveARestart) {
-  constexpr uint32_t kBodyCount = 60;
-  disk.conditions.write_latency = {20ms, 20ms};
-  std::vector<proto::LogEntry> entries;
-  StorePosition position = 0;
-  for (uint32_t sequence = 1; sequence <= kBodyCount; ++sequence) {
-    entries.push_back(make_entry(proto::ENTRY_PUT, make_key(std::to_string(sequence)),
-                                 {Epoch{1}, sequence}, 300'000 + (sequence * 5'001)));
-    position = store->append(kGroup, entries.back(), make_entry_body(entries.back()), 0);
-  }
-  wait_for_position(position);
-  EXPECT_LT(get_metric("store_extent_write_seconds_count"), kBodyCount / 3);
-  restart();
-  apply_recovered_entries();
-  write_checkpoint();
-  restart();
-  for (const proto::LogEntry& entry : entries) {
-    expect_range(entry, {kChecksumBlockBytes, 10});
-    expect_body(entry);
-  }
-}
-
 TEST_F(LargeBodyTest, RangeReadReturnsThePartWithinTheBody) {
   for (const uint32_t size : {3000U, kLargeBytes, 3 * kLargeBytes}) {
     const proto::LogEntry entry = put_object(kGroup, "a", size);
