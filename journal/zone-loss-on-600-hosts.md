@@ -9,7 +9,7 @@ One machine cannot answer that. Its 32 cores carry a twentieth of the peak besid
 
 One run of `zone_loss.toml` on a00b78b, with temporary log lines for each large map and each activation. Nothing was lost or wrong, and T1, T3, T5, T7 and T19 were all missed.
 Steady GET p99.9 was 401 ms (floor 234), and PUT p99.9 950 (471). Without the zone, GET p99.9 was 7.3 s for 20 s, and 3,784 requests failed.
-[The results page](../docs/results.md#600-nodes) has the figures of [the second run](#the-second-run-the-monitors-could-not-see-saturation). Two rehearsals had shown little of that. 600 processes at a twentieth of the load missed only
+[The last section](#the-second-runs-figures) has the figures of [the second run](#the-second-run-the-monitors-could-not-see-saturation). Two rehearsals had shown little of that. 600 processes at a twentieth of the load missed only
 one window, because the monitors' election timeout was still raised from the start. 30 hosts missed three of 36 figures, by less than a third.
 
 The median node host was 62% busy before any fault, against 41% on 30 hosts with 10 clients. Its process used 13 points of that; the rest was the network's tunnel, which charges for each packet.
@@ -127,3 +127,35 @@ The detector has not run on hosts, so its threshold of 50% is unchecked there. T
 | The hot object's p99 was 1.7 s in the second run, and 0.19 s in the first. | The top relays waited for its primary, whose host lost 24% of its time and was 9% idle. They also asked the backups, and we did not trace why that did not end the wait. | |
 | 8 to 10% of the nodes were demoted, and the run had about 1,500 epochs. | The reasons that were read named stalls or queues. | |
 | A rack's re-copy took 94 s. | With zones, only the other 160 nodes of its zone receive. Each group had 1.5 MiB, and a snapshot is charged 4. | Charging a snapshot by its rows. |
+
+## The second run's figures
+
+`zone_loss.toml` has 15 racks in three zones, 200 clients and 205,000 requests a second. The build was commit 678d3efb, with a log line for slow requests.
+
+The median node host was 64% busy before any fault, and its process 14%. It lost 4 to 12% of its time to other tenants, and the worst hosts 44%.
+All 9.0 million uploads were read back, the 927,000 sampled operations were linearizable, and a scrub found no mismatch. Latencies are in ms.
+
+| Situation | Result | Floor | Target |
+| --- | --- | --- | --- |
+| No fault: GET median, p99, p99.9 | 5.4, 152, 393 | 3.7, 50, 187 | The floor: **missed** |
+| No fault: PUT median, p99, p99.9 | 10, 287, 754 | 21, 121, 347 | The floor: **missed** |
+| No fault: nodes demoted in 30 s | 51 | | None: **missed** |
+| A rack pauses: GET and PUT p99.9 | 344 and 655. No error. | 116 and 209 | 786 and 854: met, because the steady tail is long |
+| The same: the slowest PUT; epochs | 2,088; 18 | | 1,000; 5: **missed** |
+| A zone pauses: see below | | | **Missed** |
+| The minute after its return: p99.9 of each 10 s | GET 246 to 1,901, PUT 524 to 2,490 | GET at most 210, PUT at most 374 | The floor plus 150: **missed** |
+| One object has 38,200 reads a second, from 198 clients: its p99 | 1,704. No error. | 44 | 163: **missed**. Its primary's host lost 24% of its time. |
+| The same: the other primaries' GET and PUT p99 | 72 and 229 | 44 and 76 | 227 and 430: met |
+| A rack is re-copied, with 49,000 thumbnails on each node | 97 s. GET p99 238, PUT p99 418. No error. | 55 and 97 | 227 and 430: **missed** for GET |
+
+A zone then pauses with the monitor leader, while a CDN's cache is empty. The target is no error, at most 8 epochs, and a p99.9 within 150 ms of the floor in each 10 s.
+It is **missed**. The run was repeated twice on the same hosts, with a pause of 60 s instead of 120 s. Each row is one run, and none marked a node out.
+
+| Build | GET p99.9 of each 10 s in the first minute, in s | Floor, in s | Failed requests | Epochs in the first 10 s |
+| --- | --- | --- | --- | --- |
+| 678d3efb | Over 0.1% fail for 30 s. Then 7.9, 3.9, 2.8 | 0.16 to 0.26 | 20,181 | 11 |
+| Its clients ask no congested witness, as in 0.5.0 | 4.3, 4.6, 5.1, 5.0, 3.2, 1.9 | 0.15 to 0.23 | 630 | 10 |
+| Its monitors also demote saturated nodes, by a rule that 0.5.0 does not have | 2.9, 2.0, 1.7, 2.7, 2.8, 3.4 | 0.22 to 0.33 | 321 | 23 |
+
+About ten hosts, which lost 30% of their time, were saturated and caused most of the slow requests. Release 0.5.0
+[demotes such nodes](../docs/monitors.md#slow-nodes) by another rule, which had then run only in the simulator.
