@@ -19,7 +19,7 @@ We used [60 nodes](#the-traces-on-60-nodes) for these, and the largest size that
 | --- | --- | --- | --- |
 | A re-copy ends within twice the idle 6 s | 90% of the groups after 12 to 15 s, the last after 25 to 41 | 30 to 31 s, and over 45 | **Missed** |
 | Its p99 is at most 1.5 times steady | 1.0 to 1.2 times | 0.9 to 1.6 times | Met |
-| Without a zone, p99 and p99.9 are within 1.5 times the limit | GET p99 is 1.9 to 2.9 times, and p99.9 1.2 to 3.6 times | 1.8 to 3.1, and 1.8 to 4.2 | **Missed.** Only the first 10 s of GET improved. |
+| Without a zone, p99 and p99.9 are within 1.5 times the limit | GET p99 is 1.9 to 2.9 times, and p99.9 1.2 to 3.6 times | 1.8 to 3.1, and 1.8 to 4.2 | **Missed**, with no gain that three runs can show |
 | At most one epoch a second while nothing fails | 15 to 17 in 20 s | 25 to 31 | Met over 20 s. One window of 10 s had 11. |
 
 None of 111 million requests failed. All 13.7 million uploads were read back, and 1.7 million sampled operations were linearizable.
@@ -57,7 +57,7 @@ GET 2.6 to 3.6 with a limit of 2.5 to 4.2, and PUT 5.2 to 7.3 with a limit of 5.
 | Its re-copy | New | 56, 47, 48 | 44, 39, 40 | 172, 172, 152 | 140, 152, 128 | 72, 65, 63 | 62, 60, 52 | 221, 234, 197 | 225, 230, 169 |
 | | 0.5.0 | 59, 54, 47 | 49, 48, 39 | 246, 311, 184 | 193, 242, 150 | 82, 76, 66 | 68, -, 57 | 320, 393, 352 | 273, -, 296 |
 
-Only the paused rack's tail, and p99.9 during the re-copy, are better in every run. The floor moved with several of the other differences, so three runs do not establish them.
+Only with a paused rack and during the re-copy is p99.9 better in every run than in every run of 0.5.0. The floor moved with several of the other differences, so three runs do not establish them.
 The top key's steady median was 26 to 32 ms in both builds.
 
 ## Phases, in s
@@ -86,7 +86,7 @@ The 6 s are one run of 0.5.0. The new build's idle run took 7, 8 and 12 s, with 
 
 ## What the node hosts did, in % of their one core
 
-This is the second run of the new build. In the steady phase and without the zone, the idlest 90% differ by at most 2 points in any run of either build.
+This is the second run of the new build. In the steady phase and without the zone, the idlest 90% differ by at most 3 points in any run of either build.
 
 | | Picket, user and system | Network tunnel and kernel | Probes | Other tenants | Waiting for the disk | Idle | Messages received a second |
 | --- | --- | --- | --- | --- | --- | --- | --- |
