@@ -89,6 +89,7 @@ so the [manual](../README.md#manual) is the reference for today. [bugs/](bugs) h
 - [One fill limit for all background writers](fill-limit.md)
 - [A whole node with 12.5 million objects (T12)](node-memory.md)
 - [Large bodies in the store](large-bodies.md)
+- [Why the 1 MiB mix used half of the disk](large-puts.md)
 - [Hard disks: a second directory, and erasure in place](hard-disks.md)
 - [Hard disks in an overload](hard-disk-overload.md)
 - [Large objects](large-objects.md)

@@ -46,10 +46,10 @@ The first two tables were measured through settings, with `store_checkpoint_byte
 
 | At 384 and 64 | Requests a second | PUT p99, ms |
 | --- | --- | --- |
-| One write for each body | 4,969, 4,923, 4,593 | 193, 201, 225 |
+| **One write for each body** | 4,969, 4,923, 4,593 | 193, 201, 225 |
 | The same, with buffers in huge pages | 4,878, 4,721, 4,974 | 205, 295, 188 |
 | Queued bodies share a write of up to 2 MiB | 5,234, 4,770, 4,741 | 152, 217, 201 |
-| **Of up to 4 MiB** | 5,279, 5,281, 5,281, 5,312 | 125, 123, 119, 254 |
+| Of up to 4 MiB | 5,279, 5,281, 5,281, 5,312 | 125, 123, 119, 254 |
 | The same, with two writes in flight, and with one | 5,657; 5,310 | 135; 176 |
 
 **Smaller files** are nearly the whole gain. They cost 15% more writes and 10% of reads, on a store of under about 4 GiB that is overwritten quickly.
@@ -60,13 +60,17 @@ to 322,000 to 328,000, because it moved ten times as much. The allowance now fol
 
 **Shared writes** add 7%, and shorten the tail, probably because the node with the hot keys gets a larger share of the disk. They cost reads on a
 saturated disk: with 3,000 objects and uniform keys, the GET p99 is 102 to 119 ms instead of 39 to 48. Ceph's was 139 with 4,000 objects. With 2 MiB it is still 84.
+They were **removed again**: most requests of a photo service are uncached gets, whose tail counts for more than 7% in a mix that fits in memory. Commit 41fd96bf has them.
 
 **Huge pages were a wrong guess.** The virtio queue has 256 descriptors and no indirect ones, so a body in scattered pages fills it, and a block trace showed
 up to a thousand requeues a second. An arena of transparent huge pages removed those, and gained no rate for writes or for uncached reads. It was not kept.
 
 ## Results
 
-Three alternating runs of 30 s gave 4,351 requests a second, against 2,139 for release 0.5.0 and 1,590 for Ceph ([results](../docs/results.md#writes-and-large-objects)).
+Without shared writes, three alternating runs of 30 s gave 4,129, 3,227 and 2,728 requests a second, and release 0.5.0 gave 2,361, 2,449 and 2,647 ([results](../docs/results.md#writes-and-large-objects)).
+The rest of this entry was measured with shared writes, and was not repeated.
+
+Three such runs gave a median of 4,351, against 2,139 for release 0.5.0 and 1,590 for Ceph.
 That Ceph had half of its earlier rate, probably because the throttle affects it too. A further run of Picket directly afterwards had only 2,156, with 6.6 GB of files.
 
 | Cases that were not tuned: requests a second, PUT p99 in ms | Before | After | Ceph |
