@@ -196,6 +196,7 @@ struct OutboxTotals {
 struct GroupDigest {
   IndexCheck check;
   bool retains_rows = false;  // S21: a retained table of the group or of an ancestor exists.
+  uint64_t trace_count = 0;   // V9: the trace rows among the scanned rows.
 };
 
 struct VerifyProgress {
