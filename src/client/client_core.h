@@ -58,6 +58,10 @@ class ClientCore : public Client, public MessageHandler {
   virtual void list_versions_within_budget(std::string bucket, VersionListOptions options,
                                            MemoryReserver reserve_memory,
                                            Callback<VersionPage> done) = 0;
+  // The last reservation covers the page, and the second copy of it that complete_upload() reads.
+  virtual void list_parts_within_budget(UploadRef upload, uint32_t start_after_number,
+                                        uint32_t limit, MemoryReserver reserve_memory,
+                                        Callback<PartPage> done) = 0;
 
   // Like the calls of Client, for an S3 request. They fail with kPermissionDenied unless the access
   // key is in force when the monitors execute them.

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from known_issues import check_promise, mark_known_issue
 from s3_harness import MIB, read_metrics, send_form, start_small_cluster
 from webhook_harness import SETTINGS, add_destination, format_rule, put_rules
 
@@ -59,7 +58,6 @@ def test_form_expands_the_file_name_in_every_field(s3, bucket):
     assert response.code == "MalformedPOSTRequest"
 
 
-@mark_known_issue("a completion holds its part list outside gateway_buffer_bytes")
 def test_completion_needs_memory_for_its_part_list(start_cluster):
     cluster, gateway = start_small_cluster(
         start_cluster, gateway_buffer_bytes=32 * MIB, gateway_transfer_timeout_ms=3_600_000)
@@ -87,4 +85,4 @@ def test_completion_needs_memory_for_its_part_list(start_cluster):
         wait_until(lambda: read_metrics(process)["picket_gateway_reserved_bytes"] > 24 * MIB,
                    "the budget is exhausted")
         response = wait_until(try_completion, "the completion does not time out")
-    check_promise(response.code == "SlowDown", "the gateway read 1,500 parts without memory")
+    assert response.code == "SlowDown", "the gateway read 1,500 parts without memory"

@@ -20,6 +20,7 @@ struct PartRecord {
 struct PartScan {
   std::vector<PartRecord> parts;
   bool truncated = false;
+  size_t retained_bytes = 0;
   Status failure;
 };
 
@@ -64,7 +65,7 @@ Result<UploadInfo> make_upload_info(const Upload& upload, std::string_view attri
 // Of the writers that have committed one part number, the last one counts. Their records are in one
 // group, so their versions are ordered.
 void scan_parts(Dispatcher& dispatcher, const Upload& upload, uint32_t start_after_number,
-                uint32_t limit, Callback<PartScan> done) {
+                uint32_t limit, const MemoryReserver& reserve_memory, Callback<PartScan> done) {
   const auto scan = std::make_shared<PartScan>();
   auto visit = [scan, upload, limit](const proto::ObjectRecord& record) {
     Result<proto::Attributes> attributes = decode_attributes(record.attributes());
@@ -79,9 +80,12 @@ void scan_parts(Dispatcher& dispatcher, const Upload& upload, uint32_t start_aft
     if (parts.empty() || parts.back().number != part.number) {
       if (parts.size() == limit) return ScanStep{.stop = true};
       parts.push_back(std::move(part));
-    } else if (parts.back().version < part.version) {
-      parts.back() = std::move(part);
+      // The records, and the page that is made of them.
+      const size_t retained_bytes = 2 * (sizeof(PartRecord) + estimate_record_bytes(record));
+      scan->retained_bytes += retained_bytes;
+      return ScanStep{.retained_bytes = retained_bytes};
     }
+    if (parts.back().version < part.version) parts.back() = std::move(part);
     return ScanStep{};
   };
   scan_records(dispatcher,
@@ -89,11 +93,16 @@ void scan_parts(Dispatcher& dispatcher, const Upload& upload, uint32_t start_aft
                 .start_after = upload.make_part_key(start_after_number, UINT64_MAX),
                 .groups = upload.find_part_groups(dispatcher.get_map()),
                 .expected_count = limit + 1,
-                .visit = std::move(visit)},
+                .visit = std::move(visit),
+                .reserve_memory = reserve_memory},
                dispatcher.make_deadline(),
-               [scan, done = std::move(done)](const Result<ScanEnd>& end) {
+               [scan, reserve_memory, done = std::move(done)](const Result<ScanEnd>& end) {
                  if (!end.ok()) return done(end.status());
                  if (!scan->failure.ok()) return done(scan->failure);
+                 if (reserve_memory && !reserve_memory(scan->retained_bytes)) {
+                   return done(Status(StatusCode::kOverloaded,
+                                      "the part lists in progress exceed their memory budget"));
+                 }
                  scan->truncated = *end == ScanEnd::kStopped;
                  done(std::move(*scan));
                });
@@ -190,7 +199,7 @@ class UploadCompletion : public std::enable_shared_from_this<UploadCompletion> {
   }
 
   void list_parts(Version sweep_version) {
-    scan_parts(dispatcher_, upload_, 0, parts_.back().number,
+    scan_parts(dispatcher_, upload_, 0, parts_.back().number, {},
                [self = shared_from_this(), sweep_version](const Result<PartScan>& scan) {
                  scan.ok() ? self->commit_parts(*scan, sweep_version) : self->done_(scan.status());
                });
@@ -248,17 +257,18 @@ void stat_multipart_upload(ClientContext& context, UploadRef reference, Callback
 }
 
 void list_upload_parts(ClientContext& context, UploadRef reference, uint32_t start_after_number,
-                       uint32_t limit, Callback<PartPage> done) {
+                       uint32_t limit, MemoryReserver reserve_memory, Callback<PartPage> done) {
   Status validation;
   if (limit < 1 || limit > kMaxPartCount) {
     validation = {StatusCode::kInvalidArgument,
                   fmt::format("limit {} is outside 1 to {}", limit, kMaxPartCount)};
   }
-  auto proceed = [&dispatcher = context.dispatcher, start_after_number, limit](
+  auto proceed = [&dispatcher = context.dispatcher, start_after_number, limit,
+                  reserve_memory = std::move(reserve_memory)](
                      const Upload& upload, const Record& record, const auto& callback) {
     const Result<UploadInfo> info = make_upload_info(upload, record.attributes);
     if (!info.ok()) return callback(info.status());
-    scan_parts(dispatcher, upload, start_after_number, limit,
+    scan_parts(dispatcher, upload, start_after_number, limit, reserve_memory,
                [&dispatcher, upload, info = *info, callback](const Result<PartScan>& scan) {
                  if (!scan.ok()) return callback(scan.status());
                  report_if_open<PartPage>(dispatcher, upload, make_part_page(info, *scan),

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "client/client_core.h"
 #include "client/objects/attributes.h"
 #include "client/objects/client_context.h"
 
@@ -18,7 +19,7 @@ void create_multipart_upload(ClientContext& context, std::string bucket, std::st
                              Callback<UploadInfo> done);
 void stat_multipart_upload(ClientContext& context, UploadRef reference, Callback<UploadInfo> done);
 void list_upload_parts(ClientContext& context, UploadRef reference, uint32_t start_after_number,
-                       uint32_t limit, Callback<PartPage> done);
+                       uint32_t limit, MemoryReserver reserve_memory, Callback<PartPage> done);
 void complete_multipart_upload(ClientContext& context, UploadRef reference,
                                std::vector<PartRef> parts, WriteOptions options,
                                Callback<WriteInfo> done);

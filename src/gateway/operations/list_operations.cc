@@ -4,6 +4,7 @@
 #include "gateway/operations/object_attributes.h"
 #include "gateway/operations/object_lookup.h"
 #include "gateway/operations/operations.h"
+#include "gateway/operations/scan_reservation.h"
 
 namespace picket::gateway {
 namespace {
@@ -79,23 +80,10 @@ class ListingWriter : public XmlWriter {
   bool is_url_encoded_ = false;
 };
 
-// Charges the nodes' pages, which a listing holds for as long as one group does not answer.
-class ListingReservation {
- public:
-  explicit ListingReservation(const Exchange& exchange)
-      : account_(exchange.request.bucket + "/listings"),
-        reservation_(exchange.services.shared.transfer_budget, account_) {}
-
-  MemoryReserver get_reserver() {
-    return [this](size_t byte_count) {
-      return reservation_.try_resize(byte_count <= kUnreservedBytes ? 0 : byte_count);
-    };
-  }
-
- private:
-  const std::string account_;
-  MemoryReservation reservation_;
-};
+// Listings have their own share of the budget, so that a bucket's transfers leave them some.
+std::string get_listing_account(const Exchange& exchange) {
+  return exchange.request.bucket + "/listings";
+}
 
 Task<ListPage> read_page(Exchange& exchange, std::string_view start_after) {
   const FieldList& query = exchange.request.query;
@@ -106,7 +94,7 @@ Task<ListPage> read_page(Exchange& exchange, std::string_view start_after) {
   options.delimiter = query.get_value("delimiter");
   options.limit = std::max(limit, 1U);
   Completion<Result<ListPage>> listing;
-  ListingReservation reservation(exchange);
+  ScanReservation reservation(exchange, get_listing_account(exchange));
   exchange.client.list_within_budget(exchange.request.bucket, std::move(options),
                                      reservation.get_reserver(), listing.get_callback());
   Result<ListPage> result = co_await listing;
@@ -128,7 +116,7 @@ Task<VersionPage> read_versions(Exchange& exchange) {
     throw_s3_error(kInvalidArgument, "version-id-marker needs a key-marker");
   }
   Completion<Result<VersionPage>> listing;
-  ListingReservation reservation(exchange);
+  ScanReservation reservation(exchange, get_listing_account(exchange));
   exchange.client.list_versions_within_budget(exchange.request.bucket, std::move(options),
                                               reservation.get_reserver(), listing.get_callback());
   Result<VersionPage> result = co_await listing;
@@ -238,7 +226,7 @@ Task<> list_multipart_uploads(Exchange& exchange) {
   const uint32_t limit = get_page_limit(query, "max-uploads");
   options.limit = std::max(limit, 1U);
   Completion<Result<UploadPage>> listing;
-  ListingReservation reservation(exchange);
+  ScanReservation reservation(exchange, get_listing_account(exchange));
   exchange.client.list_uploads_within_budget(exchange.request.bucket, options,
                                              reservation.get_reserver(), listing.get_callback());
   Result<UploadPage> result = co_await listing;

@@ -9,6 +9,7 @@
 #include "gateway/operations/operations.h"
 #include "gateway/operations/part_selection.h"
 #include "gateway/operations/replica_requests.h"
+#include "gateway/operations/scan_reservation.h"
 #include "gateway/protocol/tags.h"
 #include "gateway/transfer/storage.h"
 
@@ -84,10 +85,12 @@ Task<PayloadDigests> store_part(Exchange& exchange, ByteSource& source,
   co_return stored.digests;
 }
 
-Task<Result<PartPage>> read_parts(Exchange& exchange, uint32_t start_after_number, uint32_t limit) {
+// `reservation` must last as long as the page.
+Task<Result<PartPage>> read_parts(Exchange& exchange, ScanReservation& reservation,
+                                  uint32_t start_after_number, uint32_t limit) {
   Completion<Result<PartPage>> listing;
-  exchange.client.list_parts(get_upload(exchange.request), start_after_number, limit,
-                             listing.get_callback());
+  exchange.client.list_parts_within_budget(get_upload(exchange.request), start_after_number, limit,
+                                           reservation.get_reserver(), listing.get_callback());
   Result<PartPage> page = co_await listing;
   co_return page;
 }
@@ -230,7 +233,8 @@ Task<> list_parts(Exchange& exchange) {
   const uint32_t limit = get_page_limit(request.query, "max-parts");
   const auto marker = static_cast<uint32_t>(std::min<uint64_t>(
       request.query.find_number("part-number-marker").value_or(0), kMaxPartCount));
-  Result<PartPage> result = co_await read_parts(exchange, marker, std::max(limit, 1U));
+  ScanReservation reservation(exchange, request.bucket);
+  Result<PartPage> result = co_await read_parts(exchange, reservation, marker, std::max(limit, 1U));
   PartPage page = take_value(std::move(result), kNoSuchUpload);
   if (limit == 0) {
     page.parts.clear();
@@ -292,7 +296,8 @@ Task<> complete_multipart_upload(Exchange& exchange) {
   Status status;
   std::vector<PartRef> refused_parts;
   while (status.ok() || status.code() == StatusCode::kInvalidArgument) {
-    const Result<PartPage> page = co_await read_parts(exchange, 0, kMaxPartCount);
+    ScanReservation reservation(exchange, request.bucket);
+    const Result<PartPage> page = co_await read_parts(exchange, reservation, 0, kMaxPartCount);
     if (!page.ok()) {
       status = page.status();
       break;
