@@ -51,6 +51,8 @@ th { white-space: nowrap; }
 .stale #age a { color: inherit; }
 #nodes { max-height: 85vh; overflow-y: auto; }
 #nodes td { white-space: nowrap; }
+#nodes td:is(:nth-child(8), :nth-child(9), :nth-child(13)) { min-width: 17ch; }
+#nodes td:is(:nth-child(10), :nth-child(11)) { min-width: 10ch; }
 li, #unhealthy td:nth-child(n+4) { overflow-wrap: anywhere; }
 #unhealthy td:nth-child(4) { min-width: 6rem; }
 th, td:first-child { position: sticky; background: Canvas; }
@@ -146,11 +148,11 @@ std::string render_version(const std::string& version) {
   return version.empty() ? "&ndash;" : escape_html(version);
 }
 
-std::string render_age(const proto::ClusterStatus& status) {
+std::string render_age(const proto::ClusterStatus& status, std::optional<uint32_t> own_monitor_id) {
   std::string links;
   for (const proto::MonitorStatus& monitor : status.monitors()) {
     const std::string address = find_status_address(status, monitor);
-    if (address.empty()) continue;
+    if (address.empty() || monitor.id() == own_monitor_id) continue;
     links += fmt::format(R"( <a href="http://{}/">monitor&nbsp;{}</a>)", escape_html(address),
                          monitor.id());
   }
@@ -384,7 +386,8 @@ std::string render_feeds(const proto::ClusterStatus& status) {
 
 }  // namespace
 
-std::string render_status_page(const proto::ClusterStatus& status) {
+std::string render_status_page(const proto::ClusterStatus& status,
+                               std::optional<uint32_t> own_monitor_id) {
   const bool has_reports = !status.is_from_map();
   // The script relies on a fixed sequence of sections.
   const std::array sections{
@@ -401,7 +404,7 @@ std::string render_status_page(const proto::ClusterStatus& status) {
       render_feeds(status),
       render_nodes(status)};
   return fmt::format("{}{}\n<main data-age-ms=\"{}\"><section>{}</section></main></body></html>\n",
-                     kHead, render_age(status), status.age_ms(),
+                     kHead, render_age(status, own_monitor_id), status.age_ms(),
                      fmt::join(sections, "</section><section>"));
 }
 

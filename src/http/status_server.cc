@@ -50,7 +50,8 @@ class HttpStatusServer final : public StatusServer {
       return reason.empty() ? HttpResponse{200, "ok\n"} : HttpResponse{503, reason + "\n"};
     }
     if (path == "/" && sources_.get_cluster_status) {
-      return {200, render_status_page(sources_.get_cluster_status()), "text/html; charset=utf-8"};
+      return {200, render_status_page(sources_.get_cluster_status(), sources_.monitor_id),
+              "text/html; charset=utf-8"};
     }
     if (path == "/status.js" && sources_.get_cluster_status) {
       return {200, std::string(get_status_script()), "text/javascript; charset=utf-8"};

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/metrics.h"
@@ -21,6 +22,7 @@ struct StatusSources {
   // Returns why the server cannot serve requests, or an empty string if it can.
   std::function<std::string()> get_unready_reason;
   std::function<proto::ClusterStatus()> get_cluster_status;  // Monitors only.
+  std::optional<uint32_t> monitor_id;
 };
 
 class StatusServer {

@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kStatusInterval = ServerRegistry::kSampleInterval;
 constexpr Duration kElectionGrace = 1s;
+// The next leader shows the recovery's published progress until it has the nodes' reports.
+constexpr double kMaxUnpublishedProgress = 0.02;
 constexpr Duration kHandoverTimeout = 1s;
 constexpr Duration kHandoverPollInterval = 20ms;
 constexpr Duration kStopNoticeLifetime = 1s;
@@ -171,6 +173,10 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
           forwarder_, settings_, state_, *log_, *publisher_, servers_, options_.validate_setting,
           options_.find_base_value, [this](proto::ClusterStatus& status) {
             health_judge_->complete_status(get_map().feature_version, status);
+            if (std::abs(status.recovery().done_fraction() -
+                         leader_status_.recovery().done_fraction()) >= kMaxUnpublishedProgress) {
+              publish_status(status);
+            }
           }});
       leader_->store_gateways();
     }
@@ -397,9 +403,14 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       }
       return;
     }
-    leader_status_ = leader_->get_status();
-    status_time_ = runtime_.get_time();
+    publish_status(leader_->get_status());
     leader_->store_gateways();
+  }
+
+  void publish_status(const proto::ClusterStatus& status) {
+    leader_status_ = status;
+    status_time_ = runtime_.get_time();
+    proto::Envelope envelope;
     *envelope.mutable_monitor()->mutable_cluster_status() = leader_status_;
     send_to_monitors(envelope);
   }

@@ -79,7 +79,7 @@ void run_monitor(ServerConfig& config) {
     if (!monitor) return start.get_wait_reason();
     return monitor->has_leader() ? "" : "the monitors have no leader";
   };
-  process.run_loop(*loop, {collect_metrics, get_unready_reason, get_status},
+  process.run_loop(*loop, {collect_metrics, get_unready_reason, get_status, config.id},
                    [&] { monitor ? monitor->shut_down() : loop->stop(""); });
 }
 

@@ -90,7 +90,7 @@ def test_page_turns_gray_without_its_monitor_and_recovers(cluster, open_page):
     cluster.inject_fault("pause", "monitor:0")
     browser.wait_for_text("this monitor does not answer")
     assert browser.evaluate("getComputedStyle(document.querySelector('main')).filter") != "none"
-    assert browser.evaluate("[...document.links].map(link => link.host)") == addresses
+    assert browser.evaluate("[...document.links].map(link => link.host)") == addresses[1:]
 
     for index in (1, 2):
         cluster.inject_fault("kill", f"monitor:{index}")
@@ -143,7 +143,7 @@ def test_monitor_that_restarts_while_cut_off_links_to_the_others(cluster, open_p
     wait_until(lambda: "View from" in fetch_page(addresses[0], "/")[1], "the page has a link")
     browser = open_page(cluster)
     browser.wait_for_text("knows no leader")
-    assert browser.evaluate("[...document.links].map(link => link.host)") == addresses
+    assert browser.evaluate("[...document.links].map(link => link.host)") == addresses[1:]
 
 
 def test_node_table_keeps_its_headings_and_node_numbers_in_view(start_cluster, open_page):
@@ -161,6 +161,17 @@ def test_node_table_keeps_its_headings_and_node_numbers_in_view(start_cluster, o
 
     assert get_visible_text("th:last-child") == "Missing bodies"
     assert get_visible_text("tr:last-child td") == "11"
+
+
+def test_node_table_keeps_its_columns_while_the_figures_change(start_cluster, open_page):
+    browser = open_page(start_cluster(gateways=0))
+    widths = [browser.evaluate(f"""{{
+        const cells = nodes.querySelector("tr:last-child").cells;
+        cells[7].textContent = cells[8].textContent = "{latency}";
+        cells[9].textContent = cells[10].textContent = "{size}";
+        nodes.scrollWidth
+    }}""") for latency, size in [("0.12 / 1.34 ms", "1 B"), ("12.34 / 456.78 ms", "999.9 MiB")]]
+    assert widths[0] == widths[1]
 
 
 def test_failed_disk_differs_from_a_crash(cluster, open_page):

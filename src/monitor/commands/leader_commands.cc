@@ -17,6 +17,7 @@
 #include "monitor/recovery/recovered_buckets.h"
 #include "monitor/recovery/suspended_keys.h"
 #include "monitor/state_growth.h"
+#include "monitor/status/scrub_status.h"
 #include "monitor_client/command_kind.h"
 
 namespace picket {
@@ -133,7 +134,7 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
     case Command::kListEvents:
       return status_reporter_.list_events(request.list_events().limit());
     case Command::kGetScrub:
-      return status_reporter_.describe_scrub();
+      return describe_scrub(view_);
     case Command::kCheckStop:
       return status_reporter_.check_stop(request.check_stop(), get_status());
     case Command::kListAccessKeys:

@@ -37,7 +37,8 @@ void store_reason(ClusterView& view, NodeId id) {
 
 }  // namespace
 
-// A reason lasts while its cause does, so two faults do not replace each other's in every step.
+// A reason lasts while its cause does, so two faults do not replace each other's in every step. Its
+// text lasts while its signal has outliers within a factor of two of its delay.
 void HealthEvaluator::record_finding(NodeId id, Finding finding) {
   NodeObservation& node = view_.get_node(id);
   History& history = histories_[to_number(id)];
@@ -47,8 +48,16 @@ void HealthEvaluator::record_finding(NodeId id, Finding finding) {
     return;
   }
   history.cause = finding.cause;
-  node.slow_reason = std::move(finding.reason);
   node.slow_reason_time = now;
+  if (finding.signal == history.reason_signal && finding.delay <= 2 * history.reason_delay &&
+      history.reason_delay <= 2 * finding.delay) {
+    history.reason_match_time = now;
+  }
+  if (!is_new && now - history.reason_match_time < kMinReasonLifetime) return;
+  node.slow_reason = std::move(finding.reason);
+  history.reason_signal = finding.signal;
+  history.reason_delay = finding.delay;
+  history.reason_match_time = now;
   if (is_new && view_.get_map().get_node(id).slow) store_reason(view_, id);
 }
 
@@ -157,6 +166,10 @@ void HealthEvaluator::end_backoff_if_due(NodeId id) {
   if (!record.slow && now - history.confirmed_time >= kFindingLifetime) forget_finding(id);
   // An earlier leader demoted it.
   if (record.slow && !node.is_backing_off) view_.begin_backoff(id);
+  if (record.slow && node.slow_reason.empty()) {
+    node.slow_reason = view_.get_draft().get_details(id).slow_reason();
+    node.slow_reason_time = now;
+  }
   // The handover was part of this failure, which has its own backoff.
   if (!record.up && !record.slow) node.is_backing_off = history.is_tested = false;
   if (!node.is_backing_off || !view_.has_recent_report(id)) return;

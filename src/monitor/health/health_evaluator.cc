@@ -468,8 +468,10 @@ HealthEvaluator::Finding HealthEvaluator::explain_outlier(NodeId id, Signal sign
                                                           Duration limit) const {
   const Duration delay = histories_[to_number(id)].signals[signal].delay;
   const auto make_finding = [&](Cause cause, const char* description) {
-    return Finding{cause, fmt::format("{} {} ms, and the limit set by its peers is {} ms",
-                                      description, delay / 1ms, limit / 1ms)};
+    return Finding{cause,
+                   fmt::format("{} {} ms, and the limit set by its peers is {} ms", description,
+                               delay / 1ms, limit / 1ms),
+                   signal, delay};
   };
   const char* description = kSignalTypes[signal].description;
   if (signal < kBodyWait) return make_finding(Cause::kDisk, description);

@@ -52,6 +52,8 @@ class HealthEvaluator {
   struct Finding {
     Cause cause{};
     std::string reason;
+    Signal signal = kSignalCount;  // If none was measured.
+    Duration delay{};
   };
 
   struct SignalHistory {
@@ -77,6 +79,9 @@ class HealthEvaluator {
     TimePoint full_link_end_time;          // Until then, load explains the waits of its bodies.
     std::optional<TimePoint> silent_time;  // When the node was last down or not heard.
     Cause cause = Cause::kNone;            // Of NodeObservation::slow_reason.
+    Signal reason_signal = kSignalCount;   // Likewise.
+    Duration reason_delay{};               // Likewise.
+    TimePoint reason_match_time;           // When a finding last resembled that reason.
     TimePoint confirmed_time;              // When an outlier last called for its demotion.
     TimePoint repeat_window_end_time;      // Until then, a demotion repeats the previous one.
     // The first and the last outlier of its disk since its demotion, without a long gap.

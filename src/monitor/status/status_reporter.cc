@@ -17,126 +17,13 @@
 #include "monitor/recovery/suspended_keys.h"
 #include "monitor/status/feed_status.h"
 #include "monitor/status/health.h"
-#include "monitor/status/large_partitions.h"
+#include "monitor/status/node_status.h"
 
 namespace picket {
 namespace {
 
 constexpr size_t kMaxExampleCount = 3;
-constexpr size_t kMaxListedNodeCount = 20;
 constexpr double kRateTimeConstantS = 5;
-constexpr Duration kOldReasonAge = std::chrono::seconds(5);
-constexpr double kNearlyFullFraction = 0.9;
-
-// Adds "node 3 is <state>" or "nodes 3, 4 are <state>" for the nodes that match.
-template <class Predicate>
-void add_node_problem(const ClusterView& view, std::string_view state, const Predicate& matches,
-                      proto::ClusterStatus& status) {
-  std::vector<uint32_t> ids;
-  size_t count = 0;
-  for (const NodeId id : view.get_node_ids()) {
-    if (matches(id) && count++ < kMaxListedNodeCount) ids.push_back(to_number(id));
-  }
-  if (count == 1) status.add_problems(fmt::format("node {} is {}", ids.front(), state));
-  if (count > 1) {
-    status.add_problems(fmt::format("{} nodes are {}: {}{}", count, state, fmt::join(ids, ", "),
-                                    count > ids.size() ? " and more" : ""));
-  }
-}
-
-bool is_silent(const ClusterView& view, NodeId id) {
-  return view.get_time() - view.get_node(id).heard_time >= 2 * view.get_report_timeout();
-}
-
-bool has_only_silent_members(const ClusterView& view, GroupId group) {
-  return std::ranges::all_of(view.get_map().get_group(group).members,
-                             [&](Member member) { return is_silent(view, member.node); });
-}
-
-// Only a peer's report marks a node down in the map, so the last nodes to fail stay up there.
-bool is_down(const ClusterView& view, NodeId id) {
-  return !view.get_map().get_node(id).up ||
-         (is_silent(view, id) && std::ranges::all_of(view.get_node(id).groups, [&](GroupId group) {
-            return has_only_silent_members(view, group);
-          }));
-}
-
-// Replaces what the map and the node's last report say, where that is out of date.
-void add_condition(const ClusterView& view, proto::NodeStatus& node) {
-  const NodeId id{node.id()};
-  const NodeObservation& observation = view.get_node(id);
-  if (is_silent(view, id)) {
-    node.set_silence_s(
-        std::chrono::ceil<std::chrono::seconds>(view.get_time() - observation.heard_time).count());
-    if (node.up() && is_down(view, id)) {
-      node.set_up(false);
-      node.set_down_reason("neither it nor any of its peers reports to the monitor leader");
-    }
-  }
-  if (!node.up() || node.silence_s() > 0) {
-    proto::DiskReport& disk = *node.mutable_disk();
-    disk.clear_sync_count();
-    disk.clear_sync_median_us();
-    disk.clear_sync_max_us();
-    disk.clear_read_count();
-    disk.clear_read_median_us();
-    disk.clear_read_max_us();
-    if (disk.has_body()) {
-      disk.mutable_body()->clear_operation_count();
-      disk.mutable_body()->clear_median_us();
-      disk.mutable_body()->clear_max_us();
-    }
-  }
-  if (observation.slow_reason.empty()) return;
-  if (!node.slow()) node.set_slow_reason(observation.slow_reason);
-  if (const Duration age = view.get_time() - observation.slow_reason_time; age >= kOldReasonAge) {
-    node.set_slow_reason(fmt::format("it has not been slow for {} s; before that, {}",
-                                     age / std::chrono::seconds(1), node.slow_reason()));
-  }
-}
-
-void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
-  const ClusterMap& map = view.get_map();
-  const auto add = [&](std::string_view state, const auto& matches) {
-    add_node_problem(view, state, matches, status);
-  };
-  const Zones zones(map);
-  zones.add_problems(view.get_settings(), status);
-  add("down", [&](NodeId id) {
-    return is_down(view, id) && map.get_node(id).in && !zones.is_in_failed_zone(id);
-  });
-  add("down and out", [&](NodeId id) { return is_down(view, id) && !map.get_node(id).in; });
-  add("not reporting to the monitor leader",
-      [&](NodeId id) { return is_silent(view, id) && !is_down(view, id); });
-  add(view.get_settings().demote_slow_disks
-          ? "slow, but not demoted, because too many nodes already are"
-          : "slow, but not demoted, because demote_slow_disks is off",
-      [&](NodeId id) {
-        return !is_down(view, id) && !map.get_node(id).slow &&
-               !view.get_node(id).slow_reason.empty();
-      });
-  add("demoted as slow", [&](NodeId id) { return map.get_node(id).slow && map.get_node(id).in; });
-  add("out because of a slow disk",
-      [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_SLOW; });
-  add("out because of a full disk",
-      [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_FULL; });
-  add("refusing every read, with max_pending_reads unanswered ones", [&](NodeId id) {
-    return !is_down(view, id) && view.get_node(id).load.is_refusing_all_reads();
-  });
-  add("in maintenance", [&](NodeId id) { return view.is_in_maintenance(id); });
-  add(fmt::format("more than {:.0f}% full", 100 * kNearlyFullFraction), [&](NodeId id) {
-    const proto::DiskReport& disk = view.get_node(id).disk;
-    return map.get_node(id).up &&
-           static_cast<double>(disk.free_bytes()) <
-               (1 - kNearlyFullFraction) * static_cast<double>(disk.capacity_bytes());
-  });
-  add(fmt::format("more than {:.0f}% full in data_dir", 100 * kNearlyFullFraction), [&](NodeId id) {
-    const proto::BodyDiskReport& disk = view.get_node(id).disk.body();
-    return map.get_node(id).up &&
-           static_cast<double>(disk.data_free_bytes()) <
-               (1 - kNearlyFullFraction) * static_cast<double>(disk.data_capacity_bytes());
-  });
-}
 
 std::string_view describe_phase(proto::GroupPhase phase) {
   switch (phase) {
@@ -161,15 +48,6 @@ bool is_uncounted(const ClusterView& view, GroupId group, Member member) {
 
 bool holds_replica(const GroupRecord& record, Member member) {
   return contains_member(record.members, member) || contains_member(list_holders(record), member);
-}
-
-// A node that is out stays a member until its moves end.
-bool is_group_member(const ClusterView& view, NodeId id) {
-  const Member member{id, view.get_map().get_node(id).incarnation};
-  return std::ranges::any_of(view.get_node(id).groups, [&](GroupId group) {
-    const GroupRecord& record = view.get_map().get_group(group);
-    return contains_member(record.members, member) || contains_member(record.next_members, member);
-  });
 }
 
 // Returns why no two of `nodes`, which are at least two, could commit a write. Empty if two could.
@@ -360,23 +238,6 @@ std::string StatusReporter::explain_group(GroupId group) const {
   return fmt::to_string(fmt::join(causes, "; "));
 }
 
-void StatusReporter::add_nodes(proto::ClusterStatus& status) const {
-  for (proto::NodeStatus& node : *status.mutable_nodes()) {
-    const NodeObservation& observation = view_.get_node(NodeId{node.id()});
-    node.set_primary_count(observation.primary_count);
-    node.set_replica_count(observation.groups.size());
-    *node.mutable_disk() = observation.disk;
-    node.set_missing_body_count(observation.missing_body_count);
-    node.set_kept_copy_count(count_kept_copies(view_, NodeId{node.id()}) +
-                             count_kept_fragment_groups(view_, NodeId{node.id()}));
-    add_condition(view_, node);
-    node.set_is_listing_copies(node.up() && !has_listed_ranges(view_, NodeId{node.id()}));
-  }
-  for (const uint32_t node : list_absent_nodes(view_)) status.add_absent_nodes(node);
-  add_node_problems(view_, status);
-  add_large_partition_problem(view_, status);
-}
-
 void StatusReporter::add_groups(proto::ClusterStatus& status) const {
   proto::GroupCounts& counts = *status.mutable_groups();
   proto::RecoveryStatus& recovery = *status.mutable_recovery();
@@ -446,7 +307,7 @@ void StatusReporter::add_recovery(proto::ClusterStatus& status) {
   proto::RecoveryStatus& recovery = *status.mutable_recovery();
   uint32_t uncounted_group_count = recovery.waiting_move_count();
   std::vector<double> objects_per_replica;
-  recovery.set_is_partial(!planner_.has_targets());
+  recovery.set_is_partial(!planner_.has_targets() || !planner_.is_plan_current());
   for (const proto::NodeStatus& node : status.nodes()) {
     if (!node.up()) continue;
     if (!view_.get_node(NodeId{node.id()}).has_reported) recovery.set_is_partial(true);
@@ -484,7 +345,7 @@ proto::ClusterStatus StatusReporter::make_status() {
         std::ranges::count_if(status.nodes(), &proto::NodeStatus::up),
         view_.get_settings().initial_node_count));
   }
-  add_nodes(status);
+  add_nodes(view_, status);
   add_groups(status);
   add_separation(status);
   add_loss_problems(view_, status);
@@ -517,54 +378,6 @@ CommandResult StatusReporter::describe_group(uint32_t group_number) const {
     for (const NodeId node : planner_.get_target(group).nodes) {
       if (node != kNoNode) details.add_target_nodes(to_number(node));
     }
-  }
-  return result;
-}
-
-CommandResult StatusReporter::describe_scrub() const {
-  proto::AdminResult result;
-  proto::ScrubStatus& scrub = *result.mutable_scrub();
-  scrub.set_scrub_id(view_.get_map().scrub_id);
-  const GroupLayout layout = view_.get_map().get_layout();
-  double skipped_size = layout.initial_count;
-  const std::vector<uint32_t> range_counts = count_held_ranges(view_);
-  for (const NodeId id : view_.get_node_ids()) {
-    const NodeRecord& record = view_.get_map().get_node(id);
-    const proto::ScrubReport& report = view_.get_node(id).scrub;
-    const bool is_finished =
-        view_.get_node(id).has_reported && report.scrub_id() >= scrub.scrub_id();
-    if (!is_finished && (!record.up || to_number(record.boot_id) >= scrub.scrub_id())) {
-      if (record.in || is_group_member(view_, id) || range_counts[to_number(id)] > 0) {
-        scrub.set_skipped_node_count(scrub.skipped_node_count() + 1);
-      }
-      continue;
-    }
-    scrub.set_node_count(scrub.node_count() + 1);
-    if (!is_finished) continue;
-    scrub.set_finished_node_count(scrub.finished_node_count() + 1);
-    skipped_size -= report.has_compared_range_size() ? report.compared_range_size()
-                                                     : report.compared_group_count();
-    scrub.set_object_count(scrub.object_count() + report.object_count());
-    scrub.set_mismatch_count(scrub.mismatch_count() + report.mismatch_count());
-    scrub.set_repaired_count(scrub.repaired_count() + report.repaired_count());
-  }
-  scrub.set_finished(scrub.finished_node_count() == scrub.node_count());
-  if (scrub.finished() && skipped_size > 0) {
-    // During a doubling, the groups are taken to have the mean size.
-    scrub.set_skipped_group_count(
-        static_cast<uint32_t>(std::ceil(std::min<double>(skipped_size, layout.initial_count) *
-                                        layout.count_live_groups() / layout.initial_count)));
-  }
-  // A primary compares only the replicas that exist.
-  const auto lacks_replica = [&](const GroupRecord& record) {
-    return std::cmp_less(
-        std::ranges::count_if(record.members,
-                              [&](Member member) { return !view_.get_map().is_retired(member); }),
-        kReplicaCount);
-  };
-  if (scrub.finished()) {
-    scrub.set_skipped_group_count(std::max<uint32_t>(
-        scrub.skipped_group_count(), std::ranges::count_if(view_.get_map().groups, lacks_replica)));
   }
   return result;
 }

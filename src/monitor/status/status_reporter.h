@@ -24,7 +24,6 @@ class StatusReporter {
   // Leaves `monitors`, `monitor_leader` and `health` to the caller.
   [[nodiscard]] proto::ClusterStatus make_status();
   [[nodiscard]] CommandResult describe_group(uint32_t group) const;
-  [[nodiscard]] CommandResult describe_scrub() const;
   [[nodiscard]] CommandResult list_events(uint32_t limit) const;
   [[nodiscard]] CommandResult check_stop(const proto::NodeSelector& selector,
                                          const proto::ClusterStatus& status) const;
@@ -37,7 +36,6 @@ class StatusReporter {
   [[nodiscard]] bool is_blocked(GroupId group) const;
   [[nodiscard]] std::string explain_member(GroupId group, Member member) const;
   [[nodiscard]] std::string explain_group(GroupId group) const;
-  void add_nodes(proto::ClusterStatus& status) const;
   void add_groups(proto::ClusterStatus& status) const;
   void add_separation(proto::ClusterStatus& status) const;
   void add_recovery(proto::ClusterStatus& status);

@@ -39,6 +39,44 @@ TEST_F(NodeCondition, ReasonFollowsTheCurrentCause) {
   EXPECT_THAT(get_node_status().slow_reason(), testing::StartsWith("its link"));
 }
 
+TEST_F(NodeCondition, NewLeaderReportsThatTheCauseHasEnded) {
+  start_nodes({{"flap_backoff_ms", "60000"}});
+  get_network().set_link_conditions(p->get_host(), {.delay = 100ms});
+  run_for(6s);
+  get_network().heal();
+  MonitorServer* leader = cluster->find_leader();
+  leader->kill();
+  leader->start();
+  run_for(12s);
+  ASSERT_TRUE(get_node_status().slow());
+  EXPECT_THAT(get_node_status().slow_reason(), testing::StartsWith("it has not been slow for"));
+}
+
+TEST_F(NodeCondition, ReasonFollowsTheCurrentSignal) {
+  start_nodes();
+  put_objects("key", 200);
+  start_load();
+  const auto conditions = p->get_disk().conditions;
+  p->get_disk().conditions.write_latency = {300ms, 300ms};
+  run_for(10s);
+  EXPECT_THAT(get_node_status().slow_reason(), HasSubstr("sync"));
+  p->get_disk().conditions = conditions;
+  p->get_disk().conditions.read_latency = {300ms, 300ms};
+  run_for(10s);
+  EXPECT_THAT(get_node_status().slow_reason(), testing::ContainsRegex("^its .* read took"));
+  p->get_disk().conditions = conditions;
+}
+
+TEST_F(NodeCondition, ReasonFollowsTheCurrentDelay) {
+  start_nodes();
+  get_network().set_link_conditions(p->get_host(), {.delay = 40ms});
+  run_for(6s);
+  EXPECT_THAT(get_node_status().slow_reason(), testing::ContainsRegex("^its link .* by 4. ms"));
+  get_network().set_link_conditions(p->get_host(), {.delay = 200ms});
+  run_for(15s);
+  EXPECT_THAT(get_node_status().slow_reason(), testing::ContainsRegex("^its link .* by 20. ms"));
+}
+
 TEST_F(NodeCondition, StallsAreNotBlamedOnTheLink) {
   start_nodes();
   for (int index = 0; index < 60; ++index) {
