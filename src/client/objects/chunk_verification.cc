@@ -22,6 +22,8 @@ class ChunkVerifier : public std::enable_shared_from_this<ChunkVerifier> {
         prefix_(make_upload_prefix(upload.bucket, upload.id)),
         extents_(std::move(extents)),
         start_epoch_(start_epoch),
+        may_have_ended_(may_be_lost(upload.make_record_key()) &&
+                        !PICKET_WEAKENED("commit_trusts_revived_upload")),
         done_(std::move(done)) {}
 
   void start_lookups() {
@@ -34,7 +36,7 @@ class ChunkVerifier : public std::enable_shared_from_this<ChunkVerifier> {
         continue;
       }
       std::string key = make_chunk_key(prefix_, extent.writer_id(), chunk_index_++);
-      if (may_be_lost(key)) start_lookup(std::move(key));
+      if (may_have_ended_ || may_be_lost(key)) start_lookup(std::move(key));
     }
     if (pending_count_ == 0) done_(failure_);
   }
@@ -71,7 +73,8 @@ class ChunkVerifier : public std::enable_shared_from_this<ChunkVerifier> {
   Dispatcher& dispatcher_;
   const std::string prefix_;
   const std::vector<proto::Extent> extents_;
-  const Epoch start_epoch_;  // No chunk was written before it.
+  const Epoch start_epoch_;    // No chunk was written before it.
+  const bool may_have_ended_;  // A loss may have undone its end, after its chunks were reclaimed.
   const StatusCallback done_;
   size_t extent_index_ = 0;
   uint64_t chunk_index_ = 0;

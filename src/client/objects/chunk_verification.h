@@ -1,5 +1,6 @@
 // A chunk that was acknowledged is gone if an operator has since accepted a loss of its group. So
-// the commit of an upload that was open at a loss first looks up its chunks in those groups.
+// the commit of an upload that was open at a loss first looks up its chunks in those groups. If
+// the upload's own group had a loss, it looks up all of them.
 #pragma once
 
 #include "client/objects/upload.h"

@@ -88,5 +88,37 @@ TEST_F(LostCommitTest, DetectsAReclaimerThatIgnoresTheLoss) {
   EXPECT_EQ(count_internal_records(), 0);
 }
 
+// Most groups have no loss, so the map does not show that they lack the uploads' chunks.
+class LostAbortTest : public ClusterTest {
+ protected:
+  LostAbortTest() : ClusterTest({.node_racks = {0, 1, 2, 3, 4, 5, 6, 7, 8}, .group_count = 16}) {}
+
+  size_t count_unreadable_completions() {
+    std::vector<std::pair<UploadRef, PartRef>> uploads;
+    for (int index = 0; index < 8; ++index) {
+      const UploadRef upload = *calls->create_upload("key");
+      uploads.emplace_back(upload, *calls->put_part(upload, 1, make_body(kChunkBytes, 1)));
+    }
+    sim::lose_writes(cluster, cluster.find_group("key"), [&] {
+      for (const auto& [upload, part] : uploads) EXPECT_TRUE(calls->abort(upload).ok());
+      wait_for_reclaim();
+    });
+    EXPECT_EQ(calls->list_uploads()->uploads.size(), uploads.size());
+    return std::ranges::count_if(uploads, [&](const auto& upload) {
+      // A chunk whose delete was lost too has returned.
+      return calls->complete(upload.first, {upload.second}).ok() && !calls->get("key").ok();
+    });
+  }
+};
+
+TEST_F(LostAbortTest, RevivedUploadDoesNotCompleteWithoutItsChunks) {
+  EXPECT_EQ(count_unreadable_completions(), 0);
+}
+
+TEST_F(LostAbortTest, DetectsACommitThatTrustsARevivedUpload) {
+  test_hooks.weakened_rule = "commit_trusts_revived_upload";
+  EXPECT_GT(count_unreadable_completions(), 0);
+}
+
 }  // namespace
 }  // namespace picket
