@@ -105,21 +105,21 @@ def minio(clients, tmp_path):
         yield server
 
 
+def create_minio_replication(pair, minio, *options):
+    pair.cluster.run("destination", "add", "west", minio.gateway.endpoint, "--bucket", "photos",
+                     "--access-key", minio.gateway.access_key, "--secret-file", "-",
+                     input=minio.gateway.secret_key.encode())
+    pair.cluster.run("replication", "create", "photos", "west/photos", *options)
+    pair.run_script(read_block("Fail over", 0))
+
+
 def test_manual_fails_over_to_minio_and_returns(east, minio, tmp_path):
     pair = BackupPair(east, minio.gateway, "photos", tmp_path)
     pair.remote = minio.gateway.create_boto_client(request_checksum_calculation="when_required")
     pair.remote.create_bucket(Bucket="photos")
     pair.remote.put_bucket_versioning(Bucket="photos",
                                       VersioningConfiguration={"Status": "Enabled"})
-
-    def create_replication(*options):
-        east.run("destination", "add", "west", minio.gateway.endpoint, "--bucket", "photos",
-                 "--access-key", minio.gateway.access_key, "--secret-file", "-",
-                 input=minio.gateway.secret_key.encode())
-        east.run("replication", "create", "photos", "west/photos", *options)
-        pair.run_script(read_block("Fail over", 0))
-
-    create_replication()
+    create_minio_replication(pair, minio)
     minio.kill()
     write_and_fail(east)
     # A new secret revokes the replication's key.
@@ -142,8 +142,25 @@ def test_manual_fails_over_to_minio_and_returns(east, minio, tmp_path):
                           Tagging="&".join(f"{tag['Key']}={tag['Value']}" for tag in tags))
     pair.run_script(read_block(OTHER_STORE_TITLE, 1))
     east.put("photos/back", b"3")
-    create_replication("--overwrite")
+    create_minio_replication(pair, minio, "--overwrite")
     for s3 in (pair.s3, remote):
         assert read_bodies(s3) == EXPECTED_BODIES | {"back": b"3"}
         assert s3.get_object_tagging(Bucket="photos", Key="tagged")["TagSet"] == RETAIN_TAGS
     assert "conflict" in list_noncurrent_keys(pair.s3)
+
+
+def test_return_from_minio_keeps_encoded_metadata(east, minio, tmp_path):
+    pair = BackupPair(east, minio.gateway, "photos", tmp_path)
+    pair.remote.create_bucket(Bucket="photos")
+    for key, metadata in {"caption": {"caption": "Zürich", "plain": "1"}, "capital": {"Owner": ""},
+                          "type": {":content-type": "image/é", ":expires": "0"},
+                          "dropped": {"x-amz-unencrypted-content-length": "5"},
+                          "nested": {"picket-metadata": "AAFhAAFi"}}.items():
+        pair.put_native_object(key, metadata)
+    expected = pair.read_objects()
+    create_minio_replication(pair, minio)
+    pair.remote.put_object(Bucket="photos", Key="new", Metadata={"picket-metadata": "no Base64"})
+    pair.run_script(read_block(OTHER_STORE_TITLE, 1))
+    assert list_noncurrent_keys(pair.s3) == []
+    assert {key: value for key, value in pair.read_objects().items() if key != "new"} == expected
+    assert east.run_json("stat", "photos/new")["metadata"]["picket-metadata"] == "no Base64"

@@ -5,6 +5,7 @@ strings with one character for each byte.
 """
 
 import base64
+import contextlib
 import io
 import re
 
@@ -13,6 +14,10 @@ from .remote import Fields, Response
 USER_PREFIX = "x-amz-meta-"
 NATIVE_HEADER = "x-amz-picket-metadata"
 VERSION_HEADER = "x-amz-picket-version"
+# At another store, a replication encodes the entries that no standard header carries in the first
+# of these. If the store changes a standard header, the second has every entry.
+ENCODED_ENTRIES_NAME, ALL_ENTRIES_NAME = "picket-metadata", "picket-all-metadata"
+DEFAULT_CONTENT_TYPES = ("binary/octet-stream", "application/octet-stream")
 READ_HEADERS = {"x-picket-metadata-mode": "native"}
 CONTENT_HEADERS = ("cache-control", "content-disposition", "content-encoding", "content-language",
                    "content-type", "expires")
@@ -21,14 +26,33 @@ MAX_S3_BYTES, MAX_S3_ENTRY_COUNT = 7 << 10, 250
 MAX_HEADER_BYTES = 12000
 
 
+def encode_entries(entries: Fields) -> str:
+    return base64.b64encode(b"".join(len(text).to_bytes(2, "big") + text.encode("latin-1")
+                                     for entry in entries.items() for text in entry)).decode()
+
+
+def decode_entries(text: str) -> Fields:
+    stream = io.BytesIO(base64.b64decode(text))
+    strings = []
+    while length := stream.read(2):
+        strings.append(stream.read(int.from_bytes(length, "big")).decode("latin-1"))
+    return dict(zip(strings[::2], strings[1::2]))
+
+
+def take_replicated_entries(metadata: Fields, name: str) -> Fields:
+    """Removes and decodes the entry `name`, unless it is not in a replication's encoding."""
+    with contextlib.suppress(KeyError, ValueError):
+        entries = decode_entries(metadata[name])
+        if entries and encode_entries(entries) == metadata[name]:
+            del metadata[name]
+            return entries
+    return {}
+
+
 def parse_metadata(response: Response) -> Fields:
-    metadata: Fields = {}
     if VERSION_HEADER in response.headers:
-        stream = io.BytesIO(base64.b64decode(response.headers.get(NATIVE_HEADER, "")))
-        strings = []
-        while length := stream.read(2):
-            strings.append(stream.read(int.from_bytes(length, "big")).decode("latin-1"))
-        return dict(zip(strings[::2], strings[1::2]))
+        return decode_entries(response.headers.get(NATIVE_HEADER, ""))
+    metadata: Fields = {}
     for header, value in response.fields:
         if header.lower() in CONTENT_HEADERS:
             name = f":{header.lower()}"
@@ -38,7 +62,12 @@ def parse_metadata(response: Response) -> Fields:
         else:
             continue
         metadata[name] = f"{metadata[name]},{value}" if name in metadata else value
-    return metadata
+    encoded_entries = take_replicated_entries(metadata, ENCODED_ENTRIES_NAME)
+    all_entries = take_replicated_entries(metadata, ALL_ENTRIES_NAME)
+    has_default_type = metadata.get(":content-type") in DEFAULT_CONTENT_TYPES
+    if has_default_type and ":content-type" in encoded_entries:
+        del metadata[":content-type"]
+    return encoded_entries | metadata | all_entries
 
 
 def is_s3_entry(name: str, value: str) -> bool:
@@ -70,9 +99,6 @@ def encode_headers(metadata: Fields, s3_entries: Fields) -> Fields:
     """Puts `s3_entries` in standard headers, and the rest of `metadata` in NATIVE_HEADER."""
     headers = {name[1:] if name.startswith(":") else USER_PREFIX + name: value
                for name, value in s3_entries.items()}
-    encoded = b"".join(len(text).to_bytes(2, "big") + text.encode("latin-1")
-                       for entry in metadata.items() if entry[0] not in s3_entries
-                       for text in entry)
-    if encoded:
-        headers[NATIVE_HEADER] = base64.b64encode(encoded).decode()
+    if entries := {name: value for name, value in metadata.items() if name not in s3_entries}:
+        headers[NATIVE_HEADER] = encode_entries(entries)
     return headers

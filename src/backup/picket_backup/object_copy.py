@@ -5,11 +5,9 @@ from xml.sax.saxutils import escape
 
 from .errors import CopyError, TransientError, run_with_retries
 from .location import Location, ObjectInfo
-from .metadata import MAX_HEADER_BYTES, count_header_bytes, format_metadata
+from .metadata import DEFAULT_CONTENT_TYPES, MAX_HEADER_BYTES, count_header_bytes, format_metadata
 from .remote import Fields
 from .transfer import ObjectReader, compute_digest, open_download, put_bytes, upload_object
-
-DEFAULT_CONTENT_TYPES = ("binary/octet-stream", "application/octet-stream")
 
 
 def check_omissions(info: ObjectInfo) -> None:
