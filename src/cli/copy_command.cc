@@ -361,7 +361,7 @@ void CopyReader::add_cluster_objects(BucketId bucket) {
 
 void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) {
   const proto::Attributes attributes = get_or_throw(decode_attributes(record.attributes()));
-  const ObjectInfo info = decode_object_info(record);
+  ObjectInfo info = decode_object_info(record);
   const bool is_current = is_current_object(record);
   const BucketId bucket = get_bucket_id(record.key());
   const bool has_lost_chunk =
@@ -378,7 +378,10 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
                             record.version_state().tag_sequence()};
   const bool is_tagged = is_in_copy && !may_have_lost_put && tag_version > info.version &&
                          may_be_lost(get_group(record), tag_version);
-  if (is_tagged) is_lost = is_known_lost(get_group(record), tag_version);
+  if (is_tagged) {
+    is_lost = is_known_lost(get_group(record), tag_version);
+    info.version_id = format_version_id(info.version);  // "null" could name a newer object.
+  }
   const bool is_unknown = !is_lost && (may_have_lost_put || is_tagged);
   if (arguments_.all && !is_lost && !is_unknown) return;
   // Keys may be any bytes, and a version is unique only within its group.

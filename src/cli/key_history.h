@@ -13,6 +13,10 @@ namespace picket {
 inline constexpr const char* kSupersededCondition = "superseded";
 // Since the lost write, the cluster has only changed the tags of an earlier object.
 inline constexpr const char* kRetaggedCondition = "retagged";
+// Since the lost put, a marker or a promotion has replaced an earlier object. A lifecycle rule or a
+// user may have meant only that object.
+inline constexpr const char* kMarkedCondition = "marked";
+inline constexpr const char* kPromotedCondition = "promoted";
 
 std::string format_version_condition(Version version);
 
@@ -23,7 +27,7 @@ class KeyHistory {
   // Whether the cluster has changed the key of the copy's `record` after `version`.
   [[nodiscard]] bool has_later_change(const proto::ObjectRecord& record, Version version) const;
   // Returns the option that lets `picket put` or `picket delete` repeat the write of `record`,
-  // one of the two constants above, or "-" for a marker of a key that has no object.
+  // one of the constants above, or "-" for a marker of a key that has no object.
   [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record) const;
 
  private:
@@ -32,6 +36,7 @@ class KeyHistory {
     Version move_version;
     Version change_version;
     bool is_current_object = false;
+    bool is_delete_marker = false;
   };
 
   std::multimap<std::string, Row> rows_;  // By their key in KeySpace::kObject.

@@ -137,6 +137,44 @@ def test_later_tags_of_an_earlier_object_supersede_no_lost_upload(accident):
     assert accident.repeat_writes(rows) == {"photos/noncurrent": 0}
 
 
+def test_later_marker_or_promotion_supersedes_no_lost_upload(accident):
+    cluster, keys = accident.cluster, ("marked", "promoted")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    for key in ("promoted", *keys):
+        cluster.put(f"photos/{key}", b"old")
+    previous_id = cluster.run_json("stat", "photos/promoted")["version_id"]
+    with accident.lose_writes():
+        for key in keys:
+            cluster.put(f"photos/{key}", b"lost")
+    cluster.run("delete", "photos/marked")
+    cluster.run("delete", "photos/promoted", "--version-id", previous_id)
+    rows = [row for row in accident.save_copy() if row["LOST"] == "yes"]
+    assert {row["PATH"]: row["CONDITION"] for row in rows} == {f"photos/{key}": key for key in keys}
+    promoted_version = cluster.run_json("stat", "photos/promoted")["version"]
+    conditions = {"marked": "--if-absent", "promoted": f"--if-version={promoted_version}"}
+    accident.repeat_writes([row | {"CONDITION": conditions[row["CONDITION"]]} for row in rows])
+    assert [cluster.get(f"photos/{key}") for key in keys] == [b"lost"] * 2
+
+
+def test_lost_tags_reach_no_newer_upload(accident):
+    cluster, keys = accident.cluster, ("replaced", "unchanged")
+    gateway = Gateway.from_cluster(cluster)
+    tags = b"<Tagging><TagSet><Tag><Key>trash</Key><Value>1</Value></Tag></TagSet></Tagging>"
+    for key in keys:
+        cluster.put(f"photos/{key}", b"old")
+    with accident.lose_writes():
+        for key in keys:
+            send_request(gateway, "PUT", f"/photos/{key}?tagging", tags)
+    rows = sorted(accident.save_copy(), key=lambda row: row["PATH"])
+    cluster.put("photos/replaced", b"new")
+    cluster.wait_until_active()
+    targets = [f"/{row['PATH']}?tagging&versionId={row['ID']}" for row in rows
+               if row["STATE"] == "tagged"]
+    assert [gateway.send_request("PUT", target, tags).status for target in targets] == [404, 200]
+    assert [cluster.run_json("stat", f"photos/{key}")["tags"] for key in keys] == [
+        {}, {"trash": "1"}]
+
+
 def test_lost_destruction_of_null_versions_is_repeated(accident):
     cluster = accident.cluster
     for key in ("purged", "replaced", "uploaded-again"):

@@ -1,4 +1,5 @@
 // The calls on an object's tags.
+#include "client/records/version_id.h"
 #include "gateway/auth/authorization.h"
 #include "gateway/operations/document_calls.h"
 #include "gateway/operations/object_lookup.h"
@@ -18,7 +19,8 @@ Task<VersionCondition> authorize_tagging(Exchange& exchange, const ObjectTarget&
   exchange.client.stat(target.bucket, target.key, lookup.get_callback());
   const Result<ObjectInfo> info = co_await lookup;
   if (info.status().code() != StatusCode::kNotFound) check_status(info.status());
-  if (!info.ok() || info->version_id != target.version_id) {
+  if (!info.ok() || (info->version_id != target.version_id &&
+                     format_version_id(info->version) != target.version_id)) {
     refuse_version(exchange, target, kPurgeRight);
   }
   co_return VersionCondition{.change_version = info->change_version};

@@ -1,0 +1,9 @@
+# `read-copy` called a lost upload superseded, although nobody had written its key
+
+- **Found by:** A model tester, who followed the manual.
+- **How it showed:** After a loss, a lifecycle rule expired the older version that had become current again. Or the operator removed a version that `check-chunks` had listed, which promoted an older one.
+  The listing said `superseded`, for which the manual says to do nothing, and the last step erased the copy.
+- **Cause:** Every later row and every later move counted as a user's write.
+- **Fix:** Only a later object supersedes a lost put. A later marker gives `marked`, and a later promotion `promoted`, and the manual has a step for each.
+- **Limit:** The operator decides those. A marker's row does not say whether a rule wrote it, and a promotion may be a user's own rollback. Repeating the put by default would undo those.
+- **Test:** `test_later_marker_or_promotion_supersedes_no_lost_upload`.
