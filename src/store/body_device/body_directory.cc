@@ -11,6 +11,7 @@ namespace picket {
 namespace {
 
 constexpr size_t kMaxMarksPerBatch = 16384;
+constexpr size_t kMaxBodiesPerScan = size_t{1} << 22;  // 64 MiB
 // One in each tick, so about 5 s, as for the errors of the index.
 constexpr uint32_t kMaxFailedProbeCount = 10;
 
@@ -104,6 +105,8 @@ Status BodyDirectory::load(std::optional<NodeId> node, const disk_format::Boot& 
                         state.boot().node(), is_other_cluster ? " of another cluster" : "",
                         to_number(node_))};
   }
+  has_copied_files_ = std::ranges::count(*files, kBodyStateFileName, &FileInfo::name) == 0 &&
+                      !PICKET_WEAKENED("store_trust_copied_files");
   const auto data_file = std::ranges::find_if(*files, [](const FileInfo& file) {
     return file.name.starts_with("segment-") || file.name.starts_with("store-");
   });
@@ -208,19 +211,25 @@ bool BodyDirectory::may_lack_body(BodyLocation location, uint64_t size) const {
          (has_other_token_ || pool_.find_readable(location, size) == nullptr);
 }
 
-// A file from a data directory had its full length from the start, so only its content shows
-// whether it was copied before its last write.
-Result<bool> BodyDirectory::are_last_bodies_intact() {
-  struct Body {
-    uint32_t offset = 0;
-    uint32_t size = 0;
-    uint64_t checksum = 0;
-  };
-  std::map<uint64_t, Body> last_bodies;
+Result<BodyDirectory::FileBodies> BodyDirectory::list_moved_bodies(uint64_t first_id) {
+  FileBodies files;
+  uint64_t end_id = UINT64_MAX;
+  size_t body_count = 0;
   const auto add_body = [&](BodyLocation location, const auto& body) {
-    if (!is_extent_segment(location.segment)) return;
-    Body& last = last_bodies[location.segment];
-    if (location.offset > last.offset) last = {location.offset, body.size(), body.checksum()};
+    const uint64_t id = location.segment;
+    if (!is_extent_segment(id) || id < first_id || id >= end_id) return;
+    std::vector<StoredBody>& bodies = files[id];
+    const StoredBody stored{location.offset, body.size(), body.checksum()};
+    if (has_copied_files_ || bodies.empty()) {
+      bodies.push_back(stored);
+      ++body_count;
+    } else if (stored.offset > bodies.front().offset) {
+      bodies.front() = stored;
+    }
+    if (body_count <= kMaxBodiesPerScan || files.size() == 1) return;
+    const auto last = files.extract(std::prev(files.end()));
+    end_id = last.key();
+    body_count -= last.mapped().size();
   };
   groups_.visit_unapplied_puts([&](GroupId, const proto::ObjectRecord& object,
                                    BodyLocation location) { add_body(location, object); });
@@ -232,21 +241,37 @@ Result<bool> BodyDirectory::are_last_bodies_intact() {
                                           return true;
                                         });
   if (!status.ok()) return status;
-  return std::ranges::all_of(last_bodies | std::views::reverse, [this](const auto& item) {
-    const auto& [id, body] = item;
+  return files;
+}
+
+// A file from a data directory had its full length from the start, so only its content shows
+// whether its copy is complete. Of a file that has stayed in place, only the last body is read.
+Result<bool> BodyDirectory::are_moved_bodies_intact() {
+  const auto is_intact = [this](uint64_t id, const StoredBody& body) {
     const Segment* segment = pool_.find_readable({id, body.offset}, body.size);
     if (segment == nullptr) return false;
     const Result<Buffer> bytes =
         context_.body_queue->get_disk().read_blocking(segment->file_name, body.offset, body.size);
     return bytes.ok() && is_body_intact(bytes->view(), body.size, body.checksum);
-  });
+  };
+  for (uint64_t first_id = 0;;) {
+    Result<FileBodies> files = list_moved_bodies(first_id);
+    if (!files.ok()) return files.status();
+    if (files->empty()) return true;
+    log(LogLevel::kInfo, "verifying {} files that were moved to body_dir", files->size());
+    for (auto& [id, bodies] : *files) {
+      std::ranges::sort(bodies, {}, &StoredBody::offset);
+      if (!std::ranges::all_of(bodies, std::bind_front(is_intact, id))) return false;
+    }
+    first_id = files->rbegin()->first + 1;
+  }
 }
 
 Status BodyDirectory::mark_lost_bodies() {
   const uint64_t token = state_file_.get_state().body_token();
   const disk_format::Checkpoint& checkpoint = groups_.get_checkpoint();
   if (token == 0 && !has_other_token_ && !PICKET_WEAKENED("store_trust_moved_files")) {
-    const Result<bool> are_intact = are_last_bodies_intact();
+    const Result<bool> are_intact = are_moved_bodies_intact();
     if (!are_intact.ok()) return are_intact.status();
     has_other_token_ = !*are_intact;
   }

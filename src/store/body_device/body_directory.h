@@ -60,7 +60,16 @@ class BodyDirectory {
   SegmentFiles& get_files() { return files_; }
 
  private:
-  Result<bool> are_last_bodies_intact();
+  struct StoredBody {
+    uint32_t offset = 0;
+    uint32_t size = 0;
+    uint64_t checksum = 0;
+  };
+  using FileBodies = std::map<uint64_t, std::vector<StoredBody>>;  // By file id.
+
+  // Returns the bodies to verify in the next few files, from `first_id` on.
+  Result<FileBodies> list_moved_bodies(uint64_t first_id);
+  Result<bool> are_moved_bodies_intact();
   Status mark_rows(uint64_t& marked_count);
   void probe_device();
   void write_state(std::function<void(bool)> done);
@@ -75,6 +84,8 @@ class BodyDirectory {
   std::set<uint64_t> used_ids_;  // Of the files that the start has matched, and of adopted ones.
   NodeId node_{};
   bool has_other_token_ = false;  // Or has none, and is an older copy of moved files.
+  // It has no state file, not even the empty one that a move gives a directory that stays in place.
+  bool has_copied_files_ = false;
   bool is_writing_state_ = false;
   bool is_probing_ = false;
   uint32_t failed_probe_count_ = 0;  // Consecutive ones.

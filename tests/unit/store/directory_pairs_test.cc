@@ -296,10 +296,10 @@ class DirectoryPairs : public testing::TestWithParam<Origin>, protected NodeHist
       (variants["zeroed"] = bodies.body_files)["body-state"] = {.size = 2 * kDiskBlockBytes};
       for (const auto& [variant, body_files] : variants) {
         for (const DirectoryState& data : states) {
-          // Without a token on either side, a hole before the last body of a file leaves no
-          // evidence.
+          // Of files that pass for having stayed in place, only the last bodies are read.
           const bool lacks_evidence = is_move(GetParam()) && !data.has_body_token &&
-                                      bodies.has_body_token && variant != "intact";
+                                      bodies.has_body_token && variant != "intact" &&
+                                      variant != "absent";
           const std::string violation = check_pair(
               data, body_files, lacks_evidence ? Detection::kByScrub : Detection::kAtStart);
           if (violation.empty()) continue;
@@ -351,6 +351,22 @@ TEST_P(MovedFiles, AnOlderCopyCountsAsCompleteIfItsContentIsTrusted) {
   EXPECT_EQ(check_pair(state, old_files, Detection::kAtStart), "");
   test_hooks.weakened_rule = "store_trust_moved_files";
   EXPECT_THAT(check_pair(state, old_files, Detection::kAtStart), HasSubstr("count as missing"));
+}
+
+TEST_F(IndexedFiles, GapAnywhereInACopyCountsAsMissingAtTheStart) {
+  const DirectoryState state = run_origin(Origin::kMove);
+  const auto check_gaps = [&] {
+    std::string violations;
+    for (const Buffer& body : live_bodies | std::views::values) {
+      sim::DiskImage files = state.body_files;
+      for (const auto& [name, index] : find_body(files, body)) files.at(name).blocks.at(index) = {};
+      violations += check_pair(state, files, Detection::kAtStart);
+    }
+    return violations;
+  };
+  EXPECT_EQ(check_gaps(), "");
+  test_hooks.weakened_rule = "store_trust_copied_files";
+  EXPECT_THAT(check_gaps(), HasSubstr("count as missing"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Origins, MovedFiles,
