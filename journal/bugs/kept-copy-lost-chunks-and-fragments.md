@@ -19,17 +19,24 @@ Ending the wait without that command was rejected: the monitors cannot know whet
 
 **Cause.** Kept fragments are in no list, so no round repairs or counts them.
 
-**Fix.** `ok-to-stop` refuses a node with kept fragments of a group unless K+1 others that keep running have them too.
+**First fix.** `ok-to-stop` refuses a node with kept fragments of a group unless K+1 others that keep running have them too. M+1 disk failures still destroyed them, however far apart.
 
-**Limit.** They are still not repaired, so M+1 disk failures destroy them, however far apart. A repair was considered and not built. The size and checksums of a body are only in its row, which is on the absent disk,
-so it needs a second kind of list, from the holders' marks. The health warns for as long as a node keeps fragments.
+**Repair.** The size and checksums of such a body are only in its row, which is on the absent disk. So from feature version 6, each round of a group with a loss also asks the holders and
+former holders for their kept fragments. It computes what a holder lacks from K others, and stores that with the highest of their marks. Without the mark, the next agreed list would erase it.
 
-A second look, by reading only, found no way without a change of the protocol, so this is still not attempted. A fix exists, and needs three things:
+- No wrong body can result. A fragment's id includes the checksum of its bytes, and `read-copy` asks for the checksums in the row. The result must also reproduce every checksum that a source has listed.
+- A holder that lacks a repairable kept fragment is incomplete. That one rule makes the scheduler, the status and `ok-to-stop` wait for the repair.
+- A set keeps its holders while it has kept fragments, and the code cannot change, because only the holders of the map's code are repaired.
 
-- A request that lists a holder's kept fragments with their marks. An emptied holder has no row that says what it lacks.
-- A store that carries the mark. Otherwise the next list marks the fragment with a base after the loss, and an agreed list erases it (E4, E5).
-- A decode without the row's checksums (E1). With exactly K fragments nothing can verify it, so it would rely on each fragment's own checksum.
+| Option | Result |
+| --- | --- |
+| One mark for a whole range | Rejected. With two losses, a discard for the later one would release the earlier one's repaired fragments. |
+| Copy a former holder's fragment instead of decoding | Not built. It saves reads only until the discard. |
+| No guard against a concurrent discard | Failed. Holders learn of a discard at different times, and the repair refilled the first from the others. A holder now refuses kept fragments for 10 s after a discard. |
 
-The rows of those bodies are on one absent disk, so even repaired fragments leave the objects one failure from their loss.
+**Cost.** One more request to each holder in each round of a group that has ever had a loss. A former holder keeps its kept fragments, so they are stored twice until the discard.
 
-**Tests.** `LostCommitTest`, `LifecycleLossTest`, and `KeptFragments.SurviveEveryDiskReplacementThatOkToStopApproves`. `KeptFragments.KnownIssueAreRepairedAfterEachDiskFailure` is an expected failure for the limit.
+**Limit.** The rows of those bodies are on one absent disk, so the objects are still one failure from their loss. Kept fragments of a code that was replaced before the loss are not repaired.
+
+**Tests.** `LostCommitTest`, `LifecycleLossTest`, and `KeptFragments.SurviveEveryDiskReplacementThatOkToStopApproves`. The other `KeptFragments` scenarios cover the repair.
+In every seed, `FragmentChecker` compares each repaired fragment with the original.

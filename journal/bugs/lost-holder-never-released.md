@@ -1,9 +1,7 @@
-# Open: converting back never releases a lost holder
+# Converting back never released a lost holder
 
 - **Found by:** A model tester of release 0.5.0.
-- **How it shows:** One of exactly K+M nodes was lost, and all bodies were converted back. `node remove` and every `node drain` were still
-  refused.
-- **Cause:** `are_holders_complete` needs an answer from every holder, even without coded rows. So no round completes, and the sets keep
-  their holders.
-- **Possible fix, not tried:** Let a scan without coded or pending rows complete the round.
-- **Expected failure:** `PlacementChange.KnownIssueConvertingBackReleasesALostHolder`.
+- **How it showed:** One of exactly K+M nodes was declared lost, and the bodies were converted back. `node remove` and `node drain` stayed refused.
+- **Cause:** A set loses its holders only after a complete round, which needed an answer from every holder. No node could replace the lost one.
+- **Fix:** While coding is off, a retired holder does not keep the round of a group without coded or pending rows from being complete. The list must still be agreed.
+- **Test:** `PlacementChange.ConvertingBackReleasesALostHolder`.

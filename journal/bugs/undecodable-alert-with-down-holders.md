@@ -1,7 +1,8 @@
-# Open: `PicketBodiesUndecodable` does not fire while more than M holders are down
+# `PicketBodiesUndecodable` did not fire while more than M holders were down
 
 - **Found by:** A model tester of release 0.5.0.
-- **How it shows:** Every coded read failed, but after 50 s the count of undecodable bodies was 0, and the health was `warning`.
+- **How it showed:** Every coded read failed, but after 50 s the count of undecodable bodies was 0.
 - **Cause:** A round counts only the bodies whose repair it has tried, and that needs an answering holder.
-- **Possible fix, not tried:** Count a group's coded bodies while fewer than K holders can supply them.
-- **Expected failure:** `DamageStatus.KnownIssueBodiesCountAsUndecodableWhileTooManyHoldersAreDown`.
+- **Fix:** The monitors count all coded bodies of a group while fewer than K indexes have a holder or a former holder that is up.
+  Counting complete holders was rejected: holders that each lack another fragment can still supply every body.
+- **Test:** `DamageStatus.BodiesCountAsUndecodableWhileTooManyHoldersAreDown`.

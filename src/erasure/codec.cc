@@ -92,9 +92,7 @@ Result<std::vector<Buffer>> Codec::encode_body(const Buffer& body, uint64_t body
   return fragments;
 }
 
-Result<Buffer> Codec::decode_body(std::span<const Buffer> fragments, uint32_t body_size,
-                                  uint64_t body_checksum) const {
-  const size_t fragment_size = get_fragment_size(code_, body_size);
+Result<Buffer> Codec::decode_data(std::span<const Buffer> fragments, size_t fragment_size) const {
   std::vector<uint32_t> input_indexes;
   std::vector<Buffer> inputs;
   for (uint32_t index = 0; index < std::min<size_t>(fragments.size(), code_.count_fragments());
@@ -122,11 +120,26 @@ Result<Buffer> Codec::decode_body(std::span<const Buffer> fragments, uint32_t bo
     absent_data.push_back(target);
   }
   if (!absent_data.empty()) multiply_fragments(coefficients, inputs, absent_data);
-  if (output.buffer.view().find_first_not_of('\0', body_size) != std::string_view::npos &&
+  return output.buffer;
+}
+
+Result<Buffer> Codec::decode_body(std::span<const Buffer> fragments, uint32_t body_size,
+                                  uint64_t body_checksum) const {
+  const Result<Buffer> data = decode_data(fragments, get_fragment_size(code_, body_size));
+  if (!data.ok()) return data.status();
+  if (data->view().find_first_not_of('\0', body_size) != std::string_view::npos &&
       !PICKET_WEAKENED("codec_skips_checksum")) {
     return Status(StatusCode::kCorruption, "the padding of the decoded body is not zero");
   }
-  return check_bytes(output.buffer.slice(0, body_size), body_checksum, "decoded body");
+  return check_bytes(data->slice(0, body_size), body_checksum, "decoded body");
+}
+
+// A body has the same fragments with its padding as without it.
+Result<std::vector<Buffer>> Codec::restore_fragments(std::span<const Buffer> fragments,
+                                                     size_t fragment_size) const {
+  const Result<Buffer> data = decode_data(fragments, fragment_size);
+  if (!data.ok()) return data.status();
+  return encode_body(*data, compute_checksum(data->view()));
 }
 
 Result<Buffer> Codec::compute_fragment(const Buffer& body, uint32_t index,

@@ -41,8 +41,15 @@ class Codec {
   // Returns one fragment of `body`. Fails with kCorruption unless it has `fragment_checksum`.
   [[nodiscard]] Result<Buffer> compute_fragment(const Buffer& body, uint32_t index,
                                                 uint64_t fragment_checksum) const;
+  // For a body whose row is unknown. Returns all fragments from those in `fragments`, which is as
+  // for decode_body(). The caller must compare the result with the checksums that it knows.
+  [[nodiscard]] Result<std::vector<Buffer>> restore_fragments(std::span<const Buffer> fragments,
+                                                              size_t fragment_size) const;
 
  private:
+  // Returns the concatenation of the data fragments, unverified.
+  [[nodiscard]] Result<Buffer> decode_data(std::span<const Buffer> fragments,
+                                           size_t fragment_size) const;
   [[nodiscard]] std::vector<Buffer> slice_body(const Buffer& body) const;
   [[nodiscard]] std::vector<Buffer> compute_parity(std::span<const Buffer> data,
                                                    uint32_t first_index, uint32_t count) const;

@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -32,6 +33,9 @@ struct FragmentId {
 
   auto operator<=>(const FragmentId&) const = default;
 };
+
+// E5: the kept fragments of one range, by their marks.
+using KeptList = std::map<Version, std::vector<FragmentId>>;
 
 // Both require a record with a Coding. The first returns an invalid code unless that is well
 // formed.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "map/fragment_sets.h"
 #include "store/fragment_store.h"
 
 namespace picket {
@@ -23,6 +24,15 @@ int64_t get_wall_time_ms(Runtime& runtime) {
 bool is_related(GroupLayout layout, GroupId first, GroupId second) {
   return is_fragment_group(first) || is_fragment_group(second) ? first == second
                                                                : layout.overlaps(first, second);
+}
+
+// Whether a former holder that is up supplies the fragments of `table` in `set` to `self`.
+bool is_moving_to(const ClusterMap& map, SetId set, FragmentTableId table, Member self) {
+  const SetRecord& record = map.get_set(set);
+  return find_holder(map, record, table) == self &&
+         std::ranges::any_of(record.former_holders, [&](const FormerHolder& former) {
+           return former.table == table && is_member_up(map, former.member);
+         });
 }
 
 }  // namespace
@@ -105,6 +115,7 @@ void Scrubber::start_scrub() {
   is_periodic_ = requested_id_ == current_.scrub_id();
   current_.Clear();
   compared_groups_.clear();
+  unmoved_counts_.reset();
   current_.set_scrub_id(requested_id_);
   for (const GroupId id :
        is_periodic_ ? list_primary_groups(context_.map.epoch) : requested_groups_) {
@@ -276,14 +287,48 @@ void Scrubber::count_comparison(GroupId id, const Comparison& comparison) {
   if (!comparison.has_verdict) compared_groups_.push_back(id);
 }
 
+// A fragment that has yet to arrive is no damage. The scrub of its former holder verifies it.
+void Scrubber::count_unmoved_fragments() {
+  unmoved_counts_.emplace();
+  const ClusterMap& map = context_.map;
+  if (map.sets.empty()) return;
+  FragmentStore& store = context_.store.get_fragments();
+  for (const FragmentTableId table : store.get_tables() | std::views::keys) {
+    const GroupId id = get_store_group(table);
+    const auto is_moving = [&](SetId set) { return is_moving_to(map, set, table, context_.self); };
+    const auto damaged = damaged_counts_.find(id);
+    if (damaged == damaged_counts_.end() || damaged->second != 0 ||
+        std::ranges::none_of(map.get_set_ids(), is_moving)) {
+      continue;
+    }
+    for (const SetId set : map.get_set_ids()) {
+      ++pending_scan_count_;
+      const auto on_counted = [this, id,
+                               is_set_moving = is_moving(set)](Result<FragmentCounts> counts) {
+        --pending_scan_count_;
+        (*unmoved_counts_)[id] += counts.ok() ? counts->count + counts->marked_count -
+                                                    (is_set_moving ? counts->absent_count : 0)
+                                              : 1;
+      };
+      const std::vector<GroupId> groups = list_set_groups(map, set);
+      const HashRange range{map.get_layout().get_range(groups.front()).first,
+                            map.get_layout().get_range(groups.back()).last};
+      store.count_missing_fragments(table, range, on_counted);
+    }
+  }
+}
+
 // A body that stays missing is an unrepaired mismatch, even if this scrub did not find its damage.
 void Scrubber::poll_repairs() {
   const bool is_overdue = context_.runtime.get_time() >= repair_deadline_;
   if (!groups_.get_splitter().is_idle() && !is_overdue) return;
+  if (is_overdue && !unmoved_counts_) count_unmoved_fragments();
+  if (pending_scan_count_ != 0) return;
   const GroupLayout layout = context_.map.get_layout();
   for (auto position = damaged_counts_.begin(); position != damaged_counts_.end();) {
     const auto [id, damaged_count] = *position;
     uint64_t missing_count = is_fragment_group(id) ? context_.store.get_missing_body_count(id) : 0;
+    if (unmoved_counts_ && unmoved_counts_->contains(id)) missing_count = unmoved_counts_->at(id);
     for (const GroupId live_id : layout.list_live_descendants(id)) {
       if (groups_.find_group(live_id) == nullptr) continue;
       missing_count += context_.store.get_missing_body_count(live_id);

@@ -61,6 +61,8 @@ class Scrubber {
   void add_result(const proto::Comparison& reply);
   void count_comparison(GroupId id, const Comparison& comparison);
   void poll_repairs();
+  // Fills `unmoved_counts_`.
+  void count_unmoved_fragments();
   // `age` is the time since the last scrub ended.
   void restart_schedule(Duration age);
 
@@ -82,6 +84,9 @@ class Scrubber {
   std::map<GroupId, Comparison> comparisons_;
   // For each verified group that may still lack bodies: how many this scrub found damaged.
   std::map<GroupId, uint64_t> damaged_counts_;
+  // For each fragment table that a former holder is filling: the other fragments that it lacks.
+  std::optional<std::map<GroupId, uint64_t>> unmoved_counts_;
+  size_t pending_scan_count_ = 0;
   proto::ScrubReport current_;
   uint64_t known_missing_count_ = 0;  // The mismatches of `current_` that are no new damage.
   proto::ScrubReport finished_;

@@ -56,6 +56,8 @@ struct FragmentMerge {
 struct FragmentCounts {
   uint64_t count = 0;
   uint64_t bytes = 0;
+  uint64_t absent_count = 0;  // Of `count`: the rows without a location.
+  uint64_t marked_count = 0;  // The other fields omit the rows with a mark.
 };
 
 struct FragmentMergeResult {
@@ -63,6 +65,7 @@ struct FragmentMergeResult {
   uint64_t stored_bytes = 0;
   uint64_t kept_count = 0;
   Version kept_base;
+  uint64_t damaged_marked_count = 0;  // Of the unlisted rows that remain.
 };
 
 class FragmentStore {
@@ -78,9 +81,9 @@ class FragmentStore {
   virtual void write_base(FragmentTableId table, GroupId group,
                           const std::optional<FragmentBase>& base) = 0;
 
-  // The caller has verified `bytes`.
+  // The caller has verified `bytes`. `mark` also replaces that of an existing row, if it has one.
   virtual void write_fragment(FragmentTableId table, const FragmentId& fragment, Buffer bytes,
-                              std::function<void()> done) = 0;
+                              std::optional<Version> mark, std::function<void()> done) = 0;
   // The result is verified. Fails with kNotFound if the fragment is absent or unreadable.
   // `on_body_delay` is as in Store::read_range().
   virtual void read_fragment(FragmentTableId table, const FragmentId& fragment, BodyRange range,
@@ -89,9 +92,12 @@ class FragmentStore {
   // Works in steps, each of which is atomic. A failure stops the node.
   virtual void merge_list(FragmentTableId table, FragmentMerge merge,
                           std::function<void(FragmentMergeResult)> done) = 0;
-  // Of the rows without a mark. It reads nothing if the whole table lacks no fragment.
+  // It reads nothing if the whole table lacks no fragment.
   virtual void count_missing_fragments(FragmentTableId table, HashRange range,
                                        Store::Done<FragmentCounts> done) = 0;
+  // The rows that have a mark, and a fragment that is not known to be damaged.
+  virtual void list_marked_fragments(FragmentTableId table, HashRange range,
+                                     Store::Done<KeptList> done) = 0;
   // False while the store still looks for the rows whose segment is gone.
   [[nodiscard]] virtual bool are_missing_fragments_known() const = 0;
   // Calls `done` when all earlier changes are durable.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "base/numbers.h"
 #include "base/test_hooks.h"
 #include "map/set_codec.h"
 #include "monitor/erasure/former_holders.h"
@@ -86,17 +87,42 @@ void add_missing_fragments(const ClusterView& view, GroupId group, IndexSet comp
   }
 }
 
+// Whether fewer than k indexes have a holder or a former holder that is up.
+bool lacks_running_holders(const ClusterView& view, const SetRecord& set) {
+  const ErasureCode code = view.get_map().erasure_code;
+  IndexSet indexes;
+  for (size_t index = 0; index < set.holders.size(); ++index) {
+    indexes[index] = view.is_available(set.holders[index]);
+  }
+  for (const FormerHolder& former : set.former_holders) {
+    if (former.table.code == code && view.is_available(former.member)) {
+      indexes.set(former.table.index);
+    }
+  }
+  return !set.holders.empty() && indexes.count() < code.data_count;
+}
+
+// A primary counts only the bodies that it has tried to repair, for a holder that is up.
+uint64_t count_undecodable_bodies(const ClusterView& view, const SetRecord& set,
+                                  const proto::CodingReport& report) {
+  const uint64_t coded_count = subtract_saturating(report.coded_count(), report.other_code_count());
+  return coded_count > report.unavailable_count() && lacks_running_holders(view, set)
+             ? coded_count
+             : report.unavailable_count();
+}
+
 void add_group(const ClusterView& view, GroupId group, const SetRecord& set,
                IndexSet source_indexes, proto::ErasureStatus& erasure, GroupTallies& tallies) {
   const proto::CodingReport& report = get_last_coding(view, group);
   erasure.set_coded_count(erasure.coded_count() + report.coded_count());
   erasure.set_coded_bytes(erasure.coded_bytes() + report.coded_bytes());
-  erasure.set_undecodable_count(erasure.undecodable_count() + report.unavailable_count());
+  const uint64_t undecodable_count = count_undecodable_bodies(view, set, report);
+  erasure.set_undecodable_count(erasure.undecodable_count() + undecodable_count);
   uint64_t backlog_bytes = report.pending_bytes();
   if (view.get_map().erasure_mode == ErasureMode::kCoding) backlog_bytes += report.backlog_bytes();
   if (view.get_map().erasure_mode == ErasureMode::kReplicas) backlog_bytes += report.coded_bytes();
   erasure.set_backlog_bytes(erasure.backlog_bytes() + backlog_bytes);
-  if (report.unavailable_count() != 0) tallies.undecodable.add_group(group);
+  if (undecodable_count != 0) tallies.undecodable.add_group(group);
   if (report.lacks_space()) tallies.full.add_group(group);
   if (has_all_fragments(view, group)) return;
   if (find_current_coding(view, group) == nullptr || Epoch{report.set_epoch()} != set.epoch) {
@@ -194,22 +220,25 @@ bool keeps_running(const ClusterView& view, NodeId node, std::span<const NodeId>
          view.has_recent_report(node) && !view.has_hung_disk(node);
 }
 
-// E5: no round repairs kept fragments, so each holder whose disk is replaced leaves one fewer.
+// E5: a holder that is being repaired has only some of them.
 std::string explain_kept_fragment_stop(const ClusterView& view, GroupId group,
                                        std::span<const NodeId> nodes, size_t required_count) {
-  const auto keeps_fragments = [&](NodeId node) {
-    const HolderObservation* holder = view.get_fragments().find_holder(node);
-    return holder != nullptr && view.get_map().get_node(node).up &&
-           holder->kept_bases.contains(group) && !holder->discarded_bases.contains(group);
+  const auto is_stopped = [&](Member member, bool /*is_holder*/) {
+    return std::ranges::binary_search(nodes, member.node) && view.is_available(member);
   };
-  if (view.get_map().get_group(group).losses.empty() ||
-      std::ranges::none_of(nodes, keeps_fragments) ||
+  if (get_kept_indexes(view, group, is_stopped).none() ||
       PICKET_WEAKENED("stop_ignores_kept_fragments")) {
     return {};
   }
-  const size_t remaining_count = std::ranges::count_if(
-      view.get_fragments().get_holders() | std::views::keys,
-      [&](NodeId node) { return keeps_fragments(node) && keeps_running(view, node, nodes); });
+  const auto remains = [&](bool expects_holder) {
+    return [&, expects_holder](Member member, bool is_holder) {
+      return is_holder == expects_holder && keeps_running(view, member.node, nodes);
+    };
+  };
+  const size_t remaining_count =
+      ((get_kept_indexes(view, group, remains(true)) & get_complete_indexes(view, group)) |
+       get_kept_indexes(view, group, remains(false)))
+          .count();
   if (remaining_count >= required_count) return {};
   return fmt::format(
       "would have {} holders of the fragments that it keeps after a loss, and needs {}: save the "

@@ -64,7 +64,16 @@ Status check_choice(const ClusterView& view, ErasureChoice choice) {
   if (choice.mode != ErasureMode::kCoding) return {};
   if (map.groups.empty()) return {StatusCode::kConditionFailed, "there are no groups yet"};
   if (Status status = FragmentDomains(view).check_code(choice.code); !status.ok()) return status;
-  return map.sets.empty() || choice.code == map.erasure_code ? Status() : check_no_coded_rows(view);
+  if (map.sets.empty() || choice.code == map.erasure_code) return {};
+  // Only the fragments of the map's code are repaired.
+  if (std::ranges::any_of(map.get_set_ids(),
+                          std::bind_front(has_kept_fragments, std::cref(view)))) {
+    return {StatusCode::kConditionFailed,
+            fmt::format("nodes keep fragments with the code {} after a loss: first save the writes "
+                        "with `picket read-copy`, and run `picket discard-copies`",
+                        format_erasure_code(map.erasure_code))};
+  }
+  return check_no_coded_rows(view);
 }
 
 }  // namespace

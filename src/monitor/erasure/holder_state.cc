@@ -48,7 +48,9 @@ IndexSet match_holder_boots(const ClusterView& view, const SetRecord& set,
 }
 
 bool has_all_fragments(const ClusterView& view, GroupId group) {
-  return !may_have_fragments(view, group) ||
+  // A group without rows may lack kept fragments.
+  return (!may_have_fragments(view, group) &&
+          get_last_coding(view, group).missing_fragment_count() == 0) ||
          (get_complete_indexes(view, group).count() ==
               view.get_map().erasure_code.count_fragments() &&
           get_last_coding(view, group).unavailable_count() == 0);
@@ -61,12 +63,42 @@ bool has_completed_rounds(const ClusterView& view, SetId set) {
     // The holder may know of a damaged fragment before the primary does.
     const RangeObservation* range = view.get_fragments().find_range(map, record.holders[index].node,
                                                                     set, {map.erasure_code, index});
-    if (range != nullptr && range->missing_count != 0) return false;
+    if (range != nullptr && range->missing_count != 0 && !map.is_retired(record.holders[index]))
+      return false;
   }
   return std::ranges::all_of(list_set_groups(map, set), [&](GroupId group) {
     const proto::CodingReport* report = find_current_coding(view, group);
     return report != nullptr && Epoch{report->completed_map_epoch()} >= record.epoch &&
            has_all_fragments(view, group);
+  });
+}
+
+IndexSet get_kept_indexes(const ClusterView& view, GroupId group,
+                          const std::function<bool(Member, bool is_holder)>& is_counted) {
+  IndexSet indexes;
+  const ClusterMap& map = view.get_map();
+  if (map.get_group(group).losses.empty()) return indexes;
+  const auto add_source = [&](Member member, uint32_t index, bool is_holder) {
+    const HolderObservation* holder = view.get_fragments().find_holder(member.node);
+    if (holder != nullptr && holder->kept_bases.contains(group) &&
+        !holder->discarded_bases.contains(group) && !map.is_retired(member) &&
+        is_counted(member, is_holder)) {
+      indexes.set(index);
+    }
+  };
+  const SetRecord& set = *find_set(map, group);
+  for (uint32_t index = 0; index < set.holders.size(); ++index) {
+    add_source(set.holders[index], index, true);
+  }
+  for (const FormerHolder& former : set.former_holders) {
+    if (former.table.code == map.erasure_code) add_source(former.member, former.table.index, false);
+  }
+  return indexes;
+}
+
+bool has_kept_fragments(const ClusterView& view, SetId set) {
+  return std::ranges::any_of(list_set_groups(view.get_map(), set), [&](GroupId group) {
+    return get_kept_indexes(view, group, [](Member, bool) { return true; }).any();
   });
 }
 

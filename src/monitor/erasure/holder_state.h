@@ -3,6 +3,7 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 
 #include "map/fragment_sets.h"
 #include "monitor/cluster_view.h"
@@ -32,6 +33,12 @@ bool has_all_fragments(const ClusterView& view, GroupId group);
 // E6: whether each group of `set` has completed a round in its current interval and set, and still
 // has all of its fragments.
 bool has_completed_rounds(const ClusterView& view, SetId set);
+// E5: the indexes of the map's code whose holder or former holder has reported kept fragments of
+// `group` that are not discarded, and satisfies `is_counted`.
+IndexSet get_kept_indexes(const ClusterView& view, GroupId group,
+                          const std::function<bool(Member, bool is_holder)>& is_counted);
+// Whether any node has such fragments of a group of `set`.
+bool has_kept_fragments(const ClusterView& view, SetId set);
 // E11: whether the members of `group`, or k + 1 holders, have all of its bodies.
 bool can_spare_full_copies(const ClusterView& view, GroupId group);
 

@@ -32,6 +32,8 @@ void HolderState::record_answer(const Result<HolderAnswer>& answer, Version base
              PICKET_WEAKENED("trust_holder_with_old_list");
   missing_count = state.missing_count();
   missing_bytes = state.missing_bytes();
+  needs_kept_list |= state.damaged_marked_count() > damaged_marked_count;
+  damaged_marked_count = state.damaged_marked_count();
   available_bytes = subtract_saturating(state.available_bytes(), state.reserved_bytes());
   // Such a holder needs deleted fragments erased soon.
   is_full = static_cast<double>(state.available_bytes()) <
@@ -109,8 +111,8 @@ proto::CodingReport GroupCoding::make_report(const ClusterMap& map) const {
     const bool is_known =
         holder.has_current_answer(map) && holder.has_list && totals.other_code_count() == 0;
     report.add_holder_boot_ids(is_known && holder.is_complete(map) ? to_number(holder.boot_id) : 0);
-    missing_count +=
-        is_known ? holder.missing_count : totals.coded_count() + totals.pending_count();
+    missing_count += is_known ? holder.missing_count + holder.missing_kept_count
+                              : totals.coded_count() + totals.pending_count();
     missing_bytes += is_known ? holder.missing_bytes
                               : (totals.coded_bytes() + totals.pending_bytes()) /
                                     holder.address.table.code.data_count;

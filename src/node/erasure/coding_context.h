@@ -43,6 +43,10 @@ struct HolderState {
   bool has_list = false;  // It had merged the last list.
   uint64_t missing_count = 0;
   uint64_t missing_bytes = 0;
+  // E5: the kept fragments that it lacks, of the bodies that have enough others for a repair.
+  uint64_t missing_kept_count = 0;
+  bool needs_kept_list = false;  // That count may be too low.
+  uint64_t damaged_marked_count = 0;
   uint64_t available_bytes = 0;  // For the fragments of bodies that are not coded yet.
   bool is_full = false;
   TimePoint poll_time;  // Of the next query.
@@ -52,9 +56,10 @@ struct HolderState {
   [[nodiscard]] bool has_current_answer(const ClusterMap& map) const {
     return is_member_up(map, member) && boot_id == map.get_node(member.node).boot_id;
   }
-  // E7: its running process has the last list, and every fragment of it.
+  // E7: its running process has the last list, every fragment of it, and the kept ones.
   [[nodiscard]] bool is_complete(const ClusterMap& map) const {
-    return has_current_answer(map) && has_list && missing_count == 0;
+    return has_current_answer(map) && has_list && missing_count == 0 && missing_kept_count == 0 &&
+           !needs_kept_list;
   }
   [[nodiscard]] bool needs_repair(const ClusterMap& map) const {
     return has_current_answer(map) && !is_complete(map);
@@ -89,15 +94,24 @@ struct GroupCoding {
   bool is_agreed = false;         // E4: the last list was, and no row has become replicated since.
   bool converts_back = false;     // E8: some rows are to become replicated.
 
+  // E5: the results of the last listing of kept fragments.
+  bool may_have_kept_fragments = false;
+  bool needs_kept_list = false;  // A source has not answered, or has come up since.
+
   // A set that has not been placed has no holders.
   [[nodiscard]] bool are_holders_complete(const ClusterMap& map) const {
     if (holders.empty()) return totals.coded_count() + totals.pending_count() == 0;
-    return std::ranges::all_of(holders,
-                               [&](const HolderState& holder) { return holder.is_complete(map); });
+    // A lost holder may have no replacement, and a group without rows needs none.
+    const bool has_rows = totals.coded_count() + totals.pending_count() != 0;
+    return std::ranges::all_of(holders, [&](const HolderState& holder) {
+      return holder.is_complete(map) || (!has_rows && map.erasure_mode != ErasureMode::kCoding &&
+                                         map.is_retired(holder.member));
+    });
   }
   [[nodiscard]] bool needs_repair(const ClusterMap& map) const {
-    return std::ranges::any_of(holders,
-                               [&](const HolderState& holder) { return holder.needs_repair(map); });
+    return needs_kept_list || std::ranges::any_of(holders, [&](const HolderState& holder) {
+             return holder.needs_repair(map);
+           });
   }
   // E2: the holders are complete, and satisfy E10.
   [[nodiscard]] bool can_code(const ClusterMap& map) const;

@@ -112,11 +112,14 @@ void CodingRound::send_lists(const std::vector<Buffer>& lists) {
         state_.holders[index].address, {state_.group, base_, is_agreed_, lists[index]},
         lifetime_.guard_callback(std::bind_front(&CodingRound::on_merge, this, index)));
   }
-  if (lists.empty()) repair_fragments();
+  if (lists.empty()) list_kept_fragments();
 }
 
 void CodingRound::on_merge(uint32_t index, const Result<HolderAnswer>& answer) {
-  state_.holders[index].record_answer(answer, base_);
+  HolderState& holder = state_.holders[index];
+  holder.needs_kept_list |=
+      !holder.is_complete(map_) && may_repair_kept_fragments(map_, state_.group);
+  holder.record_answer(answer, base_);
   has_every_answer_ &= answer.ok();
   if (answer.ok()) {
     for (const FragmentId& fragment : answer->missing_fragments) {
@@ -126,15 +129,31 @@ void CodingRound::on_merge(uint32_t index, const Result<HolderAnswer>& answer) {
       }
     }
   }
-  if (--pending_request_count_ == 0) repair_fragments();
+  if (--pending_request_count_ == 0) list_kept_fragments();
+}
+
+void CodingRound::list_kept_fragments() {
+  if (may_repair_kept_fragments(map_, state_.group)) {
+    kept_repair_.emplace(context_, state_, scanned_.rows, [this] { repair_fragments(); });
+    return;
+  }
+  state_.needs_kept_list = false;
+  for (HolderState& holder : state_.holders) holder.needs_kept_list = false;
+  repair_fragments();
 }
 
 void CodingRound::repair_fragments() {
   state_.is_listed = state_.has_report = true;
-  if (missing_.empty() || kind_ == RoundKind::kListing) return finish_listing();
+  const bool has_kept_tasks = kept_repair_ && kept_repair_->has_tasks();
+  if ((missing_.empty() && !has_kept_tasks) || kind_ == RoundKind::kListing)
+    return finish_listing();
   enter_phase(Phase::kRepairing);
   context_.groups.on_report_change();
-  repair_.emplace(context_, state_, scanned_.rows, missing_, [this] { query_holders(); });
+  repair_.emplace(context_, state_, scanned_.rows, missing_, [this] { repair_kept_fragments(); });
+}
+
+void CodingRound::repair_kept_fragments() {
+  kept_repair_ ? kept_repair_->store_fragments([this] { query_holders(); }) : query_holders();
 }
 
 // E2: a stored fragment counts only once an answer of its holder includes it. The other holders
@@ -193,7 +212,8 @@ void CodingRound::list_undecodable_bodies() {
 void CodingRound::finish_listing() {
   enter_phase(Phase::kEncoding);
   const size_t unavailable_count = repair_ ? repair_->get_unavailable_rows().size() : 0;
-  has_repaired_ = repair_ && repair_->get_stored_count() != 0;
+  has_repaired_ = (repair_ && repair_->get_stored_count() != 0) ||
+                  (kept_repair_ && kept_repair_->get_stored_count() != 0);
   if (repair_ || missing_.empty()) state_.totals.set_unavailable_count(unavailable_count);
   list_undecodable_bodies();
   if (unavailable_count != 0 && PICKET_WEAKENED("ignore_undecodable_body")) {

@@ -2,7 +2,7 @@
 // changes, so all that it learns is about one log and one list of holders.
 //
 // 1. It logs a scrub point, scans the index there, and waits for the other members' scans (E4).
-// 2. It sends each holder its list, and learns which fragments are missing.
+// 2. It sends each holder its list, and learns which fragments are missing, kept ones too (E5).
 // 3. Unless it is only a listing round, it sends those, and asks again.
 // 4. It ends the pending state of the listed rows: they become coded (E2) or replicated (E8).
 // 5. If it is a converting round, it encodes bodies or converts them back. The next round lists the
@@ -20,6 +20,7 @@
 #include "node/erasure/change_logger.h"
 #include "node/erasure/coding_scan.h"
 #include "node/erasure/fragment_repair.h"
+#include "node/erasure/kept_fragment_repair.h"
 
 namespace picket {
 
@@ -66,7 +67,9 @@ class CodingRound {
   void make_lists();
   void send_lists(const std::vector<Buffer>& lists);
   void on_merge(uint32_t index, const Result<HolderAnswer>& answer);
+  void list_kept_fragments();
   void repair_fragments();
+  void repair_kept_fragments();
   void query_holders();
   void send_former_lists();
   void list_undecodable_bodies();
@@ -104,6 +107,7 @@ class CodingRound {
   ChangeLogger changes_{context_, state_};
   std::optional<CodingScan> scan_;
   std::optional<FragmentRepair> repair_;
+  std::optional<KeptFragmentRepair> kept_repair_;
   std::optional<BodyEncoder> encoder_;
   Lifetime lifetime_;
 };

@@ -43,6 +43,7 @@ void CodingScheduler::on_map() {
     if (source_count > std::exchange(group.source_count, source_count)) {
       group.retry_time = runtime_.get_time();
       group.retry_delay = {};
+      group.state.needs_kept_list |= group.state.may_have_kept_fragments;
     }
   }
 }

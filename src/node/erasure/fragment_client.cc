@@ -24,13 +24,33 @@ auto make_answer_handler(FragmentClient::Done<HolderAnswer> done) {
   };
 }
 
+Result<KeptList> decode_kept_list(const proto::FragmentReply& reply, std::string_view body) {
+  const Status malformed(StatusCode::kUnavailable, "the holder's reply is malformed");
+  const auto has_invalid_size = [](const FragmentId& fragment) {
+    return fragment.size == 0 || fragment.size > kMaxBodyBytes;
+  };
+  KeptList list;
+  for (const proto::FragmentMark& mark : reply.marks()) {
+    const size_t size = mark.fragment_count() * kEncodedFragmentIdBytes;
+    if (size > body.size()) return malformed;
+    std::optional<std::vector<FragmentId>> fragments = decode_fragment_list(body.substr(0, size));
+    if (!fragments || std::ranges::any_of(*fragments, has_invalid_size)) return malformed;
+    list[get_version(mark)] = std::move(*fragments);
+    body.remove_prefix(size);
+  }
+  if (!body.empty()) return malformed;
+  return list;
+}
+
 }  // namespace
 
 void FragmentClient::store_fragment(FragmentAddress holder, const FragmentId& fragment,
-                                    Buffer bytes, std::function<void(Status)> done) {
+                                    Buffer bytes, std::function<void(Status)> done,
+                                    std::optional<Version> mark) {
   proto::Envelope envelope;
-  encode_fragment_id(fragment,
-                     *envelope.mutable_fragment_request()->mutable_store()->mutable_fragment());
+  proto::FragmentRequest::Store& request = *envelope.mutable_fragment_request()->mutable_store();
+  encode_fragment_id(fragment, *request.mutable_fragment());
+  if (mark) set_version(*request.mutable_mark(), *mark);
   send_request(holder, envelope, bytes, Lane::kBackground, kFragmentTimeout,
                [done = std::move(done)](const Status& status, const proto::FragmentReply& /*reply*/,
                                         const Buffer& /*body*/) { done(status); });
@@ -79,6 +99,16 @@ void FragmentClient::query_state(FragmentAddress holder, GroupId group, Done<Hol
   envelope.mutable_fragment_request()->mutable_query()->set_group(to_number(group));
   send_request(holder, envelope, {}, Lane::kData, kQueryTimeout,
                make_answer_handler(std::move(done)));
+}
+
+void FragmentClient::list_kept(FragmentAddress holder, GroupId group, Done<KeptList> done) {
+  proto::Envelope envelope;
+  envelope.mutable_fragment_request()->mutable_list_kept()->set_group(to_number(group));
+  send_request(holder, envelope, {}, Lane::kData, kMergeTimeout,
+               [done = std::move(done)](const Status& status, const proto::FragmentReply& reply,
+                                        const Buffer& body) {
+                 done(status.ok() ? decode_kept_list(reply, body.view()) : status);
+               });
 }
 
 void FragmentClient::list_undecodable(GroupId group, Done<HolderAnswer> done) {

@@ -58,12 +58,14 @@ class FragmentClient {
 
   FragmentClient(Runtime& runtime, const ClusterMap& map) : runtime_(runtime), map_(map) {}
 
+  // Only a kept fragment has a `mark` (E5).
   void store_fragment(FragmentAddress holder, const FragmentId& fragment, Buffer bytes,
-                      std::function<void(Status)> done);
+                      std::function<void(Status)> done, std::optional<Version> mark = {});
   // E1: the result is verified.
   void read_fragment(FragmentAddress holder, const FragmentRead& read, Done<Buffer> done);
   void merge_list(FragmentAddress holder, const FragmentList& list, Done<HolderAnswer> done);
   void query_state(FragmentAddress holder, GroupId group, Done<HolderAnswer> done);
+  void list_kept(FragmentAddress holder, GroupId group, Done<KeptList> done);
   // Asks the primary. `missing_fragments` has one for each body that it cannot decode.
   void list_undecodable(GroupId group, Done<HolderAnswer> done);
   // Likewise, for the replicated bodies that no replica has.

@@ -14,6 +14,9 @@
 namespace picket {
 namespace {
 
+// By then the other holders have discarded their marks too, so no repair brings a fragment back.
+constexpr Duration kDiscardDuration = std::chrono::seconds(10);
+
 // E5: whether a copy that the group went on without may have had a row that was listed at `base`.
 bool is_protected(const GroupRecord& record, Version base) {
   if (base == Version{} || PICKET_WEAKENED("holder_ignores_loss")) return false;
@@ -50,6 +53,19 @@ Result<std::vector<FragmentId>> parse_list(const Buffer& bytes, uint64_t checksu
   };
   list->erase(std::ranges::unique(*list, {}, get_key).begin(), list->end());
   return std::move(*list);
+}
+
+FragmentHolder::Answer encode_kept_list(KeptList list) {
+  FragmentHolder::Answer answer;
+  std::string bytes;
+  for (auto& [version, fragments] : list) {
+    proto::FragmentMark& mark = answer.marks.emplace_back();
+    set_version(mark, version);
+    mark.set_fragment_count(fragments.size());
+    bytes.append(encode_fragment_list(std::move(fragments)).view());
+  }
+  answer.missing_list = Buffer::from_string(std::move(bytes));
+  return answer;
 }
 
 Status make_stale_status(std::string message) {
@@ -127,13 +143,19 @@ void FragmentHolder::finish_job(FragmentTableId table) {
 }
 
 void FragmentHolder::store_fragment(FragmentTableId table, const FragmentId& fragment,
-                                    const Buffer& bytes, std::function<void(Status)> done) {
+                                    const Buffer& bytes, std::optional<Version> mark,
+                                    std::function<void(Status)> done) {
   if (bytes.empty() || bytes.size() != fragment.size || bytes.size() > kMaxBodyBytes ||
       (get_checksum(bytes) != fragment.checksum && !PICKET_WEAKENED("holder_stores_any_bytes"))) {
     return done({StatusCode::kInvalidArgument, "the fragment does not match its checksum"});
   }
   const GroupId group = context_.map.find_group(fragment.placement_hash);
   if (!is_holder(table, group)) return done(make_stale_status("this node is not the holder"));
+  if (mark && (!is_protected(context_.map.get_group(group), *mark) ||
+               (context_.runtime.get_time() < discard_time_ + kDiscardDuration &&
+                !PICKET_WEAKENED("repair_undoes_discard")))) {
+    return done(make_stale_status("kept fragments are being discarded"));
+  }
   // A release would remove the base, and leave a fragment that no report names.
   if (std::ranges::any_of(states_[table].releasing_groups, [&](GroupId releasing) {
         return context_.map.get_layout().overlaps(releasing, group);
@@ -148,7 +170,8 @@ void FragmentHolder::store_fragment(FragmentTableId table, const FragmentId& fra
   if (base == FragmentBase{} || (base.is_released && std::exchange(base.kept_count, 0) != 0)) {
     store_.write_base(table, owner, base);
   }
-  store_.write_fragment(table, fragment, bytes, [done = std::move(done)] { done({}); });
+  if (PICKET_WEAKENED("holder_stores_without_mark")) mark.reset();
+  store_.write_fragment(table, fragment, bytes, mark, [done = std::move(done)] { done({}); });
 }
 
 void FragmentHolder::merge_list(FragmentTableId table, const proto::FragmentRequest::Merge& request,
@@ -213,18 +236,19 @@ void FragmentHolder::start_merge(FragmentTableId table,
   store_.merge_list(table, std::move(merge), [=, this](FragmentMergeResult result) {
     store_.write_base(table, group, add_counts(base, result));
     finish_job(table);
-    answer_merge(table, group, base, std::move(result.missing_fragments), done);
+    answer_merge(table, group, base, std::move(result), done);
   });
 }
 
 // E2: without the checkpoint, a power loss could remove the rows, or let an older list erase them.
 void FragmentHolder::answer_merge(FragmentTableId table, GroupId group, const FragmentBase& base,
-                                  std::vector<FragmentId> missing_fragments, const Done& done) {
+                                  FragmentMergeResult result, const Done& done) {
   const auto encode_answer =
-      [=, this, list = std::make_shared<std::vector<FragmentId>>(std::move(missing_fragments))] {
+      [=, this, marked_count = result.damaged_marked_count,
+       list = std::make_shared<std::vector<FragmentId>>(std::move(result.missing_fragments))] {
         --states_[table].unsynced_merge_count;
-        const auto encode_list = [list] {
-          FragmentCounts counts{list->size()};
+        const auto encode_list = [list, marked_count] {
+          FragmentCounts counts{.count = list->size(), .marked_count = marked_count};
           for (const FragmentId& fragment : *list) counts.bytes += fragment.size;
           return std::pair(counts, encode_fragment_list(std::move(*list)));
         };
@@ -264,6 +288,29 @@ void FragmentHolder::query_state(FragmentTableId table, GroupId group, Done done
   store_.sync_changes(count_missing);
 }
 
+// Only a merge marks rows, and it counts the kept ones.
+void FragmentHolder::list_kept(FragmentTableId table, GroupId group, Done done) {
+  if (!context_.map.is_live(group)) {
+    return done(make_stale_status(fmt::format("group {} is not live", to_number(group))));
+  }
+  if (!store_.are_missing_fragments_known()) return done(make_unknown_loss_status());
+  const auto stored = find_base(table, group);
+  if (!stored || stored->second.kept_count == 0) return done(Answer{});
+  auto on_listed = [this, record = context_.map.get_group(group),
+                    done = std::move(done)](Result<KeptList> list) {
+    if (!list.ok()) return done(list.status());
+    std::erase_if(*list, [&](const auto& item) { return !is_protected(record, item.first); });
+    run_codec_job(
+        context_.runtime,
+        [kept = std::make_shared<KeptList>(*std::move(list))] {
+          return encode_kept_list(std::move(*kept));
+        },
+        done);
+  };
+  store_.list_marked_fragments(table, context_.map.get_layout().get_range(group),
+                               std::move(on_listed));
+}
+
 proto::FragmentRangeState FragmentHolder::record_answer(FragmentTableId table, GroupId group,
                                                         const FragmentBase& base,
                                                         FragmentCounts missing) {
@@ -276,6 +323,9 @@ proto::FragmentRangeState FragmentHolder::record_answer(FragmentTableId table, G
   state.set_list_checksum(base.list_checksum);
   state.set_missing_count(missing.count);
   state.set_missing_bytes(missing.bytes);
+  if (context_.map.is_live(group) && !context_.map.get_group(group).losses.empty()) {
+    state.set_damaged_marked_count(missing.marked_count);
+  }
   state.set_needs_list(base.is_released || base.list_checksum == 0 ||
                        (is_rolled_back && !answered.is_merged));
   state.set_available_bytes(context_.store.get_available_bytes());
@@ -350,6 +400,7 @@ void FragmentHolder::on_release(const proto::FragmentRelease& release) {
   for (const proto::ReplicaPosition& discarded : release.discarded_bases()) {
     const GroupId group{discarded.group()};
     if (!context_.map.is_live(group)) continue;
+    discard_time_ = context_.runtime.get_time();
     for (const FragmentTableId table : store_.get_tables() | std::views::keys) {
       if (!states_[table].releasing_groups.insert(group).second) continue;
       add_job(table, [=, this] { discard_marks(table, group, get_version(discarded)); });

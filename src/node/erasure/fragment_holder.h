@@ -37,7 +37,8 @@ class FragmentHolder {
  public:
   struct Answer {
     proto::FragmentRangeState state;
-    Buffer missing_list;  // Only after a merge.
+    Buffer missing_list;  // Only after a merge. After list_kept(), the lists of `marks`.
+    std::vector<proto::FragmentMark> marks;
   };
   using Done = std::function<void(Result<Answer>)>;
 
@@ -48,10 +49,11 @@ class FragmentHolder {
 
   // The node's map is at least the sender's. `done` may run at once.
   void store_fragment(FragmentTableId table, const FragmentId& fragment, const Buffer& bytes,
-                      std::function<void(Status)> done);
+                      std::optional<Version> mark, std::function<void(Status)> done);
   void merge_list(FragmentTableId table, const proto::FragmentRequest::Merge& request,
                   const Buffer& list, Done done);
   void query_state(FragmentTableId table, GroupId group, Done done);
+  void list_kept(FragmentTableId table, GroupId group, Done done);
 
   void on_release(const proto::FragmentRelease& release);
   // E12: call after each map.
@@ -85,7 +87,7 @@ class FragmentHolder {
   void start_merge(FragmentTableId table, const proto::FragmentRequest::Merge& request,
                    Result<std::vector<FragmentId>> list, const Done& done);
   void answer_merge(FragmentTableId table, GroupId group, const FragmentBase& base,
-                    std::vector<FragmentId> missing_fragments, const Done& done);
+                    FragmentMergeResult result, const Done& done);
   proto::FragmentRangeState record_answer(FragmentTableId table, GroupId group,
                                           const FragmentBase& base, FragmentCounts missing);
   // Whether this node loses more bytes of full copies than it gains in fragments. If so, coding
@@ -102,7 +104,8 @@ class FragmentHolder {
   const HolderContext context_;
   FragmentStore& store_;
   std::map<FragmentTableId, TableState> states_;
-  std::optional<Epoch> coding_effect_epoch_;  // Of the map from which the next value is computed.
+  TimePoint discard_time_ = TimePoint::min();  // Of the last request to discard marks.
+  std::optional<Epoch> coding_effect_epoch_;   // Of the map from which the next value is computed.
   bool coding_frees_space_ = false;
 };
 

@@ -116,6 +116,7 @@ void FragmentServer::execute_request(const Call& call, const proto::FragmentRequ
     if (!answer.ok()) return send_status(call, answer.status());
     proto::FragmentReply reply;
     *reply.mutable_state() = answer->state;
+    reply.mutable_marks()->Add(answer->marks.begin(), answer->marks.end());
     const Buffer& list = answer->missing_list;
     send_reply(call, std::move(reply), list,
                list.size() < kMinBulkBodyBytes ? Lane::kData : Lane::kBackground);
@@ -125,15 +126,20 @@ void FragmentServer::execute_request(const Call& call, const proto::FragmentRequ
     send_answer(FragmentHolder::Answer{.missing_list = *list});
   };
   if (request.has_store()) {
-    holder_.store_fragment(table, decode_fragment_id(request.store().fragment()), body,
-                           [this, call, size = body.size()](const Status& status) {
-                             if (status.ok()) stored_bytes_ += size;
-                             send_status(call, status);
-                           });
+    const proto::FragmentRequest::Store& store = request.store();
+    holder_.store_fragment(
+        table, decode_fragment_id(store.fragment()), body,
+        store.has_mark() ? std::optional(get_version(store.mark())) : std::nullopt,
+        [this, call, size = body.size()](const Status& status) {
+          if (status.ok()) stored_bytes_ += size;
+          send_status(call, status);
+        });
   } else if (request.has_merge()) {
     holder_.merge_list(table, request.merge(), body, send_answer);
   } else if (request.has_query()) {
     holder_.query_state(table, GroupId{request.query().group()}, send_answer);
+  } else if (request.has_list_kept()) {
+    holder_.list_kept(table, GroupId{request.list_kept().group()}, send_answer);
   } else if (request.has_list_undecodable() && get_undecodable_list) {
     send_list(get_undecodable_list(GroupId{request.list_undecodable().group()}));
   } else if (request.has_list_lost_bodies() && encode_lost_bodies) {

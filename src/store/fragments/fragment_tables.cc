@@ -49,11 +49,13 @@ void FragmentTables::write_base(FragmentTableId table, GroupId group,
 }
 
 void FragmentTables::write_fragment(FragmentTableId table, const FragmentId& fragment, Buffer bytes,
-                                    std::function<void()> done) {
+                                    std::optional<Version> mark, std::function<void()> done) {
   const proto::ObjectRecord record = make_fragment_record(fragment);
+  disk_format::ObjectRow row = make_object_row(record, {});
+  if (mark) set_mark(row, *mark);
   writer_.add_operation({.type = ObjectOperation::Type::kInsert,
                          .row_key = make_row_key(RowKind::kObject, open_table(table), record.key()),
-                         .row = make_object_row(record, {})});
+                         .row = std::move(row)});
   sequencer_.append_body(SegmentLog::kRestore, to_number(get_store_group(table)), record,
                          std::move(bytes),
                          [this, done = std::move(done)] { writer_.wait_until_written(done); });
@@ -110,7 +112,13 @@ void FragmentTables::count_missing_fragments(FragmentTableId table, HashRange ra
     const Status status = scan_rows<disk_format::ObjectRow>(
         *context_.index, make_fragment_range(RowKind::kMissing, id, range),
         [&](std::string_view /*row_key*/, const disk_format::ObjectRow& row) {
-          if (!find_mark(row)) counts = {counts.count + 1, counts.bytes + row.size()};
+          if (find_mark(row)) {
+            ++counts.marked_count;
+            return true;
+          }
+          ++counts.count;
+          counts.bytes += row.size();
+          counts.absent_count += row.segment() == 0 ? 1 : 0;
           return true;
         },
         &IndexReader::scan_verified_range);
@@ -118,6 +126,27 @@ void FragmentTables::count_missing_fragments(FragmentTableId table, HashRange ra
     return counts;
   };
   context_.run_index_job(kMaintenanceQueue, std::move(count_rows), std::move(done));
+}
+
+void FragmentTables::list_marked_fragments(FragmentTableId table, HashRange range,
+                                           Store::Done<KeptList> done) {
+  auto list_rows = [this, id = groups_.find_table(get_store_group(table)),
+                    range]() -> Result<KeptList> {
+    KeptList list;
+    const Status status = scan_rows<disk_format::ObjectRow>(
+        *context_.index, make_fragment_range(RowKind::kObject, id, range),
+        [&](std::string_view row_key, const disk_format::ObjectRow& row) {
+          if (const std::optional<Version> mark = find_mark(row); mark && !is_body_missing(row)) {
+            list[*mark].push_back({get_fragment_hash(get_row_suffix(row_key)), get_version(row),
+                                   row.checksum(), row.size()});
+          }
+          return true;
+        },
+        &IndexReader::scan_verified_range);
+    if (!status.ok()) return status;
+    return list;
+  };
+  context_.run_index_job(kMaintenanceQueue, std::move(list_rows), std::move(done));
 }
 
 }  // namespace picket

@@ -29,7 +29,7 @@ class FragmentTables final : public FragmentStore {
   void write_base(FragmentTableId table, GroupId group,
                   const std::optional<FragmentBase>& base) override;
   void write_fragment(FragmentTableId table, const FragmentId& fragment, Buffer bytes,
-                      std::function<void()> done) override;
+                      std::optional<Version> mark, std::function<void()> done) override;
   void read_fragment(FragmentTableId table, const FragmentId& fragment, BodyRange range,
                      bool is_background, BodyDelayCallback on_body_delay,
                      Store::Done<Buffer> done) override;
@@ -37,6 +37,8 @@ class FragmentTables final : public FragmentStore {
                   std::function<void(FragmentMergeResult)> done) override;
   void count_missing_fragments(FragmentTableId table, HashRange range,
                                Store::Done<FragmentCounts> done) override;
+  void list_marked_fragments(FragmentTableId table, HashRange range,
+                             Store::Done<KeptList> done) override;
   [[nodiscard]] bool are_missing_fragments_known() const override {
     return pool_.get_lost_ids().empty();
   }

@@ -73,6 +73,7 @@ void ListMerger::merge_unlisted_row(std::string row_key, disk_format::ObjectRow 
     return add_operation(Type::kRemove, std::move(row_key), {});
   }
   result_.stored_bytes += row.size();
+  result_.damaged_marked_count += is_body_missing(row) ? 1 : 0;
   if (is_kept) {
     ++result_.kept_count;
     result_.kept_base = std::max(result_.kept_base, mark);

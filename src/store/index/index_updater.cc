@@ -135,8 +135,14 @@ Status IndexUpdater::execute_operation(ObjectOperation& operation, RowChange& ch
     change.is_changed = true;
     derive_rows(operation.derivation, key, std::move(replaced), editor);
   } else if (operation.type == Type::kInsert) {
-    if (change.after && change.after->segment() != 0) return {};
-    change.after = operation.row;
+    if (!change.after || change.after->segment() == 0) {
+      change.after = operation.row;
+    } else if (change.after->attributes().empty() || operation.row.attributes().empty()) {
+      return {};
+    } else {
+      // E5: the row's own mark may protect it for a shorter time.
+      change.after->set_attributes(operation.row.attributes());
+    }
     change.is_changed = true;
   } else if (operation.type == Type::kChangeVersion) {
     change_version(*operation.derivation.entry, editor);

@@ -15,8 +15,24 @@ void FragmentChecker::on_message(const MessageView& message) {
   if (!request.has_store() || message.bodies.empty()) return;
   const FragmentId fragment = decode_fragment_id(request.store().fragment());
   if (compute_checksum(message.bodies.front().view()) != fragment.checksum) return;
+  if (request.store().has_mark())
+    check_kept_fragment({get_fragment_table(request.table()), fragment});
   unsynced_fragments_[NodeId{static_cast<uint32_t>(message.receiver.id)}].emplace(
       Fragment{get_fragment_table(request.table()), fragment}, message.bodies.front());
+}
+
+// E5: no row has verified it, so it must equal the original, if that was ever stored.
+void FragmentChecker::check_kept_fragment(const Fragment& fragment) {
+  const auto& [table, id] = fragment;
+  const auto original = synced_holders_.lower_bound({table, {id.placement_hash, id.version}});
+  if (original == synced_holders_.end() || original->first == fragment) return;
+  const FragmentId& original_id = original->first.second;
+  if (original->first.first == table && original_id.placement_hash == id.placement_hash &&
+      original_id.version == id.version) {
+    violations_.push_back(
+        fmt::format("E5: the repaired fragment {} of version {}.{} differs from the original",
+                    table.index, to_number(id.version.epoch), id.version.sequence));
+  }
 }
 
 void FragmentChecker::on_disk_written(NodeId node, std::string_view bytes) {

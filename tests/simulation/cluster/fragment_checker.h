@@ -25,6 +25,7 @@ class FragmentChecker {
  private:
   using Fragment = std::pair<FragmentTableId, FragmentId>;
 
+  void check_kept_fragment(const Fragment& fragment);
   void check_coded_row(const proto::ObjectRecord& record);
 
   std::map<NodeId, std::map<Fragment, Buffer>> unsynced_fragments_;

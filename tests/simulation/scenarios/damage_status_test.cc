@@ -34,14 +34,24 @@ TEST_F(DamageStatus, ScrubFailsWhileALostHolderIsNotReplaced) {
   EXPECT_EQ(run_scrub().skipped_node_count(), 1);
 }
 
-TEST_F(DamageStatus, KnownIssueScrubCountsNoMovingFragmentAsDamage) {
+TEST_F(DamageStatus, ScrubCountsNoMovingFragmentAsDamage) {
   start_with_coded_objects();
   drop_messages({.condition = is_fragment_store});
   ASSERT_TRUE(try_drain(get_outside_holder()));
   run_for(20s);
   ASSERT_EQ(get_status().erasure().moving_fragment_count(), kObjectCount);
-  const uint64_t mismatch_count = run_scrub().mismatch_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mismatch_count, 0), "mismatch_count");
+  EXPECT_EQ(run_scrub().mismatch_count(), 0);
+}
+
+TEST_F(DamageStatus, ScrubReportsDamageAtTheSourceOfAMove) {
+  start_with_coded_objects();
+  drop_messages({.condition = is_fragment_store});
+  NodeServer& source = get_outside_holder();
+  ASSERT_TRUE(try_drain(source));
+  run_for(20s);
+  const uint32_t index = get_set().former_holders.front().table.index;
+  ASSERT_NE(source.get_disk().corrupt_occurrences(make_fragments("key0").at(index).view()), 0);
+  EXPECT_FALSE(is_successful(run_scrub()));
 }
 
 TEST_F(DamageStatus, FragmentsThatAFormerHolderLacksCountAsMissing) {
@@ -57,7 +67,7 @@ TEST_F(DamageStatus, FragmentsThatAFormerHolderLacksCountAsMissing) {
   EXPECT_EQ(get_status().erasure().missing_fragment_count(), kObjectCount);
 }
 
-TEST_F(DamageStatus, KnownIssueBodiesCountAsUndecodableWhileTooManyHoldersAreDown) {
+TEST_F(DamageStatus, BodiesCountAsUndecodableWhileTooManyHoldersAreDown) {
   options.node_racks = {0, 1, 2, 3, 4, 5, 6};
   options.settings["client_cache_bytes"] = "0";
   start_with_coded_objects("5+2");
@@ -70,7 +80,11 @@ TEST_F(DamageStatus, KnownIssueBodiesCountAsUndecodableWhileTooManyHoldersAreDow
   const bool is_readable = client->get("key0").is_ok();
   run_for(10s);
   const uint64_t undecodable_count = get_status().erasure().undecodable_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable || undecodable_count > 0), "undecodable_count");
+  EXPECT_FALSE(is_readable);
+  EXPECT_EQ(undecodable_count, kObjectCount);
+  holders.front()->start();
+  wait_until([&] { return get_status().erasure().undecodable_count() == 0; });
+  expect_values(values);
 }
 
 TEST_F(DamageStatus, CutLinkIsNotReportedAsAReboot) {

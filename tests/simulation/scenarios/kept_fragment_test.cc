@@ -1,6 +1,7 @@
 // E5 and E7: the fragments that only an absent copy names, and those that a former holder lacks.
 #include <gtest/gtest-spi.h>
 
+#include "base/checksum.h"
 #include "map/members.h"
 #include "simulation/cluster/accepted_loss.h"
 #include "simulation/scenarios/erasure_scenario.h"
@@ -8,6 +9,7 @@
 namespace picket::sim {
 namespace {
 
+using testing::Contains;
 using testing::HasSubstr;
 
 class KeptFragments : public ErasureScenario {
@@ -51,6 +53,42 @@ class KeptFragments : public ErasureScenario {
     });
   }
 
+  // The fragments of `values` that the holders have, by the checksums of the original bytes.
+  size_t count_held_fragments() {
+    size_t count = 0;
+    for (uint32_t index = 0; index < get_set().holders.size(); ++index) {
+      NodeServer& holder = get_holder(index);
+      if (!holder.is_running()) continue;
+      const auto stored = read_fragments(*cluster, holder);
+      if (!stored.ok()) continue;
+      for (const std::string& key : values | std::views::keys) {
+        const uint64_t checksum = get_checksum(make_fragments(key).at(index));
+        count += std::ranges::count_if(*stored, [&](const auto& item) {
+          return item.first.index == index && item.second.checksum == checksum;
+        });
+      }
+    }
+    return count;
+  }
+
+  // Also waits until a list would have erased the fragments without a mark.
+  void expect_every_fragment() {
+    wait_until_clean();
+    EXPECT_EQ(count_held_fragments(), kFragmentCount);
+    const size_t& store_count = count_messages({.condition = is_fragment_store});
+    run_for(1min);
+    EXPECT_EQ(count_held_fragments(), kFragmentCount);
+    EXPECT_EQ(store_count, 0);
+  }
+
+  proto::StopCheck check_stop(const NodeServer& node) {
+    proto::AdminRequest request;
+    request.mutable_check_stop()->add_nodes(to_number(node.get_id()));
+    return client->run_command(request)->stop_check();
+  }
+
+  static constexpr size_t kFragmentCount = 6 * kObjectCount;
+
   proto::ErasureStatus get_erasure_status() {
     return cluster->find_leader()->get_monitor().get_status().erasure();
   }
@@ -70,14 +108,14 @@ TEST_F(KeptFragments, StayAfterADiscardWhileTheirCopyIsAbsent) {
   cluster.reset();  // The history has lost writes.
 }
 
+// Below feature version 6, nothing repairs them.
 TEST_F(KeptFragments, SurviveEveryDiskReplacementThatOkToStopApproves) {
+  options.settings["max_feature_version"] = "5";
   lose_coded_writes();
   std::string reasons;
   for (uint32_t index = 0; index < get_set().holders.size(); ++index) {
     NodeServer& holder = get_holder(index);
-    proto::AdminRequest request;
-    request.mutable_check_stop()->add_nodes(to_number(holder.get_id()));
-    const proto::StopCheck check = client->run_command(request)->stop_check();
+    const proto::StopCheck check = check_stop(holder);
     reasons += fmt::to_string(fmt::join(check.reasons(), "\n"));
     if (check.ok()) replace_disk(holder);
   }
@@ -86,13 +124,116 @@ TEST_F(KeptFragments, SurviveEveryDiskReplacementThatOkToStopApproves) {
   cluster.reset();
 }
 
-TEST_F(KeptFragments, KnownIssueAreRepairedAfterEachDiskFailure) {
+TEST_F(KeptFragments, AreRepairedAfterEachDiskFailure) {
   lose_coded_writes();
   for (uint32_t index = 0; index < get_set().holders.size(); ++index) {
     replace_disk(get_holder(index));
   }
-  const bool are_decodable = count_keeping_nodes() >= 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_decodable), "are_decodable");
+  expect_every_fragment();
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, AreRepairedFromExactlyKOthersOnceThoseAreUp) {
+  lose_coded_writes();
+  std::vector<NodeServer*> holders;
+  for (const Member holder : get_set().holders) holders.push_back(&cluster->get_node(holder.node));
+  std::ranges::stable_partition(holders, [&](const NodeServer* node) {
+    return contains_node(get_record().members, node->get_id());
+  });
+  drop_messages({.condition = [](const MessageView& message) {
+    return message.envelope.fragment_request().store().has_mark();
+  }});
+  for (NodeServer* holder : holders | std::views::take(4)) {
+    holder->wipe_disk();
+    holder->start();
+    run_for(20s);
+  }
+  holders.back()->kill();
+  run_for(5s);
+  clear_message_rules();
+  run_for(1min);
+  ASSERT_EQ(count_held_fragments(), kObjectCount);
+  holders.back()->start();
+  run_for(3s);
+  expect_every_fragment();
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, AreRepairedAfterAScrub) {
+  options.settings.erase("store_erase_time_ms");
+  lose_coded_writes();
+  corrupt_fragment("key0", 5);
+  scrub_cluster();
+  proto::AdminRequest request;
+  request.mutable_get_scrub();
+  EXPECT_EQ(client->run_command(request)->scrub().repaired_count(), 1);
+  expect_every_fragment();
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, FollowTheirSetToANewHolder) {
+  lose_coded_writes();
+  NodeServer& drained = get_outside_holder();
+  change_node(drained, proto::NODE_DRAIN);
+  wait_until([&] { return !contains_node(get_set().holders, drained.get_id()); });
+  run_for(5s);
+  expect_every_fragment();
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, HolderThatLacksSomeIsNoSpare) {
+  lose_coded_writes();
+  drop_messages({.condition = [blocked = std::make_shared<uint64_t>()](const MessageView& message) {
+    const auto& store = message.envelope.fragment_request().store();
+    if (store.has_mark() && *blocked == 0) *blocked = store.fragment().placement_hash();
+    return store.has_mark() && store.fragment().placement_hash() == *blocked;
+  }});
+  for (uint32_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(check_stop(get_holder(index)).ok());
+    NodeServer& holder = get_holder(index);
+    holder.wipe_disk();
+    holder.start();
+    run_for(1min);
+  }
+  EXPECT_EQ(get_erasure_status().missing_fragment_count(), 3);
+  EXPECT_THAT(check_stop(get_holder(3)).reasons(), Contains(HasSubstr("picket read-copy")));
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, DoNotReturnFromAHolderThatDiscardsLate) {
+  const NodeServer& absent = lose_coded_writes();
+  declare_lost(*cluster, absent);
+  run_for(5s);
+  const NodeServer& early = get_holder(0);
+  drop_messages({.condition = [&](const MessageView& message) {
+    return message.envelope.monitor().has_fragment_release() &&
+           message.receiver != early.get_endpoint();
+  }});
+  ASSERT_TRUE(discard_copies(*cluster).ok());
+  run_for(9s);
+  clear_message_rules();
+  wait_until([&] { return count_held_fragments() == 0; }, 2min);
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, AreRepairedAfterTheOtherBodiesAreConvertedBack) {
+  lose_coded_writes();
+  set_erasure_code("replicas");
+  wait_until([&] { return count_rows(proto::CODING_CODED) == 0; });
+  run_for(1min);
+  ASSERT_FALSE(get_set().holders.empty());
+  replace_disk(get_outside_holder());
+  expect_every_fragment();
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, PreventAChangeOfTheCode) {
+  lose_coded_writes();
+  set_erasure_code("replicas");
+  wait_until([&] { return count_rows(proto::CODING_CODED) == 0; });
+  run_for(10s);
+  EXPECT_THAT(client->run_command(make_erasure_command("2+3")).status().message(),
+              HasSubstr("picket discard-copies"));
   cluster.reset();
 }
 

@@ -134,7 +134,7 @@ TEST_F(PlacementChange, KnownIssueNodeWithAKeptCopyIsPassedOverInOneRack) {
   skip_final_checks();
 }
 
-TEST_F(PlacementChange, KnownIssueConvertingBackReleasesALostHolder) {
+TEST_F(PlacementChange, ConvertingBackReleasesALostHolder) {
   options.node_racks = {0, 1, 2, 3};
   start_with_coded_objects();
   NodeServer& holder = get_outside_holder();
@@ -143,7 +143,7 @@ TEST_F(PlacementChange, KnownIssueConvertingBackReleasesALostHolder) {
   run_for(2min);
   ASSERT_EQ(count_rows(proto::CODING_CODED), 0);
   const bool is_removed = run_command(make_node_command(holder.get_id(), proto::NODE_REMOVE)).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_removed), "is_removed");
+  EXPECT_TRUE(is_removed);
   skip_final_checks();
 }
 

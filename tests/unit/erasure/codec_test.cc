@@ -48,6 +48,22 @@ void check_every_erasure_pattern(ErasureCode code, uint32_t size) {
   }
 }
 
+TEST(Codec, RestoresEveryFragmentWithoutTheSizeAndChecksumOfTheBody) {
+  const Codec codec(kCode);
+  const Buffer body = make_body(4099);
+  const std::vector<Buffer> fragments = *codec.encode_body(body, get_checksum(body));
+  for (uint32_t erased = 0; erased < 1U << fragments.size(); ++erased) {
+    std::vector<Buffer> inputs = fragments;
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      if ((erased >> index & 1) != 0) inputs[index] = {};
+    }
+    const auto restored = codec.restore_fragments(inputs, fragments.front().size());
+    ASSERT_EQ(restored.ok(), std::cmp_less_equal(std::popcount(erased), kCode.parity_count));
+    ASSERT_TRUE(!restored.ok() ||
+                std::ranges::equal(*restored, fragments, {}, &Buffer::view, &Buffer::view));
+  }
+}
+
 // ISA-L has separate code for lengths below and above each vector width.
 TEST(Codec, DecodesEveryErasurePatternAtUnevenSizes) {
   for (const ErasureCode code : {ErasureCode{1, 1}, {2, 1}, {2, 5}, {5, 4}, {6, 3}, {10, 4}}) {
