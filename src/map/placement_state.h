@@ -30,6 +30,8 @@ class PlacementState {
   // Balancing adds peers up to this count. The rest of kMaxPeerCount is left for the peers that a
   // node has only while its groups move.
   static constexpr size_t kPeerLimit = 56;
+  // The cost of a group above the limit of a rack, in the unit of get_peer_cost().
+  static constexpr double kSpreadWeight = 2;
   // Few peers concentrate a failed node's load; many cost heartbeats and add fatal triples.
   static double get_peer_cost(size_t peer_count) {
     const double excess = static_cast<double>(peer_count) - kTypicalPeerCount;

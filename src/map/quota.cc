@@ -20,13 +20,12 @@ std::vector<uint32_t> number_keys(std::span<const PlacementNode> nodes, const Ge
 
 }  // namespace
 
-Quota make_quota(double share) {
-  constexpr double kTolerance = 0.04;
+Quota make_quota(double share, double tolerance) {
   constexpr double kRoundingError = 1e-6;
   const double minimum =
-      std::min(std::floor(share + kRoundingError), std::ceil(share * (1 - kTolerance)));
+      std::min(std::floor(share + kRoundingError), std::ceil(share * (1 - tolerance)));
   const double maximum =
-      std::max(std::ceil(share - kRoundingError), std::floor(share * (1 + kTolerance)));
+      std::max(std::ceil(share - kRoundingError), std::floor(share * (1 + tolerance)));
   return {share, static_cast<int64_t>(minimum), static_cast<int64_t>(maximum)};
 }
 

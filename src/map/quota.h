@@ -22,7 +22,11 @@ struct Quota {
   [[nodiscard]] double get_fill(double count) const { return count / std::max(share, 1e-9); }
 };
 
-Quota make_quota(double share);
+// Placement promises the first fraction of a share, and aims for the second.
+inline constexpr double kPromisedTolerance = 0.05;
+inline constexpr double kTargetTolerance = 0.04;
+
+Quota make_quota(double share, double tolerance = kTargetTolerance);
 
 // Divides `total` in proportion to `weights`. What exceeds an entry's limit goes to the others.
 std::vector<double> divide_with_limits(double total, std::span<const double> weights,

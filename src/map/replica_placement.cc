@@ -9,19 +9,17 @@
 #include <tuple>
 #include <utility>
 
+#include "map/move_chains.h"
 #include "map/placement.h"
-#include "map/placement_state.h"
 
 namespace picket {
 namespace {
 
 constexpr int kMaxRoundCount = 8;
-// The cost of a group above the limit of a rack, in the unit of get_peer_cost().
-constexpr double kSpreadWeight = 2;
 
-class ReplicaPlacer : PlacementState {
+class ReplicaPlacer : MoveChains {
  public:
-  using PlacementState::PlacementState;
+  using MoveChains::MoveChains;
 
   int64_t place(const PlacementOptions& options) {
     if (receivers_.empty()) return 0;
@@ -42,6 +40,7 @@ class ReplicaPlacer : PlacementState {
         while (get_load(node) > quotas_[node].maximum && apply_move(find_move_from(node))) {
         }
       }
+      apply_chains();
       // Swaps would compete with the re-copy.
       if (!has_lost_replicas_) spread_peers(options.max_spread_move_count);
       if (move_count_ == previous_move_count) break;

@@ -17,6 +17,7 @@
 #include "monitor/health/health_evaluator.h"
 #include "monitor/health/stall_detector.h"
 #include "monitor/map_publisher.h"
+#include "monitor/placement/drain_checker.h"
 #include "monitor/placement/membership_policy.h"
 #include "monitor/placement/split_policy.h"
 #include "monitor/recovery/epoch_replicator.h"
@@ -96,6 +97,7 @@ class Leader {
 
   // In leader_commands.cc.
   void on_command(const Endpoint& sender, const proto::CommandRequest& command);
+  bool defer_drain(const Endpoint& sender, const proto::CommandRequest& command);
   CommandResult run_query(const proto::AdminRequest& request);
   CommandResult run_change(const proto::AdminRequest& request);
   void change_monitor(const Endpoint& sender, const proto::CommandRequest& command);
@@ -118,6 +120,7 @@ class Leader {
   MembershipPolicy membership_policy_{view_, planner_, primary_policy_};
   SplitPolicy split_policy_{view_, planner_};
   SetPolicy set_policy_{view_};
+  DrainChecker drain_checker_{view_, planner_};
   CommandFence command_fence_{proposer_id_};
   BucketCommands buckets_{view_};
   Withdrawals withdrawals_{view_};

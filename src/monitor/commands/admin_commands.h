@@ -55,7 +55,8 @@ Result<std::vector<NodeId>> select_nodes(const ClusterView& view,
                                          const proto::NodeSelector& selector);
 Status validate_group(const ClusterView& view, uint32_t group);
 
-CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change);
+CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change,
+                           const Status& drain_trial_result);
 
 CommandResult start_scrub(ClusterView& view);
 CommandResult set_recovery_paused(ClusterView& view, bool paused);

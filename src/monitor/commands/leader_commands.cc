@@ -97,6 +97,8 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
                           MonitorTables::kMaxReplyCount)};
     send_reply(runtime_, sender, encode_reply(id, status));
     return;
+  } else if (defer_drain(sender, command)) {
+    return;
   } else if (const auto token = command_fence_.admit_command(draft.get_map(), command)) {
     proto::CommandReply reply;
     reply.set_command_id(id);
@@ -116,6 +118,16 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
   }
   wait_for_commit(
       [answer_when_due, reply = draft.get_tables().replies.at(id)] { answer_when_due(reply); });
+}
+
+// The resumed command passes every check again, as a delayed message would. It has not passed the
+// fence yet, or concurrent drains would keep fencing each other during their trials.
+bool Leader::defer_drain(const Endpoint& sender, const proto::CommandRequest& command) {
+  return command.request().has_change_nodes() &&
+         drain_checker_.defer_command(command.request(), [this, sender, command] {
+           view_.advance_time();
+           on_command(sender, command);
+         });
 }
 
 CommandResult Leader::run_query(const proto::AdminRequest& request) {
@@ -188,7 +200,7 @@ CommandResult Leader::run_change(const proto::AdminRequest& request) {
     case Command::kRestoreBucketName:
       return restore_bucket_name(view_, request.restore_bucket_name().name());
     case Command::kChangeNodes:
-      return change_nodes(view_, request.change_nodes());
+      return change_nodes(view_, request.change_nodes(), drain_checker_.get_result());
     case Command::kAcceptLoss:
       return accept_loss(view_, request.accept_loss());
     case Command::kDiscardCopies:

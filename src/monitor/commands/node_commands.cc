@@ -61,7 +61,7 @@ Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) 
 }
 
 Status validate_change(const ClusterView& view, const proto::NodeChange& change,
-                       std::span<const NodeId> nodes) {
+                       std::span<const NodeId> nodes, const Status& drain_trial_result) {
   const auto check_departure = [&] {
     return change.force() ? Status() : check_separation(view, nodes);
   };
@@ -75,6 +75,7 @@ Status validate_change(const ClusterView& view, const proto::NodeChange& change,
       Status status = check_spare_capacity(view, nodes);
       if (status.ok()) status = check_holder_count(view, nodes);
       if (status.ok()) status = check_departure();
+      if (status.ok()) status = drain_trial_result;
       return status.ok() ? status : Status(status.code(), "cannot drain: " + status.message());
     }
     case proto::NODE_REMOVE:
@@ -199,10 +200,13 @@ Status validate_group(const ClusterView& view, uint32_t group) {
                       layout.count_live_groups(), layout.split_count)};
 }
 
-CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change) {
+CommandResult change_nodes(ClusterView& view, const proto::NodeChange& change,
+                           const Status& drain_trial_result) {
   const Result<std::vector<NodeId>> nodes = select_nodes(view, change.selector());
   if (!nodes.ok()) return nodes.status();
-  if (Status status = validate_change(view, change, *nodes); !status.ok()) return status;
+  if (Status status = validate_change(view, change, *nodes, drain_trial_result); !status.ok()) {
+    return status;
+  }
   if (change.action() == proto::NODE_DECLARE_LOST) return declare_nodes_lost(view, *nodes);
   if (change.action() == proto::NODE_SET_CAPACITY_WEIGHT) set_capacity_weights(view, *nodes);
   for (const NodeId id : *nodes) {

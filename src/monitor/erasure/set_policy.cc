@@ -93,11 +93,7 @@ void SetPolicy::create_job() {
   if (!have_all_listed_ranges(view_)) return;
   job_ = std::make_shared<Job>();
   job_->code = view_.get_map().erasure_code;
-  job_->nodes = FragmentDomains(view_).nodes;
-  const ReceiveSpace space(view_);
-  for (const NodeId id : view_.get_node_ids()) {
-    job_->nodes[to_number(id)].free_bytes = std::max(space.get_free_bytes(id), 0.0);
-  }
+  job_->nodes = list_fragment_nodes(view_, ReceiveSpace(view_));
   job_->start_epoch = view_.get_map().epoch;
 }
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/test_hooks.h"
+#include "monitor/health/failure_detector.h"
 #include "monitor/placement/membership_change.h"
 #include "monitor/placement/spare_capacity.h"
 #include "monitor/placement/stray_replicas.h"
@@ -15,6 +16,14 @@ using namespace std::chrono_literals;
 
 // A joint interval needs more replicas than `members` does, so one that stalls is aborted.
 constexpr Duration kJointTimeout = 10s;
+constexpr Duration kStallTimeout = 10s;
+
+// A move that is only slow has neither cause. Its rate may be limited on purpose.
+bool is_learner_blocked(const ClusterView& view, GroupId group, Member learner) {
+  const NodeId primary = view.get_map().get_group(group).primary;
+  return !has_working_link(view, primary, learner.node) ||
+         (view.get_node(learner.node).full_time && !view.is_complete(group, learner));
+}
 
 // A learner that reports no missing body, and is not complete, has not applied its log yet. Both
 // lack the bodies that no disk has, so the learner can never lack fewer than `member` then.
@@ -147,19 +156,53 @@ void MembershipPolicy::count_repair(GroupId group, NodeId receiver, size_t learn
   ++repair_counts_[view_.get_map().get_group(group).primary].outgoing;
 }
 
+void MembershipPolicy::count_running_moves() {
+  repair_counts_.clear();
+  stalled_counts_.clear();
+  stalled_pairs_.clear();
+  const auto old_start_times = std::exchange(stall_start_times_, {});
+  for (const GroupId group : planner_.get_misplaced_groups()) {
+    const GroupRecord& record = view_.get_map().get_group(group);
+    for (size_t index = 0; index < record.learners.size(); ++index) {
+      const NodeId node = record.learners[index].node;
+      TimePoint start_time = view_.get_time();
+      if (is_learner_blocked(view_, group, record.learners[index])) {
+        const auto found = old_start_times.find({group, node});
+        if (found != old_start_times.end()) start_time = found->second;
+        stall_start_times_[{group, node}] = start_time;
+      }
+      if (view_.get_time() - start_time < kStallTimeout) {
+        count_repair(group, node, index);
+        continue;
+      }
+      PICKET_COVER("move_stalled");
+      ++stalled_counts_[node].incoming;
+      ++stalled_counts_[record.primary].outgoing;
+      stalled_pairs_.emplace(record.primary, node);
+      planner_.note_stalled_move(record.primary, node);
+    }
+  }
+}
+
 // A planned move holds its slots until it has every body, so a repair counts only other repairs.
+// A stalled move that has no other receiver stays, and holds only the slots between its two nodes.
 bool MembershipPolicy::has_free_slot(GroupId group, NodeId receiver, size_t learner_index) const {
   const uint64_t limit = view_.get_settings().max_moves_per_node;
   const NodeId primary = view_.get_map().get_group(group).primary;
-  if (limit == 0 || (view_.get_node(receiver).incoming_move_count < limit &&
-                     view_.get_node(primary).outgoing_move_count < limit)) {
+  if (limit == 0) return true;
+  if (stalled_pairs_.contains({primary, receiver})) return false;
+  const auto get_counts = [](const auto& counts, NodeId node) {
+    const auto found = counts.find(node);
+    return found == counts.end() ? MoveCounts() : found->second;
+  };
+  if (view_.get_node(receiver).incoming_move_count <
+          limit + get_counts(stalled_counts_, receiver).incoming &&
+      view_.get_node(primary).outgoing_move_count <
+          limit + get_counts(stalled_counts_, primary).outgoing) {
     return true;
   }
-  const auto get_counts = [this](NodeId node) {
-    const auto found = repair_counts_.find(node);
-    return found == repair_counts_.end() ? RepairCounts() : found->second;
-  };
-  return get_counts(receiver).incoming < limit && get_counts(primary).outgoing < limit &&
+  return get_counts(repair_counts_, receiver).incoming < limit &&
+         get_counts(repair_counts_, primary).outgoing < limit &&
          is_repair(group, receiver, learner_index);
 }
 
@@ -198,17 +241,11 @@ boost::container::static_vector<Member, kReplicaCount> MembershipPolicy::find_ne
 
 void MembershipPolicy::start_moves() {
   if (!planner_.is_plan_current() || view_.get_map().recovery_paused) return;
-  repair_counts_.clear();
-  for (const GroupId group : planner_.get_misplaced_groups()) {
-    size_t index = 0;
-    for (const Member& learner : view_.get_map().get_group(group).learners) {
-      count_repair(group, learner.node, index++);
-    }
-  }
+  count_running_moves();
+  planner_.substitute_targets(planner_.get_misplaced_groups());
   std::array<std::vector<GroupId>, kReplicaCount + 1> groups_by_copy_count;
   for (const GroupId group : planner_.get_misplaced_groups()) {
     const GroupRecord& record = view_.get_map().get_group(group);
-    planner_.avoid_kept_copies(group);
     // Its last report may have arrived while the plan was not current.
     if (!record.learners.empty()) view_.mark_group_dirty(group);
     const bool lost_target = std::ranges::any_of(planner_.get_target(group).nodes, [&](NodeId id) {

@@ -6,6 +6,8 @@
 // abort is always safe.
 #pragma once
 
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "monitor/cluster_view.h"
@@ -28,7 +30,7 @@ class MembershipPolicy {
   void start_moves();
 
  private:
-  struct RepairCounts {
+  struct MoveCounts {
     uint32_t incoming = 0;
     uint32_t outgoing = 0;  // Of groups that the node is primary for.
   };
@@ -40,6 +42,8 @@ class MembershipPolicy {
   void clear_former_members(GroupId group);
   // Whether `receiver`, as the group's learner number `learner_index`, replaces a lost member.
   [[nodiscard]] bool is_repair(GroupId group, NodeId receiver, size_t learner_index) const;
+  // Counts the running moves in repair_counts_ or stalled_counts_.
+  void count_running_moves();
   void count_repair(GroupId group, NodeId receiver, size_t learner_index);
   [[nodiscard]] bool has_free_slot(GroupId group, NodeId receiver, size_t learner_index) const;
   // Returns the target nodes that could become learners now.
@@ -49,7 +53,12 @@ class MembershipPolicy {
   ClusterView& view_;
   Planner& planner_;
   PrimaryPolicy& primaries_;
-  std::unordered_map<NodeId, RepairCounts> repair_counts_;  // Valid within start_moves().
+  // Since when each learner that cannot receive its replica has been in that state.
+  std::map<std::pair<GroupId, NodeId>, TimePoint> stall_start_times_;
+  // These are valid within start_moves().
+  std::unordered_map<NodeId, MoveCounts> repair_counts_;
+  std::unordered_map<NodeId, MoveCounts> stalled_counts_;
+  std::set<std::pair<NodeId, NodeId>> stalled_pairs_;  // The primary and the receiver.
 };
 
 }  // namespace picket

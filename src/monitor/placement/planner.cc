@@ -2,18 +2,26 @@
 
 #include <fmt/format.h>
 
+#include "monitor/erasure/holder_state.h"
 #include "monitor/placement/reusable_replicas.h"
-#include "monitor/placement/spare_capacity.h"
 #include "monitor/placement/stray_replicas.h"
-#include "monitor/placement/zones.h"
 
 namespace picket {
 namespace {
 
 constexpr Duration kSpaceCheckInterval = std::chrono::seconds(2);
+// The evidence of a stall ends with its move, so the receiver is tried again after this time.
+constexpr Duration kStallRetryDelay = std::chrono::minutes(5);
 constexpr uint32_t kSpreadFeatureVersion = 5;
 // One plan moves about one replica in this many only to spread peers.
 constexpr size_t kSpreadMoveDivisor = 500;
+
+bool holds_replica(const ClusterMap& map, GroupId group, NodeId id) {
+  const GroupRecord& record = map.get_group(group);
+  const Member member{id, map.get_node(id).incarnation};
+  return contains_member(record.members, member) || contains_member(record.next_members, member) ||
+         contains_member(record.learners, member);
+}
 
 }  // namespace
 
@@ -39,7 +47,7 @@ void Planner::update_plan() {
   // A node that fails and returns between two plans needs no new one.
   const auto can_receive = [this](NodeId id) { return view_.can_receive_replicas(id); };
   if (!job_ && std::ranges::any_of(excluded_nodes_, can_receive)) view_.request_placement(false);
-  if (is_plan_current() && has_space_changed()) view_.request_placement(false);
+  if (is_plan_current() && has_input_changed()) view_.request_placement(false);
   // initial_node_count may change without a request.
   if (!job_ && (view_.get_placement_request().is_pending || view_.get_map().groups.empty()) &&
       !awaits_replica_list(view_)) {
@@ -58,10 +66,12 @@ void Planner::follow_split(GroupId parent) {
   misplaced_groups_.insert(misplaced, first_child);
 }
 
-bool Planner::has_space_changed() {
+bool Planner::has_input_changed() {
   if (view_.get_time() < space_check_time_) return false;
   space_check_time_ = view_.get_time() + kSpaceCheckInterval;
-  if (std::exchange(lacks_space_, false)) return true;
+  std::erase_if(stall_end_times_,
+                [this](const auto& entry) { return entry.second <= view_.get_time(); });
+  if (std::exchange(lacks_space_, false) || has_obsolete_substitution()) return true;
   // A group whose move cannot start must not defer the check, because it may wait for the space.
   const auto is_moving = [&](GroupId group) {
     return !view_.get_map().get_group(group).learners.empty();
@@ -72,10 +82,27 @@ bool Planner::has_space_changed() {
                              [&](NodeId id) { return space.count_free_replicas(id) > 0; });
 }
 
+void Planner::add_groups(Job& job) const {
+  job.units = PlacementUnits(view_.get_map().get_layout());
+  for (uint32_t unit = 0; unit < job.units.get_count(); ++unit) {
+    job.source_groups.push_back(choose_source_group(job.units.get_group(unit)));
+    job.groups.push_back(get_expected_placement(job.source_groups.back()));
+  }
+  job.reusable_replicas = list_reusable_replicas(view_, job.source_groups, job.groups);
+}
+
+void Planner::add_replicas(const ReceiveSpace& space, DrainInput& input) const {
+  Job job{.nodes = list_placement_nodes(view_)};
+  add_groups(job);
+  limit_replica_counts(job, space);
+  input.nodes = std::move(job.nodes);
+  input.groups = std::move(job.groups);
+  input.reusable_replicas = std::move(job.reusable_replicas);
+}
+
 // A node keeps what it holds, however full it is.
-void Planner::limit_replica_counts(Job& job) const {
+void Planner::limit_replica_counts(Job& job, ReceiveSpace space) const {
   const ClusterMap& map = view_.get_map();
-  ReceiveSpace space(view_);
   std::vector<int64_t> counts(job.nodes.size());
   const auto reserve_unit = [&](uint32_t unit, NodeId id) {
     return std::ranges::all_of(map.get_layout().list_live_descendants(job.units.get_group(unit)),
@@ -83,13 +110,10 @@ void Planner::limit_replica_counts(Job& job) const {
   };
   for (uint32_t unit = 0; unit < job.groups.size(); ++unit) {
     for (const NodeId id : job.groups[unit].nodes) {
-      if (id == kNoNode) continue;
-      const GroupRecord& record = map.get_group(job.source_groups[unit]);
-      const Member member{id, map.get_node(id).incarnation};
-      const bool is_held = contains_member(record.members, member) ||
-                           contains_member(record.next_members, member) ||
-                           contains_member(record.learners, member);
-      if (is_held || reserve_unit(unit, id)) ++counts[to_number(id)];
+      if (id != kNoNode &&
+          (holds_replica(map, job.source_groups[unit], id) || reserve_unit(unit, id))) {
+        ++counts[to_number(id)];
+      }
     }
   }
   std::erase_if(job.reusable_replicas, [&](const ReusableReplica& replica) {
@@ -144,27 +168,46 @@ const std::vector<GroupId>& Planner::get_misplaced_groups() {
   return misplaced_groups_;
 }
 
-std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_node) const {
+void Planner::note_stalled_move(NodeId primary, NodeId receiver) {
+  stall_end_times_[{primary, receiver}] = view_.get_time() + kStallRetryDelay;
+}
+
+bool Planner::must_pass_over(GroupId group, NodeId node) const {
+  if (view_.has_kept_copy(group, node) || should_avoid_stray(view_, group, node)) return true;
+  const GroupRecord& record = view_.get_map().get_group(group);
+  if (!stall_end_times_.contains({record.primary, node})) return false;
+  const Member member{node, view_.get_map().get_node(node).incarnation};
+  return !contains_member(record.members, member) && !contains_member(record.next_members, member);
+}
+
+// A node that has restarted has no kept copies until it lists them.
+bool Planner::has_obsolete_substitution() const {
+  return std::ranges::any_of(substitutions_, [this](const auto& substitution) {
+    const auto [group, node] = substitution;
+    return !view_.get_map().is_live(group) ||
+           (has_listed_ranges(view_, node) && !must_pass_over(group, node));
+  });
+}
+
+std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_node,
+                                               const SubstituteInput& input) const {
   const ClusterMap& map = view_.get_map();
   const std::vector<Member> replicas = list_replicas(map.get_group(group));
   const auto get_cost = [&](NodeId id) {
-    return std::pair(
-        !contains_node(replicas, id),
-        static_cast<double>(view_.get_node(id).groups.size()) / map.get_node(id).weight);
+    const size_t count = view_.get_node(id).groups.size() + input.added_counts[to_number(id)];
+    return std::pair(!contains_node(replicas, id),
+                     static_cast<double>(count) / map.get_node(id).weight);
   };
-  ReceiveSpace space(view_);
-  const bool has_zones = Zones(map).are_in_force();
   std::optional<NodeId> best;
   for (const NodeId id : view_.get_node_ids()) {
     const NodeRecord& record = map.get_node(id);
     const bool shares_domain = std::ranges::any_of(get_target(group).nodes, [&](NodeId other) {
       return other != kNoNode && other != replaced_node &&
-             (has_zones ? map.get_node(other).zone == record.zone
-                        : map.get_node(other).rack == record.rack);
+             input.domains[to_number(other)] == input.domains[to_number(id)];
     });
     if (!view_.can_receive_replicas(id) || !record.in || record.weight == 0 || shares_domain ||
-        view_.has_kept_copy(group, id) || should_avoid_stray(view_, group, id) ||
-        (!contains_node(replicas, id) && !space.reserve_replica(group, id))) {
+        must_pass_over(group, id) ||
+        (!contains_node(replicas, id) && !input.space.has_space_for_replica(group, id))) {
       continue;
     }
     if (!best || get_cost(id) < get_cost(*best)) best = id;
@@ -172,18 +215,28 @@ std::optional<NodeId> Planner::find_substitute(GroupId group, NodeId replaced_no
   return best;
 }
 
-void Planner::avoid_kept_copies(GroupId group) {
-  GroupPlacement& target = targets_[view_.get_map().get_layout().get_index(group)];
-  for (NodeId& node : target.nodes) {
-    if (node == kNoNode ||
-        !(view_.has_kept_copy(group, node) || should_avoid_stray(view_, group, node))) {
-      continue;
+void Planner::substitute_targets(std::span<const GroupId> groups) {
+  const ClusterMap& map = view_.get_map();
+  std::optional<SubstituteInput> input;
+  for (const GroupId group : groups) {
+    GroupPlacement& target = targets_[map.get_layout().get_index(group)];
+    for (NodeId& node : target.nodes) {
+      if (node == kNoNode || !must_pass_over(group, node)) continue;
+      if (!input) {
+        input.emplace(ReceiveSpace(view_), assign_domains(list_placement_nodes(view_)).indexes,
+                      std::vector<uint32_t>(map.nodes.size()));
+      }
+      const std::optional<NodeId> substitute = find_substitute(group, node, *input);
+      if (!substitute) continue;
+      if (!holds_replica(map, group, *substitute)) {
+        input->space.reserve_replica(group, *substitute);
+        ++input->added_counts[to_number(*substitute)];
+      }
+      substitutions_.emplace_back(group, node);
+      if (target.primary == node) target.primary = *substitute;
+      node = *substitute;
+      view_.get_draft().set_preferred_primary(group, target.primary);
     }
-    const std::optional<NodeId> substitute = find_substitute(group, node);
-    if (!substitute) continue;
-    if (target.primary == node) target.primary = *substitute;
-    node = *substitute;
-    view_.get_draft().set_preferred_primary(group, target.primary);
   }
 }
 
@@ -252,13 +305,8 @@ void Planner::start_job(bool spreads_peers) {
   for (const NodeId id : view_.get_node_ids()) {
     if (!job->nodes[to_number(id)].can_receive) excluded_nodes_.push_back(id);
   }
-  job->units = PlacementUnits(map.get_layout());
-  for (uint32_t unit = 0; unit < job->units.get_count(); ++unit) {
-    job->source_groups.push_back(choose_source_group(job->units.get_group(unit)));
-    job->groups.push_back(get_expected_placement(job->source_groups.back()));
-  }
-  job->reusable_replicas = list_reusable_replicas(view_, job->source_groups, job->groups);
-  if (!map.groups.empty()) limit_replica_counts(*job);
+  add_groups(*job);
+  if (!map.groups.empty()) limit_replica_counts(*job, ReceiveSpace(view_));
   if (map.groups.empty()) {
     for (const NodeId id : excluded_nodes_) job->nodes[to_number(id)].weight = 0;
     const size_t min_replica_count = settings.min_replicas_per_node != 0
@@ -302,6 +350,7 @@ void Planner::adopt_job(Job& job) {
   const std::vector<GroupPlacement> old_targets =
       std::exchange(targets_, std::vector<GroupPlacement>(layout.count_live_groups()));
   misplaced_groups_.clear();
+  substitutions_.clear();
   std::vector<int64_t> counts(job.nodes.size());
   for (const GroupPlacement& target : job.groups) {
     for (const NodeId id : target.nodes) {
@@ -315,10 +364,14 @@ void Planner::adopt_job(Job& job) {
       limited_nodes_.push_back(NodeId{id});
     }
   }
+  std::vector<GroupId> groups;
   for (const GroupId group : layout.get_live_ids()) {
+    targets_[layout.get_index(group)] = job.groups[job.units.find_index(group)];
+    groups.push_back(group);
+  }
+  substitute_targets(groups);
+  for (const GroupId group : groups) {
     const uint32_t index = layout.get_index(group);
-    targets_[index] = job.groups[job.units.find_index(group)];
-    avoid_kept_copies(group);
     draft.set_preferred_primary(group, targets_[index].primary);
     if (!has_target_members(group) || !view_.get_map().get_group(group).learners.empty() ||
         !view_.get_map().get_group(group).next_members.empty()) {

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/fill_limit.h"
+#include "monitor/erasure/fragment_domains.h"
 #include "monitor/erasure/holder_state.h"
 #include "monitor/placement/node_attributes.h"
 #include "monitor/placement/planner.h"
@@ -254,11 +255,15 @@ double ReceiveSpace::estimate_lacking_bytes(const DeviceEstimate& device, GroupI
                                    device.body_bytes);
 }
 
-bool ReceiveSpace::reserve_replica(GroupId group, NodeId node) {
-  for (const DeviceEstimate& device : devices_) {
+bool ReceiveSpace::has_space_for_replica(GroupId group, NodeId node) const {
+  return std::ranges::none_of(devices_, [&](const DeviceEstimate& device) {
     const double free_bytes = std::max(device.free_bytes[to_number(node)], 0.0);
-    if (estimate_lacking_bytes(device, group, node) > free_bytes) return false;
-  }
+    return estimate_lacking_bytes(device, group, node) > free_bytes;
+  });
+}
+
+bool ReceiveSpace::reserve_replica(GroupId group, NodeId node) {
+  if (!has_space_for_replica(group, node)) return false;
   for (DeviceEstimate& device : devices_) {
     device.free_bytes[to_number(node)] -= estimate_lacking_bytes(device, group, node);
   }
@@ -281,6 +286,14 @@ double ReceiveSpace::get_free_bytes(NodeId node) const {
   };
   const double main_bytes = get_bytes(Device::kMain);
   return get_bytes(Device::kDataDirectory) > 0 ? main_bytes : std::min(main_bytes, 0.0);
+}
+
+std::vector<FragmentNode> list_fragment_nodes(const ClusterView& view, const ReceiveSpace& space) {
+  std::vector<FragmentNode> nodes = FragmentDomains(view).nodes;
+  for (const NodeId id : view.get_node_ids()) {
+    nodes[to_number(id)].free_bytes = std::max(space.get_free_bytes(id), 0.0);
+  }
+  return nodes;
 }
 
 bool has_space_for_share(const ClusterView& view, NodeId node) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "map/fragment_placement.h"
 #include "monitor/cluster_view.h"
 #include "monitor/placement/placement_units.h"
 
@@ -25,6 +26,7 @@ class ReceiveSpace {
  public:
   explicit ReceiveSpace(const ClusterView& view);
 
+  [[nodiscard]] bool has_space_for_replica(GroupId group, NodeId node) const;
   // Subtracts the bytes that `node` lacks of `group`. Returns false, and subtracts nothing, if they
   // do not fit.
   bool reserve_replica(GroupId group, NodeId node);
@@ -32,6 +34,8 @@ class ReceiveSpace {
   [[nodiscard]] int64_t count_free_replicas(NodeId node) const;
   // For fragments.
   [[nodiscard]] double get_free_bytes(NodeId node) const;
+  // Of one unit, on the main device.
+  [[nodiscard]] double get_unit_bytes() const { return devices_.front().replica_bytes; }
 
  private:
   struct DeviceEstimate {
@@ -48,6 +52,9 @@ class ReceiveSpace {
   PlacementUnits units_;
   std::array<DeviceEstimate, 2> devices_;  // By Device.
 };
+
+// Returns the input of a placement of fragments, indexed by NodeId, without the running moves.
+std::vector<FragmentNode> list_fragment_nodes(const ClusterView& view, const ReceiveSpace& space);
 
 // Fails, with the cause, if the nodes that would receive the replicas and fragments of `leaving`
 // lack the space.

@@ -83,7 +83,7 @@ TEST_F(PlacementChange, NodeThatMissedASplitReusesItsReplicas) {
   EXPECT_LT(fetched_bytes, 0.15 * kTotalBytes / 3);
 }
 
-TEST_F(PlacementChange, KnownIssueLowerWeightGivesANodeItsShare) {
+TEST_F(PlacementChange, LowerWeightGivesANodeItsShare) {
   constexpr uint64_t kGroupCount = 466;
   start_cluster({.node_racks = {0, 1, 2, 3, 0, 1, 2}, .group_count = kGroupCount});
   NodeServer& node = get_node(1);
@@ -92,7 +92,7 @@ TEST_F(PlacementChange, KnownIssueLowerWeightGivesANodeItsShare) {
   wait_until_clean();
   const double share = kReplicaCount * kGroupCount * 0.25 / 6.25;
   const uint32_t replica_count = count_replicas(node);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(replica_count, 1.05 * share), "replica_count");
+  EXPECT_LE(replica_count, 1.05 * share);
 }
 
 TEST_F(PlacementChange, RebuildKeepsTheCapacityWeightOfANewerNode) {
@@ -109,7 +109,7 @@ TEST_F(PlacementChange, RebuildKeepsTheCapacityWeightOfANewerNode) {
   EXPECT_EQ(cluster->get_map().get_node(node.get_id()).weight, 4);
 }
 
-TEST_F(PlacementChange, KnownIssueNodeGetsItsShareAfterItsKeptCopiesAreDiscarded) {
+TEST_F(PlacementChange, NodeGetsItsShareAfterItsKeptCopiesAreDiscarded) {
   start_cluster({.group_count = 4, .settings = {{"spread_interval_ms", "2000"}}});
   create_kept_copies();
   for (const uint32_t rack : {0, 1, 2}) cluster->add_node(rack).start();
@@ -122,15 +122,15 @@ TEST_F(PlacementChange, KnownIssueNodeGetsItsShareAfterItsKeptCopiesAreDiscarded
   run_for(10s);
   run_for(1min);
   const uint32_t replica_count = count_replicas(get_node(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(replica_count, 0), "replica_count");
+  EXPECT_GT(replica_count, 0);
   skip_final_checks();
 }
 
-TEST_F(PlacementChange, KnownIssueNodeWithAKeptCopyIsPassedOverInOneRack) {
+TEST_F(PlacementChange, NodeWithAKeptCopyIsPassedOverInOneRack) {
   start_cluster({.node_racks = std::vector<uint32_t>(5, 0), .group_count = 40});
   create_kept_copies();
   const bool is_clean = cluster->wait_until_clean(1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_clean), "is_clean");
+  EXPECT_TRUE(is_clean);
   skip_final_checks();
 }
 

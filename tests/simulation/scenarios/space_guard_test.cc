@@ -31,6 +31,16 @@ class SpaceGuard : public OperatorScenario {
     return count;
   }
 
+  // Returns the capacity that `receiver` then has.
+  uint64_t grow_until_drain_is_accepted(NodeServer& receiver, const NodeServer& drained) {
+    uint64_t& capacity_bytes = receiver.get_disk().conditions.capacity_bytes;
+    while (!try_drain(drained) && capacity_bytes < 100 * kMebibyte) {
+      capacity_bytes += kMebibyte / 4;
+      run_for(3s);
+    }
+    return capacity_bytes;
+  }
+
   bool has_left(const NodeServer& node) {
     const proto::NodeStatus status = get_status().nodes(static_cast<int>(to_number(node.get_id())));
     return status.replica_count() + status.fragment_range_count() == 0;
@@ -38,7 +48,7 @@ class SpaceGuard : public OperatorScenario {
 };
 
 // Each remaining node needs a replica of every group, and node 3 lacks the space for that.
-TEST_F(SpaceGuard, KnownIssueAcceptedDrainFinishes) {
+TEST_F(SpaceGuard, AcceptedDrainFinishes) {
   options.node_racks = {0, 1, 2, 3};
   options.group_count = 32;
   start_cluster(options);
@@ -48,12 +58,12 @@ TEST_F(SpaceGuard, KnownIssueAcceptedDrainFinishes) {
   const bool is_accepted = try_drain(get_node(0));
   run_for(2min);
   const bool is_stuck = is_accepted && !has_left(get_node(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stuck), "is_stuck");
+  EXPECT_FALSE(is_stuck);
   skip_final_checks();
 }
 
 // The only node that can take the fragments is too small.
-TEST_F(SpaceGuard, KnownIssueAcceptedDrainOfAHolderFinishes) {
+TEST_F(SpaceGuard, AcceptedDrainOfAHolderFinishes) {
   options.node_racks = {0, 1, 2, 3};
   start_with_coded_objects();
   put_objects("photo", 200, kPhotoBytes);
@@ -66,8 +76,79 @@ TEST_F(SpaceGuard, KnownIssueAcceptedDrainOfAHolderFinishes) {
   const bool is_accepted = try_drain(holder);
   run_for(2min);
   const bool is_stuck = is_accepted && !has_left(holder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stuck), "is_stuck");
+  EXPECT_FALSE(is_stuck);
   skip_final_checks();
+}
+
+// Photos would leave a quarter of each small segment unused, which no estimate counts.
+TEST_F(SpaceGuard, DrainFinishesAtTheSmallestAcceptedCapacity) {
+  options.node_racks = {0, 1, 2, 3};
+  options.group_count = 32;
+  start_cluster(options);
+  set_capacities({200, 200, 200, 30});
+  put_objects("thumbnail", 2000, 15'000);
+  run_for(5s);
+  const uint64_t capacity_bytes = grow_until_drain_is_accepted(get_node(3), get_node(0));
+  EXPECT_GT(capacity_bytes, 32 * kMebibyte);
+  EXPECT_LT(capacity_bytes, 45 * kMebibyte);
+  wait_until([&] { return has_left(get_node(0)); }, 2min);
+}
+
+TEST_F(SpaceGuard, DrainOfAHolderFinishesAtTheSmallestAcceptedCapacity) {
+  options.node_racks = {0, 1, 2, 3};
+  start_with_coded_objects();
+  put_objects("photo", 200, kPhotoBytes);
+  wait_until_settled();
+  NodeServer& spare = cluster->add_node(4);
+  spare.get_disk().conditions.capacity_bytes = 8 * kMebibyte;
+  spare.start();
+  run_for(20s);
+  NodeServer& holder = get_outside_holder();
+  const uint64_t capacity_bytes = grow_until_drain_is_accepted(spare, holder);
+  EXPECT_GT(capacity_bytes, 8 * kMebibyte);
+  EXPECT_LT(capacity_bytes, 20 * kMebibyte);
+  wait_until([&] { return has_left(holder); }, 2min);
+}
+
+// Nodes 3 and 4 each fit on node 0, which is the only other node of their rack.
+TEST_F(SpaceGuard, SecondDrainLeavesTheFirstItsSpace) {
+  options.node_racks = {0, 1, 2, 0, 0, 1, 2};
+  options.group_count = 36;
+  start_cluster(options);
+  set_capacities({30, 200, 200, 200, 200, 200, 200});
+  put_objects("photo", 300, kPhotoBytes);
+  run_for(5s);
+  proto::AdminRequest request;
+  request.set_set_recovery_paused(true);
+  ASSERT_TRUE(run_command(request).ok());
+  ASSERT_TRUE(try_drain(get_node(3)));
+  EXPECT_FALSE(try_drain(get_node(4)));
+  request.set_set_recovery_paused(false);
+  ASSERT_TRUE(run_command(request).ok());
+  wait_until([&] { return has_left(get_node(3)); }, 2min);
+}
+
+// The trials take longer than the clients' interval between repetitions of a command.
+TEST_F(SpaceGuard, ConcurrentDrainsAreCheckedInTurn) {
+  options.node_racks = {0, 1, 2, 0, 0, 1, 2};
+  options.group_count = 36;
+  start_cluster(options);
+  set_capacities({30, 200, 200, 200, 200, 200, 200});
+  put_objects("photo", 300, kPhotoBytes);
+  run_for(5s);
+  cluster->find_leader()->get_host().get_process()->background_latency = {300ms, 300ms};
+  std::map<uint32_t, StatusCode> codes;
+  for (const uint32_t id : {3, 4, 5, 6}) {
+    cluster->get_admin().get_core().run_command(
+        make_node_command(NodeId{id}, proto::NODE_DRAIN),
+        [&codes, id](const Result<proto::AdminResult>& result) {
+          codes[id] = result.status().code();
+        });
+  }
+  wait_until([&] { return codes.size() == 4; });
+  EXPECT_THAT((std::array{codes[3], codes[4]}),
+              testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kNoSpace));
+  EXPECT_THAT((std::array{codes[5], codes[6]}), testing::Each(StatusCode::kOk));
 }
 
 TEST_F(SpaceGuard, DrainLeavesSpaceInTheDataDirectoryBesideABodyDirectory) {

@@ -80,6 +80,17 @@ class Layout {
     }
   }
 
+  // Unlike check_shares(), this allows for racks that are limited to one replica of each group.
+  [[nodiscard]] size_t count_nodes_outside_share() const {
+    const std::vector<double> shares = compute_replica_shares(nodes, groups.size());
+    const std::vector<double> counts = count_replicas();
+    size_t count = 0;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      count += std::abs(counts[node] - shares[node]) > std::max(0.05 * shares[node], 1.0) ? 1 : 0;
+    }
+    return count;
+  }
+
   void check_racks() const {
     for (const GroupPlacement& group : groups) {
       std::set<uint32_t> racks;
@@ -261,6 +272,39 @@ TEST(PlacementTest, EmptiesEveryNodeThatIsOutInOneRun) {
       }
     }
   }
+}
+
+// With racks near a third of the weight, separation often forbids each direct move.
+TEST(PlacementTest, ReachesTheSharesOfUnevenRacksAfterEachChangeOfWeight) {
+  size_t miss_count = 0;
+  for (uint32_t seed = 1; seed <= 500; ++seed) {
+    std::mt19937 random(seed);
+    Layout layout(5 + random() % 12, 3 + random() % 4, 1 + random() % 600);
+    layout.place();
+    for (int step = 0; step < 6; ++step) {
+      const double weight = std::array{0.1, 0.25, 0.5, 1.0, 2.0, 4.0}[random() % 6];
+      layout.nodes[random() % layout.nodes.size()].weight = weight;
+      layout.place({.max_spread_move_count = 0});
+      layout.check_racks();
+      miss_count += layout.count_nodes_outside_share();
+      ASSERT_EQ(layout.place({.max_spread_move_count = 0}), 0) << "seed " << seed;
+    }
+  }
+  EXPECT_EQ(miss_count, 0);
+}
+
+TEST(PlacementTest, ReachesTheSharesOfUnevenRacksAt600Nodes) {
+  Layout layout(0, 1, 40000);
+  for (uint32_t node = 0; node < 602; ++node) layout.add_node(node % 7 % 4);
+  layout.place();
+  for (uint32_t node = 1; node < 602; node += 7) layout.nodes[node].weight = 0.25;
+  const size_t move_count = layout.place({.max_spread_move_count = 0});
+  const double least_move_count = 120000 * (1.0 / 7 - 0.25 / 6.25);
+  layout.print_figures("a seventh of the weights lowered", move_count, least_move_count);
+  layout.check_racks();
+  EXPECT_EQ(layout.count_nodes_outside_share(), 0);
+  EXPECT_LE(move_count, 1.3 * least_move_count);
+  EXPECT_LE(std::ranges::max(layout.count_peers()), kMaxPeerCount);
 }
 
 TEST(PlacementTest, RemovesThePeersOfARandomAssignment) {
