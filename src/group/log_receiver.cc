@@ -134,7 +134,8 @@ LogReceiver::Outcome LogReceiver::on_append(const proto::Append& append,
         PICKET_COVER("body_refused_by_slow_replica");
         break;
       }
-      if (replica_.is_entry_queue_full()) {
+      // While every commit waits for this replica, the clients' windows bound its queue.
+      if (replica_.is_entry_queue_full() && commit_sequence > group_log.get_durable_sequence()) {
         PICKET_COVER("entry_refused_by_slow_replica");
         break;
       }
