@@ -6,6 +6,7 @@ from harness import EXIT_FAILED, EXIT_USAGE, PICKET, run_picket, wait_until
 from replication_harness import SOURCE_SETTINGS, Replication
 from s3_harness import (Gateway, create_key, make_public_policy, send_unsigned_request,
                         start_small_cluster)
+from test_rights_at_commit import finish_request, start_request
 from webhook_harness import SETTINGS, add_destination, format_rule, put_rules, subscribe_bucket
 
 pytestmark = pytest.mark.fault
@@ -59,6 +60,16 @@ def test_only_what_the_operator_confirms_admits_a_request(start_cluster, tmp_pat
     assert gateway.send_request("DELETE", "/bucket?publicAccessBlock").status == 204
     assert gateway.send_request("PUT", "/bucket?policy", policy).status == 204
     wait_until(lambda: send_unsigned_request("GET", url).status == 200, "the object is public")
+
+
+def test_write_in_progress_of_a_suspended_key_may_be_repeated(start_cluster, tmp_path):
+    cluster, gateway = start_small_cluster(start_cluster)
+    cluster.run("monitor", "backup", tmp_path / "backup")
+    connection = start_request(gateway, "PUT", "/bucket/a", b"image")
+    rebuild_monitor(cluster, tmp_path / "backup", restarted_nodes=[0])
+    wait_until(lambda: b"is suspended" in gateway.send_request("GET", "/bucket/a").body,
+               "the gateway has suspended the key")
+    assert finish_request(connection, b"image").status == 503
 
 
 def test_removed_webhook_gets_no_event(start_cluster, start_receiver, tmp_path):

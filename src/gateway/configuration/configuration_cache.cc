@@ -74,11 +74,14 @@ Task<std::shared_ptr<AccessKey>> ConfigurationCache::find_key(std::string_view i
     throw_s3_error(kServiceUnavailable, "cannot look up access key {:?}: {}", id,
                    last_status_.message());
   }
-  if (found != keys_.end()) {
-    throw_s3_error(kServiceUnavailable,
-                   "access key {:?} is suspended until `picket access-key confirm`", id);
-  }
+  refuse_suspended_key(id);
   throw_s3_error(kInvalidAccessKeyId, "access key {:?} does not exist", id);
+}
+
+void ConfigurationCache::refuse_suspended_key(std::string_view id) const {
+  if (const auto found = keys_.find(id); found == keys_.end() || found->second) return;
+  throw_s3_error(kServiceUnavailable,
+                 "access key {:?} is suspended until `picket access-key confirm`", id);
 }
 
 bool ConfigurationCache::has_key(const AccessKey& key) const {

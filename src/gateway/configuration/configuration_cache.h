@@ -43,6 +43,8 @@ class ConfigurationCache {
   Task<std::shared_ptr<AccessKey>> find_key(std::string_view id);
   // Whether the copy still has `key`, unchanged and not suspended.
   [[nodiscard]] bool has_key(const AccessKey& key) const;
+  // Throws S3Error if the copy has a suspended key with `id`.
+  void refuse_suspended_key(std::string_view id) const;
   // Returns WriteOptions::is_cancelled for a write that `key` has signed.
   std::function<bool()> make_authorization_check(const AccessKey& key,
                                                  std::function<bool()> is_cancelled);

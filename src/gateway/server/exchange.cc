@@ -156,6 +156,7 @@ bool Exchange::is_key_withdrawn() const {
 
 void Exchange::require_valid_key() const {
   if (!is_key_withdrawn()) return;
+  services.cache.refuse_suspended_key(access_key->get_id());
   throw_s3_error(kAccessDenied, "access key {} was revoked or expired during the request",
                  access_key->get_id());
 }
