@@ -15,6 +15,8 @@ namespace {
 
 // For a bucket whose name a recovered one may have had after it.
 constexpr std::string_view kReplacedPrefix = "replaced-";
+// For one that has also had the name since the rebuild, and so may hold the newest objects.
+constexpr std::string_view kDisplacedPrefix = "displaced-";
 
 std::string describe_recovered_buckets(const std::vector<BucketId>& ids) {
   const bool has_internal_bucket =
@@ -42,8 +44,9 @@ bool has_successor(const ClusterMap& map, BucketId id, const std::set<BucketId>&
   });
 }
 
-std::string mark_as_replaced(ClusterMap& map, BucketId id) {
-  const std::string new_name = make_recovered_name(id, kReplacedPrefix);
+std::string mark_as_replaced(ClusterMap& map, BucketId id,
+                             std::string_view prefix = kReplacedPrefix) {
+  const std::string new_name = make_recovered_name(id, prefix);
   if (map.bucket_ids.contains(new_name)) return "";
   const std::string name = map.buckets.at(id).name;
   rename_bucket(map, id, new_name);
@@ -89,7 +92,7 @@ std::string release_reused_names(const std::set<BucketId>& stored_buckets, Draft
   std::string text;
   for (const auto& [id, bucket] : draft.get_map().buckets) {
     if (!has_successor(draft.get_map(), id, stored_buckets)) continue;
-    text += mark_as_replaced(draft.edit_bucket(id), id);
+    text += mark_as_replaced(draft.edit_bucket(id), id, kDisplacedPrefix);
   }
   return text;
 }
@@ -122,6 +125,16 @@ CommandResult restore_bucket_name(ClusterView& view, const std::string& name) {
   };
   const bool is_name_used = map.bucket_ids.contains(name);
   std::vector<BucketId> ids = list_candidates(kRecoveredPrefix);
+  const std::vector<BucketId> displaced_ids = list_candidates(kDisplacedPrefix);
+  if (!ids.empty() && !displaced_ids.empty()) {
+    return Status(
+        StatusCode::kAlreadyExists,
+        fmt::format("{} has had the name {:?} since the rebuild, and {} had it before: save "
+                    "the objects of one elsewhere and delete it, then repeat the command",
+                    map.buckets.at(displaced_ids.back()).name, name,
+                    map.buckets.at(ids.back()).name));
+  }
+  if (ids.empty() && !is_name_used) ids = displaced_ids;
   if (ids.empty() && !is_name_used) ids = list_candidates(kReplacedPrefix);
   if (ids.empty()) {
     return Status(StatusCode::kNotFound,

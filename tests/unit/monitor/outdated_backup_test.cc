@@ -176,12 +176,30 @@ TEST_F(OutdatedBackupTest, LateDiskTakesANameOnlyFromAnEarlierBucket) {
   rebuild_after_power_loss(backup, 1);
   ASSERT_TRUE(create_bucket("albums").ok());
   const BucketId later_id = map.bucket_ids.at("albums");
+  const BucketId served_id = map.bucket_ids.at("photos");
   start_nodes(0, 1);
   EXPECT_EQ(create_bucket("photos").code(), StatusCode::kUnavailable);
+  // The earlier bucket may have got objects since the rebuild.
+  EXPECT_THAT(restore_bucket_name("photos").message(), testing::HasSubstr("since the rebuild"));
+  ASSERT_TRUE(remove_bucket(mark_bucket(map.buckets.at(served_id).name)).ok());
   for (const char* name : {"photos", "albums"}) ASSERT_TRUE(restore_bucket_name(name).ok());
   EXPECT_EQ(map.bucket_ids.at("photos"), id);
   EXPECT_EQ(map.bucket_ids.at("albums"), later_id);
   EXPECT_TRUE(map.buckets.contains(omitted_id));
+}
+
+TEST_F(OutdatedBackupTest, BucketThatHasServedRegainsItsNameFromALateDisk) {
+  ASSERT_TRUE(create_bucket("photos").ok());
+  const std::string backup = get_backup();
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  const BucketId late_id = create_stored_bucket("photos");
+  rebuild_after_power_loss(backup, 1);
+  const BucketId served_id = map.bucket_ids.at("photos");
+  start_nodes(0, 1);
+  ASSERT_FALSE(restore_bucket_name("photos").ok());
+  ASSERT_TRUE(remove_bucket(mark_bucket(map.buckets.at(late_id).name)).ok());
+  ASSERT_TRUE(restore_bucket_name("photos").ok());
+  EXPECT_EQ(map.bucket_ids.at("photos"), served_id);
 }
 
 TEST_F(OutdatedBackupTest, LateDiskThatCannotListItsBucketsBoots) {
