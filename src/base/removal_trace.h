@@ -5,8 +5,8 @@
 // number is bounded, none is ever deleted, and none reveals a key.
 //
 // A row has no body. In its VersionState, change_time_us is the latest time at which a destroyed
-// object may have been current, and the move version is the last entry that left a key without
-// versions.
+// object may have been current, and the move version is the last entry that removed a key's newest
+// version and promoted no object.
 #pragma once
 
 #include <string>

@@ -13,7 +13,7 @@ namespace picket {
 struct KeyRemovals {
   // No destroyed object of the key was current after this time.
   std::chrono::system_clock::time_point current_until;
-  Version last_emptying;  // The entry that removed the key's last version, or Version{}.
+  Version last_emptying;  // The last removal of a newest version that promoted no object.
 };
 
 // Call it on the client's thread. It covers each removal that was acknowledged before the call.

@@ -165,7 +165,7 @@ void UnsentChanges::require_source_delete(const KeyState& state) const {
 }
 
 // By a purge, by id or by ExpiredObjectDeleteMarker, at the destination and since the failover.
-bool UnsentChanges::may_have_lost_all_versions(const std::string& key) {
+bool UnsentChanges::may_have_lost_newest_version(const std::string& key) {
   if (!options_.has_delete_records) return true;
   const KeyRemovals removals = get_or_throw(wait_for_result<Result<KeyRemovals>>([&](auto done) {
     destination_.threaded_client.post([&, done](ClientCore& core) {
@@ -184,9 +184,8 @@ bool UnsentChanges::is_object_unsent(const KeyState& state) {
   const std::optional<Version>& first_event = state.candidate.first_event;
   if (!first_event || options_.may_source_lack_writes) return false;
   const ObjectInfo& original = *state.original;
-  if (original.version >= *first_event) {
-    return !state.versions.empty() || !may_have_lost_all_versions(original.key);
-  }
+  if (may_have_lost_newest_version(original.key)) return false;
+  if (original.version >= *first_event) return true;
   // After an undelete, the destination still has the object below its marker.
   const ObjectInfo* deleted = state.find_newest_object();
   return original.move_version >= *first_event && deleted != nullptr &&

@@ -77,7 +77,7 @@ class UnsentChanges {
   void require_source_delete(const KeyState& state) const;
 
   bool is_object_unsent(const KeyState& state);
-  bool may_have_lost_all_versions(const std::string& key);
+  bool may_have_lost_newest_version(const std::string& key);
   bool is_settled(const KeyState& state);
   bool has_same_content(const ObjectInfo& original, const ObjectInfo& copy);
   bool is_current_copy(const ObjectInfo& original, const ObjectInfo& copy);

@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "base/version_state.h"
 #include "proto/attributes.pb.h"
+#include "store/version_entries.h"
 
 namespace picket {
 namespace {
@@ -111,13 +112,13 @@ void fill_version_change(const proto::WriteRequest& request, const VersionPositi
 
 void add_removal_trace(const VersionPosition& target, GroupLayout layout, proto::LogEntry& entry) {
   const proto::VersionState& state = entry.object().version_state();
-  if (entry.type() != proto::ENTRY_REMOVE_VERSION ||
-      (state.is_delete_marker() && !target.is_only_version)) {
+  // A promotion records the removal in its row, but a marker that becomes the newest does not.
+  const bool empties_key = target.is_newest && !get_current_version_after(entry);
+  if (entry.type() != proto::ENTRY_REMOVE_VERSION || (state.is_delete_marker() && !empties_key))
     return;
-  }
   proto::RemovalTrace& trace = *entry.mutable_version_change()->mutable_trace();
   trace.set_placement_hash(find_trace_slot(layout, entry.object().key()));
-  trace.set_empties_key(target.is_only_version);
+  trace.set_empties_key(empties_key);
   if (state.is_delete_marker()) return;
   // The object has not been current since any of the newer versions was written.
   proto::Attributes newest;

@@ -152,7 +152,6 @@ class History:
     first_actions: list
     second_actions: list
     has_second_write: bool  # The newest version at the second site is from after the failover.
-    has_second_versions: bool
 
     def list_outcomes(self, is_versioned, has_gap):
         """Returns those allowed among the first site's state, the second's, and a failure."""
@@ -169,7 +168,7 @@ class History:
             return {"second" if has_later_tags else "undecided"}
         if not is_versioned or get_body(self.first) == get_body(self.base):
             return {"undecided"}
-        if self.second_actions and not self.has_second_versions:
+        if self.second_actions:  # They may have destroyed the first site's object.
             return {"undecided"}
         is_new_upload = self.first.body.startswith(b"first")
         return {"first"} if is_new_upload and not has_gap else {"first", "undecided"}
@@ -220,7 +219,7 @@ def test_random_histories_end_as_the_model_allows(start_failover, is_source_vers
                      or bool(current and current.body.startswith(b"second")))
         expiry = ["expire"] * key.startswith("expiring/")
         return History(bases[key], first.read_current(key), current, first_actions[key] + expiry,
-                       second_actions[key], has_write, bool(second.list_versions(key)))
+                       second_actions[key], has_write)
 
     histories, outcome_counts = map_keys(read_history, keys), collections.Counter()
     undecided_keys = failover.apply_changes()
@@ -515,6 +514,24 @@ def test_purge_at_the_second_site_covers_an_unsent_upload(start_failover, start_
     destination.run("split", "--groups", 8, "--force")
     assert failover.apply_changes() == {"purged", "rewritten"}
     assert failover.list_remote_keys() == ["added", "purged-earlier"]
+
+
+def test_object_that_was_destroyed_above_a_marker_is_not_revived(start_failover, start_cluster):
+    failover = start_failover(start_cluster(nodes=3, monitors=1, groups=3))
+    remote, bucket, keys = failover.remote, failover.bucket, {"current", "noncurrent"}
+    failover.stop_deliveries()
+    version_ids = {}
+    # As if the first site had delivered these, and failed before it trimmed their events.
+    for key in keys:
+        failover.put_object(key)
+        remote.delete_object(Bucket=bucket, Key=key)
+        version_ids[key] = remote.put_object(Bucket=bucket, Key=key, Body=b"image")["VersionId"]
+    failover.mark_failover()
+    marker_id = remote.delete_object(Bucket=bucket, Key="noncurrent")["VersionId"]
+    for key, version_id in (*version_ids.items(), ("noncurrent", marker_id)):
+        failover.destination.run("delete", f"{bucket}/{key}", "--version-id", version_id)
+    assert failover.apply_changes() == keys
+    assert failover.list_remote_keys() == []
 
 
 def test_wrong_arguments_change_nothing(start_failover, bucket):
