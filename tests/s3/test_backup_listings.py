@@ -1,5 +1,7 @@
 """picket-backup reports no success for keys that a listing has omitted."""
 
+import time
+
 import pytest
 
 from backup_harness import BackupPair
@@ -37,6 +39,24 @@ def test_migration_fails_for_a_key_that_the_source_has_stopped_listing(pair, com
                              expected_code=1)
     assert "'17/poster.jpg'" in output and UNLISTED_MESSAGE in output
     assert output.endswith(" 1 failed\n")
+
+
+def test_mirror_restarts_the_age_of_an_object_that_was_uploaded_again(pair):
+    pair.s3.put_bucket_lifecycle_configuration(Bucket=pair.bucket, LifecycleConfiguration={
+        "Rules": [{"Status": "Enabled", "Filter": {"Prefix": "tmp/"}, "Expiration": {"Days": 70}}]})
+    keys = ("kept", "tmp/expiring")
+    for key in keys:
+        pair.put_object(key)
+    time.sleep(7)
+    for key in keys:
+        pair.remote.put_object(Bucket=pair.bucket, Key=key, Body=b"image")
+
+    def get_versions():
+        return [pair.cluster.run_json("stat", f"{pair.bucket}/{key}")["version"] for key in keys]
+
+    versions = get_versions()
+    pair.run_script("picket-backup backup --mirror old:videos picket:videos")
+    assert [old == new for old, new in zip(versions, get_versions())] == [True, False]
 
 
 def test_mirror_fails_for_a_key_that_the_destination_does_not_list(pair):

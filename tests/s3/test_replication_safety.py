@@ -47,9 +47,10 @@ def read_copy(replication, key):
     return replication.remote.get_object(Bucket=replication.bucket, Key=key)["Body"].read()
 
 
-def put_expiry_rule(s3, bucket, prefix=""):
+def put_expiry_rule(s3, bucket, prefix="", rule_filter=None):
     s3.put_bucket_lifecycle_configuration(Bucket=bucket, LifecycleConfiguration={"Rules": [
-        {"Status": "Enabled", "Filter": {"Prefix": prefix}, "Expiration": {"Days": 1}}]})
+        {"Status": "Enabled", "Filter": rule_filter or {"Prefix": prefix},
+         "Expiration": {"Days": 1}}]})
 
 
 def wait_for_failing_keys(replication, *keys):
@@ -127,13 +128,14 @@ def test_lost_objects_keep_their_copies_until_the_loss_is_confirmed(start_source
     assert list(replication.check_equality()) == ["replaced"]
 
 
-def test_sync_restarts_the_age_of_an_object_that_was_uploaded_again(start_source):
+@pytest.mark.parametrize("rule_filter", [{}, {"Tag": {"Key": "trash", "Value": "later"}}])
+def test_sync_restarts_the_age_of_an_object_that_was_uploaded_again(start_source, rule_filter):
     def get_copy_time():
         return remote.head_object(Bucket=bucket, Key="photo")["LastModified"]
 
     replication = start_source()
     remote, bucket = replication.remote, replication.bucket
-    put_expiry_rule(remote, bucket)
+    put_expiry_rule(remote, bucket, rule_filter=rule_filter)
     remote.put_object(Bucket=bucket, Key="photo", Body=b"image", ChecksumAlgorithm="CRC32")
     first_time = get_copy_time()
     time.sleep(20)  # Far more than the error that a comparison of the ages tolerates.

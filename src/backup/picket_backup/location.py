@@ -12,6 +12,7 @@ from .remote import Fields, Remote, Response
 
 # Each of these reports attributes that the program cannot read, or that Picket cannot store.
 OMISSION_HEADERS = ("x-amz-missing-meta", "x-amz-website-redirect-location")
+EXPIRY_HEADERS = ("x-amz-expiration", "x-picket-may-expire")
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,7 @@ class ObjectInfo:
     version: str
     metadata: Fields
     omissions: list[str] = field(compare=False)
+    may_expire: bool = field(compare=False, default=False)
     # Tags can change while the version stays the same.
     tags: Fields = field(compare=False, default_factory=dict)
 
@@ -35,7 +37,8 @@ def parse_object_info(response: Response) -> ObjectInfo:
         return ObjectInfo(size, headers["etag"], headers["last-modified"],
                           headers.get(VERSION_HEADER, ""), parse_metadata(response),
                           [f"{name}: {headers[name]}" for name in OMISSION_HEADERS
-                           if headers.get(name, "0") != "0"])
+                           if headers.get(name, "0") != "0"],
+                          any(name in headers for name in EXPIRY_HEADERS))
     except (KeyError, ValueError) as error:
         raise CopyError(f"a header of the response is missing or invalid: {error}") from error
 

@@ -12,6 +12,7 @@ from .transfer import MAX_BUFFER_BYTES, open_download
 from .unlisted import check_listings
 
 MIN_PART_BYTES = 5 << 20
+MAX_AGE_ERROR_S = 5
 
 
 class Mirror:
@@ -53,9 +54,13 @@ class Mirror:
         info = self._source.find_object(key) if copy else None
         if not copy or not info or info.size != copy.size or list_metadata_differences(info, copy):
             return False
+        lag_s = (parsedate_to_datetime(info.modified_time)
+                 - parsedate_to_datetime(copy.modified_time)).total_seconds()
+        # An upload of the same bytes restarts the age for lifecycle rules.
+        if copy.may_expire and lag_s > MAX_AGE_ERROR_S:
+            return False
         # The native API lets an application keep an etag for another body.
-        if info.etag != copy.etag or (parsedate_to_datetime(info.modified_time)
-                                      >= parsedate_to_datetime(copy.modified_time)):
+        if info.etag != copy.etag or lag_s >= 0:
             with open_download(self._source, key) as download:
                 if download is None or find_difference(download, self._destination, key):
                     return False

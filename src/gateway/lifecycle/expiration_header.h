@@ -9,5 +9,8 @@ namespace picket::gateway {
 // current and was written at `modified_time`. The date is the earliest at which it can expire.
 void add_expiration_header(Exchange& exchange, WallTime modified_time, const Tags& tags,
                            uint64_t size);
+// Adds x-picket-may-expire if a rule with `Days` has a prefix of the request's key. The rule may be
+// disabled or have other filters, because enabling it or changing tags keeps an object's age.
+void add_possible_expiry_header(Exchange& exchange);
 
 }  // namespace picket::gateway

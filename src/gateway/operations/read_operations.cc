@@ -47,6 +47,7 @@ bool describe_object(Exchange& exchange, const ObjectInfo& info, bool is_whole) 
   }
   if (is_native_metadata_requested(exchange)) {
     add_native_metadata_headers(exchange, info);
+    if (!exchange.public_bucket_id) add_possible_expiry_header(exchange);
   } else {
     add_metadata_headers(exchange, info);
   }

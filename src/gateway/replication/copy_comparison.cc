@@ -120,8 +120,9 @@ Task<CopyComparison> compare_copy(SourceObject& source, RemoteBucket& remote) {
   }
   if (!has_same_bytes) co_return CopyComparison();
   const bool has_same_tags = co_await compare_tags(remote, info, headers);
-  co_return CopyComparison{has_same_tags ? CopyState::kEqual : CopyState::kHasOtherTags,
-                           remote.find_age(response), headers.contains("x-amz-expiration")};
+  co_return CopyComparison{
+      has_same_tags ? CopyState::kEqual : CopyState::kHasOtherTags, remote.find_age(response),
+      headers.contains("x-amz-expiration") || headers.contains("x-picket-may-expire")};
 }
 
 }  // namespace picket::gateway
