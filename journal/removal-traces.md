@@ -22,7 +22,7 @@ A write with the id `null` destroys its predecessor too, but a trace for it woul
 ## Costs
 
 These are counted, not measured. Destroying an object reads and writes one more index row, of about 70 bytes. Puts, reads and deletes without an id are unchanged.
-`--delete-newer` makes one more request for each key that it deletes. The rows count as objects in a node's report.
+`--delete-newer` makes one more request for each key that it deletes.
 After n removals, an unrelated key is named with a probability of about n / 2^18 at most. The keys of one partition share eight slots.
 
 ## What stays unknown

@@ -11,8 +11,5 @@
 - **Tests.** `CheckedIndex.ScrubCountsNoUnfinishedRebuildAsRepaired`,
   `ScrubThatRebuildsAReplicaCountsItsGroupAsSkipped` and `ScrubReportsTheRepairOfALaterPrimaryWhoseReplyIsLost`.
   `ScrubReportsARepairAfterASecondPrimaryChange` failed while only the current primary got the retry.
-  `KnownIssueScrubReportsARepairAfterItsPrimaryRestarts`, an expected failure, shows the missing repair. No fix was built. After the
-  restart, the replicas agree and no server remembers the mismatch, so the requester cannot tell it from an intact group. The primary would have to
-  replicate the reply, or repair only after the requester has confirmed it. Both change the protocol, and the second lets a lost message
-  prevent a repair for the sake of a counter.
+  The count that was lost with a restart has [its own fix](scrub-repair-lost-with-its-primary.md).
 - **Cost.** After a rebuild, `scrub --wait` scrubs the cluster a second time.

@@ -86,7 +86,11 @@ std::optional<ComparisonResult> IndexComparison::finish_if_reported() {
   ComparisonResult result = has_failed_check && !PICKET_WEAKENED("vote_with_failed_check")
                                 ? resolve_failed_checks(*scans)
                                 : count_votes(*scans);
-  result.object_count = replica_.get_digest().object_count();
+  result.object_count = scans->front().digest.object_count() - scans->front().digest.trace_count();
+  for (const Scan& scan : *scans) {
+    if (scan.digest.repair_epoch() != 0)
+      result.repair_epochs.push_back(Epoch{scan.digest.repair_epoch()});
+  }
   result.is_complete = std::ranges::all_of(get_members(replica_.get_record()), [&](Member member) {
     return environment_.map.is_retired(member) ||
            std::ranges::find(*scans, member, &Scan::member) != scans->end();

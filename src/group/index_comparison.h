@@ -23,9 +23,10 @@ inline constexpr Duration kComparisonTimeout = std::chrono::seconds(20);
 
 struct ComparisonResult {
   uint64_t object_count = 0;
-  uint64_t mismatch_count = 0;  // Replicas whose index or stored checksum is wrong.
-  bool has_verdict = false;     // A replica is being rebuilt.
-  bool is_complete = false;     // Every member that is not retired has reported its scan.
+  uint64_t mismatch_count = 0;            // Replicas whose index or stored checksum is wrong.
+  bool has_verdict = false;               // A replica is being rebuilt.
+  bool is_complete = false;               // Every member that is not retired has reported its scan.
+  std::vector<Epoch> repair_epochs = {};  // Of the members' last repairs: see IndexDigest.
 };
 
 class IndexComparison {

@@ -166,6 +166,8 @@ void Replica::on_digest(uint64_t sequence, const GroupDigest& digest) {
   digest_.set_differs_from_stored(!digest.check.has_passed());
   digest_.set_has_failed_check(has_failed_check_);
   digest_.set_retains_rows(digest.retains_rows);
+  digest_.set_trace_count(digest.trace_count);
+  digest_.set_repair_epoch(to_number(repair_epoch_));
 }
 
 void Replica::record_check(const IndexCheck& check) {
@@ -185,6 +187,7 @@ void Replica::accept_scan(uint64_t sequence) {
   log(LogLevel::kWarning, "group {}: the members' scans agree, and replace the stored checksum",
       to_number(group_));
   output_.accept_scan(group_);
+  repair_epoch_ = get_record().interval_epoch;
   has_failed_check_ = false;
   digest_.Clear();
 }
@@ -303,6 +306,7 @@ void Replica::request_rebuild() {
   PICKET_COVER("replica_rebuilt");
   log(LogLevel::kError, "group {}: committed state differs from the other replicas; rebuilding it",
       to_number(group_));
+  repair_epoch_ = get_record().interval_epoch;
   needs_snapshot_ = rolled_back_ = true;
   verified_ = false;
   output_.report_trust_change(group_);

@@ -125,7 +125,8 @@ class Replica {
   bool has_refused_overwrite_ = false;
   uint64_t installed_sequence_ = 0;  // Digests up to here are of an index that has been replaced.
   Version verdict_version_;          // The newest verdict that this process has acted on.
-  Ticket trust_ticket_{};            // Of the record that cleared `rolled_back_`.
+  Epoch repair_epoch_{};   // Of the interval in which this process last began to repair the index.
+  Ticket trust_ticket_{};  // Of the record that cleared `rolled_back_`.
   std::optional<proto::LogBase> installed_base_;
   Ticket durable_ticket_{};
   uint64_t bodiless_sequence_ = 0;  // The newest put that arrived without its body.

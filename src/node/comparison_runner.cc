@@ -51,6 +51,7 @@ void ComparisonRunner::send_result(NodeId requester, const proto::Comparison& re
   reply.set_mismatch_count(result.mismatch_count);
   reply.set_has_verdict(result.has_verdict);
   reply.set_is_complete(result.is_complete);
+  for (const Epoch epoch : result.repair_epochs) reply.add_repair_epochs(to_number(epoch));
   if (requester == context_.self.node) return on_own_result_(envelope.comparison());
   if (result.mismatch_count != 0) mismatch_replies_[GroupId{request.group()}] = envelope;
   context_.runtime.send(make_endpoint(requester), Lane::kData, envelope, {});

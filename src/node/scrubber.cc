@@ -113,6 +113,7 @@ void Scrubber::on_tick() {
 
 void Scrubber::start_scrub() {
   is_periodic_ = requested_id_ == current_.scrub_id();
+  start_epoch_ = is_periodic_ ? context_.map.epoch : Epoch{requested_id_};
   current_.Clear();
   compared_groups_.clear();
   unmoved_counts_.reset();
@@ -266,9 +267,14 @@ void Scrubber::add_result(const proto::Comparison& reply) {
   comparison.request_id = 0;
   comparison.asked_primaries.clear();
   comparison.result = reply.result();
-  comparison.max_mismatch_count =
+  // A later primary may have found a mismatch, and restarted before its reply arrived.
+  const uint64_t repair_count =
+      std::ranges::count_if(reply.result().repair_epochs(),
+                            [this](uint64_t epoch) { return Epoch{epoch} > start_epoch_; });
+  const uint64_t known_count =
       std::max(comparison.max_mismatch_count, reply.result().mismatch_count());
-  comparison.has_verdict = comparison.has_verdict || reply.result().has_verdict();
+  comparison.max_mismatch_count = std::max(known_count, repair_count);
+  comparison.has_verdict |= reply.result().has_verdict() || repair_count > known_count;
   comparison.retry_time = context_.runtime.get_time() + comparison.repeat_delay;
   comparison.repeat_delay *= 2;
 }

@@ -75,6 +75,7 @@ class Scrubber {
   std::vector<GroupId> requested_groups_;
   Phase phase_ = Phase::kIdle;
   bool is_periodic_ = false;
+  Epoch start_epoch_{};  // Of the map that has assigned the running scrub its groups.
   uint64_t last_request_id_ = 0;
   TimePoint previous_scrub_time_;
   TimePoint repair_deadline_;

@@ -565,7 +565,7 @@ bool GroupTable::retains_rows(GroupId id) const {
 uint64_t GroupTable::count_retained_objects() const {
   uint64_t count = 0;
   for (const disk_format::RetainedTable& retained : checkpoint_.retained_tables()) {
-    count += writer_.get_totals(retained.table()).object_count;
+    count += writer_.get_totals(retained.table()).count_without_traces();
   }
   return count;
 }

@@ -100,17 +100,17 @@ void SnapshotManager::read_snapshot(SnapshotId id, const std::string& start_afte
 }
 
 void SnapshotManager::compute_digest(SnapshotId id, Store::Done<GroupDigest> done) {
-  query_snapshot<CheckedScan>(id, &digest_table,
-                              [this, id, done = std::move(done)](Result<CheckedScan> result) {
-                                if (!result.ok()) return done(result.status());
-                                GroupDigest digest{result->check};
-                                if (snapshots_.contains(id)) {
-                                  pending_corrections_.erase(snapshots_[id]->group);
-                                  digest.retains_rows = groups_.retains_rows(snapshots_[id]->group);
-                                }
-                                finish_scan(id, *std::move(result));
-                                done(digest);
-                              });
+  query_snapshot<CheckedScan>(
+      id, &digest_table, [this, id, done = std::move(done)](Result<CheckedScan> result) {
+        if (!result.ok()) return done(result.status());
+        GroupDigest digest{.check = result->check, .trace_count = result->trace_count};
+        if (snapshots_.contains(id)) {
+          pending_corrections_.erase(snapshots_[id]->group);
+          digest.retains_rows = groups_.retains_rows(snapshots_[id]->group);
+        }
+        finish_scan(id, *std::move(result));
+        done(digest);
+      });
 }
 
 void SnapshotManager::finish_scan(SnapshotId id, CheckedScan scan) {

@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import EXIT_CONDITION_FAILED, PICKET, TIMEOUT_S, wait_until
-from known_issues import check_promise, mark_known_issue
 from s3_harness import start_small_cluster
 from test_restore import get_time, list_versions, read_bodies, restore
 
@@ -180,7 +179,6 @@ def test_tags_and_undeletes_after_until_stay(s3_cluster, s3, bucket):
     assert read_bodies(s3_cluster, bucket) == {"tagged": b"new", "undeleted": b"new"}
 
 
-@mark_known_issue("the rows that record destroyed versions count as objects")
 def test_purged_key_counts_as_no_object(start_cluster):
     cluster = start_cluster(nodes=3, monitors=1, gateways=0, groups=1)
     cluster.run("bucket", "create", "bucket")
@@ -188,4 +186,10 @@ def test_purged_key_counts_as_no_object(start_cluster):
     set_versioning(cluster, "bucket", "enable")
     initial_count = cluster.scrub()["object_count"]
     cluster.run("purge", "bucket/key")
-    check_promise(cluster.scrub()["object_count"] == initial_count - 1, "a row counts as an object")
+    assert cluster.scrub()["object_count"] == initial_count - 1
+
+    def has_expected_counts(status):
+        return all(node["up"] and node["disk"]["object_count"] == initial_count - 1
+                   for node in status["nodes"])
+
+    cluster.wait_for_status(has_expected_counts, "the status omits the trace row")

@@ -1,5 +1,6 @@
 #include "store/index/index_check.h"
 
+#include "base/removal_trace.h"
 #include "base/test_hooks.h"
 
 namespace picket {
@@ -40,6 +41,7 @@ Result<CheckedScan> check_scan(IndexReader& reader, TableId table, IndexChecksum
 Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
   IndexChecksum scanned;
   uint64_t missing_count = 0;
+  uint64_t trace_count = 0;
   BucketCounter buckets(reader);
   OutboxTotalsMap outboxes;
   Status status = scan_rows<disk_format::ObjectRow>(
@@ -47,6 +49,7 @@ Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
       [&](std::string_view row_key, const disk_format::ObjectRow& row) {
         scanned.add_row(get_row_suffix(row_key), row);
         missing_count += is_body_missing(row) ? 1 : 0;
+        trace_count += is_trace_key(get_row_suffix(row_key)) ? 1 : 0;
         buckets.count_change(row_key, nullptr, &row);
         count_outbox_row(row_key, row, true, outboxes);
         return true;
@@ -55,6 +58,7 @@ Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
   const Result<TableTotals> stored = read_table_totals(reader, table);
   if (!stored.ok()) return stored.status();
   CheckedScan result = compare_totals(table, *stored, scanned);
+  result.trace_count = trace_count;
   if (result.check.has_passed()) return result;
   status = buckets.subtract_stored_totals(table);
   if (status.ok()) status = subtract_outbox_totals(reader, table, outboxes);
@@ -65,7 +69,8 @@ Result<CheckedScan> digest_table(IndexReader& reader, TableId table) {
                        scanned.hash_sum - stored->hash_sum,
                        buckets.take_deltas(),
                        /*is_first_sum=*/false,
-                       std::move(outboxes)};
+                       std::move(outboxes),
+                       trace_count - stored->trace_count};
   return result;
 }
 

@@ -12,6 +12,7 @@ struct CheckedScan {
   IndexCheck check;
   // Makes the stored totals those of the scan. Empty if they are.
   std::optional<TotalsCorrection> correction;
+  uint64_t trace_count = 0;  // V9: the trace rows that digest_table() has scanned.
 };
 
 // `scanned` covers every row that a scan of `table` returned. The correction only adds a hash sum.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/outbox_key.h"
+#include "base/removal_trace.h"
 
 namespace picket {
 namespace {
@@ -234,7 +235,8 @@ Result<IndexUpdate> IndexUpdater::correct_totals(const TotalsCorrection& correct
   TableTotals& totals = totals_.tables[correction.table];
   totals = {totals.object_count + correction.object_count_delta,
             totals.missing_count + correction.missing_count_delta,
-            totals.hash_sum + correction.hash_sum_delta};
+            totals.hash_sum + correction.hash_sum_delta, /*has_hash_sum=*/true,
+            totals.trace_count + correction.trace_count_delta};
   buckets_.add_deltas(correction.bucket_deltas);
   return write_rows({}, {},
                     {.changed_totals = {.tables = {{correction.table, totals}},
@@ -247,6 +249,7 @@ void IndexUpdater::count_row(std::string_view row_key, const Row& row, bool is_a
   const TableId table = get_row_owner(row_key);
   TableTotals& totals = totals_.tables[table];
   adjust_total(totals.object_count, 1, is_added);
+  adjust_total(totals.trace_count, is_trace_key(get_row_suffix(row_key)) ? 1 : 0, is_added);
   adjust_total(totals.missing_count, is_body_missing(*row) ? 1 : 0, is_added);
   const uint64_t hash = hash_row(get_row_suffix(row_key), *row);
   totals.hash_sum += is_added ? hash : 0 - hash;
@@ -277,6 +280,7 @@ Result<IndexUpdate> IndexUpdater::write_rows(const RowChanges& rows,
   for (const auto& [table, totals] : update.changed_totals.tables) {
     disk_format::TableRow row;
     row.set_object_count(totals.object_count);
+    row.set_trace_count(totals.trace_count);
     row.set_missing_count(totals.missing_count);
     row.set_hash_sum(totals.hash_sum);
     row.set_has_hash_sum(totals.has_hash_sum);

@@ -64,10 +64,17 @@ struct TableTotals {
   uint64_t missing_count = 0;
   uint64_t hash_sum = 0;
   bool has_hash_sum = true;  // If false, `hash_sum` covers only the changes since an upgrade.
+  uint64_t trace_count = 0;  // V9: the trace rows among `object_count`.
+
+  // The rows that are reported as objects.
+  [[nodiscard]] uint64_t count_without_traces() const {
+    return object_count - std::min(trace_count, object_count);
+  }
 };
 
 inline TableTotals decode_table_totals(const disk_format::TableRow& row) {
-  return {row.object_count(), row.missing_count(), row.hash_sum(), row.has_hash_sum()};
+  return {row.object_count(), row.missing_count(), row.hash_sum(), row.has_hash_sum(),
+          row.trace_count()};
 }
 
 // The differences between a scan of a table and its stored totals, modulo 2^64. They stay valid
@@ -80,6 +87,7 @@ struct TotalsCorrection {
   BucketCounter::Deltas bucket_deltas;
   bool is_first_sum = false;  // It then applies only to a table that has no hash sum.
   OutboxTotalsMap outbox_deltas;
+  uint64_t trace_count_delta = 0;
 };
 
 struct IndexTotals {

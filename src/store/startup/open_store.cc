@@ -426,7 +426,8 @@ class SegmentStore final : public Store {
   [[nodiscard]] uint64_t count_objects() const {
     uint64_t count = 0;
     for (const auto& [table, group] : parts_->groups.get_table_groups()) {
-      if (!is_fragment_group(group)) count += parts_->writer.get_totals(table).object_count;
+      if (!is_fragment_group(group))
+        count += parts_->writer.get_totals(table).count_without_traces();
     }
     return count - parts_->groups.count_retained_objects();
   }
@@ -439,7 +440,7 @@ class SegmentStore final : public Store {
     if (tables.size() <= kMaxTableCount || !census_) return census_.emplace(count_objects()).result;
     auto next = tables.lower_bound(census_->next_table);
     for (size_t index = 0; index < kMaxTableCount && next != tables.end(); ++index, ++next) {
-      census_->partial_count += parts_->writer.get_totals(next->first).object_count;
+      census_->partial_count += parts_->writer.get_totals(next->first).count_without_traces();
     }
     if (next != tables.end()) {
       census_->next_table = next->first;

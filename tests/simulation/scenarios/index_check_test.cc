@@ -328,14 +328,18 @@ TEST_F(CheckedIndex, ScrubReportsARepairAfterASecondPrimaryChange) {
 }
 
 // The lost reply was only in that primary's memory.
-TEST_F(CheckedIndex, KnownIssueScrubReportsARepairAfterItsPrimaryRestarts) {
+TEST_F(CheckedIndex, ScrubReportsARepairAfterItsPrimaryRestarts) {
   repair_index_and_drop_reply();
   NodeServer& primary = get_primary();
   primary.kill();
   primary.start();
   clear_message_rules();
-  const uint64_t repaired_count = wait_for_scrub().repaired_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repaired_count, 1), "repaired_count");
+  const proto::ScrubStatus scrub = wait_for_scrub();
+  EXPECT_EQ(scrub.mismatch_count(), 1);
+  EXPECT_EQ(scrub.repaired_count(), 1);
+  EXPECT_EQ(scrub.skipped_group_count(), 1);
+  wait_until_clean();
+  EXPECT_EQ(count_scrub_mismatches(), 0);
 }
 
 // The parameter is recovery_rate_bytes. At the lower rate, a scrub outlasts each process.
