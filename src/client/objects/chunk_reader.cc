@@ -80,6 +80,11 @@ class ChunkReader final : public ObjectReader,
     if (done_) deliver_piece();
   }
 
+  void unread_piece() {
+    pieces_.clear();
+    cursor_ = delivered_piece_start_;
+  }
+
   uint64_t get_min_window_bytes() {
     if (pieces_.empty()) {
       if (cursor_.remaining_bytes == 0) return 0;
@@ -168,6 +173,7 @@ class ChunkReader final : public ObjectReader,
     dispatcher_.defer_result(std::exchange(done_, {}), *result);
     // A failure stays in front, so that no later call can skip its bytes.
     if (!result->ok()) return;
+    delivered_piece_start_ = pieces_.front()->start;
     delivered_piece_bytes_ = (*result)->size();
     delivery_time_ = dispatcher_.get_time();
     pieces_.pop_front();
@@ -271,6 +277,7 @@ class ChunkReader final : public ObjectReader,
   std::deque<std::shared_ptr<Piece>> pieces_;
   uint64_t window_bytes_ = kInitialWindowBytes;
   bool is_window_fixed_ = false;
+  Cursor delivered_piece_start_;
   uint64_t delivered_piece_bytes_ = 0;  // The size of the latest piece.
   TimePoint delivery_time_{};
   bool has_idle_timer_ = false;
@@ -284,6 +291,8 @@ class ChunkReader final : public ObjectReader,
 std::shared_ptr<ObjectReader> make_chunk_reader(ClientContext& context, OpenedObject object) {
   return std::make_shared<ChunkReader>(context, std::move(object));
 }
+
+void unread_piece(ObjectReader& reader) { dynamic_cast<ChunkReader&>(reader).unread_piece(); }
 
 uint64_t get_min_window_bytes(ObjectReader& reader) {
   return dynamic_cast<ChunkReader&>(reader).get_min_window_bytes();

@@ -26,5 +26,7 @@ std::shared_ptr<ObjectReader> make_chunk_reader(ClientContext& context, OpenedOb
 // with which `reader` reads no such chunk twice, or 0 if its next bytes are on no hard disk.
 // `reader` is from make_chunk_reader(), and has no read() in progress.
 uint64_t get_min_window_bytes(ObjectReader& reader);
+// Makes the next read() of such a reader start at the piece of a chunk that the last one delivered.
+void unread_piece(ObjectReader& reader);
 
 }  // namespace picket

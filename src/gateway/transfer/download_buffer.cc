@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "client/objects/chunk_reader.h"
 #include "gateway/transfer/storage.h"
 
 namespace picket::gateway {
@@ -19,11 +20,12 @@ bool DownloadBuffer::try_reserve(uint64_t byte_count) {
 }
 
 Task<> DownloadBuffer::wait_for_memory() {
-  if (!std::exchange(is_refused_, false)) co_return;
+  if (std::exchange(is_refused_, false)) co_await reserve_spool_memory(kMaxBodyBytes);
+}
+
+Task<> DownloadBuffer::reserve_spool_memory(uint64_t byte_count) {
   const TimePoint start_time = exchange_.services.runtime.get_time();
-  while (!spool_reservation_.try_resize(kMaxBodyBytes)) {
-    co_await exchange_.wait_for_memory(start_time);
-  }
+  while (!spool_reservation_.try_resize(byte_count)) co_await exchange_.wait_for_memory(start_time);
 }
 
 Task<uint64_t> DownloadBuffer::relay_chunk(ObjectReader& reader, uint64_t byte_count,
@@ -31,17 +33,19 @@ Task<uint64_t> DownloadBuffer::relay_chunk(ObjectReader& reader, uint64_t byte_c
   spool_reservation_.try_resize(0);
   // New downloads must not keep out those that would be truncated.
   if (!is_first) spool_account_ = "/spooled-chunks";
-  const TimePoint start_time = exchange_.services.runtime.get_time();
-  while (!spool_reservation_.try_resize(byte_count)) co_await exchange_.wait_for_memory(start_time);
+  co_await reserve_spool_memory(byte_count);
   // A read that waits for its disk takes no memory. Otherwise an overload's downloads would wait
   // here, in no order, and nothing would refuse the new ones.
   spool_reservation_.try_resize(0);
   Buffer chunk = co_await read_piece(reader);
-  const uint64_t chunk_bytes = chunk.size();
-  if (!spool_reservation_.try_resize(chunk_bytes) && is_first) {
-    throw_s3_error(kSlowDown, "spooled downloads use their share of gateway_buffer_bytes ({})",
-                   shared_.settings.buffer_bytes);
+  if (!spool_reservation_.try_resize(chunk.size())) {
+    // Other chunks have taken the memory meanwhile, so the second read keeps its reservation.
+    chunk = {};
+    unread_piece(reader);
+    co_await reserve_spool_memory(byte_count);
+    chunk = co_await read_piece(reader);
   }
+  const uint64_t chunk_bytes = chunk.size();
   co_await send_bytes(reader.get_range().length, chunk, /*uses_spool=*/true);
   co_return chunk_bytes;
 }

@@ -30,6 +30,7 @@ class DownloadBuffer {
   Task<uint64_t> relay_chunk(ObjectReader& reader, uint64_t byte_count, bool is_first);
 
  private:
+  Task<> reserve_spool_memory(uint64_t byte_count);
   // Sends the next bytes of a response with `content_length`. May release `body`.
   Task<> send_bytes(uint64_t content_length, Buffer& body, bool uses_spool);
   // Returns false, and keeps `body`, if the spool file cannot be written.
