@@ -7,3 +7,6 @@
 - **Fix:** Only a later object supersedes a lost put. A later marker gives `marked`, and a later promotion `promoted`, and the manual has a step for each.
 - **Limit:** The operator decides those. A marker's row does not say whether a rule wrote it, and a promotion may be a user's own rollback. Repeating the put by default would undo those.
 - **Test:** `test_later_marker_or_promotion_supersedes_no_lost_upload`.
+
+The same tester found a third form. The removal of a tag was lost, so a rule for that tag expired the object. Its row was `tagged`, whose step only sets tags.
+If the key has no object any more, the row is now `saved`, with `--if-absent` or `marked`. Test: `test_object_whose_lost_tags_would_have_kept_it_is_saved`.

@@ -120,11 +120,12 @@ class ManifestChecker {
     return std::any_of(first, last, [&](const auto& body) { return body.second == version; });
   }
 
+  // The id "null" could name a newer object by the time of its removal.
   void add_unreadable_object(const proto::ObjectRecord& record, uint64_t missing_count) {
     const std::string& bucket = map_.buckets.at(get_bucket_id(record.key())).name;
     result_.unreadable_objects.push_back({bucket + '/' + std::string(get_user_key(record.key())),
                                           get_version(record), missing_count,
-                                          make_write_info(record).version_id});
+                                          format_version_id(get_version(record))});
   }
 
   std::optional<Record> find_record(std::string key, bool include_body) {

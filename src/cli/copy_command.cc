@@ -388,11 +388,14 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
   const std::string file =
       fmt::format("{}-{}", to_number(map_.find_group(get_placement_hash(record.key()))),
                   format_version(info.version));
-  const std::string condition =
+  // A lifecycle rule may have expired the object because of the tags that it kept.
+  const std::optional<std::string> absence_condition =
+      is_tagged && is_current && history_ ? history_->find_absence_condition(record) : std::nullopt;
+  const std::string condition = absence_condition.value_or(
       !is_lost && !is_unknown
           ? "-"
           : format_condition(record, is_in_copy,
-                             is_tagged ? std::optional(tag_version) : std::nullopt);
+                             is_tagged ? std::optional(tag_version) : std::nullopt));
   Json& object = objects_.emplace_back(convert_object_info(info));
   object.update({{"bucket", get_bucket_name(map_, bucket)},
                  {"lost", is_unknown ? Json() : Json(is_lost)},
@@ -402,7 +405,7 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
                  {"file", file}});
   if (saves_objects() && !info.is_delete_marker)
     save_object(record, attributes, is_in_copy, object);
-  if (is_tagged) object["state"] = "tagged";
+  if (is_tagged && !absence_condition) object["state"] = "tagged";
   const char* lost_text = is_lost ? "yes" : "no";
   rows_.push_back({format_version(info.version), is_unknown ? "unknown" : lost_text,
                    object["state"], fmt::to_string(info.size), file, condition,

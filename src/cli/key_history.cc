@@ -25,6 +25,15 @@ bool KeyHistory::has_later_change(const proto::ObjectRecord& record, Version ver
                      [&](const auto& entry) { return entry.second.change_version > version; });
 }
 
+std::optional<std::string> KeyHistory::find_absence_condition(
+    const proto::ObjectRecord& record) const {
+  const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));
+  if (std::any_of(first, last, [](const auto& entry) { return entry.second.is_current_object; })) {
+    return std::nullopt;
+  }
+  return first == last ? "--if-absent" : kMarkedCondition;
+}
+
 std::string KeyHistory::format_condition(const proto::ObjectRecord& record) const {
   const Version version = get_version(record);
   const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/types.h"
@@ -26,6 +27,9 @@ class KeyHistory {
   void add_record(const proto::ObjectRecord& record);
   // Whether the cluster has changed the key of the copy's `record` after `version`.
   [[nodiscard]] bool has_later_change(const proto::ObjectRecord& record, Version version) const;
+  // Returns the condition for a put of `record` if its key has no object, and otherwise nothing.
+  [[nodiscard]] std::optional<std::string> find_absence_condition(
+      const proto::ObjectRecord& record) const;
   // Returns the option that lets `picket put` or `picket delete` repeat the write of `record`,
   // one of the constants above, or "-" for a marker of a key that has no object.
   [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record) const;

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import EXIT_FAILED, wait_until
+from harness import EXIT_FAILED, EXIT_NOT_FOUND, wait_until
 
 pytestmark = pytest.mark.fault
 
@@ -72,12 +72,16 @@ def test_read_copy_saves_versions_and_names_lost_deletes(start_cluster, tmp_path
         for body, version_id in ids.items()}
 
 
-def test_check_chunks_names_a_noncurrent_version(start_cluster):
+def start_with_two_groups(start_cluster):
+    """Returns the cluster, and a key outside of group 0."""
     cluster = start_cluster(nodes=6, racks=6, monitors=1, groups=2, gateways=0)
     create_versioned_bucket(cluster)
     key = next(key for key in range(100) if cluster.run_json("locate", f"photos/{key}")["group"])
-    version_id = put_version(cluster, key, VIDEO)
-    put_version(cluster, key, b"replacement")
+    return cluster, key
+
+
+def lose_chunks(cluster, key):
+    """Returns the version ids that check-chunks lists after the loss of group 0."""
     lost_nodes = list_members(cluster)
     assert not set(lost_nodes) & set(cluster.run_json("locate", f"photos/{key}")["members"])
     for action in ("wipe_disk", "restart"):
@@ -86,6 +90,23 @@ def test_check_chunks_names_a_noncurrent_version(start_cluster):
     accept_loss(cluster)
     cluster.wait_until_clean()
     report = json.loads(cluster.run("check-chunks", "--json", expected_code=EXIT_FAILED).stdout)
-    assert [item["version_id"] for item in report["unreadable_objects"]] == [version_id]
+    return [item["version_id"] for item in report["unreadable_objects"]]
+
+
+def test_check_chunks_names_no_later_null_version(start_cluster):
+    cluster, key = start_with_two_groups(start_cluster)
+    cluster.run("bucket", "versioning", "photos", "suspend")
+    put_version(cluster, key, VIDEO)
+    [version_id] = lose_chunks(cluster, key)
+    put_version(cluster, key, b"replacement")
+    cluster.run("delete", f"photos/{key}", "--version-id", version_id, expected_code=EXIT_NOT_FOUND)
+    assert cluster.get(f"photos/{key}") == b"replacement"
+
+
+def test_check_chunks_names_a_noncurrent_version(start_cluster):
+    cluster, key = start_with_two_groups(start_cluster)
+    version_id = put_version(cluster, key, VIDEO)
+    put_version(cluster, key, b"replacement")
+    assert lose_chunks(cluster, key) == [version_id]
     cluster.run("delete", f"photos/{key}", "--version-id", version_id)
     cluster.run("check-chunks")

@@ -175,6 +175,22 @@ def test_lost_tags_reach_no_newer_upload(accident):
         {}, {"trash": "1"}]
 
 
+@pytest.mark.parametrize("versioning, condition", [(None, "--if-absent"), ("enable", "marked")])
+def test_object_whose_lost_tags_would_have_kept_it_is_saved(accident, versioning, condition):
+    cluster = accident.cluster
+    if versioning:
+        cluster.run("bucket", "versioning", "photos", versioning)
+    cluster.put("photos/key", b"image", "--tag", "trash=1")
+    with accident.lose_writes():
+        assert Gateway.from_cluster(cluster).send_request(
+            "DELETE", "/photos/key?tagging").status == 204
+    cluster.run("delete", "photos/key")  # As a rule for that tag would.
+    [row] = accident.save_copy()
+    assert (row["LOST"], row["STATE"], row["CONDITION"]) == ("yes", "saved", condition)
+    assert accident.repeat_writes([row | {"CONDITION": "--if-absent"}]) == {"photos/key": 0}
+    assert cluster.run_json("stat", "photos/key")["tags"] == {}
+
+
 def test_lost_destruction_of_null_versions_is_repeated(accident):
     cluster = accident.cluster
     for key in ("purged", "replaced", "uploaded-again"):
