@@ -19,3 +19,20 @@ A model that listed the promises of 0.3.0 found 15 contradictions.
 | 13 | The uses of wall clocks | A slip. architecture.md now lists them all. |
 | 14 | `make test` runs every check | A slip. It does so as root with four jobs or more. |
 | 15 | S20 and `kIoError` | S20 was designed for splitting groups, which was not built. client-api.md now has `kIoError`. |
+
+## Release 0.5.0
+
+A model that listed its promises found 12 more between the pages.
+
+| Subject | Outcome |
+| --- | --- |
+| `Last-Modified` never decreases | True of puts. s3.md now names promotions, and a bucket that is created again with another depth. |
+| Only purge destroys markers | A rule that removes a key's only marker destroys no data. s3-access.md says so. |
+| An application's key destroys no version | Suspending versioning needs purge, and then puts replace `null` versions, as in S3. versions.md says so. |
+| The exceptions to erasure | The list lacked the fragments of degraded groups. |
+| Unknown query parameters | s3.md now has the exception for reads. |
+| Two members suffice for a read | guarantees.md now has the exception for tiers of relays. |
+| No request takes effect after `replication remove` | That holds at Picket, and at another store [once `remove` has succeeded](late-completion-after-remove.md), unless that store itself delays one. The rest is a known issue. |
+| Only recoveries lose events | [A new `Id`](new-id-discards-events.md) no longer does. Removing a destination's last configuration does, and events.md says so. |
+| The default replicas of a node | 100 to 200. |
+| Deletes and expiries on full disks (two), and the delay by one slow disk | The product broke the stronger statement, so these are bugs. |
