@@ -116,6 +116,7 @@ void HealthEvaluator::demote_node(NodeId id, Severity severity) {
 
 void HealthEvaluator::drain_node(NodeId id) {
   const Duration delay = view_.get_settings().slow_disk_drain_delay;
+  histories_[to_number(id)].recovered_time.reset();
   if (!view_.get_map().get_node(id).slow) return;
   const TimePoint now = view_.get_time();
   auto& times = histories_[to_number(id)].slow_disk_times;
@@ -143,8 +144,10 @@ void HealthEvaluator::drain_node(NodeId id) {
 void HealthEvaluator::mark_in_if_due(NodeId id) {
   const NodeRecord& record = view_.get_map().get_node(id);
   History& history = histories_[to_number(id)];
-  if (view_.get_draft().get_details(id).out_reason() != proto::OUT_SLOW || !record.up ||
-      record.slow || !view_.get_node(id).slow_reason.empty()) {
+  // Stalls mark no node out, so they keep none out. drain_node() counts the disk's own outliers.
+  const bool is_slow =
+      (record.slow || !view_.get_node(id).slow_reason.empty()) && !is_demoted_for_stalls(id);
+  if (view_.get_draft().get_details(id).out_reason() != proto::OUT_SLOW || !record.up || is_slow) {
     history.recovered_time.reset();
     return;
   }

@@ -268,6 +268,23 @@ TEST_F(DrainedDiskTest, ReturnsOnceItIsFastAndLaterEachTime) {
   }
 }
 
+// The parameter is the time for which its process stalls in each second. The smaller one only
+// prolongs a demotion.
+class StallingDrainedNode : public DrainedDiskTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, StallingDrainedNode, testing::Values(30, 140));
+
+TEST_P(StallingDrainedNode, ReturnsOnlyOnceItsDiskIsFast) {
+  get_disk(0).set_sync_max_us(300'000);
+  ASSERT_TRUE(wait_until([&] { return !map.nodes[0].in; }, 2 * kDrainDelay));
+  nodes[0].report_template.mutable_load()->set_loop_stall_us(GetParam() * 1000);
+  get_disk(0).set_sync_max_us(0);
+  add_tail(0, 0.2);
+  EXPECT_FALSE(wait_until_in(3 * kDrainDelay));
+  nodes[0].edit_report = {};
+  EXPECT_TRUE(wait_until_in(kDrainDelay + 15s));
+  EXPECT_TRUE(map.nodes[0].slow);
+}
+
 TEST_F(DrainedDiskTest, StaysOutIfAnOperatorMarksItOut) {
   drain_and_repair_disk();
   ASSERT_TRUE(change_node(0, proto::NODE_MARK_OUT).ok());
