@@ -67,6 +67,20 @@ TEST_F(LateNode, LostQueryOnlyDelaysAHedge) {
   EXPECT_TRUE(calls_.get("key").ok());
 }
 
+// The parameter is the duration of the stall in ms.
+class StalledBackup : public LateNode, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Durations, StalledBackup, testing::Values(100, 150, 200));
+
+TEST_P(StalledBackup, DelaysAHedgeOnlyUntilItReplies) {
+  set_delays({0ms, 0ms, GetParam() * 1ms});
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(calls_.get("key").ok());
+  const Duration stall_end_time = cluster_.world.get_time() + GetParam() * 1ms;
+  cluster_.world.run_for(20ms);
+  set_delays({std::nullopt, 0ms, 0ms});
+  ASSERT_TRUE(calls_.get("key").ok());
+  EXPECT_LE((cluster_.world.get_time() - stall_end_time) / 1ms, 5);
+}
+
 TEST_F(LateNode, SlowWitnessesAreReplacedByAnEcho) {
   set_delays({0ms, 200ms, 200ms});
   ASSERT_TRUE(calls_.get("key").ok());
