@@ -50,3 +50,16 @@ limit changed, and the behavior under such a load stays a known issue.
 `test_only_an_open_loop_is_refused` failed once more, at a load average of about 85: 1,654 requests completed and 21,687 failed. That was not traced.
 In eight further runs on the busy machine, half of them with 0.3.0, three needed a second, higher rate, and in one of those the load generator
 sent only a sixth of its requests. The test is unchanged, but now runs alone.
+
+## Three capacity tests after the speed work
+
+A model that had not changed them ran their earlier setups on the later code.
+
+| Test | The earlier setup | Verdict |
+| --- | --- | --- |
+| `BusyNodes.KeepTheirRolesWhileOneKeySaturatesItsMembers`, now with 130 writes a second instead of 100 | Passes in three of four seeds. The other has one handover. | As strict: the load is higher, and both weakened rules still fail it. |
+| `ResentWrites.ExcuseNoStalls`, now with dropped replies instead of late ones | The node is demoted, but also without the rule, because clients no longer resend. | As strict: only the new setup needs the rule. |
+| `SaturatedMember.IsRelievedWhileAThirdOfTheNodesIsDown`, now without a check of the demotion | Fails in four of six seeds. In three, the host keeps its roles. | **Weaker**, although its limit for the latency was halved and holds. |
+
+Clients no longer pace such a host at first, so under 30% of its requests count as held back for much of the time, as at some healthy nodes. No fix was tried.
+`KnownSaturatedMember.LosesItsRolesIfItIsWeakFromTheStart` has the earlier setup as an expected failure, which shows in 6 of 10 seeds.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "base/test_hooks.h"
@@ -278,6 +279,11 @@ std::vector<NodeServer*> CapacityCluster::get_rack(uint32_t rack) {
 
 size_t CapacityCluster::count_primaries(NodeId node) const {
   return std::ranges::count(cluster_.get_map().groups, node, &GroupRecord::primary);
+}
+
+bool has_seed_with_issue(const std::function<bool(uint64_t seed)>& shows_issue) {
+  constexpr uint64_t kMaxSeed = 20;
+  return std::ranges::any_of(std::views::iota(uint64_t{1}, kMaxSeed + 1), shows_issue);
 }
 
 }  // namespace picket::sim

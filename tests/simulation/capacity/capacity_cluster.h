@@ -11,6 +11,7 @@
 // PICKET_SIMULATION_SECONDS=1 makes finish() print a summary of each second.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -121,5 +122,8 @@ class CapacityCluster {
   uint64_t new_key_count_ = 0;
   Duration start_time_{};
 };
+
+// For an issue that only some executions show. Tries seeds 1 to 20 until `shows_issue` holds.
+bool has_seed_with_issue(const std::function<bool(uint64_t seed)>& shows_issue);
 
 }  // namespace picket::sim

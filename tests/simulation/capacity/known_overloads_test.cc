@@ -13,16 +13,16 @@ namespace {
 using namespace std::chrono_literals;
 using testing::IsEmpty;
 
-// Whether the first two issues show depends on the execution. Each does with over half of the
-// seeds.
-constexpr uint64_t kMaxSeed = 20;
-
-// Returns the first result of `run_seed` that is not 0, if there is one.
-size_t find_nonzero_count(size_t (*run_seed)(uint64_t)) {
-  size_t count = 0;
-  for (uint64_t seed = 1; seed <= kMaxSeed && count == 0; ++seed) count = run_seed(seed);
-  return count;
+// Uploads of 1.2 MB to six nodes.
+Load make_photo_load(double uploads_per_s) {
+  return {.factor = uploads_per_s / (6 * 42),
+          .large_write_fraction = 1,
+          .min_large_bytes = 1'200'000,
+          .max_large_bytes = 1'200'000,
+          .has_reads = false};
 }
+
+constexpr HostCapacity kFastHost{.packet_cost = 20us, .stall_probability = 0};
 
 // The load of one client rises as every node's link gains 60 ms.
 size_t count_errors_on_delayed_links(uint64_t seed) {
@@ -51,8 +51,8 @@ size_t count_errors_on_delayed_links(uint64_t seed) {
 }
 
 TEST(KnownOverloads, DelayOnEveryLinkRefusesNoCall) {
-  const size_t error_count = find_nonzero_count(count_errors_on_delayed_links);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+  const bool has_errors = has_seed_with_issue(count_errors_on_delayed_links);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_errors), "has_errors");
 }
 
 // Keeps 48 uploads of 1.2 MB in flight to three equal nodes with links of 200 Mbit/s. Node 0 is the
@@ -66,7 +66,7 @@ size_t count_demotions_on_saturated_links(uint64_t seed) {
                            .nodes_per_rack = 1,
                            .groups_per_node = 5,
                            .client_count = 2,
-                           .capacity = {.packet_cost = 20us, .stall_probability = 0}});
+                           .capacity = kFastHost});
   EXPECT_TRUE(cluster.start().ok());
   cluster.set_load({.factor = 0.3});
   for (const NodeServer& node : cluster.get_cluster().get_nodes()) {
@@ -98,10 +98,75 @@ size_t count_demotions_on_saturated_links(uint64_t seed) {
 }
 
 TEST(KnownOverloads, SaturatedLinksDemoteNoHealthyNode) {
-  EXPECT_EQ(find_nonzero_count(count_demotions_on_saturated_links), 0);
+  EXPECT_FALSE(has_seed_with_issue(count_demotions_on_saturated_links));
   test_hooks.weakened_rule = "demote_full_link";
-  EXPECT_GT(find_nonzero_count(count_demotions_on_saturated_links), 0);
+  EXPECT_TRUE(has_seed_with_issue(count_demotions_on_saturated_links));
   test_hooks.weakened_rule.clear();
+}
+
+// The links carry about 18 uploads a second.
+TEST(KnownOverloads, AdmittedUploadsOfSeveralClientsTakeAtMostTwoSeconds) {
+  CapacityCluster cluster(
+      {.rack_count = 3, .nodes_per_rack = 2, .client_count = 8, .capacity = kFastHost});
+  ASSERT_TRUE(cluster.start().ok());
+  for (const NodeServer& node : cluster.get_cluster().get_nodes()) {
+    cluster.get_network().set_link_conditions(node.get_host(), {.bytes_per_s = 12'500'000});
+  }
+  cluster.set_load(make_photo_load(40));
+  const DurationRange period = cluster.run_for(10s);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(summary.all_calls.get_latency(0.99), 2s), "get_latency");
+}
+
+bool has_slow_uploads_beside_narrow_link(uint64_t seed) {
+  CapacityCluster cluster({.seed = seed,
+                           .rack_count = 3,
+                           .nodes_per_rack = 2,
+                           .client_count = 2,
+                           .capacity = kFastHost});
+  EXPECT_TRUE(cluster.start().ok());
+  cluster.set_load(make_photo_load(40));
+  cluster.run_for(1s);
+  cluster.get_network().set_link_conditions(cluster.get_node(0).get_host(),
+                                            {.bytes_per_s = 125'000});
+  const DurationRange period = cluster.run_for(4s);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  return summary.all_calls.get_latency(0.99) > 500ms;
+}
+
+TEST(KnownOverloads, UploadsPassANarrowLinkWithin500Milliseconds) {
+  const bool has_slow_uploads = has_seed_with_issue(has_slow_uploads_beside_narrow_link);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_slow_uploads), "has_slow_uploads");
+}
+
+// The disks write 200 MB/s, so one body of the closed loop takes 15 ms.
+TEST(KnownOverloads, SmallPutsPassTheLargeOnesOfASaturatedDisk) {
+  constexpr size_t kBodyBytes = 3'000'000;
+  CapacityCluster cluster({.rack_count = 3,
+                           .nodes_per_rack = 1,
+                           .groups_per_node = 4,
+                           .client_count = 2,
+                           .capacity = kFastHost});
+  ASSERT_TRUE(cluster.start().ok());
+  for (NodeServer& node : cluster.get_cluster().get_nodes()) {
+    node.get_disk().conditions.seek_time = 100us;
+  }
+  cluster.set_load({.factor = 0,
+                    .hot_writes_per_s = 20,
+                    .large_write_fraction = 1,
+                    .min_large_bytes = kBodyBytes,
+                    .max_large_bytes = kBodyBytes});
+  cluster.start_closed_loop(cluster.get_client(0), 32, CallKind::kColdWrite);
+  const DurationRange period = cluster.run_for(2s);
+  EXPECT_THAT(cluster.finish(), IsEmpty());
+  const PeriodSummary summary = cluster.summarize(period);
+  fmt::print("{}\n", format_summary(summary));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(summary.get_calls(CallKind::kHotWrite).get_latency(0.99), 100ms), "get_latency");
 }
 
 // Each node has 60 clients. The latency should be normal a second after the members resume.

@@ -16,10 +16,33 @@ constexpr HostCapacity kUsualCapacity{.packet_cost = 300us,
                                       .stall_probability = 1.0 / 500,
                                       .stall_duration = {10ms, 50ms}};
 
-class SaturatedMember : public testing::Test {
- protected:
-  void SetUp() override { ASSERT_TRUE(cluster_.start().ok()); }
+class ThreeZones {
+ public:
+  explicit ThreeZones(std::optional<uint64_t> seed = {})
+      : cluster_({.seed = seed,
+                  .rack_count = 3,
+                  .nodes_per_rack = 10,
+                  .groups_per_node = 40,
+                  .client_count = 200,
+                  .capacity = kUsualCapacity}) {
+    EXPECT_TRUE(cluster_.start().ok());
+  }
 
+  // Whether the weak host is still over 95% busy with primary roles, 6 s after a zone's failure.
+  bool keeps_saturated_primary() {
+    weaken_first_host();
+    fail_rack(0.95);
+    cluster_.run_for(5s);
+    const CapacityModel& model = cluster_.get_network().get_capacity_model();
+    const Host& host = cluster_.get_node(0).get_host();
+    const Duration earlier_busy_time = model.get_busy_time(host);
+    cluster_.run_for(1s);
+    const bool is_saturated = model.get_busy_time(host) - earlier_busy_time > 950ms;
+    EXPECT_THAT(cluster_.finish(), testing::IsEmpty());
+    return is_saturated && cluster_.count_primaries(NodeId{0}) > 0;
+  }
+
+ protected:
   void weaken_first_host() {
     HostCapacity weak_capacity = kUsualCapacity;
     weak_capacity.packet_cost = 480us;
@@ -46,12 +69,10 @@ class SaturatedMember : public testing::Test {
     return nodes;
   }
 
-  CapacityCluster cluster_{{.rack_count = 3,
-                            .nodes_per_rack = 10,
-                            .groups_per_node = 40,
-                            .client_count = 200,
-                            .capacity = kUsualCapacity}};
+  CapacityCluster cluster_;
 };
+
+class SaturatedMember : public testing::Test, public ThreeZones {};
 
 TEST_F(SaturatedMember, IsRelievedWhileAThirdOfTheNodesIsDown) {
   weaken_first_host();
@@ -65,7 +86,13 @@ TEST_F(SaturatedMember, IsRelievedWhileAThirdOfTheNodesIsDown) {
   EXPECT_LE(summary.all_calls.get_latency(0.999), 750ms);
 }
 
-// A host that is weak from the start often loses its primaries earlier, for an unanswered probe.
+// Clients do not pace such a host at first, so they may hold too few requests back to show it.
+TEST(KnownSaturatedMember, LosesItsRolesIfItIsWeakFromTheStart) {
+  const bool keeps_roles =
+      has_seed_with_issue([](uint64_t seed) { return ThreeZones(seed).keeps_saturated_primary(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(keeps_roles), "keeps_roles");
+}
+
 TEST_F(SaturatedMember, IsDemotedIfClientsHoldRequestsBack) {
   for (NodeServer* node : cluster_.get_rack(2)) node->pause();
   cluster_.run_for(2s);

@@ -1,4 +1,6 @@
 // Hard disks under more load than they can serve, and after it.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/hard_disk_load_scenario.h"
 
 namespace picket::sim {
@@ -7,14 +9,14 @@ namespace {
 class HardDiskLoad : public HardDiskLoadScenario {
  protected:
   // Samples the status each second while readers saturate the disks and one holder is repaired.
-  std::vector<proto::ErasureStatus> sample_repair() {
+  std::vector<proto::ErasureStatus> sample_repair(Duration seek_time) {
     constexpr size_t kPhotoCount = 500;
     options.group_count = 48;
     options.settings["store_body_dir_min_bytes"] = "500";
     start_with_photos(kPhotoCount, kBodyBytes, {});
     set_erasure_code("4+2");
     wait_until_settled();
-    set_seek_time(32ms);
+    set_seek_time(seek_time);
     get_node(0).wipe_disk();
     get_node(0).start();
     std::vector<proto::ErasureStatus> samples;
@@ -59,13 +61,20 @@ TEST_F(HardDiskLoad, PutSucceedsAfterShortRangeReadsHaveEnded) {
 }
 
 TEST_F(HardDiskLoad, FragmentRepairProgressesAndReportsNoBodyAsUndecodable) {
-  const std::vector<proto::ErasureStatus> samples = sample_repair();
+  const std::vector<proto::ErasureStatus> samples = sample_repair(32ms);
   const uint64_t last_count = samples.back().missing_fragment_count();
   // A twelfth of five disks rebuilds 3 fragments a second.
   EXPECT_LT(last_count + 80, samples[samples.size() - 31].missing_fragment_count());
   EXPECT_EQ(
       std::ranges::max(samples, {}, &proto::ErasureStatus::undecodable_count).undecodable_count(),
       0);
+}
+
+TEST_F(HardDiskLoad, KnownIssueRepairOnSlowDisksReportsNoBodyAsUndecodable) {
+  const uint64_t undecodable_count =
+      std::ranges::max(sample_repair(150ms), {}, &proto::ErasureStatus::undecodable_count)
+          .undecodable_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(undecodable_count, 0), "undecodable_count");
 }
 
 TEST_F(HardDiskLoad, HolderDropsTheFragmentReadsThatHaveTimedOut) {

@@ -1,4 +1,6 @@
 // T6 on hard disks: what they deliver in an overload, and how soon they are normal again.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/hard_disk_load_scenario.h"
 
 namespace picket::sim {
@@ -101,11 +103,7 @@ TEST_P(HardDiskOverload, RefusalsEndOnceAClosedLoopHasStoppedGrowing) {
   run_closed_loop(300, 10s, range);
   const Calls calls = run_closed_loop(300, 10s, range);
   run_for(11s);
-  EXPECT_TRUE(std::ranges::all_of(calls, [](const Call* call) {
-    return call->is_ok() || call->end_time.value() - call->start_time >= 10s;
-  }));
-  // A coded read waits half of its timeout on average, and a node's queue can be twice the mean.
-  EXPECT_GE(get_success_fraction(calls), operations_per_read == 1 ? 1 : 0.99);
+  EXPECT_EQ(get_success_fraction(calls), 1);
   skip_final_checks();
 }
 
@@ -170,6 +168,101 @@ TEST_F(HardDiskQueue, OtherHoldersServeTheReadsOfOneSlowOrHungDisk) {
   EXPECT_LT(compute_latency(calls, 1), 2500ms);
   disk.set_hung(false);
   skip_final_checks();
+}
+
+// Each promise that is still broken is inside EXPECT_NONFATAL_FAILURE, so its fix fails the test.
+class KnownIssuesOfHardDisks : public HardDiskOverloadScenario {
+ protected:
+  static constexpr Duration kNormalLatency = 4 * kSeekTime;
+
+  void TearDown() override {
+    skip_final_checks();
+    HardDiskOverloadScenario::TearDown();
+  }
+
+  // Returns the calls of the callers' start, which adds ten every 200 ms.
+  Calls start_callers_gradually(size_t caller_count) {
+    Calls calls;
+    for (size_t count = 10; count < caller_count; count += 10) {
+      std::ranges::copy(run_closed_loop(count, 200ms, range), std::back_inserter(calls));
+    }
+    return calls;
+  }
+
+  Calls run_uploads(Duration interval, Duration duration) {
+    Calls calls;
+    for (int index = 0; index < duration / interval; ++index) {
+      SimulatedClient& writer = *readers[++upload_count_ % readers.size()];
+      calls.push_back(&writer.start_put(fmt::format("new{}", upload_count_), {1'000'000}));
+      run_for(interval);
+    }
+    return calls;
+  }
+
+ private:
+  size_t upload_count_ = 0;
+};
+
+// The disks write about 60 of these bodies a second.
+TEST_F(KnownIssuesOfHardDisks, PutsAreNormalASecondAfterAnOverload) {
+  start_overloadable_cluster(ReadKind::kWhole);
+  add_readers(12);
+  set_seek_time(90ms);
+  const Calls early_calls = run_uploads(100ms, 2s);
+  run_uploads(6ms, 3s);
+  run_uploads(100ms, 1s);
+  const Calls late_calls = run_uploads(100ms, 1s);
+  run_for(11s);
+  const Duration limit = 2 * compute_latency(early_calls, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_latency(late_calls, 0.5), limit), "late_calls");
+}
+
+// The disks are 60% busy.
+TEST_F(KnownIssuesOfHardDisks, GetsAreNormalASecondAfterAPauseOfAllNodes) {
+  start_overloadable_cluster(ReadKind::kWhole);
+  add_readers(100);
+  const Duration interval = read_time * 5 / 3;
+  run_open_loop(interval, 2s);
+  std::ranges::for_each(cluster->get_nodes(), &NodeServer::pause);
+  run_open_loop(interval, 10s);
+  std::ranges::for_each(cluster->get_nodes(), &NodeServer::resume);
+  run_open_loop(interval, 1s);
+  const Calls late_calls = run_open_loop(interval, 4s);
+  run_for(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_latency(late_calls, 0.5), kNormalLatency),
+                          "late_calls");
+}
+
+TEST_F(KnownIssuesOfHardDisks, AdmittedReadsOfAnOverloadTakeAtMost300Milliseconds) {
+  start_overloadable_cluster(ReadKind::kWhole);
+  add_readers(12);
+  run_open_loop(read_time / 3, 3s);
+  Calls admitted_calls = run_open_loop(read_time / 3, 6s);
+  run_for(11s);
+  std::erase_if(admitted_calls, [](const Call* call) { return !call->is_ok(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(compute_latency(admitted_calls, 0.99), 300ms),
+                          "admitted_calls");
+}
+
+TEST_F(KnownIssuesOfHardDisks, CallersThatStartGraduallyAreNotRefused) {
+  start_overloadable_cluster(ReadKind::kCoded);
+  add_readers(1);
+  const Calls calls = start_callers_gradually(300);
+  run_for(11s);
+  const auto refused_count = std::ranges::count(calls, StatusCode::kOverloaded, &Call::code);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+// The disks can serve all 440 callers in 7.2 s, and the timeout is 10 s.
+TEST_F(KnownIssuesOfHardDisks, AClosedLoopOfCodedReadsSharesItsWaitEvenly) {
+  constexpr size_t kCallerCount = 440;
+  start_overloadable_cluster(ReadKind::kCoded);
+  add_readers(1);
+  start_callers_gradually(kCallerCount);
+  run_closed_loop(kCallerCount, 10s, range);
+  const Calls calls = run_closed_loop(kCallerCount, 10s, range);
+  run_for(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_success_fraction(calls), 1), "get_success_fraction");
 }
 
 }  // namespace
