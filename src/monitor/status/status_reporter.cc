@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/median.h"
+#include "base/test_hooks.h"
 #include "monitor/commands/destination_commands.h"
 #include "monitor/erasure/former_holders.h"
 #include "monitor/erasure/holder_state.h"
@@ -149,6 +150,7 @@ void StatusReporter::sample_progress() {
   update_rate(bodies_per_s_, sampled_body_count_, view_.get_recovered_body_count());
   update_rate(bytes_per_s_, sampled_bytes_, view_.get_recovered_bytes());
   erasure_reporter_.sample_progress(elapsed_s);
+  cut_links_.sample_links();
 
   active_times_.resize(view_.get_map().groups.size(), sample_time_);
   for (const GroupId group : view_.get_map().get_group_ids()) {
@@ -159,6 +161,10 @@ void StatusReporter::sample_progress() {
   }
 }
 
+bool StatusReporter::is_stalled(GroupId group) const {
+  return is_commit_stalled(view_, group) || cut_links_.isolates_primary(group);
+}
+
 bool StatusReporter::is_blocked(GroupId group) const {
   const uint32_t index = view_.get_map().get_layout().get_index(group);
   return !view_.has_available_majority(view_.get_map().get_group(group).members) ||
@@ -167,6 +173,7 @@ bool StatusReporter::is_blocked(GroupId group) const {
 }
 
 bool StatusReporter::holds_copy(GroupId group, Member member) const {
+  if (PICKET_WEAKENED("status_counts_every_member")) return true;
   return view_.is_complete(group, member) && view_.get_node(member.node).has_reported &&
          view_.get_silence(member.node) < 2 * view_.get_report_timeout();
 }
@@ -178,8 +185,7 @@ size_t StatusReporter::count_copies(GroupId group) const {
 
 bool StatusReporter::is_clean(GroupId group) const {
   return view_.is_active(group) && count_copies(group) == kReplicaCount &&
-         planner_.is_placed(group) && !is_commit_stalled(view_, group) &&
-         has_all_fragments(view_, group);
+         planner_.is_placed(group) && !is_stalled(group) && has_all_fragments(view_, group);
 }
 
 std::string StatusReporter::explain_member(GroupId group, Member member) const {
@@ -190,11 +196,17 @@ std::string StatusReporter::explain_member(GroupId group, Member member) const {
   if (view_.has_unsplit_ancestor(group, member.node)) {
     return fmt::format("node {} is splitting its replica", id);
   }
+  if (cut_links_.is_cut(view_.get_map().get_group(group).primary, member.node)) {
+    return fmt::format("node {} is cut off from the primary", id);
+  }
   if (!view_.is_active(group) || holds_copy(group, member)) return {};
   const ReplicaObservation* replica = view_.find_replica(group, member);
   if (replica == nullptr) return fmt::format("node {} has not answered the primary", id);
   if (!replica->is_caught_up) return fmt::format("node {} is catching up", id);
   if (replica->is_complete) return fmt::format("node {} is not reporting", id);
+  if (replica->missing_body_count == 0) {
+    return fmt::format("node {} has not confirmed that it has every body", id);
+  }
   return fmt::format("node {} lacks {} bodies", id, replica->missing_body_count);
 }
 
@@ -254,9 +266,8 @@ void StatusReporter::add_groups(proto::ClusterStatus& status) const {
     }
     const auto is_out = [&](Member member) { return !view_.get_map().get_node(member.node).in; };
     stranded_count += is_placed && std::ranges::any_of(record.members, is_out) ? 1 : 0;
-    if (const bool is_stalled = is_commit_stalled(view_, group);
-        is_stalled || !view_.is_active(group)) {
-      if (!is_stalled && !is_blocked(group)) continue;
+    if (const bool has_stalled = is_stalled(group); has_stalled || !view_.is_active(group)) {
+      if (!has_stalled && !is_blocked(group)) continue;
       counts.set_blocked(counts.blocked() + 1);
       if (blocked_examples.size() < kMaxExampleCount) blocked_examples.push_back(group);
       continue;
@@ -346,6 +357,7 @@ proto::ClusterStatus StatusReporter::make_status() {
         view_.get_settings().initial_node_count));
   }
   add_nodes(view_, status);
+  cut_links_.add_problem(status);
   add_groups(status);
   add_separation(status);
   add_loss_problems(view_, status);
@@ -370,7 +382,7 @@ CommandResult StatusReporter::describe_group(uint32_t group_number) const {
     encode_report(group, view_.get_group(group), *details.mutable_report());
   }
   add_coding_details(view_, group, details);
-  details.set_active(view_.is_active(group) && !is_commit_stalled(view_, group));
+  details.set_active(view_.is_active(group) && !is_stalled(group));
   details.set_clean(is_clean(group));
   details.set_explanation(explain_group(group));
   details.set_shared_domain(FailureDomains(view_).find_shared_domain(record));

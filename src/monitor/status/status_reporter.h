@@ -7,6 +7,7 @@
 #include "monitor/commands/admin_commands.h"
 #include "monitor/erasure/erasure_reporter.h"
 #include "monitor/placement/planner.h"
+#include "monitor/status/cut_links.h"
 #include "monitor/status/recovery_estimator.h"
 
 namespace picket {
@@ -32,6 +33,8 @@ class StatusReporter {
   [[nodiscard]] bool holds_copy(GroupId group, Member member) const;
   [[nodiscard]] size_t count_copies(GroupId group) const;
   [[nodiscard]] bool is_clean(GroupId group) const;
+  // Whether `group` can commit no write, whatever its primary reports.
+  [[nodiscard]] bool is_stalled(GroupId group) const;
   // Requires a group that is not active.
   [[nodiscard]] bool is_blocked(GroupId group) const;
   [[nodiscard]] std::string explain_member(GroupId group, Member member) const;
@@ -49,6 +52,7 @@ class StatusReporter {
   double bodies_per_s_ = 0;
   double bytes_per_s_ = 0;
   RecoveryEstimator recovery_estimator_;
+  CutLinks cut_links_{view_};
   ErasureReporter erasure_reporter_{view_};
 };
 

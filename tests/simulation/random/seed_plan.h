@@ -38,6 +38,7 @@ struct SeedPlan {
   bool splits_groups = false;  // On command, and without `cluster.group_count` by themselves too.
   // The run is long enough for request ids to expire and for chunks to be reclaimed.
   bool is_long = false;
+  bool holds_last_faults = false;       // For a comparison of the status with the simulated state.
   bool has_small_disks = false;         // They fill up during the run.
   bool has_feed = false;                // A FeedWorkload runs too.
   bool has_versions = false;            // A VersionWorkload runs too.

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "jobs/reclaimer.h"
 #include "simulation/cluster/convergence.h"
+#include "simulation/cluster/status_checker.h"
 #include "simulation/random/fault_injector.h"
 #include "simulation/random/feed_workload.h"
 #include "simulation/random/overload_faults.h"
@@ -66,6 +67,10 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   // The last fault gets some load too, and the load continues into the recovery.
   cluster.get_world().run_for(500ms);
   const ConvergenceOptions convergence = injector.stop();
+  if (plan.holds_last_faults) {
+    workload.stop();
+    result.violations = check_status_during_faults(cluster);
+  }
   cluster.get_world().schedule(1s, [&workload] { workload.stop(); });
   std::ranges::copy(injector.get_violations(), std::back_inserter(result.violations));
   end_faults(cluster, convergence);
@@ -104,6 +109,7 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   if (plan.overloads_body_devices && result.violations.empty()) {
     result.violations = check_overload_recovery(cluster);
   }
+  if (result.violations.empty()) result.violations = check_converged_status(cluster);
   result.operation_count = workload.get_operation_count();
   result.fault_count = injector.get_fault_count();
 }
@@ -131,6 +137,12 @@ SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level) {
 
 SeedResult run_coding_seed(uint64_t seed, TranscriptLevel transcript_level) {
   return run_in_new_cluster(draw_seed_plan(seed, /*forces_coding=*/true), transcript_level);
+}
+
+SeedResult run_status_seed(uint64_t seed, TranscriptLevel transcript_level) {
+  SeedPlan plan = draw_seed_plan(seed, /*forces_coding=*/false);
+  plan.holds_last_faults = true;
+  return run_in_new_cluster(std::move(plan), transcript_level);
 }
 
 SeedResult run_seed(uint64_t seed, const std::string& weakened_rule,

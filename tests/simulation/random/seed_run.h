@@ -26,6 +26,8 @@ using SeedFunction = SeedResult (*)(uint64_t seed, TranscriptLevel transcript_le
 SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level);
 // Like run_fault_seed, but every seed sets erasure_code.
 SeedResult run_coding_seed(uint64_t seed, TranscriptLevel transcript_level);
+// Like run_fault_seed, but the last faults stay in place until the status has been compared.
+SeedResult run_status_seed(uint64_t seed, TranscriptLevel transcript_level);
 
 // `weakened_rule` is empty, or a name that PICKET_WEAKENED tests for.
 SeedResult run_seed(uint64_t seed, const std::string& weakened_rule = {},

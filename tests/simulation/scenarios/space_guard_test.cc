@@ -110,6 +110,33 @@ TEST_F(SpaceGuard, DrainOfAHolderFinishesAtTheSmallestAcceptedCapacity) {
   wait_until([&] { return has_left(holder); }, 2min);
 }
 
+// One group has all bytes. Each other node of the rack has the space for half of the groups, if
+// those had the mean size.
+TEST_F(SpaceGuard, KnownIssueAcceptedDrainOfAnOversizedGroupFinishes) {
+  options.node_racks = {0, 1, 2, 0, 1, 2, 0, 1, 2};
+  options.group_count = 18;
+  start_cluster(options);
+  std::vector<uint64_t> capacities_mib(options.node_racks.size(), 200);
+  for (uint32_t id = 0; id < capacities_mib.size(); ++id) {
+    if (get_node(id).get_rack() == p->get_rack() && id != to_number(p->get_id())) {
+      capacities_mib[id] = 16;
+    }
+  }
+  set_capacities(capacities_mib);
+  for (int index = 0, count = 0; count < 1400; ++index) {
+    const std::string key = "thumbnail" + std::to_string(index);
+    if (cluster->find_group(key) != kGroup) continue;
+    put_object(key, 15'000);
+    ++count;
+  }
+  run_for(5s);
+  const bool is_accepted = try_drain(*p);
+  run_for(2min);
+  const bool is_stuck = is_accepted && !has_left(*p);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stuck), "is_stuck");
+  skip_final_checks();
+}
+
 // Nodes 3 and 4 each fit on node 0, which is the only other node of their rack.
 TEST_F(SpaceGuard, SecondDrainLeavesTheFirstItsSpace) {
   options.node_racks = {0, 1, 2, 0, 0, 1, 2};

@@ -12,6 +12,13 @@ foreach(first_seed RANGE 1 1500 100)
            COMMAND picket_simulator --seed ${first_seed} --seeds 100 --jobs 1)
 endforeach()
 
+foreach(first_seed RANGE 1 300 100)
+  add_test(NAME status_seeds_from_${first_seed}
+           COMMAND picket_simulator --status --seed ${first_seed} --seeds 100 --jobs 1)
+endforeach()
+add_test(NAME weakened_status_counts_every_member
+         COMMAND picket_simulator --status --seeds 2000 --jobs 4 --detect status_counts_every_member)
+
 file(STRINGS detected_rules.txt rules REGEX "^[a-z]")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS detected_rules.txt)
 foreach(rule ${rules})

@@ -140,6 +140,10 @@ int run_program(int argument_count, char** arguments) {
       "--capacity", [&options] { options.run_function = run_capacity_seed; },
       "Run the seeds of hosts with limited capacity, which must recover from a surge or a fault");
   capacity->excludes(coding);
+  app.add_flag_callback(
+         "--status", [&options] { options.run_function = run_status_seed; },
+         "Keep each seed's last faults in place, and compare the status with the simulated state")
+      ->excludes(coding, capacity);
   auto* misses_option =
       app.add_option("--known-misses", misses_path,
                      "The seeds must miss exactly the capacity limits in this file")
