@@ -9,4 +9,8 @@
 - **Test:** `test_later_marker_or_promotion_supersedes_no_lost_upload`.
 
 The same tester found a third form. The removal of a tag was lost, so a rule for that tag expired the object. Its row was `tagged`, whose step only sets tags.
-If the key has no object any more, the row is now `saved`, with `--if-absent` or `marked`. Test: `test_object_whose_lost_tags_would_have_kept_it_is_saved`.
+If the key has no object any more, the row is now `saved`, with the condition `removed`. Test: `test_object_whose_lost_tags_would_have_kept_it_is_saved`.
+The first attempt printed `--if-absent`, which the manual's first step runs. A second tester showed that it revived deleted and purged objects.
+
+That tester also found that a later version superseded the lost tags of an earlier one, which kept a tag for its expiry. Only later tags of the same version now do.
+Test: `test_lost_tags_survive_a_later_version_and_a_lost_undelete`.

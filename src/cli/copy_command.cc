@@ -136,7 +136,7 @@ class CopyReader {
   void compare_with_cluster(const CopyKeys& copy_keys);
   [[nodiscard]] bool is_destroyed(const proto::ObjectRecord& record, const CopyKeys& keys) const;
   [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record, bool is_in_copy,
-                                             std::optional<Version> tag_version) const;
+                                             bool is_tagged) const;
   // `is_destroyed`: the copy has removed this version, and not only the key's current object.
   void add_lost_delete(const proto::ObjectRecord& record, Version last_version, bool is_destroyed);
   void add_cluster_objects(BucketId bucket);
@@ -304,17 +304,26 @@ void CopyReader::compare_with_cluster(const CopyKeys& copy_keys) {
                                   to_number(group_), status.message()));
 }
 
-// `tag_version` is set if only that change of the tags is in doubt.
+// `is_tagged`: only the last change of the tags is in doubt.
 std::string CopyReader::format_condition(const proto::ObjectRecord& record, bool is_in_copy,
-                                         std::optional<Version> tag_version) const {
+                                         bool is_tagged) const {
   const bool may_lack_row = is_in_copy && may_be_lost(get_group(record), get_version(record));
-  if (!may_lack_row && !tag_version) {
+  if (!may_lack_row && !is_tagged) {
     return is_current_object(record) ? format_version_condition(get_version(record))
                                      : kSupersededCondition;
   }
   if (!history_) return "unknown";
-  if (!tag_version) return history_->format_condition(record);
-  return history_->has_later_change(record, *tag_version) ? kSupersededCondition : "-";
+  if (is_tagged) {
+    if (is_current_object(record) && history_->is_removed(record)) return kRemovedCondition;
+    return history_->has_earlier_tags(record) ? "-" : kSupersededCondition;
+  }
+  std::string condition = history_->format_condition(record);
+  const auto bucket = map_.buckets.find(get_bucket_id(record.key()));
+  const bool destroys_null_object =
+      bucket != map_.buckets.end() && bucket->second.versioning == Versioning::kSuspended &&
+      record.version_state().is_versioned() && history_->has_null_object(record);
+  return destroys_null_object && condition != kSupersededCondition ? kSuspendedCondition
+                                                                   : condition;
 }
 
 void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last_version,
@@ -374,8 +383,7 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
     }
   }
   const bool may_have_lost_put = has_lost_chunk || may_be_lost(get_group(record), info.version);
-  const Version tag_version{Epoch{record.version_state().tag_epoch()},
-                            record.version_state().tag_sequence()};
+  const Version tag_version = get_tag_version(record);
   const bool is_tagged = is_in_copy && !may_have_lost_put && tag_version > info.version &&
                          may_be_lost(get_group(record), tag_version);
   if (is_tagged) {
@@ -388,14 +396,8 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
   const std::string file =
       fmt::format("{}-{}", to_number(map_.find_group(get_placement_hash(record.key()))),
                   format_version(info.version));
-  // A lifecycle rule may have expired the object because of the tags that it kept.
-  const std::optional<std::string> absence_condition =
-      is_tagged && is_current && history_ ? history_->find_absence_condition(record) : std::nullopt;
-  const std::string condition = absence_condition.value_or(
-      !is_lost && !is_unknown
-          ? "-"
-          : format_condition(record, is_in_copy,
-                             is_tagged ? std::optional(tag_version) : std::nullopt));
+  const std::string condition =
+      !is_lost && !is_unknown ? "-" : format_condition(record, is_in_copy, is_tagged);
   Json& object = objects_.emplace_back(convert_object_info(info));
   object.update({{"bucket", get_bucket_name(map_, bucket)},
                  {"lost", is_unknown ? Json() : Json(is_lost)},
@@ -405,7 +407,7 @@ void CopyReader::add_object(const proto::ObjectRecord& record, bool is_in_copy) 
                  {"file", file}});
   if (saves_objects() && !info.is_delete_marker)
     save_object(record, attributes, is_in_copy, object);
-  if (is_tagged && !absence_condition) object["state"] = "tagged";
+  if (is_tagged && condition != kRemovedCondition) object["state"] = "tagged";
   const char* lost_text = is_lost ? "yes" : "no";
   rows_.push_back({format_version(info.version), is_unknown ? "unknown" : lost_text,
                    object["state"], fmt::to_string(info.size), file, condition,

@@ -9,58 +9,68 @@
 
 namespace picket {
 
+Version get_tag_version(const proto::ObjectRecord& record) {
+  return {Epoch{record.version_state().tag_epoch()}, record.version_state().tag_sequence()};
+}
+
 std::string format_version_condition(Version version) {
   return "--if-version=" + format_version(version);
 }
 
 void KeyHistory::add_record(const proto::ObjectRecord& record) {
-  rows_.emplace(make_current_key(record.key()),
-                Row{get_version(record), get_move_version(record), get_change_version(record),
-                    is_current_object(record), decode_object_info(record).is_delete_marker});
+  rows_.emplace(
+      make_current_key(record.key()),
+      Row{get_version(record), get_move_version(record), get_change_version(record),
+          get_tag_version(record), is_current_object(record),
+          decode_object_info(record).is_delete_marker, record.version_state().is_versioned()});
 }
 
-bool KeyHistory::has_later_change(const proto::ObjectRecord& record, Version version) const {
+std::vector<KeyHistory::Row> KeyHistory::list_rows(const proto::ObjectRecord& record) const {
   const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));
-  return std::any_of(first, last,
-                     [&](const auto& entry) { return entry.second.change_version > version; });
+  std::vector<Row> rows;
+  std::transform(first, last, std::back_inserter(rows),
+                 [](const auto& entry) { return entry.second; });
+  return rows;
 }
 
-std::optional<std::string> KeyHistory::find_absence_condition(
-    const proto::ObjectRecord& record) const {
-  const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));
-  if (std::any_of(first, last, [](const auto& entry) { return entry.second.is_current_object; })) {
-    return std::nullopt;
-  }
-  return first == last ? "--if-absent" : kMarkedCondition;
+bool KeyHistory::has_earlier_tags(const proto::ObjectRecord& record) const {
+  return std::ranges::any_of(list_rows(record), [&](const Row& row) {
+    return row.version == get_version(record) && row.tag_version <= get_tag_version(record);
+  });
+}
+
+bool KeyHistory::is_removed(const proto::ObjectRecord& record) const {
+  const std::vector<Row> rows = list_rows(record);
+  const auto is_later = [&](const Row& row) { return row.version > get_tag_version(record); };
+  return std::ranges::none_of(rows, &Row::is_current_object) &&
+         (rows.empty() || std::ranges::any_of(rows, is_later));
+}
+
+bool KeyHistory::has_null_object(const proto::ObjectRecord& record) const {
+  return std::ranges::any_of(
+      list_rows(record), [](const Row& row) { return !row.is_versioned && !row.is_delete_marker; });
 }
 
 std::string KeyHistory::format_condition(const proto::ObjectRecord& record) const {
   const Version version = get_version(record);
-  const auto [first, last] = rows_.equal_range(std::string(make_current_key(record.key())));
-  const auto is_later = [&](const auto& entry) {
-    const Row& row = entry.second;
+  const std::vector<Row> rows = list_rows(record);
+  const auto is_later = [&](const Row& row) {
     return row.version != version && std::max(row.version, row.move_version) > version;
   };
-  const auto is_later_object = [&](const auto& entry) {
-    return entry.second.version > version && !entry.second.is_delete_marker;
+  const auto is_same_or_later_object = [&](const Row& row) {
+    return row.version >= version && !row.is_delete_marker;
   };
   const bool is_delete_marker = decode_object_info(record).is_delete_marker;
-  const auto current =
-      std::find_if(first, last, [](const auto& entry) { return entry.second.is_current_object; });
-  if (std::any_of(first, last, is_later)) {
-    const bool has_row = std::any_of(
-        first, last, [&](const auto& entry) { return entry.second.version == version; });
-    if (is_delete_marker || has_row || std::any_of(first, last, is_later_object))
+  const auto current = std::ranges::find_if(rows, &Row::is_current_object);
+  if (std::ranges::any_of(rows, is_later)) {
+    if (is_delete_marker || std::ranges::any_of(rows, is_same_or_later_object))
       return kSupersededCondition;
-    return current == last ? kMarkedCondition : kPromotedCondition;
+    return current == rows.end() ? kMarkedCondition : kPromotedCondition;
   }
-  if (current != last) {
-    const Row& row = current->second;
-    return row.version != version && row.change_version > version
-               ? kRetaggedCondition
-               : format_version_condition(row.version);
-  }
-  return is_delete_marker ? "-" : "--if-absent";
+  if (current == rows.end()) return is_delete_marker ? "-" : "--if-absent";
+  return current->version != version && current->change_version > version
+             ? kRetaggedCondition
+             : format_version_condition(current->version);
 }
 
 }  // namespace picket

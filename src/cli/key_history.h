@@ -3,8 +3,8 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 #include "proto/object.pb.h"
@@ -18,18 +18,23 @@ inline constexpr const char* kRetaggedCondition = "retagged";
 // user may have meant only that object.
 inline constexpr const char* kMarkedCondition = "marked";
 inline constexpr const char* kPromotedCondition = "promoted";
+// Only a change of tags was lost, and a user or a lifecycle rule has removed the object since.
+inline constexpr const char* kRemovedCondition = "removed";
+// Repeating the write now would destroy the key's null version, which the lost write had kept.
+inline constexpr const char* kSuspendedCondition = "suspended";
 
+Version get_tag_version(const proto::ObjectRecord& record);
 std::string format_version_condition(Version version);
 
 class KeyHistory {
  public:
   // `record` is an object, a version or a delete marker of the cluster.
   void add_record(const proto::ObjectRecord& record);
-  // Whether the cluster has changed the key of the copy's `record` after `version`.
-  [[nodiscard]] bool has_later_change(const proto::ObjectRecord& record, Version version) const;
-  // Returns the condition for a put of `record` if its key has no object, and otherwise nothing.
-  [[nodiscard]] std::optional<std::string> find_absence_condition(
-      const proto::ObjectRecord& record) const;
+  // Whether the cluster has the version of the copy's `record`, and no later tags for it.
+  [[nodiscard]] bool has_earlier_tags(const proto::ObjectRecord& record) const;
+  // Whether the key of `record` has no object, and a marker from before its tags is not the cause.
+  [[nodiscard]] bool is_removed(const proto::ObjectRecord& record) const;
+  [[nodiscard]] bool has_null_object(const proto::ObjectRecord& record) const;
   // Returns the option that lets `picket put` or `picket delete` repeat the write of `record`,
   // one of the constants above, or "-" for a marker of a key that has no object.
   [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record) const;
@@ -39,9 +44,13 @@ class KeyHistory {
     Version version;
     Version move_version;
     Version change_version;
+    Version tag_version;
     bool is_current_object = false;
     bool is_delete_marker = false;
+    bool is_versioned = false;
   };
+
+  [[nodiscard]] std::vector<Row> list_rows(const proto::ObjectRecord& record) const;
 
   std::multimap<std::string, Row> rows_;  // By their key in KeySpace::kObject.
 };

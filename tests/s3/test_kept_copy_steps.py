@@ -9,6 +9,7 @@ import pytest
 
 from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, PICKET, REPOSITORY,
                      TIMEOUT_S, wait_until)
+from known_issues import check_promise, mark_known_issue
 from s3_harness import Gateway
 from stored_data import send_request
 
@@ -175,8 +176,8 @@ def test_lost_tags_reach_no_newer_upload(accident):
         {}, {"trash": "1"}]
 
 
-@pytest.mark.parametrize("versioning, condition", [(None, "--if-absent"), ("enable", "marked")])
-def test_object_whose_lost_tags_would_have_kept_it_is_saved(accident, versioning, condition):
+@pytest.mark.parametrize("versioning", [None, "enable"])
+def test_object_whose_lost_tags_would_have_kept_it_is_saved(accident, versioning):
     cluster = accident.cluster
     if versioning:
         cluster.run("bucket", "versioning", "photos", versioning)
@@ -186,9 +187,57 @@ def test_object_whose_lost_tags_would_have_kept_it_is_saved(accident, versioning
             "DELETE", "/photos/key?tagging").status == 204
     cluster.run("delete", "photos/key")  # As a rule for that tag would.
     [row] = accident.save_copy()
-    assert (row["LOST"], row["STATE"], row["CONDITION"]) == ("yes", "saved", condition)
+    assert (row["LOST"], row["STATE"], row["CONDITION"]) == ("yes", "saved", "removed")
     assert accident.repeat_writes([row | {"CONDITION": "--if-absent"}]) == {"photos/key": 0}
     assert cluster.run_json("stat", "photos/key")["tags"] == {}
+
+
+def test_lost_tags_survive_a_later_version_and_a_lost_undelete(accident):
+    cluster, gateway = accident.cluster, Gateway.from_cluster(accident.cluster)
+    cluster.run("bucket", "versioning", "photos", "enable")
+    keys = ("replaced", "retagged", "undeleted")
+    for key in keys:
+        cluster.put(f"photos/{key}", b"image", "--tag", "trash=1")
+    marker_id = cluster.run_json("delete", "photos/undeleted")["version_id"]
+    with accident.lose_writes():
+        cluster.run("delete", "photos/undeleted", "--version-id", marker_id)
+        for key in keys:
+            assert gateway.send_request("DELETE", f"/photos/{key}?tagging").status == 204
+    assert gateway.send_request("DELETE", "/photos/retagged?tagging").status == 204
+    for key in ("replaced", "retagged"):
+        cluster.put(f"photos/{key}", b"new")
+    assert {row["PATH"]: row["CONDITION"] for row in accident.save_copy()
+            if row["STATE"] == "tagged"} == {
+        "photos/replaced": "-", "photos/retagged": "superseded", "photos/undeleted": "-"}
+
+
+def test_repeated_write_destroys_no_null_version_after_a_suspension(accident):
+    cluster, keys = accident.cluster, ("deleted", "replaced")
+    for key in keys:
+        cluster.put(f"photos/{key}", b"original")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    with accident.lose_writes():
+        cluster.run("delete", "photos/deleted")
+        cluster.put("photos/replaced", b"lost")
+    cluster.run("bucket", "versioning", "photos", "suspend")
+    assert accident.repeat_writes(accident.save_copy()) == {}
+    cluster.run("bucket", "versioning", "photos", "enable")
+    assert accident.repeat_writes(accident.save_copy()) == {f"photos/{key}": 0 for key in keys}
+    assert [cluster.get(f"photos/{key}", "--version-id", "null") for key in keys] == [
+        b"original"] * 2
+
+
+@mark_known_issue("the listing's condition ignores changes of tags")
+def test_repeated_write_keeps_the_tags_that_were_set_after_the_listing(accident):
+    cluster = accident.cluster
+    cluster.put("photos/key", b"old")
+    with accident.lose_writes():
+        cluster.put("photos/key", b"lost")
+    rows = accident.save_copy()
+    send_request(Gateway.from_cluster(cluster), "PUT", "/photos/key?tagging",
+                 b"<Tagging><TagSet><Tag><Key>a</Key><Value>1</Value></Tag></TagSet></Tagging>")
+    accident.repeat_writes(rows)
+    check_promise(cluster.run_json("stat", "photos/key")["tags"] == {"a": "1"}, "the tags are gone")
 
 
 def test_lost_destruction_of_null_versions_is_repeated(accident):
