@@ -9,7 +9,7 @@ LINT_PACKAGES := clang-format-19 flake8 mypy python3 python3-matplotlib shellche
 # Unlike version 19, clang-tidy 22 matches nothing in system headers, which halves its time.
 TEST_PACKAGES := btrfs-progs chromium clang-19 clang-22 clang-tidy-22 git iproute2 \
   libclang-rt-19-dev libgtest-dev libgmock-dev librapidcheck-dev nftables nginx-light openssl \
-  prometheus python3-pytest python3-pytest-xdist spin strace xfsprogs
+  prometheus python3-pytest python3-pytest-xdist rocksdb-tools spin strace xfsprogs
 PACKAGING_PACKAGES := binutils dpkg-dev xz-utils
 
 # A compiler process may need 1.5 GiB.

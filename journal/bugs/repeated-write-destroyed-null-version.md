@@ -4,5 +4,5 @@
 - **How it showed:** A put or delete was lost while versioning was enabled, and versioning was suspended afterwards. The repeated write replaced the key's `null` version, which the lost one had kept.
 - **Cause:** `read-copy` ignored the bucket's present versioning.
 - **Fix:** Such a row has the condition `suspended`, and the manual says to enable versioning first.
-- **Still open:** The printed condition covers only the key's object. A suspension or a change of tags between the listing and its commands goes unnoticed, because `picket put` has no option for those.
-- **Tests:** `test_repeated_write_destroys_no_null_version_after_a_suspension`, and the expected failure `test_repeated_write_keeps_the_tags_that_were_set_after_the_listing`.
+  The tester also set tags between the listing and its commands, which `--if-version` ignores. So the printed conditions are now those that `picket restore` uses: the key's last change, and enabled versioning.
+- **Tests:** `test_repeated_write_destroys_no_null_version_after_a_suspension`, `test_suspension_after_the_listing_fails_the_repeated_writes` and `test_repeated_write_keeps_the_tags_that_were_set_after_the_listing`.

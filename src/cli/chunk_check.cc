@@ -38,9 +38,14 @@ proto::ClusterStatus fetch_reported_status(Session& session) {
 bool has_complete_replica(Session& session, GroupId group) {
   proto::AdminRequest request;
   request.mutable_get_group()->set_group(to_number(group));
-  const proto::AdminResult result = session.run_command(request);
-  return result.group().active() &&
-         std::ranges::any_of(result.group().report().replicas(), &proto::ReplicaReport::complete);
+  try {
+    const proto::GroupDetails details = session.run_command(request).group();
+    return details.active() &&
+           std::ranges::any_of(details.report().replicas(), &proto::ReplicaReport::complete);
+  } catch (const StatusError& error) {
+    if (error.get_code() != StatusCode::kNotFound) throw;
+    throw_error(StatusCode::kUnavailable, "{} during the check: repeat the command", error.what());
+  }
 }
 
 // The primary repeats its search every second, and a delete invalidates the last result.

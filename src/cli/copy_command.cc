@@ -152,6 +152,7 @@ class CopyReader {
   std::optional<CodedBodyReader> coded_bodies_;
   StoredCopy copy_;
   ObjectAssembler assembler_;
+  bool may_lack_rows_ = false;         // Of the selected copy.
   std::optional<KeyHistory> history_;  // Of the selected copy. Absent if the scan has failed.
   // By the prefix of their upload, each with its copy. Saving its object removes an entry.
   std::map<std::string, std::vector<std::pair<GroupId, proto::ObjectRecord>>> lost_chunks_;
@@ -225,6 +226,13 @@ void CopyReader::add_copy_objects() {
     problems_.push_back(fmt::format(
         "the copy of group {} is damaged or outdated, and may lack writes after version {}",
         to_number(group_), format_version(copy_.get_last_version().value_or(Version()))));
+  }
+  may_lack_rows_ = copy_.get_last_version() && !copy_.has_intact_index();
+  if (may_lack_rows_) {
+    problems_.push_back(
+        fmt::format("the index of the copy of group {} fails its checksum, so the objects that it "
+                    "lacks may not have been deleted",
+                    to_number(group_)));
   }
   CopyKeys keys;
   copy_.visit_records([&](const proto::ObjectRecord& record) {
@@ -317,13 +325,13 @@ std::string CopyReader::format_condition(const proto::ObjectRecord& record, bool
     if (is_current_object(record) && history_->is_removed(record)) return kRemovedCondition;
     return history_->has_earlier_tags(record) ? "-" : kSupersededCondition;
   }
-  std::string condition = history_->format_condition(record);
+  std::string condition = history_->format_condition(record, map_.feature_version);
   const auto bucket = map_.buckets.find(get_bucket_id(record.key()));
-  const bool destroys_null_object =
-      bucket != map_.buckets.end() && bucket->second.versioning == Versioning::kSuspended &&
-      record.version_state().is_versioned() && history_->has_null_object(record);
-  return destroys_null_object && condition != kSupersededCondition ? kSuspendedCondition
-                                                                   : condition;
+  const bool is_suspended = bucket != map_.buckets.end() &&
+                            bucket->second.versioning == Versioning::kSuspended &&
+                            record.version_state().is_versioned();
+  return is_suspended && condition != kSupersededCondition && condition != "-" ? kSuspendedCondition
+                                                                               : condition;
 }
 
 void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last_version,
@@ -336,6 +344,7 @@ void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last
       is_destroyed ? format_version_id(get_version(record)) : make_write_info(record).version_id;
   const std::string condition = is_destroyed ? "-" : format_version_condition(get_version(record));
   const bool is_unknown =
+      may_lack_rows_ ||
       may_have_skipped_entry(get_group(record), get_version(record), last_version);
   Json& deletes = is_destroyed ? lost_version_deletes_ : lost_deletes_;
   (is_unknown ? absent_objects_ : deletes)

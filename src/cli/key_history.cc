@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/feature_version.h"
 #include "base/version_state.h"
 #include "cli/arguments.h"
 #include "cli/cluster_records.h"
@@ -18,11 +19,10 @@ std::string format_version_condition(Version version) {
 }
 
 void KeyHistory::add_record(const proto::ObjectRecord& record) {
-  rows_.emplace(
-      make_current_key(record.key()),
-      Row{get_version(record), get_move_version(record), get_change_version(record),
-          get_tag_version(record), is_current_object(record),
-          decode_object_info(record).is_delete_marker, record.version_state().is_versioned()});
+  rows_.emplace(make_current_key(record.key()),
+                Row{get_version(record), get_move_version(record), get_change_version(record),
+                    get_tag_version(record), is_current_object(record),
+                    decode_object_info(record).is_delete_marker});
 }
 
 std::vector<KeyHistory::Row> KeyHistory::list_rows(const proto::ObjectRecord& record) const {
@@ -46,12 +46,8 @@ bool KeyHistory::is_removed(const proto::ObjectRecord& record) const {
          (rows.empty() || std::ranges::any_of(rows, is_later));
 }
 
-bool KeyHistory::has_null_object(const proto::ObjectRecord& record) const {
-  return std::ranges::any_of(
-      list_rows(record), [](const Row& row) { return !row.is_versioned && !row.is_delete_marker; });
-}
-
-std::string KeyHistory::format_condition(const proto::ObjectRecord& record) const {
+std::string KeyHistory::format_condition(const proto::ObjectRecord& record,
+                                         uint32_t feature_version) const {
   const Version version = get_version(record);
   const std::vector<Row> rows = list_rows(record);
   const auto is_later = [&](const Row& row) {
@@ -67,10 +63,17 @@ std::string KeyHistory::format_condition(const proto::ObjectRecord& record) cons
       return kSupersededCondition;
     return current == rows.end() ? kMarkedCondition : kPromotedCondition;
   }
-  if (current == rows.end()) return is_delete_marker ? "-" : "--if-absent";
-  return current->version != version && current->change_version > version
-             ? kRetaggedCondition
-             : format_version_condition(current->version);
+  const bool has_change_conditions = feature_version >= kRestoreConditionFeatureVersion;
+  const char* option =
+      record.version_state().is_versioned() ? "--if-versioned-change=" : "--if-change=";
+  if (current == rows.end()) {
+    if (is_delete_marker) return "-";
+    if (rows.empty() || !has_change_conditions) return "--if-absent";
+    return option + format_version(std::ranges::max(rows, {}, &Row::version).change_version);
+  }
+  if (current->version != version && current->change_version > version) return kRetaggedCondition;
+  return has_change_conditions ? option + format_version(current->change_version)
+                               : format_version_condition(current->version);
 }
 
 }  // namespace picket

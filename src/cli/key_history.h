@@ -20,7 +20,7 @@ inline constexpr const char* kMarkedCondition = "marked";
 inline constexpr const char* kPromotedCondition = "promoted";
 // Only a change of tags was lost, and a user or a lifecycle rule has removed the object since.
 inline constexpr const char* kRemovedCondition = "removed";
-// Repeating the write now would destroy the key's null version, which the lost write had kept.
+// The lost write kept every version, and repeating it now would replace the key's null version.
 inline constexpr const char* kSuspendedCondition = "suspended";
 
 Version get_tag_version(const proto::ObjectRecord& record);
@@ -34,10 +34,10 @@ class KeyHistory {
   [[nodiscard]] bool has_earlier_tags(const proto::ObjectRecord& record) const;
   // Whether the key of `record` has no object, and a marker from before its tags is not the cause.
   [[nodiscard]] bool is_removed(const proto::ObjectRecord& record) const;
-  [[nodiscard]] bool has_null_object(const proto::ObjectRecord& record) const;
   // Returns the option that lets `picket put` or `picket delete` repeat the write of `record`,
   // one of the constants above, or "-" for a marker of a key that has no object.
-  [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record) const;
+  [[nodiscard]] std::string format_condition(const proto::ObjectRecord& record,
+                                             uint32_t feature_version) const;
 
  private:
   struct Row {
@@ -47,7 +47,6 @@ class KeyHistory {
     Version tag_version;
     bool is_current_object = false;
     bool is_delete_marker = false;
-    bool is_versioned = false;
   };
 
   [[nodiscard]] std::vector<Row> list_rows(const proto::ObjectRecord& record) const;

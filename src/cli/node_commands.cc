@@ -38,7 +38,8 @@ void wait_until_empty(Session& session, const proto::NodeSelector& selector, dou
   for (const proto::NodeStatus& node : drained.status().nodes()) {
     if (!is_selected(node) || node.kept_copy_count() == 0) continue;
     throw_error(StatusCode::kConditionFailed,
-                "the drain has ended, but node {} holds {} kept copies: save their writes with "
+                "the drain has ended, but node {} holds {} kept copies or ranges of kept "
+                "fragments: save the lost writes with "
                 "`picket read-copy`, then run `picket discard-copies`",
                 node.id(), node.kept_copy_count());
   }

@@ -28,6 +28,8 @@ struct ObjectArguments {
   std::string file;
   bool if_absent = false;
   std::optional<std::string> if_version;
+  std::optional<std::string> if_change;
+  std::optional<std::string> if_versioned_change;
   std::optional<std::string> version_id;
   std::vector<std::string> metadata;
   std::vector<std::string> tags;
@@ -51,6 +53,15 @@ WriteOptions make_write_options(const ObjectArguments& arguments) {
     options.tags.merge(saved.tags);
   }
   if (arguments.if_version) options.if_version = parse_version(*arguments.if_version);
+  if (arguments.if_change && arguments.if_versioned_change) {
+    throw_error(StatusCode::kInvalidArgument,
+                "--if-change and --if-versioned-change exclude each other");
+  }
+  if (arguments.if_change) options.if_change_version = parse_version(*arguments.if_change);
+  if (arguments.if_versioned_change) {
+    options.if_change_version = parse_version(*arguments.if_versioned_change);
+    options.if_versioning_enabled = true;
+  }
   return options;
 }
 
@@ -155,8 +166,9 @@ void delete_object(Session& session, const ObjectArguments& arguments) {
   const ObjectPath path = parse_object_path(arguments.path);
   const WriteOptions options = make_write_options(arguments);
   const std::string version_id = get_version_id(arguments);
-  if (!version_id.empty() && arguments.if_version) {
-    throw_error(StatusCode::kInvalidArgument, "--version-id and --if-version exclude each other");
+  if (!version_id.empty() && (options.if_version || options.if_change_version)) {
+    throw_error(StatusCode::kInvalidArgument, "--version-id and {} exclude each other",
+                options.if_version ? "--if-version" : "a condition");
   }
   Client& client = session.get_threaded_client();
   const WriteInfo write = get_or_throw(wait_for_result<Result<WriteInfo>>([&](auto done) {
@@ -312,6 +324,10 @@ void add_object_commands(Command& program, Session& session) {
   const auto bind = [&](auto action) { return session.bind_action(action, arguments); };
   const std::string path_help = "BUCKET/KEY";
   const std::string version_help = "Fail with exit code 4 unless the object has this version";
+  const std::string change_help =
+      "Like --if-version, but also fail after a change of tags, as `picket read-copy` prints it";
+  const std::string versioned_change_help =
+      "Like --if-change, but also fail unless versioning is enabled";
   const std::string version_id_help = "A version that `picket versions` lists";
 
   Command bucket =
@@ -336,6 +352,8 @@ void add_object_commands(Command& program, Session& session) {
       .add("FILE", arguments->file, "The file to read, or - for standard input")
       .add("--if-absent", arguments->if_absent, "Fail with exit code 4 if the object exists")
       .add("--if-version", arguments->if_version, version_help)
+      .add("--if-change", arguments->if_change, change_help)
+      .add("--if-versioned-change", arguments->if_versioned_change, versioned_change_help)
       .add("--metadata", arguments->metadata, "NAME=VALUE: stored with the object")
       .add("--tag", arguments->tags, "NAME=VALUE: a tag of the object")
       .add("--attributes", arguments->attributes_file,
@@ -354,6 +372,8 @@ void add_object_commands(Command& program, Session& session) {
   session.add_command(program, "delete", "Delete an object, if it exists")
       .add("OBJECT", arguments->path, path_help)
       .add("--if-version", arguments->if_version, version_help)
+      .add("--if-change", arguments->if_change, change_help)
+      .add("--if-versioned-change", arguments->if_versioned_change, versioned_change_help)
       .add("--version-id", arguments->version_id, "Destroy this version or delete marker")
       .set_action(bind(delete_object));
   session.add_command(program, "list", "List keys in byte order")

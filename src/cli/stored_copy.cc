@@ -175,6 +175,15 @@ const StoredCopy::Changes& StoredCopy::replay_log(GroupId group) {
   return changes;
 }
 
+bool StoredCopy::has_intact_index() {
+  replay_log(group_);
+  const SnapshotId snapshot = store_->open_snapshot(group_);
+  const auto digest =
+      call_store<GroupDigest>([&](auto done) { store_->compute_digest(snapshot, done); });
+  store_->close_snapshot(snapshot);
+  return digest.check.has_passed();
+}
+
 void StoredCopy::visit_records(const std::function<void(const proto::ObjectRecord&)>& visit) {
   const Changes& changes = replay_log(group_);
   ScanRequest request{.groups = {group_}, .limit = kMaxListLimit};

@@ -39,6 +39,8 @@ class StoredCopy {
   [[nodiscard]] std::optional<Version> get_last_version() const;
   // Whether the replica is known to have lost entries.
   [[nodiscard]] bool is_rolled_back() const;
+  // S21: whether a scan of the replica's index matches its stored checksum.
+  bool has_intact_index();
   // Visits the records in the index, and then those that the log changes.
   void visit_records(const std::function<void(const proto::ObjectRecord&)>& visit);
   // Empty if the disk lacks the body of `record`, or if that is damaged.

@@ -1,5 +1,6 @@
 """picket-backup reports no success for keys that a listing has omitted."""
 
+import base64
 import time
 
 import pytest
@@ -88,3 +89,12 @@ def test_record_that_the_store_lists_as_a_directory_is_restored(pair):
     pair.put_object("a__XLDIR__")
     pair.run_section("Back up")
     pair.check_round_trip()
+
+
+def test_mirror_takes_an_edited_header_over_its_encoded_entry(pair):
+    encoded = base64.b64encode(b"\0\6hidden\0\0011\0\5state\0\6public").decode()
+    pair.remote.put_object(Bucket=pair.bucket, Key="photo",
+                           Metadata={"state": "private", "picket-all-metadata": encoded})
+    pair.run_script("picket-backup backup --mirror old:videos picket:videos")
+    assert pair.s3.head_object(Bucket=pair.bucket, Key="photo")["Metadata"] == {
+        "hidden": "1", "state": "private"}

@@ -1,15 +1,15 @@
 """The steps of "Kept copies" in docs/disaster-recovery.md, with the commands as written there."""
 
 import contextlib
+import json
 import os
 import re
 import subprocess
 
 import pytest
 
-from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_USAGE, PICKET, REPOSITORY,
-                     TIMEOUT_S, wait_until)
-from known_issues import check_promise, mark_known_issue
+from harness import (EXIT_CONDITION_FAILED, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, EXIT_USAGE, PICKET,
+                     REPOSITORY, TIMEOUT_S, wait_until)
 from s3_harness import Gateway
 from stored_data import send_request
 
@@ -227,7 +227,6 @@ def test_repeated_write_destroys_no_null_version_after_a_suspension(accident):
         b"original"] * 2
 
 
-@mark_known_issue("the listing's condition ignores changes of tags")
 def test_repeated_write_keeps_the_tags_that_were_set_after_the_listing(accident):
     cluster = accident.cluster
     cluster.put("photos/key", b"old")
@@ -237,7 +236,47 @@ def test_repeated_write_keeps_the_tags_that_were_set_after_the_listing(accident)
     send_request(Gateway.from_cluster(cluster), "PUT", "/photos/key?tagging",
                  b"<Tagging><TagSet><Tag><Key>a</Key><Value>1</Value></Tag></TagSet></Tagging>")
     accident.repeat_writes(rows)
-    check_promise(cluster.run_json("stat", "photos/key")["tags"] == {"a": "1"}, "the tags are gone")
+    assert cluster.run_json("stat", "photos/key")["tags"] == {"a": "1"}
+
+
+def test_suspension_after_the_listing_fails_the_repeated_writes(accident):
+    cluster, keys = accident.cluster, ("deleted", "marked", "replaced")
+    for key in keys:
+        cluster.put(f"photos/{key}", b"original")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    cluster.run("delete", "photos/marked")
+    with accident.lose_writes():
+        cluster.run("delete", "photos/deleted")
+        for key in keys[1:]:
+            cluster.put(f"photos/{key}", b"lost")
+    rows = accident.save_copy()
+    cluster.run("bucket", "versioning", "photos", "suspend")
+    assert accident.repeat_writes(rows) == {f"photos/{key}": EXIT_CONDITION_FAILED for key in keys}
+    cluster.run("bucket", "versioning", "photos", "enable")
+    assert accident.repeat_writes(rows) == {f"photos/{key}": 0 for key in keys}
+
+
+def test_row_that_the_copy_has_lost_is_no_lost_delete(accident):
+    cluster = accident.cluster
+    cluster.run("bucket", "versioning", "photos", "enable")
+    cluster.put("photos/intact", b"image")
+    with accident.lose_writes():
+        cluster.put("photos/other", b"lost")
+    cluster.inject_fault("kill", f"node:{accident.keeper}", graceful=True)
+    data_directory = cluster.get_process("node", accident.keeper)["data_dir"]
+
+    def edit_index(*arguments):
+        return subprocess.run(["ldb", f"--db={data_directory}/index", "--hex", *arguments],
+                              check=True, capture_output=True, text=True).stdout
+
+    [key] = re.findall(rf"^0x6F\w*{b'intact'.hex().upper()}\w*", edit_index("scan"), re.MULTILINE)
+    edit_index("delete", key)
+    edit_index("compact")
+    result = cluster.run("read-copy", data_directory, 0, "--json", expected_code=EXIT_UNAVAILABLE)
+    assert "fails its checksum" in result.stderr
+    listing = json.loads(result.stdout)
+    assert listing["lost_deletes"] == listing["lost_version_deletes"] == []
+    assert [item["key"] for item in listing["absent_objects"]] == ["intact"]
 
 
 def test_lost_destruction_of_null_versions_is_repeated(accident):

@@ -62,12 +62,12 @@ def parse_metadata(response: Response) -> Fields:
         else:
             continue
         metadata[name] = f"{metadata[name]},{value}" if name in metadata else value
-    encoded_entries = take_replicated_entries(metadata, ENCODED_ENTRIES_NAME)
-    all_entries = take_replicated_entries(metadata, ALL_ENTRIES_NAME)
+    encoded_entries = (take_replicated_entries(metadata, ENCODED_ENTRIES_NAME)
+                       | take_replicated_entries(metadata, ALL_ENTRIES_NAME))
     has_default_type = metadata.get(":content-type") in DEFAULT_CONTENT_TYPES
     if has_default_type and ":content-type" in encoded_entries:
         del metadata[":content-type"]
-    return encoded_entries | metadata | all_entries
+    return encoded_entries | metadata
 
 
 def is_s3_entry(name: str, value: str) -> bool:
