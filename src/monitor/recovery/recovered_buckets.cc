@@ -15,8 +15,6 @@ namespace {
 
 // For a bucket whose name a recovered one may have had after it.
 constexpr std::string_view kReplacedPrefix = "replaced-";
-// For one that has also had the name since the rebuild, and so may hold the newest objects.
-constexpr std::string_view kDisplacedPrefix = "displaced-";
 
 std::string describe_recovered_buckets(const std::vector<BucketId>& ids) {
   const bool has_internal_bucket =
@@ -92,7 +90,7 @@ std::string release_reused_names(const std::set<BucketId>& stored_buckets, Draft
   std::string text;
   for (const auto& [id, bucket] : draft.get_map().buckets) {
     if (!has_successor(draft.get_map(), id, stored_buckets)) continue;
-    text += mark_as_replaced(draft.edit_bucket(id), id, kDisplacedPrefix);
+    text += mark_as_replaced(draft.edit_bucket(id), id, kRecoveredPrefix);
   }
   return text;
 }
@@ -125,16 +123,18 @@ CommandResult restore_bucket_name(ClusterView& view, const std::string& name) {
   };
   const bool is_name_used = map.bucket_ids.contains(name);
   std::vector<BucketId> ids = list_candidates(kRecoveredPrefix);
-  const std::vector<BucketId> displaced_ids = list_candidates(kDisplacedPrefix);
-  if (!ids.empty() && !displaced_ids.empty()) {
+  // A bucket that the rebuild knew may have got objects before a late disk brought its successor.
+  const std::optional<proto::ForcedRebuild>& rebuild = draft.get_tables().forced_rebuild;
+  const auto is_late = [&](BucketId id) {
+    return rebuild && to_number(id) > rebuild->last_bucket_id();
+  };
+  if (!ids.empty() && !is_late(ids.front()) && is_late(ids.back())) {
     return Status(
         StatusCode::kAlreadyExists,
-        fmt::format("{} has had the name {:?} since the rebuild, and {} had it before: save "
+        fmt::format("{} may have had the name {:?} since the rebuild, and {} had it before: save "
                     "the objects of one elsewhere and delete it, then repeat the command",
-                    map.buckets.at(displaced_ids.back()).name, name,
-                    map.buckets.at(ids.back()).name));
+                    map.buckets.at(ids.front()).name, name, map.buckets.at(ids.back()).name));
   }
-  if (ids.empty() && !is_name_used) ids = displaced_ids;
   if (ids.empty() && !is_name_used) ids = list_candidates(kReplacedPrefix);
   if (ids.empty()) {
     return Status(StatusCode::kNotFound,

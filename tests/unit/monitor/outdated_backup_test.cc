@@ -198,6 +198,7 @@ TEST_F(OutdatedBackupTest, BucketThatHasServedRegainsItsNameFromALateDisk) {
   start_nodes(0, 1);
   ASSERT_FALSE(restore_bucket_name("photos").ok());
   ASSERT_TRUE(remove_bucket(mark_bucket(map.buckets.at(late_id).name)).ok());
+  EXPECT_EQ(create_bucket("photos").code(), StatusCode::kUnavailable);
   ASSERT_TRUE(restore_bucket_name("photos").ok());
   EXPECT_EQ(map.bucket_ids.at("photos"), served_id);
 }
