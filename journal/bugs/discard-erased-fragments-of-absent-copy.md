@@ -9,6 +9,14 @@ Found by a model tester of release 0.5.0, on real processes. The manual had a wa
 **Fix.** It does so only while no node is absent: down without being declared lost, or not yet reporting. Otherwise it names those nodes, and fails if it had nothing else to discard.
 Any absent node counts, because the map does not record who left a group at a loss, and a stray may be newer than any member after a rebuild.
 
-**Cost and limit.** An unrelated node that is down delays the erasure until it is started, declared lost or removed. A node that runs on a new disk is not absent, so only the operator knows whether its old disk may return.
+**Cost and limit.** An unrelated node that is down delays the erasure until it is started, declared lost or removed.
 
-**Tests.** `test_read_copy_saves_coded_bodies_after_a_discard_without_its_node`, and `KeptFragments.StayAfterADiscardWhileTheirCopyIsAbsent`.
+**A replaced disk.** A node that ran on a new disk was not absent, so the command erased what its old disk needed. The monitors now store the epoch of each node's last replacement, unless `node lost` had given up that disk.
+If that is later than the version that a group continued from, the disk counts as absent until the operator adds `--replaced-disks-are-lost`. Only the operator can know that, and `node lost` is about a node's current disk.
+A rebuild counts every node whose incarnation differs from the backup's. The cost is one more option after most losses. A restored image keeps its incarnation, so the monitors cannot know of a newer image.
+
+**An earlier loss.** A model that read the code found a third way. The discard of a copy released every mark up to its version, also those of an earlier loss whose copy was still absent.
+While a disk is absent, such a group's holders now get no discard. The raised loss still releases the discarded copy's own fragments, at the next list.
+
+**Tests.** `test_read_copy_saves_coded_bodies_after_a_discard_without_its_node`, and in `KeptFragments`, `StayAfterADiscardWhileTheirCopyIsAbsent`,
+`StayWhileAReplacedDiskMayReturn` and `OfAnAbsentCopyOutlastTheDiscardOfALaterLoss`.

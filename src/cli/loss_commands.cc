@@ -14,6 +14,7 @@ struct LossArguments {
   bool all = false;
   bool is_dry_run = false;
   bool is_confirmed = false;
+  bool are_replaced_disks_lost = false;
 };
 
 proto::GroupSelector make_selector(const LossArguments& arguments) {
@@ -84,6 +85,7 @@ void discard_copies(Session& session, const LossArguments& arguments) {
   if (arguments.is_dry_run) return list_kept_copies(session, arguments);
   proto::AdminRequest request;
   *request.mutable_discard_copies() = make_selector(arguments);
+  request.mutable_discard_copies()->set_are_replaced_disks_lost(arguments.are_replaced_disks_lost);
   if (!arguments.is_confirmed) {
     throw_error(StatusCode::kInvalidArgument,
                 "this erases the last copies of writes that the groups went on without; pass "
@@ -115,6 +117,8 @@ void add_loss_commands(Command& program, Session& session) {
       .add("--dry-run", arguments->is_dry_run, "List the copies and their nodes, and erase nothing")
       .add("--confirm-data-loss", arguments->is_confirmed,
            "Accept that the writes that only these copies hold are erased")
+      .add("--replaced-disks-are-lost", arguments->are_replaced_disks_lost,
+           "Also erase the fragments and chunks that a node's earlier disk may need")
       .set_action(session.bind_action(discard_copies, arguments));
 }
 

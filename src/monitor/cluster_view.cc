@@ -55,6 +55,26 @@ void move_to_children(GroupLayout layout, GroupId parent, std::map<GroupId, Valu
   for (const GroupId child : layout.get_children(parent)) table[child] = entry.mapped();
 }
 
+// Call before `group` takes the rest of `report`. An answer says nothing about a later loss.
+void update_exhausted_nodes(const GroupRecord& record, const proto::GroupReport& report,
+                            Epoch map_epoch, GroupObservation& group) {
+  if (group.exhaustion_epochs.empty() && report.exhausted_nodes().empty()) return;
+  const auto before = std::ranges::find(group.replicas, record.primary,
+                                        [](const auto& replica) { return replica.member.node; });
+  const auto after =
+      std::ranges::find(report.replicas(), to_number(record.primary), &proto::ReplicaReport::node);
+  if (group.interval_epoch != record.interval_epoch || before == group.replicas.end() ||
+      after == report.replicas().end() || after->missing_body_count() == 0 ||
+      after->missing_body_count() > before->missing_body_count) {
+    group.exhaustion_epochs.clear();
+  }
+  for (const Member former : record.former_members) {
+    if (std::ranges::count(report.exhausted_nodes(), to_number(former.node)) != 0) {
+      group.exhaustion_epochs[former.node] = map_epoch;
+    }
+  }
+}
+
 }  // namespace
 
 ClusterView::ClusterView(Runtime& runtime, const MonitorSettings& settings,
@@ -271,6 +291,7 @@ void ClusterView::accept_group_report(const proto::NodeReport& sender,
   }
   fragments_.accept_group_report(get_map(), report);
   GroupObservation& group = get_group(id);
+  update_exhausted_nodes(record, report, Epoch{sender.map_epoch()}, group);
   if (report.phase() == proto::GROUP_ACTIVE &&
       (group.phase != proto::GROUP_ACTIVE || group.interval_epoch != record.interval_epoch)) {
     group.activation_time = time_;

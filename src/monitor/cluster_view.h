@@ -122,6 +122,8 @@ struct GroupObservation {
   boost::container::small_vector<ReplicaObservation, kReplicaCount> replicas;
   std::string blocked_reason;
   bool awaits_running_member = false;
+  // The nodes that have answered without each body that the primary lacks, and the reporter's map.
+  std::map<NodeId, Epoch> exhaustion_epochs;
 
   Epoch learner_epoch{};  // A node that was a learner before may have erased its replica since.
   TimePoint interval_start_time;

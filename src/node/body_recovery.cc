@@ -174,6 +174,23 @@ void BodyRecovery::fill_report(proto::NodeReport& report) const {
   }
 }
 
+void BodyRecovery::fill_groups(proto::NodeReport& report) const {
+  if (lost_bodies_.empty()) return;
+  for (proto::GroupReport& group_report : *report.mutable_groups()) {
+    const GroupId id{group_report.group()};
+    const auto lost = lost_bodies_.find(id);
+    if (lost == lost_bodies_.end() || !needs_bodies(id) ||
+        !context_.store.is_missing_body_count_exact(id) ||
+        !lost->second.is_exact(context_.map, context_.store.get_missing_body_count(id))) {
+      continue;
+    }
+    for (const Member former : context_.map.get_group(id).former_members) {
+      if (context_.map.get_node(former.node).up)
+        group_report.add_exhausted_nodes(to_number(former.node));
+    }
+  }
+}
+
 Result<Buffer> BodyRecovery::encode_lost_bodies(GroupId group) const {
   const Group* found = groups_.find_without_waking(group);
   if (found == nullptr || found->get_primary() == nullptr ||

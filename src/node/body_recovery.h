@@ -58,6 +58,8 @@ class BodyRecovery {
   // Call when a group's missing bodies, or this node's role in it, may have changed.
   void request_count() { schedule_tick(); }
   void fill_report(proto::NodeReport& report) const;
+  // Adds to the report's `groups`.
+  void fill_groups(proto::NodeReport& report) const;
   // As LostBodies::encode_list(). Fails unless this node is the primary of `group`.
   [[nodiscard]] Result<Buffer> encode_lost_bodies(GroupId group) const;
 

@@ -27,7 +27,7 @@ void LostBodies::add_record(const proto::ObjectRecord& record) {
 }
 
 Result<Buffer> LostBodies::encode_list(const ClusterMap& map, uint64_t missing_count) const {
-  if (bodies_.size() + pending_count_ != missing_count || list_sources(map) != sources_) {
+  if (!is_exact(map, missing_count)) {
     return Status(StatusCode::kUnavailable, "its primary is still searching for missing bodies");
   }
   return encode_fragment_list(bodies_);

@@ -16,8 +16,12 @@ class LostBodies {
 
   // Every source has answered without the body of `record`.
   void add_record(const proto::ObjectRecord& record);
-  // Returns encode_fragment_list() of the bodies. Fails if the pass did not find each of the
-  // replica's `missing_count` bodies absent, or a source has changed since its start.
+  // Whether the pass has found each of the replica's `missing_count` bodies absent, and no source
+  // has changed since its start.
+  [[nodiscard]] bool is_exact(const ClusterMap& map, uint64_t missing_count) const {
+    return bodies_.size() + pending_count_ == missing_count && list_sources(map) == sources_;
+  }
+  // Returns encode_fragment_list() of the bodies. Fails unless is_exact().
   [[nodiscard]] Result<Buffer> encode_list(const ClusterMap& map, uint64_t missing_count) const;
 
  private:

@@ -484,7 +484,10 @@ def test_read_copy_saves_coded_bodies_that_the_group_has_lost(start_cluster, tmp
             for item in listing["objects"]} == photos.bodies
 
     cluster.run("node", "lost", f"node:{keeper}")
-    cluster.run("discard-copies", "--all", "--confirm-data-loss")
+    discard = ("discard-copies", "--all", "--confirm-data-loss")
+    assert f"replaced disks of nodes {lost} " in cluster.run(
+        *discard, expected_code=EXIT_CONDITION_FAILED).stderr
+    cluster.run(*discard, "--replaced-disks-are-lost")
     cluster.wait_for_status(
         lambda status: "keep fragments" not in " ".join(status["problems"]) and sum(
             node["fragment_bytes"] for node in status["nodes"] if node["up"]) < 3.1 * MIB,

@@ -7,6 +7,7 @@
 #include "monitor/placement/node_lifecycle.h"
 #include "monitor/placement/separation.h"
 #include "monitor/placement/spare_capacity.h"
+#include "monitor/placement/stray_replicas.h"
 #include "monitor/recovery/loss_commands.h"
 
 namespace picket {
@@ -56,6 +57,7 @@ Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) 
       return {StatusCode::kConditionFailed,
               fmt::format("node {} is still up; stop it first", to_number(id))};
     }
+    if (Status status = check_unlisted_copies(view, id); !status.ok()) return status;
   }
   return {};
 }

@@ -92,7 +92,8 @@ bool lacks_running_holders(const ClusterView& view, const SetRecord& set) {
   const ErasureCode code = view.get_map().erasure_code;
   IndexSet indexes;
   for (size_t index = 0; index < set.holders.size(); ++index) {
-    indexes[index] = view.is_available(set.holders[index]);
+    // A node that is up on another disk is about to be the holder again.
+    indexes[index] = view.get_map().get_node(set.holders[index].node).up;
   }
   for (const FormerHolder& former : set.former_holders) {
     if (former.table.code == code && view.is_available(former.member)) {

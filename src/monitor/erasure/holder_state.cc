@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "monitor/placement/node_lifecycle.h"
+#include "monitor/placement/stray_replicas.h"
 
 namespace picket {
 
@@ -128,7 +129,8 @@ std::vector<uint32_t> list_absent_nodes(const ClusterView& view) {
   std::vector<uint32_t> nodes;
   for (const NodeId id : view.get_node_ids()) {
     if (view.get_map().get_node(id).up
-            ? !has_listed_ranges(view, id) || !view.get_node(id).unsplit_groups.empty()
+            ? !has_listed_ranges(view, id) || !view.get_node(id).unsplit_groups.empty() ||
+                  has_unasked_stray(view, id)
             : !is_declared_lost(view, id)) {
       nodes.push_back(to_number(id));
     }

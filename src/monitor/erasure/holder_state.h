@@ -47,7 +47,8 @@ bool has_listed_ranges(const ClusterView& view, NodeId node);
 // Whether that holds for every node that is up, apart from those that have long been silent.
 bool have_all_listed_ranges(const ClusterView& view);
 // The nodes whose disks may hold what the leader does not know of: those that are down and not
-// declared lost, and those that have not listed their replicas and ranges yet.
+// declared lost, those that have not listed their replicas and ranges yet, and those with a stray
+// that its group has yet to ask for missing bodies.
 std::vector<uint32_t> list_absent_nodes(const ClusterView& view);
 // Whether `former` can supply fragments, and has not been released.
 bool is_source(const ClusterView& view, SetId set, const FormerHolder& former);

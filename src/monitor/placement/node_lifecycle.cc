@@ -211,6 +211,11 @@ void boot_node(ClusterView& view, const proto::BootRequest& request) {
       std::max({details.last_incarnation(), old.incarnation, request.incarnation()});
   record.incarnation =
       is_known_disk ? request.incarnation() : choose_incarnation(draft, last_incarnation);
+  if (old.incarnation == 0) {
+    details.set_replacement_epoch(0);
+  } else if (!has_same_disk && old.incarnation != details.diskless_incarnation()) {
+    details.set_replacement_epoch(to_number(draft.get_next_epoch()));
+  }
   if (!has_same_disk) {
     record.slow = false;
     details.set_flap_count(0);

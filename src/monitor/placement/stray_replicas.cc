@@ -1,8 +1,11 @@
 #include "monitor/placement/stray_replicas.h"
 
+#include <fmt/format.h>
+
 #include "base/test_hooks.h"
 #include "monitor/erasure/holder_state.h"
 #include "monitor/placement/membership_change.h"
+#include "monitor/placement/node_lifecycle.h"
 
 namespace picket {
 namespace {
@@ -36,8 +39,26 @@ bool needs_full_copies(const ClusterView& view, GroupId group) {
          get_complete_indexes(view, group).count() < view.get_map().erasure_code.data_count;
 }
 
-// In a full list of nodes that are up, `stray` replaces the one that lacks the most bodies. It must
-// lack fewer, so that two strays do not keep replacing each other.
+// Whether the running process of `node` has answered without each body that the primary lacks.
+bool is_exhausted(const ClusterView& view, GroupId group, NodeId node) {
+  const std::map<NodeId, Epoch>& epochs = view.get_group(group).exhaustion_epochs;
+  const auto found = epochs.find(node);
+  return found != epochs.end() &&
+         to_number(found->second) >= to_number(view.get_map().get_node(node).boot_id) &&
+         !PICKET_WEAKENED("full_list_compares_counts");
+}
+
+// Whether the members and holders that are up are known to have every body of `group`.
+bool has_every_body(const ClusterView& view, GroupId group) {
+  const auto is_complete = [&](Member member) { return view.is_complete(group, member); };
+  return std::ranges::any_of(view.get_map().get_group(group).members, is_complete) &&
+         (!may_have_fragments(view, group) ||
+          get_complete_indexes(view, group).count() >= view.get_map().erasure_code.data_count);
+}
+
+// In a full list of nodes that are up, `stray` replaces an exhausted one, or else the one that
+// lacks the most bodies. It must rank lower itself, so that two strays do not keep replacing each
+// other.
 void restore_former_member(ClusterView& view, GroupId group, Member stray) {
   GroupRecord record = view.get_map().get_group(group);
   ThinVector<Member>& former = record.former_members;
@@ -48,8 +69,11 @@ void restore_former_member(ClusterView& view, GroupId group, Member stray) {
       const bool has_copy = replica != nullptr && get_version(*replica) != Version{};
       return has_copy ? replica->missing_body_count() : UINT64_MAX;
     };
-    const Member replaced = *std::ranges::max_element(former, {}, count_missing_bodies);
-    if (count_missing_bodies(stray) >= count_missing_bodies(replaced)) return;
+    const auto get_rank = [&](Member member) {
+      return std::pair(is_exhausted(view, group, member.node), count_missing_bodies(member));
+    };
+    const Member replaced = *std::ranges::max_element(former, {}, get_rank);
+    if (get_rank(stray) >= get_rank(replaced)) return;
     former.erase(replaced);
   }
   PICKET_COVER("stray_became_former_member");
@@ -98,6 +122,37 @@ bool should_avoid_stray(const ClusterView& view, GroupId group, NodeId node) {
   return report != nullptr && report->unavailable_count() != 0 &&
          !contains_node(list_replicas(view.get_map().get_group(group)), node) &&
          !has_available_members(view, group) && may_hold_needed_copies(view, group, node);
+}
+
+bool has_unasked_stray(const ClusterView& view, NodeId node) {
+  return std::ranges::any_of(view.get_node(node).idle_replicas, [&](const auto& item) {
+    const auto& [group, replica] = item;
+    return get_version(replica) != Version{} && has_missing_bodies(view, group) &&
+           !has_every_body(view, group) && !is_exhausted(view, group, node) &&
+           !contains_node(list_holders(view.get_map().get_group(group)), node);
+  });
+}
+
+// The map cannot tell: a node that is down leaves `former_members` when that list is full, or when
+// the group is complete, and the group may lose bodies afterwards.
+Status check_unlisted_copies(const ClusterView& view, NodeId node) {
+  const NodeObservation& observation = view.get_node(node);
+  const bool was_drained = view.get_draft().get_details(node).out_reason() == proto::OUT_OPERATOR &&
+                           has_listed_ranges(view, node) && observation.idle_replicas.empty() &&
+                           observation.disk.object_count() == 0;
+  if (was_drained || is_declared_lost(view, node) ||
+      PICKET_WEAKENED("remove_ignores_unlisted_copy")) {
+    return {};
+  }
+  for (const GroupId group : view.get_map().get_group_ids()) {
+    if (has_every_body(view, group)) continue;
+    return {StatusCode::kConditionFailed,
+            fmt::format("cannot tell whether node {} has the last copies of bodies of group {}, "
+                        "which is not known to have all of them: wait until that group is clean, "
+                        "start the node, or declare it lost",
+                        to_number(node), to_number(group))};
+  }
+  return {};
 }
 
 proto::ReplicaRelease resolve_stray_replicas(ClusterView& view, const Planner& planner,

@@ -21,6 +21,12 @@ bool may_hold_needed_copies(const ClusterView& view, GroupId group, NodeId node)
 // Whether `group` lacks a member, and would wait for `node` for as long as a body is undecodable.
 bool should_avoid_stray(const ClusterView& view, GroupId group, NodeId node);
 
+// Whether `node` is up, and has a stray that a group which lacks bodies has yet to ask for them.
+bool has_unasked_stray(const ClusterView& view, NodeId node);
+
+// For a node that is down. Fails if it may have a stray with the last copies of bodies.
+Status check_unlisted_copies(const ClusterView& view, NodeId node);
+
 // Returns the strays that `node` has reported and may erase. A stray of a group that lacks
 // bodies or holders becomes a former member again, so that members and clients ask it for them. So
 // does a stray that the plan gives back to its node.

@@ -271,6 +271,63 @@ std::vector<GroupId> list_undiscarded_groups(const ClusterMap& map,
   return groups;
 }
 
+// The nodes that have left a disk which may hold a copy beyond a loss of the selected groups.
+std::vector<uint32_t> list_nodes_with_replaced_disks(const ClusterView& view,
+                                                     const proto::GroupSelector& selector) {
+  const ClusterMap& map = view.get_map();
+  std::optional<Epoch> first_epoch;
+  for (const GroupId group : map.get_group_ids()) {
+    if (!selector.all() && to_number(group) != selector.group()) continue;
+    for (const GroupLoss& loss : map.get_group(group).losses) {
+      if (loss.is_discarded) continue;
+      first_epoch = std::min(first_epoch.value_or(loss.version.epoch), loss.version.epoch);
+    }
+  }
+  std::vector<uint32_t> nodes;
+  if (!first_epoch || PICKET_WEAKENED("discard_ignores_replaced_disk")) return nodes;
+  for (const NodeId id : view.get_node_ids()) {
+    const proto::NodeDetails& details = view.get_draft().get_details(id);
+    const auto is_other_disk = [&](const proto::DiskPosition& disk) {
+      return disk.incarnation() != map.get_node(id).incarnation;
+    };
+    if (details.has_replacement_epoch()
+            ? Epoch{details.replacement_epoch()} > *first_epoch
+            : !is_declared_lost(view, id) && std::ranges::any_of(details.disks(), is_other_disk)) {
+      nodes.push_back(to_number(id));
+    }
+  }
+  return nodes;
+}
+
+// Empty if no disk is absent that may have a copy of the selected groups.
+std::string describe_absent_disks(const ClusterView& view, const proto::GroupSelector& selector) {
+  std::vector<std::string> causes;
+  if (const std::vector<uint32_t> nodes = list_absent_nodes(view);
+      !nodes.empty() && !PICKET_WEAKENED("discard_ignores_absent_node")) {
+    causes.push_back(fmt::format(
+        "nodes {} may have other copies, whose fragments and chunks stay: start those nodes or "
+        "declare them lost, and repeat the command",
+        fmt::join(nodes, ", ")));
+  }
+  if (const std::vector<uint32_t> nodes = list_nodes_with_replaced_disks(view, selector);
+      !nodes.empty() && !selector.are_replaced_disks_lost()) {
+    causes.push_back(fmt::format(
+        "the replaced disks of nodes {} may have other copies, whose fragments and chunks stay: "
+        "once those disks are saved or gone for good, repeat the command with "
+        "--replaced-disks-are-lost",
+        fmt::join(nodes, ", ")));
+  }
+  return fmt::to_string(fmt::join(causes, "; "));
+}
+
+// A holder discards every mark up to the copy's version, which would include those of such a loss.
+bool follows_undiscarded_loss(const GroupRecord& record, Version version) {
+  return !PICKET_WEAKENED("discard_ignores_earlier_loss") &&
+         std::ranges::any_of(record.losses, [&](const GroupLoss& loss) {
+           return !loss.is_discarded && loss.epoch <= version.epoch;
+         });
+}
+
 // The uploads from before those losses can then expire.
 void discard_losses(ClusterView& view, std::span<const GroupId> groups) {
   for (const GroupId group : groups) {
@@ -407,17 +464,14 @@ CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector&
   for (const auto& [group, version] : copies) {
     if (Status status = check_local_splits(view, group); !status.ok()) return status;
   }
+  const std::string absence = describe_absent_disks(view, selector);
+  const bool has_absent_node = !absence.empty();
   std::map<GroupId, Version> last_versions;
   for (const auto& [group, version] : copies) {
+    if (has_absent_node && follows_undiscarded_loss(view.get_map().get_group(group), version))
+      continue;
     last_versions[group] = std::max(last_versions[group], version);
   }
-  const std::vector<uint32_t> absent_nodes = list_absent_nodes(view);
-  const bool has_absent_node =
-      !absent_nodes.empty() && !PICKET_WEAKENED("discard_ignores_absent_node");
-  const std::string absence = fmt::format(
-      "nodes {} may have other copies, whose fragments and chunks stay: start those nodes or "
-      "declare them lost, and repeat the command",
-      fmt::join(absent_nodes, ", "));
   const size_t fragment_count =
       discard_kept_fragments(view, selector, last_versions, has_absent_node);
   const std::vector<GroupId> open_groups = list_undiscarded_groups(view.get_map(), selector);

@@ -25,6 +25,18 @@ constexpr Duration kMapRequestInterval = 300ms;
 // A node pings every monitor at least every 5 s, and so finds a new leader.
 constexpr Duration kNodeContactTimeout = 6s;
 
+// The backup does not show when a later disk has replaced another, or whether that one is lost.
+void record_replaced_disks(const ClusterMap& backup_map, const ClusterMap& map, Epoch epoch,
+                           MonitorTables& tables) {
+  for (size_t id = 0; id < map.nodes.size(); ++id) {
+    const uint32_t incarnation =
+        id < backup_map.nodes.size() ? backup_map.nodes[id].incarnation : 0;
+    if (map.nodes[id].incarnation != 0 && map.nodes[id].incarnation != std::max(incarnation, 1U)) {
+      tables.nodes[id].set_replacement_epoch(to_number(epoch));
+    }
+  }
+}
+
 }  // namespace
 
 bool Rebuilder::hears_existing_cluster() const {
@@ -265,6 +277,7 @@ std::string Rebuilder::restore_state(const ClusterMap& source_map, const Rebuild
   std::string text = update_buckets(evidence, epoch, map);
   MonitorTables tables = backup_.get_tables();
   update_node_details(source_map, map, tables);
+  record_replaced_disks(backup_map, map, epoch, tables);
   for (uint32_t group = tables.preferred_primaries.size(); group < map.groups.size(); ++group) {
     tables.preferred_primaries.push_back(map.groups[group].primary);
   }

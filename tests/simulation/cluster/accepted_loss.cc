@@ -44,10 +44,19 @@ void declare_lost(Cluster& cluster, const NodeServer& node) {
   repeat_until_accepted(cluster, make_node_command(node.get_id(), proto::NODE_DECLARE_LOST));
 }
 
-Status discard_copies(Cluster& cluster) {
+Status discard_copies(Cluster& cluster, bool are_replaced_disks_lost) {
   proto::AdminRequest request;
   request.mutable_discard_copies()->set_all(true);
+  request.mutable_discard_copies()->set_are_replaced_disks_lost(are_replaced_disks_lost);
   return cluster.get_admin().run_command(request).status();
+}
+
+bool has_problem(Cluster& cluster, std::string_view text) {
+  MonitorServer* leader = cluster.find_leader();
+  return leader != nullptr && std::ranges::any_of(leader->get_monitor().get_status().problems(),
+                                                  [&](const std::string& problem) {
+                                                    return problem.find(text) != std::string::npos;
+                                                  });
 }
 
 }  // namespace picket::sim

@@ -12,7 +12,9 @@ namespace picket::sim {
 NodeServer& lose_writes(Cluster& cluster, GroupId group, const std::function<void()>& write);
 // `picket node lost`, which throws if it is refused.
 void declare_lost(Cluster& cluster, const NodeServer& node);
-// `picket discard-copies --all`.
-Status discard_copies(Cluster& cluster);
+// `picket discard-copies --all`. A wiped disk is lost, unless the test has saved its image.
+Status discard_copies(Cluster& cluster, bool are_replaced_disks_lost = true);
+// Whether the monitors have a leader, and one of the problems in its status contains `text`.
+bool has_problem(Cluster& cluster, std::string_view text);
 
 }  // namespace picket::sim

@@ -8,6 +8,7 @@
 #include "base/coding_state.h"
 #include "base/log.h"
 #include "base/storage_key.h"
+#include "simulation/cluster/accepted_loss.h"
 #include "simulation/cluster/erasure.h"
 #include "simulation/cluster/store_calls.h"
 
@@ -190,18 +191,27 @@ Status run_scrub(Cluster& cluster, const ConvergenceOptions& options) {
   return make_violation("no scrub covered every node " + describe_state(cluster));
 }
 
+// The command waits for a node that is gone for good, if the monitors have refused its removal.
+void discard_kept_fragments(Cluster& cluster, const ConvergenceOptions& options) {
+  if (discard_copies(cluster).code() != StatusCode::kConditionFailed) return;
+  for (const NodeServer& node : cluster.get_nodes()) {
+    if (!options.absent_servers.contains(node.get_endpoint())) continue;
+    static_cast<void>(cluster.get_admin().run_command(
+        make_node_command(node.get_id(), proto::NODE_DECLARE_LOST)));
+  }
+}
+
 // Rounds continue after the cluster is clean, until they have coded or converted every row.
 Status wait_for_coding(Cluster& cluster, const ConvergenceOptions& options) {
   Status status;
   const auto is_finished = [&] {
     start_servers(cluster, options);
     status = check_coding(cluster);
-    // E5: fragments that a loss protects are surplus too, until the operator discards them.
-    const auto has_loss = [](const GroupRecord& group) { return !group.losses.empty(); };
-    if (!status.ok() && std::ranges::any_of(cluster.get_map().groups, has_loss)) {
-      proto::AdminRequest request;
-      request.mutable_discard_copies()->set_all(true);
-      static_cast<void>(cluster.get_admin().run_command(request));
+    // E5: the operator discards kept fragments only if the health asks for it, and all else is
+    // right.
+    if (!status.ok() && has_problem(cluster, "nodes keep fragments") &&
+        check_coding(cluster, /*allows_kept=*/true).ok()) {
+      discard_kept_fragments(cluster, options);
     }
     return status.ok();
   };

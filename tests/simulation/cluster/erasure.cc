@@ -45,6 +45,12 @@ Status check_state(Cluster& cluster, const proto::ObjectRecord& record) {
                                    proto::CodingState_Name(record.coding().state())));
 }
 
+bool precedes_loss(const ClusterMap& map, const FragmentId& fragment) {
+  return std::ranges::any_of(
+      map.get_group(map.find_group(fragment.placement_hash)).losses,
+      [&](const GroupLoss& loss) { return fragment.version.epoch < loss.epoch; });
+}
+
 Status compare_fragments(const NodeServer& node, const Fragments& expected,
                          const Fragments& stored) {
   Fragments differences;
@@ -127,7 +133,7 @@ Result<Fragments> read_fragments(Cluster& cluster, NodeServer& node) {
   return fragments;
 }
 
-Status check_coding(Cluster& cluster) {
+Status check_coding(Cluster& cluster, bool allows_kept) {
   const ClusterMap& map = cluster.get_map();
   if (map.sets.empty()) return {};
   const auto records = read_all_rows(cluster);
@@ -148,8 +154,12 @@ Status check_coding(Cluster& cluster) {
       if (expected[node.get_id()].empty()) continue;
       return make_mismatch(fmt::format("{} is a holder, and is not running", node.get_name()));
     }
-    const Result<Fragments> stored = read_fragments(cluster, node);
+    Result<Fragments> stored = read_fragments(cluster, node);
     if (!stored.ok()) return stored.status();
+    std::erase_if(*stored, [&](const auto& item) {
+      return allows_kept && precedes_loss(map, item.second) &&
+             !expected[node.get_id()].contains(item);
+    });
     const Status status = compare_fragments(node, expected[node.get_id()], *stored);
     if (!status.ok()) return status;
   }

@@ -30,6 +30,8 @@ Result<std::set<std::pair<FragmentTableId, FragmentId>>> read_fragments(Cluster&
 
 // Succeeds if every row is in the state that the map's mode asks for, and the running nodes have
 // exactly the fragments that the rows and the sets call for.
-Status check_coding(Cluster& cluster);
+// With `allows_kept`, they may also have others that were written before a loss of their group
+// (E5).
+Status check_coding(Cluster& cluster, bool allows_kept = false);
 
 }  // namespace picket::sim

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "simulation/cluster/accepted_loss.h"
 #include "simulation/cluster/rebuild.h"
 
 namespace picket::sim {
@@ -82,12 +83,7 @@ bool has_group_without_survivor(const ClusterMap& map, const std::set<NodeId>& l
 }
 
 // A cluster can be clean while a node that is out has kept copies. They block its return.
-bool has_kept_copies(Cluster& cluster) {
-  const proto::ClusterStatus status = cluster.find_leader()->get_monitor().get_status();
-  return std::ranges::any_of(status.problems(), [](const std::string& problem) {
-    return problem.find("kept copies hold writes") != std::string::npos;
-  });
-}
+bool has_kept_copies(Cluster& cluster) { return has_problem(cluster, "kept copies hold writes"); }
 
 }  // namespace
 
@@ -146,6 +142,7 @@ std::vector<std::string> run_recovery_tasks(Cluster& cluster, const ConvergenceO
       overwrite_unreadable_objects(cluster);
       accept_losses(cluster, violations);
     }
+    if (!has_kept_copies(cluster)) continue;
     proto::AdminRequest request;
     request.mutable_discard_copies()->set_all(true);
     run_command(cluster, request);

@@ -108,6 +108,58 @@ TEST_F(KeptFragments, StayAfterADiscardWhileTheirCopyIsAbsent) {
   cluster.reset();  // The history has lost writes.
 }
 
+TEST_F(KeptFragments, StayWhileAReplacedDiskMayReturn) {
+  NodeServer& node = lose_coded_writes();
+  const ServerImage old_disk = node.save_image();
+  replace_disk(node);
+  const Status status = discard_copies(*cluster, /*are_replaced_disks_lost=*/false);
+  run_for(1min);
+  ASSERT_EQ(count_held_fragments(), kFragmentCount);
+  EXPECT_THAT(status.message(), HasSubstr("--replaced-disks-are-lost"));
+  node.kill();
+  node.restore_image(old_disk);
+  node.start();
+  wait_until([&] { return get_problems().find("kept copies hold") != std::string::npos; });
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, NeedNoConfirmationForADiskThatWasReplacedBeforeTheirWrites) {
+  start_cluster(options);
+  NodeServer& node = cluster->get_node(NodeId{0});
+  replace_disk(node);
+  move_primary_to(&get_primary() == b ? *c : *b);
+  wait_until_clean();
+  put_object("old");
+  const NodeServer& absent = lose_writes(*cluster, kGroup, [&] { put_object("lost"); });
+  const NodeServer* wiped = nullptr;
+  for (const NodeServer& other : cluster->get_nodes()) {
+    if (&other != &node && cluster->get_map().get_node(other.get_id()).incarnation > 1)
+      wiped = &other;
+  }
+  declare_lost(*cluster, absent);
+  run_for(5s);
+  ASSERT_NE(wiped, nullptr);
+  EXPECT_THAT(discard_copies(*cluster, /*are_replaced_disks_lost=*/false).message(),
+              HasSubstr(fmt::format("disks of nodes {} may", to_number(wiped->get_id()))));
+  cluster.reset();
+}
+
+TEST_F(KeptFragments, OfAnAbsentCopyOutlastTheDiscardOfALaterLoss) {
+  lose_coded_writes();
+  NodeServer& later = lose_writes(*cluster, kGroup, [&] {
+    put_objects("later", kObjectCount, kBodyBytes);
+    wait_until([&] { return count_rows(proto::CODING_CODED) == kObjectCount + 1; });
+  });
+  later.start();
+  run_for(30s);
+  ASSERT_EQ(count_held_fragments(), kFragmentCount);
+  ASSERT_THAT(get_problems(), HasSubstr("kept copies hold"));
+  ASSERT_TRUE(discard_copies(*cluster).ok());
+  run_for(2min);
+  EXPECT_EQ(count_held_fragments(), kFragmentCount);
+  cluster.reset();
+}
+
 // Below feature version 6, nothing repairs them.
 TEST_F(KeptFragments, SurviveEveryDiskReplacementThatOkToStopApproves) {
   options.settings["max_feature_version"] = "5";

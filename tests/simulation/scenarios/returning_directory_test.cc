@@ -1,4 +1,6 @@
 // S33 and E11: a directory or a node that returns with the last bytes of a body supplies them.
+#include <gtest/gtest-spi.h>
+
 #include "map/members.h"
 #include "simulation/scenarios/body_directory_scenario.h"
 
@@ -175,6 +177,25 @@ TEST_F(ReturningDirectories, SoleMemberGetsASecondOneBesideAnUndecodableBody) {
   wait_until([&] { return get_record().members.size() >= 2; });
   // The third follows once the repair has its answer.
   clear_message_rules();
+  wait_until([&] { return get_record().members.size() == kReplicaCount; }, 2min);
+  remove_object("key0");
+}
+
+// The repair cannot report that it has asked every source, so the third node keeps its old replica.
+TEST_F(ReturningDirectories, KnownIssueThirdMemberReturnsBesideAnUndecodableBodyAndADownHolder) {
+  options.node_racks = {0, 1, 2, 3};
+  options.body_directory_mask = 0;
+  start_with_coded_objects("1+3");
+  for (const uint32_t index : {0, 1, 2, 3}) corrupt_fragment("key0", index);
+  scrub_cluster();
+  wait_until([&] { return count_undecodable_bodies() == 1; });
+  d->kill();
+  wait_until([&] { return !is_up(*d); });
+  continue_with_one_member();
+  run_for(2min);
+  const size_t member_count = get_record().members.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(member_count, kReplicaCount), "member_count");
+  d->start();
   wait_until([&] { return get_record().members.size() == kReplicaCount; }, 2min);
   remove_object("key0");
 }

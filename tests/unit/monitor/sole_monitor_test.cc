@@ -1,5 +1,6 @@
 // A monitor whose log and configuration file name no other, after a reboot or damage (S16).
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "command_fixture.h"
 #include "map/losses.h"
@@ -280,6 +281,19 @@ TEST_F(SoleMonitorTest, ConfirmsNoBucketWithoutMostNodesButRunsRecoveryCommands)
   EXPECT_THAT(run_command(request)->message(), HasSubstr("could undo it"));
   nodes[2].start();
   EXPECT_EQ(create_bucket("photos").code(), StatusCode::kAlreadyExists);
+}
+
+// Only the node that was up knows of the command, and it is down afterwards.
+TEST_F(SoleMonitorTest, KnownIssueOldDiskUndoesNoCommandThatRanWithoutMostNodes) {
+  world.run_for(5s);
+  for (size_t index = 1; index < nodes.size(); ++index) nodes[index].host.cut_power();
+  const sim::DiskImage image = get_host().get_disk().get_image();
+  ASSERT_TRUE(change_node(5, proto::NODE_MARK_OUT).ok());
+  nodes[0].host.cut_power();
+  reboot_monitor(image);
+  for (size_t index = 1; index < nodes.size(); ++index) nodes[index].start();
+  const bool is_undone = leads_within(1min) && monitors.at(0)->get_map().get_node(NodeId{5}).in;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_undone), "is_undone");
 }
 
 // The four outdated nodes would be a majority for a disk from before the growth.
