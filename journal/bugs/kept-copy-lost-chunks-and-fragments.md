@@ -36,7 +36,8 @@ former holders for their kept fragments. It computes what a holder lacks from K 
 
 **Cost.** One more request to each holder in each round of a group that has ever had a loss. A former holder keeps its kept fragments, so they are stored twice until the discard.
 
-**Limit.** The rows of those bodies are on one absent disk, so the objects are still one failure from their loss. Kept fragments of a code that was replaced before the loss are not repaired.
+**Limit.** The rows of those bodies are on one absent disk, so the objects are still one failure from their loss. Kept fragments of another code than the map's have no holders, and are not repaired.
+That takes a rebuild from a backup of an earlier code while no row has the later one, or a change of the code by release 0.5.0. `KeptFragments.KnownIssueOfAnotherCodeThanTheMapsAreRepaired` shows it.
 
 **Tests.** `LostCommitTest`, `LifecycleLossTest`, and `KeptFragments.SurviveEveryDiskReplacementThatOkToStopApproves`. The other `KeptFragments` scenarios cover the repair.
 In every seed, `FragmentChecker` compares each repaired fragment with the original.

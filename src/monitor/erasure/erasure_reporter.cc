@@ -221,25 +221,38 @@ bool keeps_running(const ClusterView& view, NodeId node, std::span<const NodeId>
          view.has_recent_report(node) && !view.has_hung_disk(node);
 }
 
-// E5: a holder that is being repaired has only some of them.
+// E5: the indexes of the map's code whose kept fragments stay available without `nodes`. A holder
+// that is being repaired has only some of them.
+size_t count_remaining_kept_indexes(const ClusterView& view, GroupId group,
+                                    std::span<const NodeId> nodes) {
+  const auto get_indexes = [&](bool expects_holder) {
+    return get_kept_indexes(view, group, [&](Member member, bool is_holder) {
+      return is_holder == expects_holder && keeps_running(view, member.node, nodes);
+    });
+  };
+  return ((get_indexes(true) & get_complete_indexes(view, group)) | get_indexes(false)).count();
+}
+
 std::string explain_kept_fragment_stop(const ClusterView& view, GroupId group,
                                        std::span<const NodeId> nodes, size_t required_count) {
-  const auto is_stopped = [&](Member member, bool /*is_holder*/) {
-    return std::ranges::binary_search(nodes, member.node) && view.is_available(member);
+  const auto keeps_fragments = [&](NodeId node) {
+    const HolderObservation* holder = view.get_fragments().find_holder(node);
+    return holder != nullptr && view.get_map().get_node(node).up &&
+           holder->kept_bases.contains(group) && !holder->discarded_bases.contains(group);
   };
-  if (get_kept_indexes(view, group, is_stopped).none() ||
+  if (view.get_map().get_group(group).losses.empty() ||
+      std::ranges::none_of(nodes, keeps_fragments) ||
       PICKET_WEAKENED("stop_ignores_kept_fragments")) {
     return {};
   }
-  const auto remains = [&](bool expects_holder) {
-    return [&, expects_holder](Member member, bool is_holder) {
-      return is_holder == expects_holder && keeps_running(view, member.node, nodes);
-    };
-  };
+  // Without any index, the fragments have another code than the map's.
   const size_t remaining_count =
-      ((get_kept_indexes(view, group, remains(true)) & get_complete_indexes(view, group)) |
-       get_kept_indexes(view, group, remains(false)))
-          .count();
+      get_kept_indexes(view, group, [](Member, bool) { return true; }).any()
+          ? count_remaining_kept_indexes(view, group, nodes)
+          : std::ranges::count_if(
+                view.get_fragments().get_holders() | std::views::keys, [&](NodeId node) {
+                  return keeps_fragments(node) && keeps_running(view, node, nodes);
+                });
   if (remaining_count >= required_count) return {};
   return fmt::format(
       "would have {} holders of the fragments that it keeps after a loss, and needs {}: save the "

@@ -33,10 +33,10 @@ std::vector<NodeId> list_nodes(const SetRecord& record) {
 
 // Kept fragments count, because only holders get their repairs.
 bool has_reported_rows(const ClusterView& view, SetId set) {
-  return has_kept_fragments(view, set) ||
-         std::ranges::any_of(list_set_groups(view.get_map(), set), [&](GroupId group) {
-           return count_rows(get_last_coding(view, group)) != 0;
-         });
+  return std::ranges::any_of(
+             list_set_groups(view.get_map(), set),
+             [&](GroupId group) { return count_rows(get_last_coding(view, group)) != 0; }) ||
+         has_kept_fragments(view, set);
 }
 
 // Whether the holder of `index` lacks fragments, and has no space for them.

@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "map/members.h"
 #include "simulation/cluster/accepted_loss.h"
+#include "simulation/cluster/rebuild.h"
 #include "simulation/scenarios/erasure_scenario.h"
 
 namespace picket::sim {
@@ -286,6 +287,38 @@ TEST_F(KeptFragments, PreventAChangeOfTheCode) {
   run_for(10s);
   EXPECT_THAT(client->run_command(make_erasure_command("2+3")).status().message(),
               HasSubstr("picket discard-copies"));
+  cluster.reset();
+}
+
+// The rebuilt monitors have the code of their backup, and no row of the group has the later one.
+TEST_F(KeptFragments, KnownIssueOfAnotherCodeThanTheMapsAreRepaired) {
+  start_cluster(options);
+  set_erasure_code("2+3");
+  run_for(5s);
+  const std::string backup = *fetch_monitor_backup(*cluster);
+  set_erasure_code("2+4");
+  run_for(5s);
+  const NodeServer& absent = lose_writes(*cluster, kGroup, [&] {
+    values = put_objects("key", kObjectCount, kBodyBytes);
+    wait_until([&] { return count_rows(proto::CODING_CODED) == kObjectCount; });
+  });
+  change_node(absent, proto::NODE_MARK_OUT);
+  run_for(30s);
+  const std::vector<Member> holders = get_set().holders;
+  replace_monitors(*cluster);
+  for (NodeServer& node : cluster->get_nodes()) {
+    if (&node == &absent) continue;
+    node.kill();
+    node.start();
+  }
+  run_for(15s);
+  ASSERT_TRUE(cluster->get_admin().run_command(make_rebuild_command(backup, /*force=*/true)).ok());
+  run_for(30s);
+  const size_t node_count = count_keeping_nodes();
+  ASSERT_GE(node_count, 3);
+  replace_disk(cluster->get_node(holders.front().node));
+  run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_keeping_nodes(), node_count), "node_count");
   cluster.reset();
 }
 
