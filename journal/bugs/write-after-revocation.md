@@ -12,9 +12,13 @@
 - **Cost:** One lookup in a map for each attempt. A revocation delays the writes of the keys in its slot by one reload. `revoke` takes a round trip to every
   node, or the request timeout if a group is down. An upload whose gateway loses its lease now fails.
 - **Considered:** Comparing with `access_key_version`, which needs no new field. Every change of a bucket's document raises that, so one tenant
-  could have starved all writes. Waiting out the attempts in `revoke` always would cost 8 s each time; it remains for a group that does not answer.
-- **Limit:** In that last case the bound is by time. An attempt whose lifetime has doubled after an expiry could outlast it, if its primary
-  also still lacks the map and has a quorum.
-  A write that was logged earlier, in a group whose backups' disks hang, also commits after `revoke` has returned. It precedes every later write.
-  Failing `revoke` while any group is silent would close that, but break the older promise that a revocation is confirmed with most nodes down.
+  could have starved all writes. Waiting out the attempts in `revoke` always would cost 8 s each time.
 - **Test:** tests/s3/test_rights_at_commit.py, and `CommitRightsTest` and `RandomRevocationTest` in `gateway_cluster_test`.
+
+## A logged write committed after `revoke` had succeeded
+
+- **Found by:** A model's review of that fix.
+- **Cause:** If a group did not answer, `revoke` only waited until the attempts had expired. A write that is already in a log does not expire. It commits when its group recovers.
+- **Fix:** `revoke` then exits with 5, and says that the key admits no new request. The recovering group cannot drop the write instead, since it may have been acknowledged.
+- **Cost:** While any group is down, no revocation is confirmed, although it is in force.
+- **Test:** `test_revocation_is_not_confirmed_while_a_logged_write_may_commit`.

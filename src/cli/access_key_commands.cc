@@ -1,6 +1,5 @@
 // `picket access-key`: the keys with which S3 clients sign their requests.
 #include <algorithm>
-#include <thread>
 
 #include "base/utf8.h"
 #include "cli/commands.h"
@@ -10,15 +9,11 @@
 #include "deploy/access_key.h"
 #include "gateway/auth/rights.h"
 #include "gateway/protocol/text.h"
-#include "monitor_client/command_kind.h"
 
 namespace picket {
 namespace {
 
 using std::chrono::system_clock;
-
-// Of a write with WriteOptions::is_cancelled and a body of kMaxBodyBytes.
-constexpr std::chrono::seconds kMaxAttemptLifetime{5};
 
 struct AccessKeyArguments {
   std::string id;
@@ -201,16 +196,22 @@ void add_right_options(Command& command, AccessKeyArguments& arguments) {
 }
 
 // Returns once no write that a revoked key has signed can commit. A primary answers a usage query
-// only once it has the client's map, by which it refuses those writes. If one does not answer,
-// this waits until the gateways' leases have ended, and the attempts sent under them have expired.
-void fence_revoked_writes(Session& session) {
-  const auto expiry_time =
-      std::chrono::steady_clock::now() + kConfigurationLeaseDuration + kMaxAttemptLifetime;
+// only once it has the client's map, by which it refuses those writes, and has applied its log. A
+// group that does not answer may commit a logged write whenever it recovers.
+void fence_revoked_writes(Session& session, const std::string& key_id) {
   const ClusterMap map = session.fetch_map();
-  if (map.buckets.empty()) return;
-  if (!session.get_client().get_bucket_usage(map.buckets.begin()->second.name).ok()) {
-    std::this_thread::sleep_until(expiry_time);
+  Status status;
+  // Any bucket that still exists involves every group.
+  for (const auto& [id, bucket] : map.buckets) {
+    status = session.get_client().get_bucket_usage(bucket.name).status();
+    if (status.code() != StatusCode::kNoBucket) break;
   }
+  if (status.ok() || status.code() == StatusCode::kNoBucket) return;
+  throw_error(StatusCode::kOutcomeUnknown,
+              "access key {:?} admits no new request, but its revocation is not confirmed, because "
+              "a group may still commit an earlier write of it: repeat this command once every "
+              "group is active ({})",
+              key_id, status.message());
 }
 
 void revoke_key(Session& session, const AccessKeyArguments& arguments) {
@@ -218,7 +219,9 @@ void revoke_key(Session& session, const AccessKeyArguments& arguments) {
   request.mutable_revoke_access_key()->set_id(arguments.id);
   const Result<proto::AdminResult> result = session.get_threaded_client().run_command(request);
   // The repetition of a revocation that was not confirmed finds no key.
-  if (result.ok() || result.status().code() == StatusCode::kNotFound) fence_revoked_writes(session);
+  if (result.ok() || result.status().code() == StatusCode::kNotFound) {
+    fence_revoked_writes(session, arguments.id);
+  }
   session.print_result(get_or_throw(result));
 }
 

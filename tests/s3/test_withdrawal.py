@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, PICKET, wait_until
-from s3_harness import start_small_cluster
+from s3_harness import create_key, start_small_cluster
 
 REVOCATION_BOUND_S = 3
 CLONE_ADDRESS = "127.0.0.1:0"
@@ -48,9 +48,32 @@ def find_listening_port(pid):
 
 
 def wait_for_revocation(cluster, access_key):
+    """With two of three nodes paused, the command gets only as far as the groups' logs."""
     revocation = ("access-key", "revoke", access_key)
+    wait_until(lambda: "admits no new request" in cluster.run(
+        *revocation, expected_code=EXIT_UNAVAILABLE).stderr,
+        "the gateways have confirmed the revocation")
+
+
+def test_revocation_is_not_confirmed_while_a_logged_write_may_commit(start_cluster):
+    cluster = start_cluster(nodes=6, monitors=1, groups=1)
+    cluster.run("bucket", "create", "bucket")
+    writer = create_key(cluster, "--put", "bucket")
+    assert writer.send_request("PUT", "/bucket/key", b"old").status == 200
+    record = cluster.run_json("group", 0)["record"]
+    backups = [f"node:{member['node']}" for member in record["members"]
+               if member["node"] != record["primary"]]
+    for target in backups:
+        cluster.inject_fault("slow_disk", target, fsync_delay_ms=40000)
+    assert writer.send_request("PUT", "/bucket/key", b"late").status >= 500
+    revocation = ("access-key", "revoke", writer.access_key)
+    assert "earlier write" in cluster.run(*revocation, expected_code=EXIT_UNAVAILABLE).stderr
+    for target in backups:
+        cluster.inject_fault("restore_disk", target)
+        cluster.inject_fault("restart", target)
     wait_until(lambda: cluster.run(*revocation, expected_code=None).returncode == EXIT_NOT_FOUND,
-               "the gateways have confirmed the revocation")
+               "the revocation is confirmed")
+    assert writer.send_request("PUT", "/bucket/key", b"new").status == 403
 
 
 def test_local_up_restores_no_revoked_key(start_cluster):
