@@ -17,6 +17,7 @@ struct FeedArguments {
 };
 
 void show_feeds(Session& session, const FeedArguments& /*arguments*/) {
+  session.fetch_map();  // Monitors that wait for a rebuild refuse this, and report no feed.
   proto::AdminRequest request;
   request.mutable_get_status();
   const proto::ClusterStatus status = session.run_command(request).status();
@@ -30,29 +31,44 @@ void show_feeds(Session& session, const FeedArguments& /*arguments*/) {
   print_table(rows);
 }
 
+void print_message(const Session& session, const std::string& message) {
+  proto::AdminResult result;
+  result.set_message(message);
+  session.print_result(result);
+}
+
 void change_webhooks(Session& session, const proto::SubscriptionChange& change,
                      const std::string& message) {
   throw_if_failed(wait_for_result<Status>([&](const StatusCallback& done) {
     session.get_threaded_client().post(
         [=](ClientCore& core) { change_subscriptions(core, change, done); });
   }));
-  proto::AdminResult result;
-  result.set_message(message);
-  session.print_result(result);
+  print_message(session, message);
 }
 
+// If retired webhooks have the name, a configured one with that name stays.
 void remove_webhook(Session& session, const FeedArguments& arguments) {
-  const auto is_named = [&](const auto& item) {
-    const BucketSubscription& subscription = item.second;
-    return subscription.bucket_name == arguments.bucket && subscription.name == arguments.name &&
-           !subscription.is_replication();
-  };
-  if (std::ranges::none_of(list_subscriptions(session.fetch_map()), is_named)) {
+  proto::AdminRequest request;
+  proto::SubscriptionChange& change = *request.mutable_change_subscriptions();
+  change.set_bucket(arguments.bucket);
+  bool is_configured = false;
+  for (const auto& [id, webhook] : list_subscriptions(session.fetch_map())) {
+    if (webhook.bucket_name != arguments.bucket || webhook.name != arguments.name) continue;
+    if (webhook.is_retired()) change.add_drained_ids(to_number(id));
+    is_configured = is_configured || webhook.is_configured_webhook();
+  }
+  if (!change.drained_ids().empty()) {
+    // They get no new event, so no primary needs the map. A failed wait would advise a repetition.
+    session.run_command(request);
+    return print_message(
+        session,
+        fmt::format("removed retired webhook {:?} and its pending events{}", arguments.name,
+                    is_configured ? "; the configured one with that name stays" : ""));
+  }
+  if (!is_configured) {
     throw_error(StatusCode::kNotFound, "bucket {:?} has no webhook {:?}", arguments.bucket,
                 arguments.name);
   }
-  proto::SubscriptionChange change;
-  change.set_bucket(arguments.bucket);
   change.add_removed_names(arguments.name);
   change_webhooks(session, change,
                   fmt::format("removed webhook {:?} and its pending events", arguments.name));

@@ -14,13 +14,12 @@
 #include "config/config_file.h"
 #include "gateway/replication/bucket_sync.h"
 #include "group/group_settings.h"
+#include "monitor_client/destination_rules.h"
 
 namespace picket {
 namespace {
 
 constexpr double kCheckTimeoutS = 60;
-// Gateways of release 0.5.0 ignore ReplicationState.protection_epoch and is_being_removed.
-constexpr uint32_t kProtectedSyncFeatureVersion = 6;
 constexpr double kAbortTimeoutS = 120;
 constexpr std::chrono::milliseconds kPollInterval{250};
 
@@ -282,26 +281,48 @@ void sync_replication(Session& session, const ReplicationArguments& arguments) {
   print_status(session, arguments, wait_for_status(session, id, arguments.timeout_s, is_complete));
 }
 
+Result<PendingPage> fetch_pending_page(Session& session, SubscriptionId id,
+                                       const std::string& cursor) {
+  return call_client<Result<PendingPage>>(
+      session, [&](ClientCore& core, auto done) { list_pending_events(core, id, cursor, done); });
+}
+
+// Waits for the events that are pending at its first poll, although newer ones keep arriving.
+struct BacklogWait {
+  // Advances past each page whose events are delivered.
+  Status poll_pages(Session& session, SubscriptionId id) {
+    while (cursor) {
+      const Result<PendingPage> page = fetch_pending_page(session, id, *cursor);
+      if (!page.ok() || !page_wait.is_delivered(*page)) return page.status();
+      cursor = std::exchange(page_wait, {}).get_next_cursor();
+    }
+    return {};
+  }
+
+  std::optional<std::string> cursor = "";  // Absent once all are delivered.
+  PendingPageWait page_wait;
+};
+
 void show_status(Session& session, const ReplicationArguments& arguments) {
+  const SubscriptionId id = find_replication(session, arguments);
+  BacklogWait wait;
+  // The status that ends the wait follows the last page, so it shows any event that was dropped.
   const auto is_done = [&](const ReplicationStatus& status) {
     if (!arguments.wait) return true;
     require_running_sync(status.state);
-    return status.get_incomplete_reason().empty() && status.backlog->pending_count() == 0;
+    if (!status.get_incomplete_reason().empty()) return false;
+    if (status.backlog->pending_count() == 0 || !wait.cursor) return true;
+    std::ignore = wait.poll_pages(session, id);  // The next status reports an unreadable group.
+    return false;
   };
-  const SubscriptionId id = find_replication(session, arguments);
   print_status(session, arguments, wait_for_status(session, id, arguments.timeout_s, is_done));
-}
-
-PendingPage fetch_pending_page(Session& session, SubscriptionId id, const std::string& cursor) {
-  return get_or_throw(call_client<Result<PendingPage>>(
-      session, [&](ClientCore& core, auto done) { list_pending_events(core, id, cursor, done); }));
 }
 
 // A backlog may not fit in memory, so a key may repeat in later pages.
 void visit_pending_keys(Session& session, SubscriptionId id,
                         const std::function<void(const std::vector<CandidateKey>&)>& visit_page) {
   for (std::optional<std::string> cursor = ""; cursor;) {
-    const PendingPage page = fetch_pending_page(session, id, *cursor);
+    const PendingPage page = get_or_throw(fetch_pending_page(session, id, *cursor));
     std::map<std::string, Version> first_events;
     for (const auto& [version, event] : page.events) {
       if (event.is_recheck() || event.type() == proto::FEED_GAP) continue;
@@ -315,7 +336,23 @@ void visit_pending_keys(Session& session, SubscriptionId id,
   }
 }
 
+// Otherwise a copy that was admitted before `access-key revoke` can commit until it expires (F8).
+bool is_revocation_fenced(Session& session) {
+  if (session.fetch_map().feature_version < kRevocationFenceFeatureVersion) return false;
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  return std::ranges::all_of(session.run_command(request).status().gateways(),
+                             [](const auto& gateway) {
+                               return gateway.feature_version() >= kRevocationFenceFeatureVersion;
+                             });
+}
+
 void mark_failover(Session& session, const ReplicationArguments& arguments) {
+  if (!is_revocation_fenced(session)) {
+    fmt::print(stderr, "Waiting {} s for copies in flight, because the upgrade is not finished.\n",
+               kMaxGrantedFeedLease / std::chrono::seconds(1));
+    std::this_thread::sleep_for(kMaxGrantedFeedLease);
+  }
   save_failover_point(fetch_failover_point(session, arguments.bucket), arguments.failover_path);
   if (session.is_json()) return print_json({{"path", arguments.failover_path}});
   fmt::print("Wrote {}. Keep it for the return.\n", escape_text(arguments.failover_path));
@@ -439,22 +476,19 @@ bool may_have_open_writes(Session& session, SubscriptionId id) {
 void abort_open_uploads(Session& session, SubscriptionId id,
                         const ReplicationArguments& arguments) {
   const double timeout_s = arguments.timeout_s > 0 ? arguments.timeout_s : kAbortTimeoutS;
-  for (std::optional<std::string> cursor = ""; cursor;) {
-    PendingPageWait wait;
-    PendingPage page;
-    const auto deadline =
-        std::chrono::steady_clock::now() + std::chrono::duration<double>(timeout_s);
-    while (!wait.is_delivered(page = fetch_pending_page(session, id, *cursor))) {
-      if (std::chrono::steady_clock::now() >= deadline) {
-        throw_error(StatusCode::kUnavailable,
-                    "the replication has stopped, but no gateway could abort its open uploads in "
-                    "{} s, so one may still replace an object: see `picket replication status`, "
-                    "and repeat this command, with --force if the destination is gone",
-                    timeout_s);
-      }
-      std::this_thread::sleep_for(kPollInterval);
-    }
-    cursor = page.next_cursor;
+  const std::chrono::duration<double> page_timeout(timeout_s);
+  auto deadline = std::chrono::steady_clock::now() + page_timeout;
+  for (BacklogWait wait;; std::this_thread::sleep_for(kPollInterval)) {
+    const std::optional<std::string> cursor = wait.cursor;
+    throw_if_failed(wait.poll_pages(session, id));
+    if (!wait.cursor) return;
+    if (wait.cursor != cursor) deadline = std::chrono::steady_clock::now() + page_timeout;
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    throw_error(StatusCode::kUnavailable,
+                "the replication has stopped, but no gateway could abort its open uploads in "
+                "{} s, so one may still replace an object: see `picket replication status`, "
+                "and repeat this command, with --force if the destination is gone",
+                timeout_s);
   }
 }
 
@@ -499,7 +533,7 @@ void add_replication_commands(Command& program, Session& session) {
            "After a loss at the source, DELETE or REPLACE copies that may be the only ones")
       .add("--timeout", arguments->timeout_s, "Seconds to wait (default: no limit)");
   add_command("status", "Show the lag, and whether the replication is complete", show_status)
-      .add("--wait", arguments->wait, "Wait until it is complete, and no event is pending")
+      .add("--wait", arguments->wait, "Wait until it is complete, and every earlier write is sent")
       .add("--timeout", arguments->timeout_s, kTimeoutHelp);
   add_command("pending", "List the keys whose changes the destination may lack", list_pending_keys);
   session.add_command(replication, "mark-failover", "At the destination, record a failover's point")

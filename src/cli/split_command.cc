@@ -27,7 +27,9 @@ void split_groups(Session& session, const SplitArguments& arguments) {
   const proto::AdminResult result = session.wait_until(
       request, arguments.timeout_s, "the groups have split", [](const proto::AdminResult& reply) {
         const proto::ClusterStatus& status = reply.status();
-        return status.groups().active() == status.splits().target_group_count() &&
+        // Monitors that wait for a rebuild count no group, at epoch 0.
+        return status.epoch() != 0 &&
+               status.groups().active() == status.splits().target_group_count() &&
                status.splits().unsplit_replica_count() == 0;
       });
   const uint32_t group_count = result.status().groups().total();

@@ -26,8 +26,9 @@ std::vector<std::string> summarize_feed(const proto::FeedStatus& feed, bool incl
   const proto::Subscription& subscription = feed.subscription();
   const proto::FeedBacklog& backlog = feed.backlog();
   const bool is_webhook = subscription.kind() == proto::SUBSCRIPTION_WEBHOOK;
+  const char* webhook_kind = subscription.event_mask() == 0 ? "retired webhook" : "webhook";
   return {feed.bucket(),
-          is_webhook ? "webhook" : "replication",
+          is_webhook ? webhook_kind : "replication",
           subscription.name(),
           subscription.destination(),
           fmt::to_string(backlog.pending_count()),

@@ -98,7 +98,7 @@ class Leader {
   // In leader_commands.cc.
   void on_command(const Endpoint& sender, const proto::CommandRequest& command);
   bool defer_drain(const Endpoint& sender, const proto::CommandRequest& command);
-  CommandResult run_query(const proto::AdminRequest& request);
+  CommandResult run_query(const proto::CommandRequest& command);
   CommandResult run_change(const proto::AdminRequest& request);
   void change_monitor(const Endpoint& sender, const proto::CommandRequest& command);
   [[nodiscard]] proto::CommandReply make_reply(uint64_t command_id, CommandResult result) const;

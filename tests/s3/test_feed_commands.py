@@ -5,9 +5,10 @@ import urllib.request
 
 import pytest
 
-from harness import wait_until
+from harness import EXIT_UNAVAILABLE, run_picket, wait_until
 from s3_harness import start_small_cluster
-from webhook_harness import SETTINGS, find_backlog, put_objects, subscribe_bucket
+from webhook_harness import (SETTINGS, find_backlog, format_rule, put_objects, put_rules,
+                             subscribe_bucket)
 
 
 def read_leader_page(cluster, path):
@@ -58,3 +59,49 @@ def test_full_webhook_refuses_writes_until_it_drains_or_is_removed(start_cluster
     cluster.run("feed", "remove", "photos", "thumbnails")
     put_objects(gateway, "photos", "after")
     assert cluster.run_json("feed", "status") == []
+
+
+def retire_webhook(cluster, gateway, receiver):
+    """Returns the former rules. The retired `b` and the configured `a` have a pending event."""
+    subscribe_bucket(cluster, gateway, "photos", receiver.url)
+    receiver.stop()
+    rules = [format_rule("photos", rule_id=prefix, prefix=prefix) for prefix in "ab"]
+    assert put_rules(gateway, "photos", *rules).status == 200
+    put_objects(gateway, "photos", "a1", "b1")
+    assert put_rules(gateway, "photos", format_rule("photos", rule_id="a")).status == 200
+    return rules
+
+
+def test_removal_of_a_retired_webhook_keeps_the_configured_one(start_cluster, receiver):
+    cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
+    assert put_rules(gateway, "photos", *retire_webhook(cluster, gateway, receiver)).status == 200
+    put_objects(gateway, "photos", "b2")
+    status = cluster.run("feed", "status").stdout
+    output = cluster.run("feed", "remove", "photos", "b").stdout
+    assert b"<Id>b</Id>" in gateway.send_request("GET", "/photos?notification").body
+    assert status.count(b"retired webhook") == 1 and b"retired" in output
+    put_objects(gateway, "photos", "b3")
+    receiver.start()
+    receiver.wait_for_keys("a1", "b2", "b3")
+    assert b"retired" not in cluster.run("feed", "status").stdout
+
+
+@pytest.mark.parametrize("rules", [[], [format_rule("photos", rule_id="c")]], ids=len)
+def test_retired_webhook_outlasts_the_removal_of_its_successor(start_cluster, receiver, rules):
+    cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
+    retire_webhook(cluster, gateway, receiver)
+    cluster.run("feed", "remove", "photos", "a")
+    assert put_rules(gateway, "photos", *rules).status == 200
+    assert len(cluster.get_status()["feeds"]) == len(rules) + 1
+    receiver.start()
+    receiver.wait_for_keys("b1")
+
+
+@pytest.mark.fault
+def test_feed_status_fails_while_the_monitors_wait_for_a_rebuild(start_cluster):
+    cluster, _ = start_small_cluster(start_cluster)
+    cluster.inject_fault("wipe_disk", "monitor:0")
+    run_picket("monitor", "bootstrap", "--config", cluster.get_process("monitor", 0)["config"])
+    cluster.inject_fault("restart", "monitor:0")
+    cluster.wait_for_status(lambda status: status["epoch"] == 0, "the empty monitor leads")
+    cluster.run("feed", "status", expected_code=EXIT_UNAVAILABLE)

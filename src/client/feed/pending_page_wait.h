@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "base/test_hooks.h"
 #include "client/feed/feed_calls.h"
 
 namespace picket {
@@ -21,10 +22,19 @@ class PendingPageWait {
       if (!awaited_events_ || awaited_events_->contains(event)) events.insert(std::move(event));
     }
     awaited_events_ = std::move(events);
+    if (!next_cursor_ || (page.next_cursor && *page.next_cursor < *next_cursor_) ||
+        PICKET_WEAKENED("page_wait_skips_events")) {
+      next_cursor_ = page.next_cursor;
+    }
     return awaited_events_->empty();
   }
 
+  // Where the next page starts, if there is one. Trims move later events into the page, and new
+  // events push others out of it, so only the events up to the least cursor were in every read.
+  [[nodiscard]] const std::optional<std::string>& get_next_cursor() const { return next_cursor_; }
+
  private:
+  std::optional<std::string> next_cursor_;
   std::optional<std::set<std::pair<Version, std::string>>> awaited_events_;
 };
 

@@ -9,6 +9,7 @@
 #include "gateway/operations/replica_requests.h"
 #include "gateway/replication/key_probe.h"
 #include "gateway/replication/source_object.h"
+#include "monitor_client/destination_rules.h"
 #include "proto/admin.pb.h"
 
 namespace picket::gateway {
@@ -60,7 +61,12 @@ Task<> BucketSync::fetch_state() {
   if (state.revision() != state_.revision()) change_time_ = runtime_.get_time();
   state_ = state;
   remote_.expect_cluster(state.remote_cluster_id());
-  key_version_ = state.destination_checksum() == destination_checksum_ ? key_version : 0;
+  key_version_ = has_current_destination() ? key_version : 0;
+}
+
+bool BucketSync::has_current_destination() const {
+  const uint64_t difference = state_.destination_checksum() ^ destination_checksum_;
+  return difference == 0 || difference == kChecksumFenceMask;
 }
 
 bool BucketSync::is_destination_checked(uint64_t key_version) const {
@@ -118,8 +124,7 @@ bool BucketSync::can_start_sync() const {
   const bool has_other_owner = state_.owner_id() != 0 && state_.owner_id() != owner_.id;
   const bool is_available =
       runtime_.get_time() - change_time_ >= (has_other_owner ? kTakeoverDelay : owner_.start_delay);
-  return is_running(state_) && is_available && !state_.needs_sync() &&
-         state_.destination_checksum() == destination_checksum_;
+  return is_running(state_) && is_available && !state_.needs_sync() && has_current_destination();
 }
 
 // A step of the sync may take hours. Meanwhile deliveries need a current state, and the other
@@ -268,7 +273,7 @@ Task<> BucketSync::scan_outbox(proto::ReplicationState& state) {
                     [](const PendingEvent& pending) { return !is_sync_event(pending.event); });
     }
     if (wait.is_delivered(page) || PICKET_WEAKENED("sync_ends_early")) {
-      set_cursor(state, page.next_cursor.value_or(""));
+      set_cursor(state, wait.get_next_cursor().value_or(""));
       co_return;
     }
     const Duration delay = kPollInterval / 2;

@@ -48,6 +48,7 @@ class BucketSync {
   // Fails with kConditionFailed if the state has changed since it was read.
   Task<> store_state(proto::ReplicationState& state);
   Task<> store_progress();
+  [[nodiscard]] bool has_current_destination() const;
   [[nodiscard]] bool can_start_sync() const;
   void require_ownership() const;
   Task<> run_sync();

@@ -25,10 +25,11 @@ void add_key_page(const auto& ids, const MonitorTables& tables,
 
 }  // namespace
 
-proto::AdminResult list_access_keys(const Draft& draft, const proto::ConfigurationQuery& query) {
+proto::AdminResult list_access_keys(const Draft& draft, const proto::ConfigurationQuery& query,
+                                    uint32_t sender_feature_version) {
   proto::AdminResult result;
   if (query.has_start_after_document()) {
-    add_documents(draft, query, result);
+    add_documents(draft, query, sender_feature_version, result);
     return result;
   }
   const KeyChangeLog& log = draft.get_key_changes();
@@ -44,7 +45,7 @@ proto::AdminResult list_access_keys(const Draft& draft, const proto::Configurati
   } else {
     add_key_page(draft.get_tables().access_keys, draft.get_tables(), query, result);
   }
-  if (!result.has_more_keys()) add_documents(draft, query, result);
+  if (!result.has_more_keys()) add_documents(draft, query, sender_feature_version, result);
   return result;
 }
 

@@ -153,7 +153,8 @@ CommandResult BucketCommands::set_versioning(const proto::VersioningChange& chan
   const auto versioning = static_cast<Versioning>(change.versioning());
   if (view_.get_map().buckets.at(id).versioning == versioning) return proto::AdminResult();
   if (view_.get_map().buckets.at(id).versioning == Versioning::kOff) {
-    if (Status status = check_gateway_versions(view_.get_draft()); !status.ok()) return status;
+    Status status = check_gateway_versions(view_.get_draft(), kVersioningFeatureVersion);
+    if (!status.ok()) return status;
   }
   view_.get_draft().edit_bucket(id).buckets.at(id).versioning = versioning;
   view_.get_draft().add_event(

@@ -10,6 +10,8 @@
 namespace picket {
 namespace {
 
+// An older gateway would apply suspended CORS rules, so it does not get them.
+constexpr uint32_t kSuspendedCorsFeatureVersion = 6;
 // Each thread of a gateway holds all documents. Only an import may exceed this.
 constexpr size_t kMaxTotalDocumentBytes = size_t{32} << 20;
 constexpr int kMaxEventKeyCount = 10;
@@ -166,7 +168,8 @@ CommandResult change_document(ClusterView& view, const proto::DocumentChange& ch
                     kMaxTotalDocumentBytes));
   }
   if (change.needs_current_gateways() && !change.is_import()) {
-    if (Status status = check_gateway_versions(view.get_draft()); !status.ok()) return status;
+    Status status = check_gateway_versions(view.get_draft(), kVersioningFeatureVersion);
+    if (!status.ok()) return status;
   }
   if (Status status = check_public_access(tables, document); !status.ok()) return status;
   std::string event = describe_change(change, bucket->second.name);
@@ -252,14 +255,17 @@ void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& statu
 }
 
 void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
-                   proto::AdminResult& result) {
+                   uint32_t sender_feature_version, proto::AdminResult& result) {
   if (!query.includes_documents()) return;
   const MonitorTables& tables = draft.get_tables();
   if (tables.document_import != proto::IMPORT_FINISHED)
     return result.set_suspends_document_objects(!tables.trusts_document_objects);
-  list_documents(
-      tables, query, query.has_start_after_key_id(), [](const DocumentKey&) { return true; },
-      result);
+  const auto is_listed = [&](const DocumentKey& key) {
+    return key.second != proto::DOCUMENT_CORS ||
+           sender_feature_version >= kSuspendedCorsFeatureVersion ||
+           !tables.documents.at(key).is_suspended();
+  };
+  list_documents(tables, query, query.has_start_after_key_id(), is_listed, result);
 }
 
 void add_lifecycle_rules(const Draft& draft, const proto::ConfigurationQuery& query,

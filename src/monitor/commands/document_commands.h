@@ -18,7 +18,7 @@ void add_suspension_problem(const ClusterView& view, proto::ClusterStatus& statu
 
 // These add no document before the import has finished.
 void add_documents(const Draft& draft, const proto::ConfigurationQuery& query,
-                   proto::AdminResult& result);
+                   uint32_t sender_feature_version, proto::AdminResult& result);
 void add_lifecycle_rules(const Draft& draft, const proto::ConfigurationQuery& query,
                          proto::AdminResult& result);
 void add_public_keys(const MonitorTables& tables, proto::AdminResult& result);

@@ -4,14 +4,12 @@
 
 #include <algorithm>
 
-#include "base/feature_version.h"
-
 namespace picket {
 
-Status check_gateway_versions(const Draft& draft) {
+Status check_gateway_versions(const Draft& draft, uint32_t feature_version) {
   const proto::GatewayList& list = draft.get_tables().gateways;
   for (const proto::GatewayStatus& gateway : list.gateways()) {
-    if (gateway.feature_version() >= kVersioningFeatureVersion ||
+    if (gateway.feature_version() >= feature_version ||
         std::ranges::count(list.stopped_process_tokens(), gateway.process_token()) > 0) {
       continue;
     }

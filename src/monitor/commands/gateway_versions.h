@@ -6,8 +6,8 @@
 
 namespace picket {
 
-// Fails with kUnavailable while such a gateway may run. It would ignore versions, and lifecycle
-// rules with newer elements.
-Status check_gateway_versions(const Draft& draft);
+// Fails with kUnavailable while a known gateway below `feature_version` may run. That does not keep
+// one from starting later.
+Status check_gateway_versions(const Draft& draft, uint32_t feature_version);
 
 }  // namespace picket

@@ -72,7 +72,7 @@ void Leader::on_command(const Endpoint& sender, const proto::CommandRequest& com
     // Later leaders must know every gateway that has the keys.
     if (command.has_server()) context_.servers.on_report(sender, command.server());
     if (request.has_list_access_keys()) store_gateways();
-    const auto reply = std::make_shared<proto::CommandReply>(make_reply(id, run_query(request)));
+    const auto reply = std::make_shared<proto::CommandReply>(make_reply(id, run_query(command)));
     if (request.has_sync_map() && reply->epoch() == 0) {
       runtime_.start_timer(kSyncRefusalDelay,
                            lifetime_.guard_callback([answer, reply] { answer(*reply); }));
@@ -130,7 +130,8 @@ bool Leader::defer_drain(const Endpoint& sender, const proto::CommandRequest& co
          });
 }
 
-CommandResult Leader::run_query(const proto::AdminRequest& request) {
+CommandResult Leader::run_query(const proto::CommandRequest& command) {
+  const proto::AdminRequest& request = command.request();
   // Empty monitors would deny every bucket and key of the cluster that they are to serve.
   if (view_.get_draft().get_latest_epoch() == Epoch{} && !request.has_get_status() &&
       !request.has_list_events() && !request.has_upload_backup()) {
@@ -150,7 +151,9 @@ CommandResult Leader::run_query(const proto::AdminRequest& request) {
     case Command::kCheckStop:
       return status_reporter_.check_stop(request.check_stop(), get_status());
     case Command::kListAccessKeys:
-      return list_access_keys(view_.get_draft(), request.list_access_keys());
+      return list_access_keys(
+          view_.get_draft(), request.list_access_keys(),
+          command.has_server() ? command.server().feature_version() : kFeatureVersion);
     case Command::kListDestinations:
       return list_destinations(view_.get_draft().get_tables(), request.list_destinations());
     case Command::kGetReplication:

@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/checksum.h"
+#include "base/test_hooks.h"
 #include "map/losses.h"
+#include "monitor/commands/gateway_versions.h"
+#include "monitor_client/destination_rules.h"
 
 namespace picket {
 namespace {
@@ -15,6 +18,11 @@ Status make_removal_error() { return {StatusCode::kNotFound, "the replication ha
 bool needs_new_sync(const proto::ReplicationState& state, const std::string& url) {
   return state.phase() == proto::SYNC_NONE || state.has_source_loss() ||
          (state.phase() != proto::SYNC_CHECK && state.checked_url() != url);
+}
+
+bool needs_current_gateways(const proto::ReplicationState& state) {
+  return (state.has_source_loss() || state.protection_epoch() != 0 || state.is_being_removed()) &&
+         !PICKET_WEAKENED("old_gateway_replicates_after_loss");
 }
 
 // A gateway's `error` may have object keys.
@@ -61,7 +69,8 @@ proto::ReplicationState describe_state(const Draft& draft, const Subscription& s
   const proto::Destination& record = destination == tables.destinations.end()
                                          ? proto::Destination::default_instance()
                                          : destination->second;
-  state.set_destination_checksum(compute_checksum(record.SerializeAsString()));
+  state.set_destination_checksum(compute_checksum(record.SerializeAsString()) ^
+                                 (needs_current_gateways(state) ? kChecksumFenceMask : 0));
   state.set_needs_sync(needs_new_sync(state, record.url()));
   state.set_incomplete_reason(describe_incompleteness(state, state.error()));
   return state;
@@ -99,6 +108,14 @@ CommandResult change_replication(Draft& draft, proto::ReplicationState state) {
   if (state.revision() != (stored == states.end() ? 0 : stored->second.revision())) {
     return Status(StatusCode::kConditionFailed, "another change of the sync came first");
   }
+  const proto::ReplicationState old = describe_state(draft, subscriptions.at(id));
+  state.set_protection_epoch(choose_protection_epoch(old, state));
+  const bool starts_protection = state.protection_epoch() != 0 && old.protection_epoch() == 0;
+  // An old gateway could neither run that sync, nor abort the uploads at another store.
+  if (starts_protection || (state.is_being_removed() && state.remote_cluster_id() == 0)) {
+    Status status = check_gateway_versions(draft, kProtectedSyncFeatureVersion);
+    if (!status.ok()) return status;
+  }
   std::vector<SubscriptionId> removed_ids;
   for (const auto& [other_id, other_state] : states) {
     if (!subscriptions.contains(other_id)) removed_ids.push_back(other_id);
@@ -109,11 +126,9 @@ CommandResult change_replication(Draft& draft, proto::ReplicationState state) {
     draft.put_replication(removal);
   }
   // F8: a gateway then reads the state again before its next delivery.
-  if (state.is_being_removed()) {
+  if (starts_protection || state.is_being_removed()) {
     draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
   }
-  state.set_protection_epoch(
-      choose_protection_epoch(describe_state(draft, subscriptions.at(id)), state));
   state.clear_confirms_data_loss();
   state.set_revision(state.revision() + 1);
   state.clear_incomplete_reason();

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "map/recovered_names.h"
 #include "monitor/commands/destination_commands.h"
+#include "monitor/commands/gateway_versions.h"
 
 namespace picket {
 namespace {
@@ -106,19 +107,26 @@ const proto::Subscription* find_merging_put(const std::string& destination,
   return put;
 }
 
+bool has_configured_webhook(const std::vector<Subscription>& subscriptions,
+                            const std::string& destination) {
+  return std::ranges::any_of(subscriptions, [&](const Subscription& subscription) {
+    return subscription.is_configured_webhook() && subscription.destination == destination;
+  });
+}
+
 // Gives each webhook the name of the put that takes over its pending events. A put has only one
-// outbox, so each further webhook of that destination is retired. The others are removed.
+// outbox, so each further webhook of that destination is retired. The others are removed, except
+// for a retired one whose destination had no configured webhook: the client cannot have meant that.
 std::vector<Subscription> rename_replaced_webhooks(const proto::SubscriptionChange& change,
-                                                   const std::vector<Subscription>& subscriptions,
-                                                   uint32_t feature_version) {
+                                                   const std::vector<Subscription>& subscriptions) {
   const Successors successors = match_webhooks(change, subscriptions);
   std::vector<Subscription> remaining;
   for (Subscription old : subscriptions) {
     if (const auto successor = successors.find(old.id); successor != successors.end()) {
       old.name = successor->second->name();
-    } else if (!old.is_replication()) {
+    } else if (!old.is_replication() && has_configured_webhook(subscriptions, old.destination)) {
       const proto::Subscription* put = find_merging_put(old.destination, successors, subscriptions);
-      if (put == nullptr || feature_version < kRetiredWebhookFeatureVersion) continue;
+      if (put == nullptr) continue;
       old.destination = put->destination();
       old.event_mask = 0;
       old.is_suspended = false;
@@ -130,11 +138,10 @@ std::vector<Subscription> rename_replaced_webhooks(const proto::SubscriptionChan
 
 // The new subscriptions of the result have no id.
 std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
-                                       std::vector<Subscription> subscriptions,
-                                       uint32_t feature_version) {
+                                       std::vector<Subscription> subscriptions) {
   const auto kind = static_cast<SubscriptionKind>(change.kind());
   if (change.removes_others() && kind == SubscriptionKind::kWebhook) {
-    subscriptions = rename_replaced_webhooks(change, subscriptions, feature_version);
+    subscriptions = rename_replaced_webhooks(change, subscriptions);
   }
   std::erase_if(subscriptions, [&](const Subscription& old) {
     if (old.kind != kind) return false;
@@ -162,6 +169,24 @@ std::vector<Subscription> apply_change(const proto::SubscriptionChange& change,
     if (change.clears_gaps() && subscription.kind == kind) subscription.gap_epoch = {};
   }
   return subscriptions;
+}
+
+// A server of release 0.5.0 would take a retired webhook for a configured one.
+Status check_retirements(const Draft& draft, const std::vector<Subscription>& before,
+                         const std::vector<Subscription>& after) {
+  const auto retired = std::ranges::find_if(after, [&](const Subscription& subscription) {
+    return subscription.is_retired() &&
+           !std::ranges::find(before, subscription.id, &Subscription::id)->is_retired();
+  });
+  if (retired == after.end()) return {};
+  const Status status = check_gateway_versions(draft, kRetiredWebhookFeatureVersion);
+  if (status.ok() && draft.get_map().feature_version >= kRetiredWebhookFeatureVersion) return {};
+  return {StatusCode::kUnavailable,
+          fmt::format("the pending events of webhook {:?} can be kept only with feature version {} "
+                      "and upgraded gateways: finish the upgrade, or first discard them with "
+                      "`picket feed remove`{}{}",
+                      retired->name, kRetiredWebhookFeatureVersion, status.ok() ? "" : "; ",
+                      status.message())};
 }
 
 Status check_limits(const ClusterMap& map, const BucketRecord& bucket,
@@ -236,12 +261,12 @@ CommandResult change_subscriptions(ClusterView& view, const proto::SubscriptionC
   }
   const BucketId bucket_id = found->second;
   const BucketRecord& bucket = view.get_map().buckets.at(bucket_id);
-  std::vector<Subscription> subscriptions =
-      apply_change(change, bucket.subscriptions, view.get_map().feature_version);
+  std::vector<Subscription> subscriptions = apply_change(change, bucket.subscriptions);
   if (subscriptions == bucket.subscriptions) return proto::AdminResult();
-  if (Status status = check_limits(view.get_map(), bucket, subscriptions); !status.ok()) {
-    return status;
-  }
+  Status status = check_limits(view.get_map(), bucket, subscriptions);
+  if (status.ok())
+    status = check_retirements(view.get_draft(), bucket.subscriptions, subscriptions);
+  if (!status.ok()) return status;
   Draft& draft = view.get_draft();
   ClusterMap& map = draft.edit_bucket(bucket_id);
   for (Subscription& subscription : subscriptions) {
@@ -262,6 +287,10 @@ void record_feed_gaps(ClusterView& view) {
     BucketRecord& bucket = draft.edit_bucket(listed.bucket_id).buckets.at(listed.bucket_id);
     std::ranges::find(bucket.subscriptions, id, &Subscription::id)->gap_epoch =
         draft.get_next_epoch();
+    // F9: a gateway then reads the state again before its next delivery.
+    if (listed.is_replication()) {
+      draft.edit_globals().access_key_version = to_number(draft.get_next_epoch());
+    }
   }
 }
 

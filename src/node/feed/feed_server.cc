@@ -29,6 +29,14 @@ Duration get_granted_time(const GroupSettings& settings) {
   return std::min(settings.feed_lease, settings.max_granted_feed_lease);
 }
 
+std::set<SubscriptionId> list_suspended_ids(const ClusterMap& map) {
+  std::set<SubscriptionId> ids;
+  for (const auto& [id, subscription] : list_subscriptions(map)) {
+    if (subscription.is_suspended) ids.insert(id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 struct FeedServer::PendingReply {
@@ -39,9 +47,17 @@ struct FeedServer::PendingReply {
 };
 
 FeedServer::FeedServer(NodeContext& context, HostedGroups& groups)
-    : context_(context), groups_(groups), streams_(context, groups, [this] { schedule_grants(); }) {
+    : context_(context),
+      groups_(groups),
+      streams_(context, groups, [this] { schedule_grants(); }),
+      suspended_ids_(list_suspended_ids(context.map)) {
   groups_.set_feed_listener({std::bind_front(&StreamTable::on_entry, &streams_),
                              std::bind_front(&StreamTable::get_bounded_bytes, &streams_)});
+}
+
+void FeedServer::on_map(const MapChange& change) {
+  if (change.has_globals) suspended_ids_ = list_suspended_ids(context_.map);
+  streams_.on_map(change);
 }
 
 void FeedServer::on_request(const Endpoint& sender, const proto::FeedRequest& request) {
@@ -194,7 +210,8 @@ void FeedServer::answer_poll(uint64_t consumer_id, Consumer& consumer) {
   const auto grant_lease = [&](SubscriptionId subscription, uint32_t limit) {
     const auto count = consumer.lease_counts.find(subscription);
     if ((count == consumer.lease_counts.end() ? 0 : count->second) >= limit ||
-        reply.leases_size() == kMaxReplyLeaseCount || leases_.size() >= kMaxLeaseCount) {
+        reply.leases_size() == kMaxReplyLeaseCount || leases_.size() >= kMaxLeaseCount ||
+        suspended_ids_.contains(subscription)) {
       return false;
     }
     const std::shared_ptr<StreamTable::Slot> slot = streams_.find_ready_stream(subscription);

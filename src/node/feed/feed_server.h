@@ -22,7 +22,7 @@ class FeedServer {
 
   void on_request(const Endpoint& sender, const proto::FeedRequest& request);
   void on_connection_lost(const Endpoint& client);
-  void on_map(const MapChange& change) { streams_.on_map(change); }
+  void on_map(const MapChange& change);
   void on_tick();
 
   [[nodiscard]] const StreamTable& get_streams() const { return streams_; }
@@ -66,6 +66,7 @@ class FeedServer {
   NodeContext& context_;
   HostedGroups& groups_;
   StreamTable streams_;
+  std::set<SubscriptionId> suspended_ids_;  // A gateway of release 0.5.0 polls for these too.
   std::map<uint64_t, Consumer> consumers_;
   Leases leases_;
   uint64_t last_lease_id_ = 0;
