@@ -1,5 +1,6 @@
 """Follows the failover and the return of docs/replication.md word for word."""
 
+import json
 import re
 from dataclasses import replace
 
@@ -113,6 +114,11 @@ def create_minio_replication(pair, minio, *options):
     pair.run_script(read_block("Fail over", 0))
 
 
+def list_named_keys(pair, script):
+    output = pair.run_script(script, expected_code=1)
+    return set(re.findall(r"""^error: ["'](.*?)["']: """, output, re.MULTILINE))
+
+
 def test_manual_fails_over_to_minio_and_returns(east, minio, tmp_path):
     pair = BackupPair(east, minio.gateway, "photos", tmp_path)
     pair.remote = minio.gateway.create_boto_client(request_checksum_calculation="when_required")
@@ -130,17 +136,17 @@ def test_manual_fails_over_to_minio_and_returns(east, minio, tmp_path):
     write_after_failover(remote)
 
     east.start()
-    pending_keys = set(pair.run_script(read_block(OTHER_STORE_TITLE, 0)).split())
-    assert pending_keys >= {"conflict", "removed", "reuploaded", "rewritten", "tagged", "unsent"}
-    bodies = read_bodies(pair.s3)
-    for key in pending_keys - {"replaced", "conflict", "rewritten", "deleted"}:
-        if key not in bodies:
-            remote.delete_object(Bucket="photos", Key=key)
-            continue
-        tags = pair.s3.get_object_tagging(Bucket="photos", Key=key)["TagSet"]
-        remote.put_object(Bucket="photos", Key=key, Body=bodies[key],
-                          Tagging="&".join(f"{tag['Key']}={tag['Value']}" for tag in tags))
-    pair.run_script(read_block(OTHER_STORE_TITLE, 1))
+    pair.run_script(read_block(OTHER_STORE_TITLE, 0))
+    pending_path = tmp_path / "pending.json"
+    pending = json.loads(pending_path.read_text())
+    unsent_keys = {"removed", "reuploaded", "tagged", "unsent"}
+    assert set(pending["keys"]) >= unsent_keys | {"conflict", "rewritten"}
+    block = read_block(OTHER_STORE_TITLE, 1)
+    assert list_named_keys(pair, block) >= unsent_keys | {"conflict", "rewritten"}
+    pending["keys"] = list(set(pending["keys"]) - {"replaced", "conflict", "rewritten", "deleted"})
+    pending_path.write_text(json.dumps(pending))
+    for script in (block.splitlines()[-1], read_block(OTHER_STORE_TITLE, 2)):
+        assert list_named_keys(pair, script) == unsent_keys
     east.put("photos/back", b"3")
     create_minio_replication(pair, minio, "--overwrite")
     for s3 in (pair.s3, remote):
@@ -160,7 +166,31 @@ def test_return_from_minio_keeps_encoded_metadata(east, minio, tmp_path):
     expected = pair.read_objects()
     create_minio_replication(pair, minio)
     pair.remote.put_object(Bucket="photos", Key="new", Metadata={"picket-metadata": "no Base64"})
-    pair.run_script(read_block(OTHER_STORE_TITLE, 1))
+    pair.run_script("".join(read_block(OTHER_STORE_TITLE, index) for index in range(3)))
     assert list_noncurrent_keys(pair.s3) == []
     assert {key: value for key, value in pair.read_objects().items() if key != "new"} == expected
     assert east.run_json("stat", "photos/new")["metadata"]["picket-metadata"] == "no Base64"
+
+
+def test_return_from_minio_keeps_the_objects_that_it_has_refused(east, minio, tmp_path):
+    pair = BackupPair(east, minio.gateway, "photos", tmp_path)
+    pair.remote.create_bucket(Bucket="photos")
+    create_minio_replication(pair, minio)
+    for key in ("a//b", "deleted/"):
+        pair.put_object(key)
+    pair.put_native_object("replaced", {"caption": "é" * 1500}, b"2")
+    expected = pair.read_objects()
+    script = read_block(OTHER_STORE_TITLE, 0) + read_block(OTHER_STORE_TITLE, 1)
+    named_keys = list_named_keys(pair, script)
+    assert pair.read_objects() == expected
+    assert named_keys == {"a//b", "deleted/", "replaced"}
+
+
+@pytest.mark.parametrize("text, cause", [
+    ("", "Expecting value"), ('{"keys": [1]}', "expected the output"),
+    ('{"keys": [], "is_complete": false}', "was incomplete")])
+def test_mirror_refuses_an_unusable_file_of_pending_keys(clients, s3_cluster, gateway, tmp_path,
+                                                         text, cause):
+    (tmp_path / "pending.json").write_text(text)
+    assert cause in BackupPair(s3_cluster, gateway, "photos", tmp_path).run_script(
+        read_block(OTHER_STORE_TITLE, 1).splitlines()[-1], expected_code=2)

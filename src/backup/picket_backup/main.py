@@ -12,6 +12,7 @@ from .config import load_remote_config
 from .errors import CopyError, UsageError, format_key
 from .location import Location
 from .mirror import Mirror
+from .pending_keys import load_pending_keys
 from .remote import Remote
 from .restore import Restore
 from .runner import Runner
@@ -37,7 +38,7 @@ def parse_prefix(text: str) -> bytes:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="picket-backup", description="Back up, restore and migrate buckets over the S3 API.")
-    parser.set_defaults(new_bucket=False)
+    parser.set_defaults(new_bucket=False, pending=None)
     commands = parser.add_subparsers(dest="command", required=True)
     for name, description in COMMANDS.items():
         command = commands.add_parser(name, help=description, description=description)
@@ -55,6 +56,9 @@ def parse_arguments() -> argparse.Namespace:
         if name == "backup":
             command.add_argument("--new-bucket", action="store_true", help=(
                 "the source was created again, and is restored: its absent keys count as deleted"))
+            command.add_argument("--pending", type=Path, metavar="FILE", help=(
+                "with --mirror, change no key in this output of `picket replication pending "
+                "--json`"))
         command.add_argument(
             "--config", default=os.environ.get("PICKET_BACKUP_CONFIG", DEFAULT_CONFIG),
             help=f"the file of remotes (default: $PICKET_BACKUP_CONFIG, or {DEFAULT_CONFIG})")
@@ -75,6 +79,9 @@ def parse_location(text: str, config_path: Path, allows_prefix: bool) -> Locatio
 def run_command(options: argparse.Namespace, runner: Runner) -> None:
     if not 1 <= options.jobs <= MAX_JOB_COUNT:
         raise UsageError(f"--jobs is {options.jobs}; expected 1 to {MAX_JOB_COUNT}")
+    if options.pending and not options.mirror:
+        raise UsageError("--pending needs --mirror")
+    pending_keys = load_pending_keys(options.pending) if options.pending else frozenset()
     is_restore = options.command in RESTORE_COMMANDS
     config_path = Path(os.path.expanduser(options.config))
     source = parse_location(options.source, config_path, is_restore)
@@ -86,8 +93,9 @@ def run_command(options: argparse.Namespace, runner: Runner) -> None:
         Restore(source, destination, options.prefix, options.key,
                 if_absent=options.command == "undo").restore_objects(runner)
         return
-    copy: Mirror | Backup = (Mirror(source, destination, options.prefix) if options.mirror
-                             else Backup(source, destination, options.prefix, options.new_bucket))
+    copy: Mirror | Backup = (
+        Mirror(source, destination, options.prefix, pending_keys) if options.mirror
+        else Backup(source, destination, options.prefix, options.new_bucket))
     source.has_objects()  # A missing source must fail before anything is written.
     if options.command == "check":
         copy.check_objects(runner)

@@ -16,9 +16,15 @@ MAX_AGE_ERROR_S = 5
 
 
 class Mirror:
-    """Changes and reports nothing for a key that does not start with `key_prefix`."""
+    """Changes and reports nothing for a key that does not start with `key_prefix`.
 
-    def __init__(self, source: Location, destination: Location, key_prefix: bytes) -> None:
+    The destination may have a write of each of `pending_keys` that the source never got, so those
+    are neither replaced nor deleted.
+    """
+
+    def __init__(self, source: Location, destination: Location, key_prefix: bytes,
+                 pending_keys: frozenset[bytes]) -> None:
+        self._pending_keys = pending_keys
         self._source = source.select_keys(key_prefix)
         self._destination = destination.select_keys(key_prefix)
         self._source_checker = AbsenceChecker(self._source)
@@ -42,6 +48,7 @@ class Mirror:
     def _update_object(self, key: bytes) -> str | None:
         if self._is_copy_current(key):
             return "unchanged"
+        self._refuse_pending_key(key)
         with open_download(self._source, key) as download:
             if download is None:
                 raise AbsentKeyError(key)
@@ -83,7 +90,13 @@ class Mirror:
         if self._source.find_object(key) is None:
             raise AbsentKeyError(key)
 
+    def _refuse_pending_key(self, key: bytes) -> None:
+        if key in self._pending_keys:
+            raise CopyError(f"it is pending, so it stays as it is in {self._destination}; if "
+                            f"{self._source} has a later put or delete, remove it from --pending")
+
     def _delete_copy(self, key: bytes) -> str:
+        self._refuse_pending_key(key)
         self._destination.delete_object(key)
         return "deleted"
 
