@@ -1,4 +1,5 @@
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <boost/algorithm/string/replace.hpp>
@@ -154,6 +155,11 @@ TEST(SourceAddressTest, TrustedProxyIsNeverTheSource) {
   const TrustedProxies proxies = *parse_trusted_proxies("10.0.0.0/24");
   EXPECT_EQ(find_source_address("10.0.0.1", "10.0.0.2", proxies), std::nullopt);
   EXPECT_EQ(find_source_address("10.0.0.1", "10.0.0.3, 10.0.0.2", proxies), std::nullopt);
+}
+
+TEST(SourceAddressTest, KnownIssueUnstatedPublicBalancerIsNotTheSource) {
+  const auto source = find_source_address("203.0.113.1", "192.0.2.2", *parse_trusted_proxies(""));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(source, IpAddress::parse("203.0.113.1")), "source");
 }
 
 TEST(SourceAddressTest, PrivateAddressIsTheSourceOnlyIfTheProxiesAreStated) {

@@ -1,4 +1,6 @@
 // F5 and F6: a gateway's FeedDispatcher posts the events of a simulated cluster.
+#include <gtest/gtest-spi.h>
+
 #include "client/feed/feed_calls.h"
 #include "gateway/feed/feed_dispatcher.h"
 #include "unit/client_cluster/cluster_fixture.h"
@@ -17,7 +19,7 @@ struct SimulatedWebhooks final : HttpContext {
     [[nodiscard]] const HttpUrl& get_url() const override { return url; }
     Task<Result<HttpResponse>> send_request(const HttpRequest& request) override {
       if (request.body.front().view().find("accepted") != std::string_view::npos &&
-          ++webhooks.attempt_count > 1) {
+          ++webhooks.attempt_count > webhooks.failure_count) {
         ++webhooks.accepted_count;
         co_return HttpResponse{.status = 200};
       }
@@ -38,6 +40,7 @@ struct SimulatedWebhooks final : HttpContext {
   Result<HttpResponse> response = HttpResponse{.status = 200};
   std::map<std::string, size_t> request_counts;  // By host.
   size_t attempt_count = 0;                      // Of that key.
+  size_t failure_count = 1;                      // Of its first attempts.
   size_t accepted_count = 0;
 };
 
@@ -148,6 +151,41 @@ TEST(WebhookFailures, KeysThatGetAProxyErrorAreThrottledAndDelayNoOtherKey) {
   site.put_object("accepted");
   site.run_for(5s);
   EXPECT_EQ(site.webhooks.accepted_count, 1);
+}
+
+TEST(WebhookFailures, KnownIssueEventThatHasFailedOftenWaitsOnlyForItsOwnRetryDelay) {
+  WebhookSite site;
+  site.webhooks.response = HttpResponse{.status = 502};
+  site.webhooks.failure_count = 6;
+  for (int index = 0; index < 1000; ++index) site.put_object(std::to_string(index));
+  site.run_for(1min);
+  site.put_object("accepted");
+  site.run_for(1min);  // Its six retry delays take 31.5 s at most.
+  ASSERT_GE(site.webhooks.attempt_count, 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(site.webhooks.accepted_count, 1), "accepted_count");
+}
+
+TEST(WebhookFailures, KnownIssueAcknowledgedWriteGetsItsEventAfterALoss) {
+  WebhookSite site;
+  std::deque<sim::NodeServer>& nodes = site.cluster.get_nodes();
+  nodes[2].pause();
+  site.world.run_for(10s);
+  site.webhooks.response = HttpResponse{.status = 500};
+  site.webhooks.failure_count = SIZE_MAX;
+  site.put_object("accepted");
+  site.run_for(5s);
+  for (sim::NodeServer& node : nodes) node.kill();
+  for (const int index : {0, 1}) nodes[index].wipe_disk();
+  for (sim::NodeServer& node : nodes) node.start();
+  site.run_for(20s);
+  proto::AdminRequest request;
+  request.mutable_accept_loss()->set_all(true);
+  ASSERT_TRUE(site.cluster.get_admin().run_command(request).ok());
+  ASSERT_TRUE(site.cluster.wait_until_clean());
+  site.webhooks.response = HttpResponse{.status = 200};
+  site.webhooks.failure_count = 0;
+  site.run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(site.webhooks.accepted_count, 0), "accepted_count");
 }
 
 }  // namespace

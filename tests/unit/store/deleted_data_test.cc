@@ -1,5 +1,6 @@
 // The space of deleted bodies returns, and their bytes leave the disk, without further writes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.h"
 #include "store/index/index_rows.h"
@@ -117,6 +118,27 @@ TEST_P(DeletedDataTest, BodiesAreErasedBesideAnUnreadableOne) {
   world.run_for(settings.erase_time);
   EXPECT_NE(find_offsets(entries[1]), body_offsets);
   for (const size_t index : {1, 3}) expect_body(entries[index]);
+}
+
+TEST_P(DeletedDataTest, KnownIssueBytesInTheBlockOfAnUnreadableBodyAreErased) {
+  // The store packs the entries that arrive together.
+  const proto::LogEntry deleted =
+      make_entry(proto::ENTRY_PUT, make_key("deleted"), {Epoch{1}, 1}, 100);
+  store->append(kOtherGroup, deleted, make_entry_body(deleted), 0);
+  const proto::LogEntry unreadable = put_object(kGroup, "unreadable", 101);
+  store->apply(kOtherGroup, deleted, {});
+  put_objects(1);
+  const auto body_offsets = find_offsets(unreadable);
+  restart();
+  apply_recovered_entries();
+  disk.unreadable_offsets = body_offsets;
+  const proto::LogEntry removal =
+      make_entry(proto::ENTRY_DELETE, make_key("deleted"), {Epoch{1}, 2}, 0);
+  wait_for_position(store->append(kOtherGroup, removal, {}, 1));
+  store->apply(kOtherGroup, removal, {});
+  world.run_for(2 * settings.erase_time);
+  disk.unreadable_offsets.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_on_disk(deleted)), "is_on_disk");
 }
 
 TEST_P(DeletedDataTest, OverlookedBodyStaysBesideAnUnreadableOne) {
