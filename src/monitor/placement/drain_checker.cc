@@ -1,5 +1,6 @@
 #include "monitor/placement/drain_checker.h"
 
+#include "base/test_hooks.h"
 #include "monitor/commands/admin_commands.h"
 #include "monitor/erasure/holder_state.h"
 
@@ -39,7 +40,7 @@ DrainInput DrainChecker::make_input(std::vector<NodeId> nodes, bool is_forced) c
   planner_.add_replicas(space, input);
   for (PlacementNode& node : input.nodes) node.can_receive |= is_forced;
   for (FragmentNode& node : input.fragment_nodes) node.can_receive |= is_forced;
-  if (map.sets.empty()) return input;
+  if (map.sets.empty() || PICKET_WEAKENED("space_ignores_fragments")) return input;
   for (const SetId id : map.get_set_ids()) {
     SetPlacement set{.size = map.get_set_layout().get_size(id),
                      .range_bytes = estimate_range_bytes(view_, id),
