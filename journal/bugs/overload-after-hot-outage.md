@@ -1,12 +1,17 @@
-# Open: a cluster stays overloaded after a hot group's outage
+# A cluster stayed overloaded after a hot group's outage (K43)
 
-Ten simulated nodes are about 60% busy, and one key takes nearly half of the reads. Its three members pause for 5 s. These are single runs of the capacity model.
+- **Found by:** a model, in the capacity simulation. Ten nodes are about 60% busy, one key takes nearly half of the reads, and its three members pause.
+- **How it showed:** With 60 clients for each node and a pause of 5 s, the hot key's median was 2 to 4 s in the fourth second after it.
+- **Causes:**
+  1. A read that its relays have not answered within half of the timeout goes to the members. So all 600 clients asked them just as they returned. The relays' own reads then took 2.4 s, which
+     exceeds their timeout of 2 s, so they kept failing and further reads went to the members.
+  2. The hint that names the relays expires after 10 s, so after a longer outage no client used them.
+- **Fix:** A read that has met a map with under two of the group's members up waits for relays that answer, until its deadline. A client that reads the key during such an outage keeps its hint.
+- **Result:** That second's p99 is 25 to 28 ms for the hot key, in four seeds. No client asked the members, against 4,070 requests before.
+- **Cost:** Such a read times out if its relays answer but cannot reach the group that has returned. Later reads still go to the members.
+- **Tests:** `HotGroupOutage.ClusterRecovers` and `ClientsKeepTheirRelays`, each also with its rule weakened.
 
-| Clients for each node | 6 s after the members resume |
-| --- | --- |
-| 20 | The latency is normal. |
-| 60 | The hot key's median is still 4 s. |
-| 110 | Goodput is a fifth of the load, and healthy nodes are marked down. |
+## Still open
 
-The cause was not traced, and no fix was tried. [An earlier run](../hot-objects.md) found that most messages were hedges and probes.
-`KnownOverloads.ClusterRecoversFromTheOutageOfAHotGroup` in `capacity_test` is the expected failure.
+- After a pause of 12 or 20 s, the hot key's p99 in that second is 0.3 to 4 s, against 2 to 8 s before for 12 s. In one trace, the members were then serving the waiting calls of other keys, with their hedges and probes.
+- With 110 clients for each node, the hosts are saturated even before the pause, and the cluster stays overloaded after it. `KnownIssueClusterRecoversWith110ClientsForEachNode` is the expected failure. No fix was tried.

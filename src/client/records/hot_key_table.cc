@@ -28,6 +28,11 @@ void HotKeyTable::merge_hints(const proto::Envelope& envelope, TimePoint now) {
   }
 }
 
+void HotKeyTable::renew_hint(uint64_t key_hash, TimePoint now) {
+  const auto found = std::ranges::find(entries_, key_hash, &Entry::key_hash);
+  if (found != entries_.end()) *found = {key_hash, 0, found->tier, now};
+}
+
 // A full table keeps the keys with the most relays.
 void HotKeyTable::store_entry(const Entry& entry) {
   const auto found = std::ranges::find(entries_, entry.key_hash, &Entry::key_hash);

@@ -19,6 +19,9 @@ class HotKeyTable {
   // `key_hash` is the checksum of the storage key.
   void publish_hint(uint64_t key_hash, RelayTier tier, TimePoint now);
   void merge_hints(const proto::Envelope& envelope, TimePoint now);
+  // For a client. The key's hint counts as new, and any other replaces it, because its primary may
+  // have forgotten the sequence.
+  void renew_hint(uint64_t key_hash, TimePoint now);
   // Replaces the hints of `envelope` with a few recent ones. Each key has its turn.
   void attach_hints(proto::Envelope& envelope, TimePoint now);
 

@@ -6,9 +6,11 @@
 #include <boost/container_hash/hash.hpp>
 #include <deque>
 
+#include "base/storage_key.h"
 #include "base/test_hooks.h"
 #include "client/records/read_messages.h"
 #include "client/records/shared_reads.h"
+#include "map/members.h"
 
 namespace picket {
 namespace {
@@ -48,6 +50,8 @@ class RelayedReads::Queue final : public Operation {
     return spec.key == spec_.key && get_requested_bytes(spec) == get_requested_bytes(spec_);
   }
 
+  [[nodiscard]] bool is_in_outage() const { return outage_end_ == TimePoint::max(); }
+
   void add_read(ReadSpec spec, const RelayRoute& route, TimePoint deadline, Callback<Record> done,
                 Backlog::Entry backlog_entry) {
     if (route.tier != route_.tier) relays_.clear();
@@ -81,9 +85,22 @@ class RelayedReads::Queue final : public Operation {
     }
   };
 
-  void start() override { owner_.queues_[id_] = this; }
+  void start() override {
+    owner_.queues_[id_] = this;
+    update_outage();
+  }
+
+  void update_outage() {
+    const ClusterMap& map = dispatcher_.get_map();
+    if (map.groups.empty()) return;
+    const auto up_count =
+        std::ranges::count_if(map.get_group(map.find_group(get_placement_hash(spec_.key))).members,
+                              [&](Member member) { return is_member_up(map, member); });
+    outage_end_ = up_count < 2 ? TimePoint::max() : std::min(outage_end_, dispatcher_.get_time());
+  }
 
   void on_map() override {
+    update_outage();
     relays_.clear();
     drop_attempts([this](NodeId node) { return !dispatcher_.get_map().get_node(node).up; });
   }
@@ -169,12 +186,17 @@ class RelayedReads::Queue final : public Operation {
   }
 
   // The members can take the readers of one tier for a while, but not those of more. So those
-  // readers keep waiting for relays that answer, even with failures.
+  // readers keep waiting for relays that answer, even with failures. So do the reads that have met
+  // an outage of the group: all clients would ask its members as they return, and starve the
+  // relays.
   void check_waiters(TimePoint now) {
-    const bool keeps_waiting = get_depth(route_.tier) > 1 && now < reply_time_ + kSilenceTimeout;
+    const bool do_relays_answer = now < reply_time_ + kSilenceTimeout;
     next_fallback_time_ = TimePoint::max();
     for (Waiter& waiter : std::exchange(waiters_, {})) {
       const bool awaits_body = is_fetching_ && waiter.is_among_first(fetched_count_);
+      const bool has_met_outage =
+          waiter.arrival_time < outage_end_ && !PICKET_WEAKENED("fall_back_in_outage");
+      const bool keeps_waiting = do_relays_answer && (get_depth(route_.tier) > 1 || has_met_outage);
       if (waiter.fallback_time <= now && (keeps_waiting || awaits_body)) {
         waiter.fallback_time = waiter.deadline;
       }
@@ -330,6 +352,8 @@ class RelayedReads::Queue final : public Operation {
   TimePoint send_time_ = TimePoint::min();   // Of the latest validation.
   TimePoint unsent_time_;                    // When the first of the unsent reads arrived.
   TimePoint reply_time_ = TimePoint::min();  // Of the latest reply.
+  // Until then, the map had under two members of the key's group up.
+  TimePoint outage_end_ = TimePoint::min();
   TimePoint timer_time_ = TimePoint::max();
   TimePoint next_fallback_time_ = TimePoint::max();  // At most that of any waiter.
 };
@@ -350,6 +374,10 @@ void RelayedReads::read(ReadSpec spec, uint64_t key_hash, const RelayRoute& rout
   if (found == queues_.end() || !found->second->can_share(spec)) {
     dispatcher_.release_request();
     return callbacks_.read_shared(std::move(spec), deadline, std::move(done));
+  }
+  // No primary can renew the hint now, and the relays are needed most when the group returns.
+  if (found->second->is_in_outage() && !PICKET_WEAKENED("hint_expires_in_outage")) {
+    dispatcher_.get_hot_keys().renew_hint(key_hash, dispatcher_.get_time());
   }
   found->second->add_read(std::move(spec), route, deadline, std::move(done),
                           std::move(backlog_entry));
