@@ -31,8 +31,7 @@ Capacity seeds 1 to 40 now recover in time without any refusal, so the weakened 
 
 ## Left open in 0.4.0
 
-[delay-and-queueing.md](../delay-and-queueing.md) has the design that replaced this one. It can still refuse calls in the first seconds of a delay:
-`KnownOverloads.DelayOnEveryLinkRefusesNoCall` is the expected failure, which showed with four of six seeds.
+[delay-and-queueing.md](../delay-and-queueing.md) has the design that replaced this one. It could still refuse calls in the first seconds of a delay, as [the last section](#two-later-causes-k76) describes.
 
 A load that needs far more than 32 requests in flight to a node is refused if an overload is detected before the shared window has
 grown, and the window then stays small. If 20 ms of delay begin 300 ms after a load of 4,500 reads a second, 30,842 of 45,000 fail.
@@ -55,3 +54,17 @@ queueing delay of reads. As the base of reads adapts to the link, that sum falls
 | Ignoring a base that none of the last 256 samples has updated | `Overload` passed, but the tester's case failed. |
 | Growth in an overload against a frozen reference latency | No gain with four clients. |
 | Also requiring 800 ms of growth after a surge | No refusal for one client at 20 ms, but thousands at 30 ms. It delays the refusals of real overloads. |
+
+## Two later causes (K76)
+
+A model traced the windows of one client whose load rises twentyfold as every link gains 60 ms. Four of 12 seeds had refusals.
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| A window closed twice within 40 ms, the second time with a smoothed delay of 26 ms. That shortened the time for which refusals wait, so it ended before the first probe. | That time only grows. | `DelayOnEveryLink.RefusesNoCall` |
+| The limit of 256 requests carries 4,200 reads a second over such a link. Beyond that, a fifth of the calls were refused for as long as the load lasted. | Probes may enlarge a window to 1,024. | `DelayOnEveryLink.LeavesRoomForAFastClient` |
+
+**The cost** is that a wrong probe can put more requests into a node's queue.
+
+**Still open:** the delay's onset can also cause a handover. Requests that wait for the new primary then look like a queue, the window is halved, and the calls that have
+waited meanwhile are refused. No fix was tried. `KnownOverloads.DelayOnEveryLinkRefusesNoCallDuringAHandover` is the expected failure.

@@ -37,8 +37,10 @@ double SharedWindow::get_share() const {
   return reply_stride_ == 0 ? 0 : kSharedRequestCount / reply_stride_;
 }
 
+// A window can close again with a smoothed delay that is still far below the link's.
 void SharedWindow::extend_probe(TimePoint now, Duration latency) {
-  probe_end_time_ = now + std::min(kRoundTripsPerProbe * latency, kMaxProbeDuration);
+  const TimePoint end_time = now + std::min(kRoundTripsPerProbe * latency, kMaxProbeDuration);
+  if (end_time > probe_end_time_ || PICKET_WEAKENED("shorten_probe")) probe_end_time_ = end_time;
 }
 
 void SharedWindow::on_reply(TimePoint now, const proto::ClientReply& reply, bool is_throttled,

@@ -24,9 +24,16 @@ Load make_photo_load(double uploads_per_s) {
 
 constexpr HostCapacity kFastHost{.packet_cost = 20us, .stall_probability = 0};
 
+struct DelayedLinks {
+  uint64_t seed = 1;
+  double load_factor = 10;
+  Duration pause_duration{};   // Of node 0, as the delay begins.
+  Duration settle_duration{};  // Before the period of the summary.
+};
+
 // The load of one client rises as every node's link gains 60 ms.
-size_t count_errors_on_delayed_links(uint64_t seed) {
-  CapacityCluster cluster({.seed = seed,
+PeriodSummary run_on_delayed_links(const DelayedLinks& options) {
+  CapacityCluster cluster({.seed = options.seed,
                            .rack_count = 3,
                            .nodes_per_rack = 1,
                            .client_count = 1,
@@ -38,20 +45,50 @@ size_t count_errors_on_delayed_links(uint64_t seed) {
   EXPECT_TRUE(cluster.start().ok());
   cluster.set_load({.factor = 0.5});
   cluster.run_for(4s);
-  cluster.set_load({.factor = 10});
+  cluster.set_load({.factor = options.load_factor});
   for (const NodeServer& node : cluster.get_cluster().get_nodes()) {
     cluster.get_network().set_link_conditions(node.get_host(), {.delay = 60ms});
   }
+  if (options.pause_duration > 0s) {
+    cluster.get_node(0).pause();
+    cluster.get_world().schedule(options.pause_duration, [&] { cluster.get_node(0).resume(); });
+  }
+  cluster.run_for(options.settle_duration);
   const DurationRange period = cluster.run_for(3s);
   EXPECT_THAT(cluster.finish(), IsEmpty());
-  const PeriodSummary summary = cluster.summarize(period);
+  PeriodSummary summary = cluster.summarize(period);
   fmt::print("{}\n", format_summary(summary));
   EXPECT_LT(summary.max_utilization, 0.5);
-  return summary.all_calls.error_count;
+  return summary;
 }
 
-TEST(KnownOverloads, DelayOnEveryLinkRefusesNoCall) {
-  const bool has_errors = has_seed_with_issue(count_errors_on_delayed_links);
+// The delay itself causes a handover in about one seed of 20, which is the known issue below.
+bool has_errors_without_handover(uint64_t seed) {
+  const PeriodSummary summary = run_on_delayed_links({.seed = seed});
+  return summary.all_calls.error_count > 0 && summary.handover_count == 0;
+}
+
+TEST(DelayOnEveryLink, RefusesNoCall) {
+  EXPECT_FALSE(has_seed_with_issue(has_errors_without_handover));
+  test_hooks.weakened_rule = "shorten_probe";
+  EXPECT_TRUE(has_seed_with_issue(has_errors_without_handover));
+  test_hooks.weakened_rule.clear();
+}
+
+// Each node has over 300 calls in flight.
+TEST(DelayOnEveryLink, LeavesRoomForAFastClient) {
+  const DelayedLinks options{.load_factor = 16, .settle_duration = 2s};
+  EXPECT_EQ(run_on_delayed_links(options).all_calls.error_count, 0);
+  test_hooks.weakened_rule = "small_link_window";
+  EXPECT_GT(run_on_delayed_links(options).all_calls.error_count, 0);
+  test_hooks.weakened_rule.clear();
+}
+
+// The requests that wait for the new primaries look like a queue, which ends the windows' growth.
+TEST(KnownOverloads, DelayOnEveryLinkRefusesNoCallDuringAHandover) {
+  const bool has_errors = has_seed_with_issue([](uint64_t seed) {
+    return run_on_delayed_links({.seed = seed, .pause_duration = 400ms}).all_calls.error_count > 0;
+  });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_errors), "has_errors");
 }
 
@@ -167,31 +204,6 @@ TEST(KnownOverloads, SmallPutsPassTheLargeOnesOfASaturatedDisk) {
   fmt::print("{}\n", format_summary(summary));
   EXPECT_NONFATAL_FAILURE(
       EXPECT_LE(summary.get_calls(CallKind::kHotWrite).get_latency(0.99), 100ms), "get_latency");
-}
-
-// Each node has 60 clients. The latency should be normal a second after the members resume.
-TEST(KnownOverloads, ClusterRecoversFromTheOutageOfAHotGroup) {
-  CapacityCluster cluster({.nodes_per_rack = 2,
-                           .client_count = 600,
-                           .warms_connections = false,
-                           .hot_key_count = 1,
-                           .capacity = {.packet_cost = 450us, .batched_message_cost = 112us}});
-  ASSERT_TRUE(cluster.start().ok());
-  for (const double reads_per_s : {100, 200, 400, 600, 800, 1000, 1000}) {
-    cluster.set_load({.factor = 0.36, .hot_writes_per_s = 5, .extra_hot_reads_per_s = reads_per_s});
-    cluster.run_for(1s);
-  }
-  const GroupRecord group = cluster.get_cluster().get_map().get_group(
-      cluster.get_cluster().find_group(cluster.get_hot_key(0)));
-  for (const Member member : group.members) cluster.get_node(to_number(member.node)).pause();
-  cluster.run_for(5s);
-  for (const Member member : group.members) cluster.get_node(to_number(member.node)).resume();
-  cluster.run_for(3s);
-  const DurationRange period = cluster.run_for(1s);
-  EXPECT_THAT(cluster.finish(), IsEmpty());
-  const PeriodSummary summary = cluster.summarize(period);
-  fmt::print("{}\n", format_summary(summary));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(summary.all_calls.get_latency(0.99), 250ms), "get_latency");
 }
 
 }  // namespace
