@@ -29,8 +29,8 @@ Commands, boots and reports went only to the leader, so each caller depended on 
 - A refusal on a link that the node does not use is ignored. The follower in use reports its own refusals instead, so a crash is still found
   at once.
 - Only an answer to a ping shows that a link works. The leader's other notices arrive over a link that fails in one direction.
-- A caller keeps its follower for 10 s after the leader answers again. A link that loses large packets passes pings after each new connection.
-  No test has such a link.
+- A caller keeps its follower for 10 s after the leader answers again. A link that loses large packets passes small pings after each new connection,
+  so [those pings are padded](bugs/leader-link-loses-large-packets.md).
 - A follower offers to forward only if the leader's build has feature version 5. Callers of 0.4.0 ignore the offer.
 
 Both handovers are deleted, with Raft's transfer to a chosen monitor. The followers still report how many nodes ping them, because a forced

@@ -128,9 +128,3 @@ the acknowledgements of committed entries, halved the `peering` case from 8.4 to
 The features are checked in pairs, because all of them together do not fit.
 Disk faults with a complete membership change (3 intervals) were stopped after 81 million
 hash-compacted states, with no violation so far; the checked case ends at the joint interval.
-
-## Open: a power loss right after a removal
-
-Seed 9060 cut all power 0.6 ms after a removal was confirmed. No monitor had written its commit index, so the election still needed the
-removed monitor. Confirming only after the leader has written it would not suffice, because a follower with a longer log may have to win.
-The expected failure is `Trust.KnownIssuePowerLossRightAfterARemovalWaitsForTheRemovedMonitor`.

@@ -41,7 +41,8 @@ proto::MonitorMessage MapPublisher::make_notice() const {
   return message;
 }
 
-void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& ping) {
+void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& ping,
+                           std::span<const Buffer> padding) {
   if (sender.role == Role::kNode && !ping.address().empty() &&
       ping.address().size() <= kMaxAddressBytes) {
     runtime_.set_address(sender, ping.address());
@@ -72,7 +73,9 @@ void MapPublisher::on_ping(const Endpoint& sender, const proto::MonitorPing& pin
     entry.set_id(monitor.id);
     entry.set_address(monitor.address);
   }
-  send_monitor_message(runtime_, sender, std::move(message));
+  proto::Envelope envelope;
+  *envelope.mutable_monitor() = std::move(message);
+  runtime_.send(sender, Lane::kControl, envelope, padding);
 }
 
 void MapPublisher::on_connection_lost(const Endpoint& peer) {
@@ -147,10 +150,23 @@ void MapPublisher::record_ping_time(const Endpoint& sender) {
   }
 }
 
+void MapPublisher::record_stop_notice(const Endpoint& node) {
+  if (node.id < kMaxNodeCount) node_stop_times_[node.id] = runtime_.get_time();
+}
+
 uint32_t MapPublisher::count_connected_nodes() const {
   const TimePoint now = runtime_.get_time();
   return std::ranges::count_if(node_ping_times_, [now](const auto& entry) {
     return now - entry.second < kNodePingLifetime;
+  });
+}
+
+// A stopping node repeats its notice until it exits.
+bool MapPublisher::has_running_node() const {
+  return std::ranges::any_of(node_ping_times_, [this](const auto& entry) {
+    const auto stop = node_stop_times_.find(entry.first);
+    return runtime_.get_time() - entry.second < kNodePingLifetime &&
+           (stop == node_stop_times_.end() || entry.second - stop->second > 1s);
   });
 }
 

@@ -23,8 +23,11 @@ class MapPublisher {
                const RaftSettings& settings)
       : id_(id), runtime_(runtime), maps_(maps), log_(log), settings_(settings) {}
 
-  void on_ping(const Endpoint& sender, const proto::MonitorPing& ping);
+  // The answer returns `padding`, with which the sender tests the link.
+  void on_ping(const Endpoint& sender, const proto::MonitorPing& ping,
+               std::span<const Buffer> padding);
   void record_ping_time(const Endpoint& sender);
+  void record_stop_notice(const Endpoint& node);
   void record_raft_message(uint32_t monitor);
   void on_connection_lost(const Endpoint& peer);
 
@@ -39,6 +42,8 @@ class MapPublisher {
   [[nodiscard]] size_t get_reader_count() const { return readers_.size(); }
   // Counts the nodes that have pinged recently, directly or through a follower.
   [[nodiscard]] uint32_t count_connected_nodes() const;
+  // Whether one of those has not announced its stop.
+  [[nodiscard]] bool has_running_node() const;
   // Returns the leader, if it is another monitor and accepts forwarded messages.
   [[nodiscard]] std::optional<uint32_t> find_forwarding_target() const;
 
@@ -63,6 +68,7 @@ class MapPublisher {
   const RaftSettings& settings_;
   std::map<Endpoint, Reader> readers_;
   std::map<uint64_t, TimePoint> node_ping_times_;
+  std::map<uint64_t, TimePoint> node_stop_times_;     // Of each node's latest stop notice.
   std::map<uint32_t, TimePoint> raft_message_times_;  // Of the latest from each other monitor.
   TimePoint last_raft_message_time_;
 };

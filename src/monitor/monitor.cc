@@ -50,6 +50,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   }
 
   void shut_down() override {
+    log_->announce_stop();
     earliest_stop_time_ = runtime_.get_time() + kStopNoticeLifetime;
     stop_after_nodes(runtime_.get_time() + kMaxStopDelay);
   }
@@ -254,7 +255,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
       if (sender.role == Role::kNode && sender.id < kMaxNodeCount) {
         on_node_ping(NodeId{static_cast<uint32_t>(sender.id)}, message.ping());
       }
-      publisher_->on_ping(sender, message.ping());
+      publisher_->on_ping(sender, message.ping(), bodies);
       if (!message.ping().forwards_report()) return;
     } else {
       forwarder_.clear_node_route(sender);
@@ -299,6 +300,7 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   void on_request(const Endpoint& sender, const proto::MonitorMessage& message,
                   std::span<const Buffer> bodies) {
     if (message.has_stop_notice() && sender.role == Role::kNode) {
+      publisher_->record_stop_notice(sender);
       earliest_stop_time_ = runtime_.get_time() + kStopNoticeLifetime;
     } else if (message.command_request().request().has_declare_monitors_lost() &&
                (log_->is_cluster_confirmed() || log_->is_unconfirmed_sole_monitor())) {
@@ -430,10 +432,17 @@ class MonitorImpl final : public Monitor, public ReplicatedStateMachine {
   void stop_after_handover(TimePoint deadline) {
     const std::optional<uint32_t> leader = log_->get_leader();
     if ((leader && leader != options_.id) || runtime_.get_time() >= deadline) {
-      runtime_.stop("");
+      // After a stop of the whole cluster, any majority should be able to start with its markers.
+      if (!publisher_->has_running_node()) return runtime_.stop("");
+      stop_after_token(runtime_.get_time() + kMaxStopDelay);
     } else {
       runtime_.start_timer(kHandoverPollInterval, [=, this] { stop_after_handover(deadline); });
     }
+  }
+
+  void stop_after_token(TimePoint deadline) {
+    if (log_->store_stop_token() || runtime_.get_time() >= deadline) return runtime_.stop("");
+    runtime_.start_timer(kHandoverPollInterval, [=, this] { stop_after_token(deadline); });
   }
 
   Runtime& runtime_;

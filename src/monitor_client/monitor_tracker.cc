@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/test_hooks.h"
 #include "monitor_client/server_report.h"
 #include "proto/envelope.pb.h"
 
@@ -17,8 +18,10 @@ constexpr Duration kIdlePingInterval = 5s;
 constexpr Duration kMinSearchInterval = 50ms;
 constexpr Duration kMaxSearchInterval = 500ms;
 constexpr Duration kPingTimeout = 900ms;
-// A link that loses large packets answers pings again after each new connection.
 constexpr Duration kForwardingHoldTime = 10s;
+// A link that loses large packets passes small pings again after each new connection. So while a
+// follower forwards, the leader's pings and their answers exceed a jumbo frame.
+constexpr size_t kPingPaddingBytes = 10'000;
 // Terms restart when the monitors are rebuilt, so a high term must not be believed forever.
 constexpr Duration kNoticeLifetime = 7s;
 
@@ -204,7 +207,11 @@ void MonitorTracker::send_due_pings() {
         *ping.mutable_server() = *std::move(report);
         ping.set_wall_time_s(get_wall_time_s());
       }
-      runtime_.send(make_monitor_endpoint(id), Lane::kControl, envelope, {});
+      std::vector<Buffer> padding;
+      if (forwarder_ && id == leader_ && !PICKET_WEAKENED("small_pings_while_forwarding")) {
+        padding.push_back(Buffer::from_string(std::string(kPingPaddingBytes, '\0')));
+      }
+      runtime_.send(make_monitor_endpoint(id), Lane::kControl, envelope, padding);
       // A revocation can wait for the epoch in a gateway's report.
       const bool is_gateway = ping.server().kind() == proto::ServerReport::KIND_GATEWAY;
       const bool is_urgent = id == map_source_ || id == forwarder_ || is_gateway ||

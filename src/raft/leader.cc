@@ -201,7 +201,7 @@ void RaftCore::on_leader_tick() {
   }
   update_followers();
   schedule_heartbeats();
-  if (!is_leading() || log_.get_configuration_index() > commit_index_) {
+  if (!is_leading() || log_.get_configuration_index() > commit_index_ || is_removal_unrecorded()) {
     return;
   }
   if (!is_voter(configuration, identity_.id)) {
@@ -258,9 +258,10 @@ void RaftCore::on_progress(uint32_t sender, const proto::RaftMessage& message) {
   }
   if (message.trust() == proto::RAFT_TRUST_VERIFIED) {
     follower.is_verified = true;
-  } else if (follower.verification_index == 0) {
+  } else if (follower.verification_index == 0 && !should_await_stop_token(message)) {
     follower.verification_index = is_elector(sender) ? leading_.first_index : append_entry({});
     verifications_.raise_position(sender, term_, follower.verification_index);
+    void_stop_tokens(sender);
   }
   follower.heard_time = now_;
   follower.durable_index = std::max(follower.durable_index, progress.durable_index());
@@ -280,12 +281,25 @@ void RaftCore::on_progress(uint32_t sender, const proto::RaftMessage& message) {
   }
 }
 
+// A verification would void the follower's token, and cannot commit without a quorum.
+bool RaftCore::should_await_stop_token(const proto::RaftMessage& message) const {
+  return message.stop_token_value() != 0 &&
+         compute_quorum_value([&](uint32_t id) { return is_heard(id); }) == 0;
+}
+
 void RaftCore::advance_commit_index() {
   const uint64_t index = get_quorum_value(log_.get_durable_index(), &Follower::durable_index);
   // A quorum for an entry of an earlier term does not commit it (figure 8 of the Raft paper).
   if (index > commit_index_ &&
       (index >= leading_.first_index || PICKET_WEAKENED("raft_commit_earlier_term_by_counting"))) {
+    const bool commits_removal =
+        commit_index_ < log_.get_configuration_index() &&
+        log_.get_members_since(commit_index_).size() > log_.get_members_since(index).size();
     set_commit_index(index);
+    // Each disk that gets this entry gets the commit index with it, and so does every winner's.
+    if (commits_removal) {
+      leading_.removal_record_index = append_entry({});
+    }
     schedule_heartbeats();
   }
   if (std::min(commit_index_, log_.get_durable_index()) >= leading_.first_index) {

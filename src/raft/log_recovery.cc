@@ -42,6 +42,11 @@ bool apply_record(const proto::RaftRecord& record, RecoveredLog& recovered) {
   state.trust = record.trust();
   state.commit_index = record.commit_index();
   state.verifications.merge_positions(record.verifications(), record.term());
+  state.stop_token = record.has_stop_token() ? std::optional(record.stop_token()) : std::nullopt;
+  state.held_tokens.clear();
+  for (const proto::RaftStopToken& token : record.held_tokens()) {
+    state.held_tokens[token.monitor()] = token;
+  }
   state.log.truncate_after(previous_index);
   for (const proto::RaftEntry& entry : record.entries()) {
     state.log.append(entry);

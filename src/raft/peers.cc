@@ -75,6 +75,7 @@ bool RaftCore::merge_verifications(uint32_t sender, const proto::RaftMessage& me
   }
   for (const uint32_t id :
        verifications_.merge_positions(message.verifications(), message.term())) {
+    void_stop_tokens(id);
     if (id == identity_.id && is_verified()) {
       log(LogLevel::kWarning, "monitor {} has run on another data directory since it was verified",
           id);
@@ -106,6 +107,7 @@ void RaftCore::record_unverified_votes(uint64_t term, uint64_t index) {
   for (const auto& [id, vote] : votes_) {
     if (vote.trust != proto::RAFT_TRUST_VERIFIED) {
       verifications_.raise_position(id, term, index);
+      void_stop_tokens(id);
     }
   }
 }

@@ -27,9 +27,21 @@ RaftCore::RaftCore(const RaftSettings& settings, Identity identity, DurableState
       absence_tracker_(identity_.id),
       // A pre-vote cannot disturb a working leader, so the first one need not wait.
       election_deadline_(now + draw_duration(settings.heartbeat_interval)),
-      presence_deadline_(now) {}
+      presence_deadline_(now) {
+  if (trust_ == proto::RAFT_TRUST_UNVERIFIED) {
+    stop_token_ = std::move(state.stop_token);
+  }
+  // An old disk may show a token as unused.
+  if (is_verified() || PICKET_WEAKENED("raft_hold_stop_tokens_of_old_disk")) {
+    held_tokens_ = std::move(state.held_tokens);
+  }
+}
 
 void RaftCore::on_timer() {
+  if (stop_phase_ == StopPhase::kStopped) {
+    election_deadline_ = presence_deadline_ = now_ + get_contact_timeout();
+    return;
+  }
   if (now_ >= presence_deadline_) {
     send_presence();
   }
@@ -52,15 +64,19 @@ TimePoint RaftCore::get_timer_deadline() const {
 }
 
 void RaftCore::on_message(uint32_t sender, const proto::RaftMessage& message) {
-  if (!admit_message(sender, message) || !merge_verifications(sender, message)) {
+  if (stop_phase_ == StopPhase::kStopped || !admit_message(sender, message) ||
+      !merge_verifications(sender, message)) {
     return;
   }
+  answer_token_message(sender, message);
   review_suspicion(sender, message.boot());
   if (message.term() > term_) {
     enter_term(message.term());
   }
   if (message.has_presence()) {
     absence_tracker_.on_presence(sender, message.presence());
+  } else if (message.has_held_token()) {
+    on_held_token(sender, message.held_token());
   } else if (message.term() < term_) {
     if (message.has_append() || message.has_vote_request()) {
       add_message(sender);  // Tells the sender the current term.
@@ -100,6 +116,9 @@ proto::RaftMessage& RaftCore::add_message(uint32_t receiver) {
   message.set_is_disk_stalled(is_disk_stalled());
   message.set_address(identity_.address);
   verifications_.encode_positions(*message.mutable_verifications());
+  if (stop_token_) {
+    message.set_stop_token_value(stop_token_->value());
+  }
   if (max_state_bytes_) {
     message.set_max_state_bytes(*max_state_bytes_);
   }
@@ -131,6 +150,7 @@ void RaftCore::mark_verified() {
   }
   log(LogLevel::kInfo, "monitor {} is verified in term {}", identity_.id, term_);
   trust_ = proto::RAFT_TRUST_VERIFIED;
+  stop_token_.reset();
   has_voted_ = true;  // An earlier boot may have voted in this term.
   is_state_unwritten_ = true;
 }
@@ -164,6 +184,12 @@ proto::RaftRecord RaftCore::begin_write(bool is_checkpoint) {
   record.set_trust(is_verified() ? proto::RAFT_TRUST_UNVERIFIED : trust_);
   record.set_commit_index(commit_index_);
   verifications_.encode_positions(*record.mutable_verifications());
+  if (stop_token_) {
+    *record.mutable_stop_token() = *stop_token_;
+  }
+  for (const auto& [id, token] : held_tokens_) {
+    *record.add_held_tokens() = token;
+  }
   log_.begin_write(is_checkpoint, record);
   is_checkpoint_due_ = false;
   is_state_unwritten_ = false;

@@ -10,7 +10,8 @@
 // that elected it count too. After a unanimous election a majority of them commits. After one by a
 // majority plus one, it takes as many: the bad disk may have voted for an absent candidate.
 //
-// The methods are defined in raft_core.cc, peers.cc, election.cc, follower.cc and leader.cc.
+// The methods are defined in raft_core.cc, peers.cc, election.cc, follower.cc, leader.cc and
+// stop_tokens.cc.
 #pragma once
 
 #include <cstdint>
@@ -39,6 +40,8 @@ struct DurableState {
   uint64_t commit_index = 0;
   EntryLog log;
   VerificationTable verifications;
+  std::optional<proto::RaftStopToken> stop_token;
+  std::map<uint32_t, proto::RaftStopToken> held_tokens;
 };
 
 struct OutgoingMessage {
@@ -69,6 +72,8 @@ class RaftCore {
   void set_max_state_bytes(std::optional<uint64_t> bytes) { max_state_bytes_ = bytes; }
   Status declare_lost(const MonitorIds& ids);
   void set_sole_wait_reason(std::string reason) { sole_wait_reason_ = std::move(reason); }
+  void announce_stop() { stop_phase_ = std::max(stop_phase_, StopPhase::kAnnounced); }
+  bool store_stop_token();
 
   // These require is_leading().
   void propose(std::string_view command);
@@ -91,6 +96,10 @@ class RaftCore {
 
   // True for a leader that has committed an entry of its term and is not handing over.
   [[nodiscard]] bool is_leading() const;
+  // Whether a reboot of all monitors would still wait for one that this leader has removed.
+  [[nodiscard]] bool is_removal_unrecorded() const {
+    return commit_index_ < leading_.removal_record_index;
+  }
   [[nodiscard]] uint64_t get_confirmed_sequence() const;
   [[nodiscard]] std::optional<uint32_t> get_leader() const { return leader_; }
   [[nodiscard]] uint64_t get_term() const { return term_; }
@@ -109,6 +118,7 @@ class RaftCore {
   static constexpr Duration kDiskProbeInterval = std::chrono::seconds(5);
 
   enum class State : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+  enum class StopPhase : uint8_t { kRunning, kAnnounced, kRequestingToken, kStopped };
 
   // What the last message of another monitor showed, whether or not it was accepted.
   struct Peer {
@@ -163,6 +173,7 @@ class RaftCore {
     BallotResult ballot_result = BallotResult::kMajority;
     Votes votes;  // Empty after an election by a verified majority.
     uint64_t first_index = 0;
+    uint64_t removal_record_index = 0;  // The first entry after the commit of a removal.
     TimePoint start_time;
     std::optional<TimePoint> transfer_deadline;
   };
@@ -225,6 +236,7 @@ class RaftCore {
   void update_followers();
   void on_leader_tick();
   void on_progress(uint32_t sender, const proto::RaftMessage& message);
+  [[nodiscard]] bool should_await_stop_token(const proto::RaftMessage& message) const;
   void advance_commit_index();
   void promote_learner();
   void finish_transfer();
@@ -243,6 +255,12 @@ class RaftCore {
       const std::function<uint64_t(uint32_t id)>& get_value) const;
   [[nodiscard]] uint64_t get_quorum_value(uint64_t own_value, uint64_t Follower::* field) const;
 
+  // stop_tokens.cc
+  [[nodiscard]] std::optional<uint32_t> choose_token_holder() const;
+  void answer_token_message(uint32_t sender, const proto::RaftMessage& message);
+  void on_held_token(uint32_t sender, const proto::RaftStopToken& token);
+  void void_stop_tokens(uint32_t id);
+
   const RaftSettings& settings_;
   const Identity identity_;
   const MonitorIds bootstrap_ids_;  // The voters of a new cluster; empty unless one may be created.
@@ -257,6 +275,10 @@ class RaftCore {
   uint64_t commit_index_;
   EntryLog log_;
   VerificationTable verifications_;
+  std::optional<proto::RaftStopToken> stop_token_;
+  std::map<uint32_t, proto::RaftStopToken> held_tokens_;  // By the monitor that stopped.
+  StopPhase stop_phase_ = StopPhase::kRunning;
+  TimePoint token_request_deadline_;
 
   // Each boot rewrites what it recovered, which may not have been synced.
   bool is_checkpoint_due_ = true;

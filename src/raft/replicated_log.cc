@@ -139,6 +139,13 @@ class RaftLog final : public ReplicatedLog {
     }
   }
 
+  void announce_stop() override { core_.announce_stop(); }
+  bool store_stop_token() override {
+    core_.set_time(runtime_.get_time());
+    defer_output();
+    return core_.store_stop_token();
+  }
+
   void on_message(const Endpoint& sender, const proto::RaftMessage& message,
                   std::span<const Buffer> /*bodies*/) override {
     if (is_monitor(sender)) {
@@ -267,7 +274,7 @@ class RaftLog final : public ReplicatedLog {
     while (!changes_.empty()) {
       const bool is_committed = changes_.front().term == core_.get_term() &&
                                 changes_.front().index <= core_.get_commit_index();
-      if (!is_committed && core_.is_leading()) {
+      if ((!is_committed || core_.is_removal_unrecorded()) && core_.is_leading()) {
         return;
       }
       const Change change = std::move(changes_.front());

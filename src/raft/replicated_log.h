@@ -124,6 +124,11 @@ class ReplicatedLog {
                               std::function<void(Status)> done) = 0;
   // Hands leadership to an up-to-date follower, if this monitor leads.
   virtual void transfer_leadership() = 0;
+  // This monitor will exit soon, so it becomes the holder of no stop token.
+  virtual void announce_stop() = 0;
+  // S16: if the quorum needs this monitor, lets its next start be verified although the host
+  // reboots. Call it repeatedly until it returns true, and then exit.
+  virtual bool store_stop_token() = 0;
 
   virtual void on_message(const Endpoint& sender, const proto::RaftMessage& message,
                           std::span<const Buffer> bodies) = 0;

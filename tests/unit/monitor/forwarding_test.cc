@@ -50,6 +50,38 @@ class LeaderLinkTest : public CommandTest {
     return reply_count;
   }
 
+  // The link between the leader and a client loses the large packets that one of them sends. Each
+  // blocks its connection until a new one replaces it. Returns the commands that are delayed.
+  size_t count_delayed_commands(bool loses_replies) {
+    constexpr size_t kMaxPacketBytes = 1500;
+    const Endpoint leader = make_monitor_endpoint(*find_leader());
+    Duration block_end_time{};
+    world.get_network().set_filter([&](const sim::MessageView& message) {
+      if ((message.sender != leader || message.receiver.role != Role::kClient) &&
+          (message.receiver != leader || message.sender.role != Role::kClient)) {
+        return sim::Verdict::kDeliver;
+      }
+      // The commands and their replies count as large.
+      const proto::MonitorMessage& content = message.envelope.monitor();
+      const bool is_large = content.has_command_request() || content.has_command_reply() ||
+                            (!message.bodies.empty() && message.bodies[0].size() > kMaxPacketBytes);
+      if (is_large && (message.sender == leader) == loses_replies &&
+          world.get_time() >= block_end_time) {
+        block_end_time = world.get_time() + 3s;
+      }
+      return world.get_time() < block_end_time ? sim::Verdict::kDrop : sim::Verdict::kDeliver;
+    });
+    size_t delayed_count = 0;
+    for (int index = 0; index < 120; ++index) {
+      const Duration start_time = world.get_time();
+      std::ignore = get_status();
+      delayed_count += world.get_time() - start_time > 500ms ? 1 : 0;
+      world.run_for(1s);
+    }
+    world.get_network().set_filter({});
+    return delayed_count;
+  }
+
   size_t count_forwarded_requests(Duration duration) {
     size_t count = 0;
     world.get_network().set_observer([&](const sim::MessageView& message) {
@@ -175,6 +207,18 @@ TEST_F(LeaderLinkTest, NodeReturnsToARestoredLink) {
   world.get_network().heal();
   world.run_for(12s);
   EXPECT_EQ(count_forwarded_requests(5s), 0);
+}
+
+TEST_F(LeaderLinkTest, CallerKeepsItsFollowerWhileTheLinkLosesLargePackets) {
+  for (const bool loses_replies : {false, true}) {
+    EXPECT_EQ(count_delayed_commands(loses_replies), 1) << loses_replies;
+    world.run_for(30s);
+  }
+}
+
+TEST_F(LeaderLinkTest, DetectsSmallPingsOnALinkThatLosesLargePackets) {
+  test_hooks.weakened_rule = "small_pings_while_forwarding";
+  EXPECT_GT(count_delayed_commands(false), 1);
 }
 
 }  // namespace

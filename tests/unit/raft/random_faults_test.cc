@@ -14,8 +14,9 @@ namespace {
 
 class RandomRun {
  public:
-  explicit RandomRun(uint64_t seed)
-      : founder_count_(seed % 3 == 0 ? 5 : 3),
+  explicit RandomRun(uint64_t seed, bool stops_in_order = false)
+      : stops_in_order_(stops_in_order),
+        founder_count_(seed % 3 == 0 ? 5 : 3),
         changes_membership_(seed % 2 == 0),
         rolls_back_disks_(seed % 5 != 0),
         cluster_(founder_count_, seed),
@@ -45,7 +46,9 @@ class RandomRun {
         return cluster_.is_running(id) && cluster_.get_log(id).is_verified();
       });
       const uint32_t id = random_.draw_bool(0.3) ? cluster_.find_leader().value_or(0) : draw_id();
-      if (random_.draw_bool(0.2)) {
+      if (stops_in_order_ && random_.draw_bool(0.15)) {
+        stop_in_order(id);
+      } else if (random_.draw_bool(0.2)) {
         inject_fault(id);
       } else if (random_.draw_bool(0.1)) {
         cluster_.get_network().heal();
@@ -103,6 +106,14 @@ class RandomRun {
         log.transfer_leadership();
       }
     }
+  }
+
+  // The image of the stopped disk replaces the older ones, so that it is often restored.
+  void stop_in_order(uint32_t id) {
+    if (!cluster_.is_running(id) || cluster_.get_host(id).get_process()->is_paused()) return;
+    cluster_.stop_in_order(id, random_.draw_choice<Duration>({40ms, 2s, 2s}));
+    if (random_.draw_bool(0.5)) images_[id] = {cluster_.get_disk(id).get_image()};
+    if (random_.draw_bool(0.5)) cluster_.get_host(id).cut_power();
   }
 
   void inject_fault(uint32_t id) {
@@ -182,6 +193,7 @@ class RandomRun {
            cluster_.commit(cluster_.wait_for_leader(), "last") && cluster_.wait_until_converged();
   }
 
+  const bool stops_in_order_;
   const uint32_t founder_count_;
   const bool changes_membership_;
   const bool rolls_back_disks_;
@@ -192,9 +204,21 @@ class RandomRun {
   std::map<uint32_t, std::vector<sim::DiskImage>> images_;
 };
 
-TEST(RandomFaults, PreserveSafetyAndConverge) {
+uint64_t get_seed_count() {
   const char* setting = std::getenv("PICKET_RAFT_SEED_COUNT");
-  const uint64_t seed_count = setting == nullptr ? 300 : std::stoull(setting);
+  return setting == nullptr ? 300 : std::stoull(setting);
+}
+
+TEST(RandomFaults, PreserveSafetyAndConvergeWithOrderlyStops) {
+  test_hooks.coverage_counts.clear();
+  for (uint64_t seed = 0; seed < get_seed_count(); ++seed) {
+    EXPECT_EQ(RandomRun(seed, /*stops_in_order=*/true).run(), "") << "seed " << seed;
+  }
+  EXPECT_GT(test_hooks.coverage_counts["raft_verified_by_stop_token"], 0);
+}
+
+TEST(RandomFaults, PreserveSafetyAndConverge) {
+  const uint64_t seed_count = get_seed_count();
   test_hooks.coverage_counts.clear();
   size_t committed_count = 0;
   for (uint64_t seed = 0; seed < seed_count; ++seed) {

@@ -1,5 +1,6 @@
 // Elections, replication, snapshots and membership with intact disks. Times are simulated.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <iostream>
 
@@ -54,6 +55,34 @@ TEST(Replication, KeepsLeaderThroughShortPausesAndReturningFollower) {
   cluster.world.run_for(2s);
   EXPECT_TRUE(cluster.get_log(0).is_leader());
   EXPECT_EQ(cluster.get_log(0).get_term(), term);
+}
+
+// Monitor 0 leads, pauses for 40 s and resumes. Its successor then stalls for `stall`. Returns
+// whether the successor keeps its term.
+bool keeps_successor_after_resume(Duration stall) {
+  TestCluster cluster(3);
+  cluster.start_all();
+  cluster.get_host(0).get_process()->pause();
+  cluster.world.run_for(40s);
+  const uint32_t successor = cluster.wait_for_leader();
+  const uint64_t term = cluster.get_log(successor).get_term();
+  cluster.get_host(0).get_process()->resume();
+  cluster.get_host(successor).get_process()->pause();
+  cluster.world.run_for(stall);
+  cluster.get_host(successor).get_process()->resume();
+  cluster.world.run_for(3s);
+  return cluster.get_log(successor).get_term() == term;
+}
+
+TEST(Replication, LeaderThatResumesCausesNoElection) {
+  EXPECT_TRUE(keeps_successor_after_resume(0ms));
+  EXPECT_TRUE(keeps_successor_after_resume(100ms));
+}
+
+// Until the stall ends, the others cannot tell it from a failure.
+TEST(Replication, KnownIssueLeaderKeepsItsTermThroughAStallAboveTheElectionTimeout) {
+  const bool keeps_term = keeps_successor_after_resume(400ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(keeps_term), "keeps_term");
 }
 
 // Pauses each monitor for `stall`, about twice a second. Returns the number of elections.

@@ -136,6 +136,16 @@ void TestCluster::reboot(uint32_t id) {
   start(id);
 }
 
+void TestCluster::stop_in_order(uint32_t id, Duration timeout) {
+  get_log(id).require_feature_version(kFeatureVersion);
+  get_log(id).announce_stop();
+  const Duration deadline = world.get_time() + timeout;
+  while (is_running(id) && world.get_time() < deadline && !get_log(id).store_stop_token()) {
+    world.run_for(20ms);
+  }
+  kill(id);
+}
+
 void TestCluster::partition(const std::vector<uint32_t>& ids) {
   std::vector<sim::Host*> inside;
   std::vector<sim::Host*> outside;

@@ -68,6 +68,8 @@ class TestCluster {
   void start_all();
   void kill(uint32_t id) { get_host(id).kill_process(); }
   void reboot(uint32_t id);
+  // Stops the process as a monitor does at SIGTERM, but kills it after `timeout`.
+  void stop_in_order(uint32_t id, Duration timeout = 5s);
   // Drops every message between `ids` and the other monitors.
   void partition(const std::vector<uint32_t>& ids);
 

@@ -1,6 +1,5 @@
 // S16: empty, old and damaged disks.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "proto/envelope.pb.h"
 #include "test_cluster.h"
@@ -193,20 +192,20 @@ TEST(Trust, RemovedMonitorWithNewestLogDoesNotBlockElection) {
   EXPECT_THAT(cluster.committed_commands, ElementsAre("a"));
 }
 
-// The power fails before any monitor has written that the removal is committed.
-TEST(Trust, KnownIssuePowerLossRightAfterARemovalWaitsForTheRemovedMonitor) {
-  TestCluster cluster(3);
-  cluster.start_all();
-  cluster.kill(1);
-  ASSERT_TRUE(cluster.change_monitor(1, "").ok());
-  cluster.reboot(0);
-  cluster.reboot(2);
-  cluster.world.run_for(10s);
-  const bool has_leader = cluster.find_leader().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
-  cluster.start(1);
-  cluster.world.run_for(5s);
-  EXPECT_TRUE(cluster.find_leader().has_value());
+TEST(Trust, PowerLossRightAfterARemovalDoesNotWaitForTheRemovedMonitor) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestCluster cluster(3, seed);
+    cluster.start_all();
+    // Monitor 0 leads, and removes itself in every second seed.
+    const uint32_t removed_id = seed % 2;
+    if (removed_id != 0) cluster.kill(removed_id);
+    ASSERT_TRUE(cluster.change_monitor(removed_id, "").ok());
+    for (uint32_t id = 0; id < 3; ++id) {
+      id == removed_id ? cluster.kill(id) : cluster.reboot(id);
+    }
+    cluster.world.run_for(10s);
+    EXPECT_TRUE(cluster.find_leader().has_value()) << "seed " << seed;
+  }
 }
 
 TEST(Trust, RebootedMonitorsReachAddedMonitorWhoseRemovalIsUncommitted) {
