@@ -1,15 +1,18 @@
-# A group whose primary changes every few seconds does not replicate its pending keys
+# A group whose primary changed every few seconds did not replicate its pending keys
 
-Open. `ReplicationFeed.EarlierRowIsDeliveredWhileThePrimaryKeepsChanging` is its expected failure.
+- **Id:** K63
+- **Found by:** Earlier work on the feed, by a model. Three random seeds [demoted a node without end](endless-demotions.md).
+- **Cause:** A new primary could not know which rows its predecessor had leased, so it waited one `feed_lease_ms` before it offered a key with an earlier row (F8).
+  Each further change started that wait again.
+- **Fix:** A primary commits a no-op before it leases its first inherited row, and its activation entry says that it will. Each replica remembers when it appended the
+  activation entries since the last such no-op. A row's wait counts from the first of those that follows it.
+  That history is only in memory. A restart, a snapshot, a truncation, a split or a loss discards it, which means the full wait as before.
+- **Tests:** `ReplicationFeed.EarlierRowIsDeliveredWhileThePrimaryKeepsChanging`, which was the expected failure, and `KeyThatChangesInEveryIntervalIsDeliveredRepeatedly`.
+  The three `SecondNewPrimary` scenarios each fail under one weakened rule.
+- **Cost:** One more entry for each interval that inherits rows of a replication, and up to two ticks before their first lease. It needs feature version 6.
+- **Limit:** Held rows are still trimmed only after 35 minutes in one interval, so each round of deliveries repeats them.
 
-A new primary cannot know which rows its predecessor has leased, so it waits one `feed_lease_ms` before it offers a key with an earlier row (F8).
-Each further change starts that wait again. Nothing is lost, the lag shows the delay, and other keys and webhooks do not wait.
+## Considered on paper
 
-Considered on paper:
-
-- Count the wait from the first of several activations. The primaries in between may have begun to lease by their own count, which no successor can see.
+- Count the wait from the first of several activations, without the no-op. The primaries in between may have begun to lease by their own count, which no successor can see.
 - Grant shorter leases early in an interval. The successor needs a lower bound for the start of that interval, which it may have missed, and it would still wait about one period.
-- Commit an entry before a primary leases its first earlier row, so that a successor without that entry keeps counting. That works, but it adds state to the log,
-  which snapshots and splits must carry. It was not built.
-
-Three random seeds demoted a node every few seconds without end, and never trimmed their held rows: see [endless-demotions.md](endless-demotions.md).

@@ -35,7 +35,8 @@ class Primary {
 
   // S8: the activation entry is committed, so requests may be served.
   [[nodiscard]] bool is_active() const { return writes_ && !replica_.needs_snapshot(); }
-  // These two require is_active().
+  // These three require is_active().
+  bool start_inherited_leases() { return replicator_->start_inherited_leases(); }
   [[nodiscard]] IndexComparison& get_comparison() { return *comparison_; }
   [[nodiscard]] CodingLog get_coding_log() { return {replica_, *replicator_, *comparison_}; }
 

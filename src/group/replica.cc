@@ -86,6 +86,12 @@ RecoveredGroup Replica::export_state() const {
   return state;
 }
 
+ActivationHistory Replica::get_earlier_activations() const {
+  const GroupRecord& record = get_record();
+  return activations_.select_intervals(record.losses.empty() ? Epoch{} : record.losses.back().epoch,
+                                       record.interval_epoch);
+}
+
 proto::GroupMessage& Replica::add_message(NodeId receiver, Delivery delivery,
                                           std::span<const Buffer> bodies, size_t size_bytes) {
   return output_.add_message(receiver, delivery, group_, get_record().interval_epoch, bodies,
@@ -100,6 +106,7 @@ void Replica::append_entry(proto::LogEntry entry, std::optional<Buffer> body,
     PICKET_COVER("log_truncated");
     while (log_.get_last_sequence() >= sequence) log_.remove_last();
     requests_.remove_after(sequence - 1);
+    activations_.clear();
   }
   commit_sequence = std::max(log_.get_commit_sequence(), std::min(commit_sequence, sequence));
   if (entry.type() == proto::ENTRY_PUT && !body) {
@@ -110,6 +117,7 @@ void Replica::append_entry(proto::LogEntry entry, std::optional<Buffer> body,
   const Ticket ticket = environment_.make_ticket();
   output_.persist_entry(group_, ticket, entry, body, commit_sequence);
   requests_.add_entry(entry, now);
+  activations_.add_entry(entry, log_.get_last_version().epoch, now);
   log_.append({std::move(entry), std::move(body), ticket});
   log_.advance_commit(commit_sequence);
   count_queued_entries();
@@ -272,6 +280,7 @@ void Replica::install_snapshot(const proto::LogBase& base,
 void Replica::finish_install() {
   PICKET_CHECK(installed_base_);
   log_.reset(*installed_base_);
+  activations_.clear();
   count_queued_entries();
   installed_sequence_ = log_.get_base_sequence();
   installed_base_.reset();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "group/activation_history.h"
 #include "group/environment.h"
 #include "group/group_log.h"
 #include "group/quorum.h"
@@ -29,6 +30,8 @@ class Replica {
   [[nodiscard]] const GroupLog& get_log() const { return log_; }
   [[nodiscard]] RequestTable& get_requests() { return requests_; }
   [[nodiscard]] const RequestTable& get_requests() const { return requests_; }
+  // Of the intervals before the current one. A loss may have removed entries of those before it.
+  [[nodiscard]] ActivationHistory get_earlier_activations() const;
   [[nodiscard]] const Lifetime& get_lifetime() const { return lifetime_; }
   [[nodiscard]] TimePoint get_time() const { return environment_.gauges.get_time(); }
   void start_timer(Duration delay) { output_.start_timer(group_, delay); }
@@ -117,6 +120,7 @@ class Replica {
   GroupId group_;
   GroupLog log_;
   RequestTable requests_;
+  ActivationHistory activations_;
   bool verified_;
   bool rolled_back_;
   bool needs_snapshot_;

@@ -11,6 +11,7 @@ constexpr Duration kIdleNoticeInterval = std::chrono::seconds(3);
 constexpr Duration kLagTimeout = std::chrono::seconds(2);
 // A burst may exceed a peer's window for this long without costing it any body.
 constexpr Duration kMaxOverflowTime = std::chrono::milliseconds(250);
+constexpr uint32_t kLeaseAnnouncementFeatureVersion = 6;
 
 }  // namespace
 
@@ -19,7 +20,26 @@ Replicator::Replicator(Replica& replica)
       source_(replica),
       activation_sequence_(replica.get_log().get_last_sequence() + 1) {
   update_followers();
-  append_entry({}, std::nullopt);
+  proto::LogEntry activation;
+  if (environment_.map.feature_version >= kLeaseAnnouncementFeatureVersion &&
+      environment_.map.last_subscription_id != SubscriptionId{}) {
+    activation.mutable_feed()->set_announces_inherited_leases(true);
+  } else {
+    inherited_lease_sequence_ = 0;
+  }
+  append_entry(std::move(activation), std::nullopt);
+}
+
+bool Replicator::start_inherited_leases() {
+  if (!inherited_lease_sequence_ && environment_.is_up(environment_.self)) {
+    PICKET_COVER("feed_inherited_leases_announced");
+    proto::LogEntry entry;
+    entry.mutable_feed()->set_starts_inherited_leases(true);
+    inherited_lease_sequence_ = append_entry(std::move(entry), std::nullopt);
+  }
+  return inherited_lease_sequence_ &&
+         (replica_.get_log().get_commit_sequence() >= *inherited_lease_sequence_ ||
+          PICKET_WEAKENED("feed_leases_before_announcement_commits"));
 }
 
 uint64_t Replicator::append_entry(proto::LogEntry entry, std::optional<Buffer> body) {

@@ -56,6 +56,10 @@ class Replicator {
     return replica_.get_log().get_commit_sequence() >= activation_sequence_;
   }
 
+  // F8: returns whether replicated keys with rows of earlier intervals may be leased. The first
+  // call appends the entry that tells later primaries so.
+  bool start_inherited_leases();
+
   void on_map();
   void on_message(Member sender, const proto::GroupMessage& message);
   void on_durable();
@@ -103,6 +107,8 @@ class Replicator {
   Output& output_ = replica_.get_output();
   LogSource source_;
   uint64_t activation_sequence_;
+  // Of that entry. Empty until it is appended, and 0 if the activation has not announced it.
+  std::optional<uint64_t> inherited_lease_sequence_;
   uint64_t last_round_ = 0;
   uint64_t accepted_scan_sequence_ = 0;
   uint64_t replicated_sequence_ = 0;  // Durable on every replica that is not retired.

@@ -17,8 +17,12 @@ constexpr uint64_t kDueShareDivisor = 4;
 }  // namespace
 
 OutboxStream::OutboxStream(StreamContext& context, SubscriptionId id, Kind kind,
-                           Epoch interval_epoch)
-    : context_(context), id_(id), kind_(kind), interval_epoch_(interval_epoch) {}
+                           Epoch interval_epoch, ActivationHistory earlier_activations)
+    : context_(context),
+      id_(id),
+      kind_(kind),
+      interval_epoch_(interval_epoch),
+      earlier_activations_(std::move(earlier_activations)) {}
 
 // A primary of release 0.5.0 grants all of feed_lease_ms.
 Duration OutboxStream::get_inherited_lease_time() const {
@@ -57,7 +61,10 @@ OutboxStream::Row OutboxStream::make_row(const OutboxKey& key, const std::string
   row.event.ParseFromString(event);
   if (kind_ != Kind::kReplication || !row.may_be_repeat) return row;
   if (!PICKET_WEAKENED("feed_overlaps_earlier_leases")) {
-    row.ready_time = row.block_end = inherited_lease_end_;
+    const std::optional<TimePoint> fence_time =
+        earlier_activations_.find_fence_time(key.version.epoch);
+    row.ready_time = row.block_end =
+        fence_time ? *fence_time + get_inherited_lease_time() : inherited_lease_end_;
   }
   if (!PICKET_WEAKENED("feed_trims_inherited_rows")) row.hold_end = inherited_hold_end_;
   return row;
@@ -87,6 +94,9 @@ void OutboxStream::add_row(Version version, Row row) {
 }
 
 void OutboxStream::append_row(Key& key, Version version, Row row) {
+  if (kind_ == Kind::kReplication && version.epoch < interval_epoch_ && !allows_inherited_leases_) {
+    first_inherited_time_ = std::min(first_inherited_time_, row.ready_time);
+  }
   rows_.emplace(version, std::move(row));
   key.versions.push_back(version);
   if (key.versions.size() == 1) offer_row(version);
@@ -109,7 +119,8 @@ void OutboxStream::merge_last_rows(Key& key) {
   const Row& trimmed = rows_.at(trimmed_version);
   kept.may_be_repeat = kept.may_be_repeat || trimmed.may_be_repeat;
   kept.hold_end = std::max(kept.hold_end, trimmed.hold_end);
-  kept.block_end = std::max(kept.block_end, trimmed.block_end);
+  // No primary has leased a later row while the key had an earlier one.
+  if (trimmed_version < kept_version) kept.block_end = std::max(kept.block_end, trimmed.block_end);
   kept.ready_time = std::max(kept.ready_time, kept.block_end);
   // F9: the gateway takes the event for a change that is not older than the row.
   if (kept.event.type() == proto::FEED_COMPARE_KEY && !trimmed.event.is_recheck()) {
@@ -125,7 +136,7 @@ void OutboxStream::merge_last_rows(Key& key) {
 
 void OutboxStream::offer_row(Version version) {
   Row& row = rows_.at(version);
-  if (row.failure_count == 0 && row.ready_time <= get_time()) {
+  if (row.failure_count == 0 && is_due(row.ready_time)) {
     const proto::FeedEventType type = row.event.type();
     ready_rows_.emplace(type == proto::FEED_COPY_KEY || type == proto::FEED_COMPARE_KEY, version);
     return;

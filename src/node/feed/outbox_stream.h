@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "base/runtime.h"
+#include "group/activation_history.h"
 #include "group/group_settings.h"
 #include "store/outbox_rows.h"
 #include "store/store.h"
@@ -53,7 +54,8 @@ class OutboxStream {
   };
 
   // Every entry of an earlier interval must have been applied, so that none trims a loaded row.
-  OutboxStream(StreamContext& context, SubscriptionId id, Kind kind, Epoch interval_epoch);
+  OutboxStream(StreamContext& context, SubscriptionId id, Kind kind, Epoch interval_epoch,
+               ActivationHistory earlier_activations);
   OutboxStream(const OutboxStream&) = delete;
   ~OutboxStream() { context_.parked_count -= parked_count_; }
 
@@ -64,6 +66,13 @@ class OutboxStream {
   // Requires needs_scan(). The caller adds the group, and passes the result to on_page().
   ScanRequest start_scan();
   void on_page(const Result<RecordPage>& page);
+
+  // A replication's row of an earlier interval is due, and waits for allow_inherited_leases().
+  [[nodiscard]] bool awaits_inherited_leases() const { return first_inherited_time_ <= get_time(); }
+  void allow_inherited_leases() {
+    allows_inherited_leases_ = true;
+    first_inherited_time_ = TimePoint::max();
+  }
 
   // A gap row is offered only with `offers_gap`.
   [[nodiscard]] bool has_ready_row(bool offers_gap) const;
@@ -125,8 +134,11 @@ class OutboxStream {
   [[nodiscard]] Duration get_inherited_lease_time() const;
   [[nodiscard]] size_t get_window_count() const { return rows_.size() - parked_count_; }
   [[nodiscard]] bool has_room() const { return get_window_count() < context_.window_size; }
+  [[nodiscard]] bool is_due(TimePoint ready_time) const {
+    return ready_time <= get_time() && ready_time < first_inherited_time_;
+  }
   [[nodiscard]] bool has_due_row() const {
-    return !waiting_rows_.empty() && waiting_rows_.begin()->first <= get_time();
+    return !waiting_rows_.empty() && is_due(waiting_rows_.begin()->first);
   }
   [[nodiscard]] bool accepts_rows(const Key& key) const;
 
@@ -160,6 +172,10 @@ class OutboxStream {
   // Every lease of an earlier primary has ended by then.
   const TimePoint inherited_lease_end_ = get_time() + get_inherited_lease_time();
   const TimePoint inherited_hold_end_ = inherited_lease_end_ + context_.settings.feed_recheck_delay;
+  const ActivationHistory earlier_activations_;
+  bool allows_inherited_leases_ = false;
+  // Until that is true: the earliest `ready_time` of a replication's row of an earlier interval.
+  TimePoint first_inherited_time_ = TimePoint::max();
 
   std::map<Version, Row> rows_;
   size_t parked_count_ = 0;

@@ -100,8 +100,9 @@ const std::shared_ptr<StreamTable::Slot>& StreamTable::get_slot(SlotKey key, Epo
   if (slot) return slot;
   stream_context_.window_size = std::clamp<size_t>(kNodeWindowSize / slots_.size(), kMinWindowSize,
                                                    context_.settings.feed_window_events);
-  slot = std::make_shared<Slot>(stream_context_, key.subscription, get_kind(key.subscription),
-                                key.group, interval_epoch);
+  slot = std::make_shared<Slot>(
+      stream_context_, key.subscription, get_kind(key.subscription), key.group, interval_epoch,
+      groups_.find_without_waking(key.group)->get_replica().get_earlier_activations());
   mark_dirty(slot);
   return slot;
 }
@@ -213,6 +214,10 @@ void StreamTable::update_slot(const std::shared_ptr<Slot>& slot) {
     if (writer.get_trim_count() >= kUrgentTrimCount) {
       groups_.find_active_primary(slot->group)->find_writes()->log_trims();
     }
+  }
+  if (stream.awaits_inherited_leases() &&
+      groups_.find_active_primary(slot->group)->start_inherited_leases()) {
+    stream.allow_inherited_leases();
   }
   if (stream.needs_scan() && !std::exchange(slot->is_in_scan_queue, true)) {
     scan_queue_.push_back(slot);

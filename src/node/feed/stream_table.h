@@ -17,11 +17,11 @@ class StreamTable {
  public:
   struct Slot {
     Slot(StreamContext& context, SubscriptionId subscription_id, OutboxStream::Kind kind,
-         GroupId group_id, Epoch epoch)
+         GroupId group_id, Epoch epoch, ActivationHistory earlier_activations)
         : subscription(subscription_id),
           group(group_id),
           interval_epoch(epoch),
-          stream(context, subscription_id, kind, epoch),
+          stream(context, subscription_id, kind, epoch, std::move(earlier_activations)),
           activity_time(context.runtime.get_time()) {}
 
     SubscriptionId subscription;

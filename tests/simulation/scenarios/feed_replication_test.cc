@@ -1,6 +1,4 @@
 // What the outbox does for a replication: merged rows, exclusive leases, holds and gaps (F4, F8).
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/feed_scenario.h"
 
 namespace picket::sim {
@@ -145,7 +143,6 @@ TEST_F(ReplicationFeed, LongSettingGrantsNoLeaseBeyondTheLimit) {
   EXPECT_LE(get_remaining_time(), kMaxGrantedFeedLease);
 }
 
-// A known issue: each new primary waits for a whole lease again.
 TEST_F(ReplicationFeed, EarlierRowIsDeliveredWhileThePrimaryKeepsChanging) {
   start();
   receiver->concurrency = 0;
@@ -156,9 +153,76 @@ TEST_F(ReplicationFeed, EarlierRowIsDeliveredWhileThePrimaryKeepsChanging) {
     receiver->concurrency = 8;
     run_for(kLease * 2 / 3);
   }
-  const bool is_delivered = !receiver->started.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
-  wait_for_deliveries(1, kLease);
+  EXPECT_FALSE(receiver->started.empty());
+}
+
+TEST_F(ReplicationFeed, KeyThatChangesInEveryIntervalIsDeliveredRepeatedly) {
+  start();
+  for (int round = 0; round < 3; ++round) {
+    const size_t delivery_count = receiver->started.size();
+    for (int cycle = 0; cycle < 3; ++cycle) {
+      for (const NodeServer* node : {b, c, p}) {
+        put_key("a");
+        move_primary_to(*node);
+        wait_until_active();
+        run_for(kLease / 6);
+      }
+    }
+    EXPECT_GT(receiver->started.size(), delivery_count) << "round " << round;
+  }
+}
+
+class SecondNewPrimary : public ReplicationFeed {
+ protected:
+  // B has leased the last delivery, and can no longer end that lease.
+  void expect_wait_for_last_lease() {
+    const size_t delivery_count = receiver->started.size();
+    const DeliveryId id = receiver->started.back().id;
+    drop_messages({.to = b, .condition = is_feed_request});
+    move_primary_to(*c);
+    wait_for_deliveries(delivery_count + 1, 2 * kLease);
+    EXPECT_FALSE(receiver->feed->find_lease_end(id));
+  }
+};
+
+TEST_F(SecondNewPrimary, WaitsForALeaseOfAnInheritedRow) {
+  start();
+  receiver->concurrency = 0;
+  put_key("a");
+  move_primary_to(*b);
+  wait_until_active();
+  receiver->concurrency = 8;
+  receiver->choose_outcome = keep_running;
+  wait_for_deliveries(1, 2 * kLease);
+  expect_wait_for_last_lease();
+}
+
+TEST_F(SecondNewPrimary, WaitsForALeaseOfItsPredecessorsOwnRow) {
+  start();
+  move_primary_to(*b);
+  wait_until_active();
+  run_for(2 * kLease);
+  receiver->choose_outcome = keep_running;
+  put_key("a");
+  wait_for_deliveries(1);
+  expect_wait_for_last_lease();
+}
+
+TEST_F(SecondNewPrimary, GetsTheAnnouncementOfEveryInheritedLease) {
+  start();
+  receiver->concurrency = 0;
+  put_key("a");
+  move_primary_to(*b);
+  wait_until_clean();
+  receiver->concurrency = 8;
+  receiver->choose_outcome = keep_running;
+  drop_messages({.from = b, .kind = GroupMessage::kAppend});
+  run_for(kLease + 5s);
+  b->cut_power();
+  wait_until([&] { return &get_primary() != b; });
+  run_for(5s);
+  EXPECT_EQ(receiver->started.size(), 1);
+  clear_message_rules();
 }
 
 TEST_F(ReplicationFeed, NewPrimaryRechecksEveryEarlierRow) {
