@@ -31,6 +31,32 @@ class UploadIndexTest : public ClusterTest {
     return count_internal_records();
   }
 
+  // Returns the records that a delayed reservation adds after an abort. On a frozen primary's
+  // clock, its deadline can outlast the scan that reclaims the upload.
+  size_t count_writer_records_after_abort() {
+    sim::SimulatedClient& client = cluster.add_client();
+    UploadCalls client_calls = make_calls(client);
+    const auto upload = *calls->create_upload("multipart");
+    const auto part = client_calls.core.open_part_writer(upload, 1);
+    bool is_held = false;
+    cluster.get_network().set_filter([&](const sim::MessageView& message) {
+      if (!get_client_request(message).write().object().key().starts_with('p')) {
+        return sim::Verdict::kDeliver;
+      }
+      is_held = true;
+      return sim::Verdict::kHold;
+    });
+    part->write(Buffer::from_string(make_body(2 * kChunkBytes, 1)), [](const Status&) {});
+    EXPECT_TRUE(world.run_until([&] { return is_held; }, 1s));
+    client.get_host().cut_power();
+    EXPECT_TRUE(calls->abort(upload).ok());
+    const size_t record_count = count_internal_records();
+    cluster.get_network().set_filter({});
+    cluster.get_network().release_held_messages();
+    world.run_for(1s);
+    return count_internal_records() - record_count;
+  }
+
   // Returns the records that a writer leaves whose clock stands still until it has been reclaimed.
   size_t count_records_after_freeze(bool crashes_before_commit = false) {
     sim::SimulatedClient& client = cluster.add_client();
@@ -101,6 +127,15 @@ TEST_F(UploadIndexTest, DelayedChunkAtAFrozenPrimaryLeavesNothing) {
   cluster.get_network().release_held_messages();
   wait_for_reclaim();
   EXPECT_EQ(count_internal_records(), 0);
+}
+
+TEST_F(UploadIndexTest, DelayedWriterRecordDoesNotFollowTheEndOfItsUpload) {
+  EXPECT_EQ(count_writer_records_after_abort(), 0);
+}
+
+TEST_F(UploadIndexTest, WriterRecordWithoutItsUploadIsDetected) {
+  test_hooks.weakened_rule = "reservation_without_upload";
+  EXPECT_EQ(count_writer_records_after_abort(), 1);
 }
 
 TEST_F(UploadIndexTest, LeaseThatIgnoresClockJumpsIsDetected) {
