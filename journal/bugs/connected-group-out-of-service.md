@@ -11,10 +11,18 @@
 - **Test:** `FailureDetectionTest.KeepsASilentNodeUpWhileAPeerHearsItAndAGroupNeedsIt`.
 - **Cost:** The second failed member of a group is marked down only once the third accuses it.
 
-## Still open: two members that reach only each other
+## Still open: two members that reach only each other (K48)
 
-The monitors get the same messages as if both had lost power, and the two get no map. If the third member is the
-primary, no fix is possible, because a failover needs the monitors. Otherwise they serve until they learn that they are
-marked down. The monitors must mark them down for their other groups, and S15 (b) relies on a primary that is marked
-down appending nothing. A fix needs a down state for each group, with a new proof of S15, and was not built.
-`FailureDetectionTest.KnownIssueMarksDownAConnectedPairThatNoReportingNodeHears` shows it.
+If one of the two is the primary, they serve every client that reaches them, although they are marked down. They get no map, and the monitors do not replace a primary while the
+group lacks a majority. `ConnectedPair.ServesWithThePrimaryAlthoughBothAreMarkedDown` shows it. If the third member is the primary, no fix is possible.
+
+| | Execution A | Execution B |
+| --- | --- | --- |
+| The backups B and C | Lose their links to everyone but each other. | Lose power. |
+| The monitors and the primary P receive | Nothing from them | Nothing from them |
+
+In B the monitors must mark both down, or their other groups get no new primaries. So they do that in A too. For B and C to serve in A, one of them needs a new interval,
+which only the monitors can number and record (S1). An interval that the two started by themselves could run beside one that the monitors start when the partition shifts to
+P and B, or after `accept-loss`. Passing maps and reports through clients would work, but would let any client's credential speak for a node.
+
+`ConnectedPair.KnownIssueServesWithoutThePrimary` and `FailureDetectionTest.KnownIssueMarksDownAConnectedPairThatNoReportingNodeHears` show it.

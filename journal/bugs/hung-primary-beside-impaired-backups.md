@@ -18,10 +18,13 @@
   `HungPrimaryYieldsUnderALeaderThatHasNeverHeardIt`.
 - **Cost:** Two optional fields, which older servers ignore. They then behave as before, so no feature version is needed.
 
-## Still open
+## The primary cannot reach one backup, and the other's disk hangs (K50)
 
-No fix is possible without a new way to replicate.
-
-- **The primary cannot reach one backup, and the other's disk hangs** (`KnownIssuePutCommitsBesideACutLinkAndAHungBackup`). The two
-  working disks have no link. The hung member could commit on them as the primary, but only until its queue is full, as above. A lasting
-  fix needs a member to relay entries.
+- **Cause:** The group's two working disks have no link, so nothing commits.
+- **Fix:** A node that misses a member's heartbeats sends that member's messages through the third one, while the third reports a hung disk. The third keeps no state.
+  To the protocol this is only another path of the network, so no safety rule changes. Heartbeats also take the direct link, and only those end the suspicion.
+- **Considered:** The hung member could commit on the other two as the primary. But it applies nothing, so its reads would stop, and its queue would fill.
+- **Tests:** `CombinedFaults.PutCommitsBesideACutLinkAndAHungBackup`, which was the expected failure, `HungPrimaryYieldsToBackupsWithoutALink` and `DetourEndsWhenTheLinkReturns`.
+  `test_members_without_a_link_commit_while_the_third_disk_hangs` has real processes, and failed before. None of 2,400 random seeds took a detour.
+- **Cost:** Writes still wait for the 5 s after which a disk counts as hung. It needs feature version 6.
+- **Limit:** Each end decides by its own suspicion. A link that loses only one direction's messages, and keeps its connections, gets no detour for that direction.

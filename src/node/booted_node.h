@@ -44,6 +44,10 @@ class BootedNode {
   [[nodiscard]] bool is_committed(GroupId id, Version version) const;
   void on_peer_message(NodeId sender, const proto::PeerMessage& message,
                        std::span<const Buffer> bodies);
+  void on_detour_message(NodeId sender, const proto::PeerMessage& message,
+                         std::span<const Buffer> bodies) {
+    peer_router_.on_detour_message(sender, message, bodies);
+  }
   void on_client_request(const Endpoint& client, const proto::ClientRequest& request,
                          std::span<const Buffer> bodies);
   void on_forward_request(const Endpoint& client, const proto::ForwardRequest& request,

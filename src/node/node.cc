@@ -80,6 +80,8 @@ class NodeProcess final : public Node {
     } else if ((envelope.has_client_reply() || envelope.has_forward_reply()) &&
                sender.role == Role::kNode) {
       booted_->on_node_reply(NodeId{static_cast<uint32_t>(sender.id)}, envelope, bodies);
+    } else if (envelope.peer().has_detour() && sender.role == Role::kNode) {
+      booted_->on_detour_message(NodeId{static_cast<uint32_t>(sender.id)}, envelope.peer(), bodies);
     } else if (envelope.has_peer() && sender.role == Role::kNode) {
       booted_->on_peer_message(NodeId{static_cast<uint32_t>(sender.id)}, envelope.peer(), bodies);
       note_epoch(envelope.peer().map_epoch(), sender);

@@ -148,7 +148,16 @@ void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& env
   message.set_reserved_bytes(
       subtract_saturating(message.available_bytes(), store_.get_headroom_bytes()));
   message.set_has_hung_disk(has_hung_disk_);
-  runtime_.send(make_endpoint(peer.node), lane, envelope, bodies);
+  const auto forwarder = forwarders_.find(peer.node);
+  // The control lane also shows when the link works again.
+  if (forwarder == forwarders_.end() || lane == Lane::kControl) {
+    runtime_.send(make_endpoint(peer.node), lane, envelope, bodies);
+  }
+  if (forwarder == forwarders_.end()) return;
+  message.mutable_detour()->set_sender(to_number(self_));
+  message.mutable_detour()->set_receiver(to_number(peer.node));
+  message.mutable_detour()->set_lane(to_number(lane));
+  runtime_.send(make_endpoint(forwarder->second), lane, envelope, bodies);
 }
 
 void PeerOutbox::flush_batches() {

@@ -40,6 +40,11 @@ class PeerOutbox {
                         uint64_t unstored_body_id);
   // Every later message carries this flag.
   void set_hung_disk(bool has_hung_disk) { has_hung_disk_ = has_hung_disk; }
+  // The messages of node `self` for each key of `forwarders` go through its value.
+  void set_detours(NodeId self, std::map<NodeId, NodeId> forwarders) {
+    self_ = self;
+    forwarders_ = std::move(forwarders);
+  }
   BodyStager& get_stager() { return stager_; }
 
  private:
@@ -75,6 +80,8 @@ class PeerOutbox {
   google::protobuf::Arena arena_;
   std::map<NodeId, Peer> peers_;
   std::vector<std::pair<Peer*, Lane>> open_batches_;
+  NodeId self_{};
+  std::map<NodeId, NodeId> forwarders_;
   bool has_activity_ = false;
   bool has_hung_disk_ = false;
   BodyStager stager_;

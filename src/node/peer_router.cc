@@ -14,7 +14,10 @@ void PeerRouter::on_message(NodeId sender, const proto::PeerMessage& message,
                       context_.runtime.get_time()};
   if (to_number(sender) >= context_.map.nodes.size() || sender == context_.self.node) return;
   context_.echoes.on_message(sender, message, origin.arrival_time);
-  watcher_.on_message(sender, message, origin.arrival_time);
+  if (!message.has_detour()) {
+    watcher_.on_message(sender, message, origin.arrival_time);
+    detours_.on_direct_message(sender, message);
+  }
   const bool needs_echo = context_.echoes.take_deferred_echo(sender, origin.arrival_time);
   if (needs_echo || message.reply_requested()) context_.peers.send_stamp(sender, needs_echo);
   groups_.on_echo();
@@ -33,6 +36,13 @@ void PeerRouter::on_message(NodeId sender, const proto::PeerMessage& message,
     } else {
       route_message(item, item_bodies);
     }
+  }
+}
+
+void PeerRouter::on_detour_message(NodeId sender, const proto::PeerMessage& message,
+                                   std::span<const Buffer> bodies) {
+  if (const std::optional<NodeId> origin = detours_.accept_message(sender, message, bodies)) {
+    on_message(*origin, message, bodies);
   }
 }
 
@@ -77,6 +87,7 @@ void PeerRouter::hold_message(const Origin& origin, const proto::GroupMessage& m
 }
 
 void PeerRouter::retry_messages() {
+  detours_.update_routes();
   if (held_.empty()) return;
   const TimePoint now = context_.runtime.get_time();
   for (HeldMessage& held : std::exchange(held_, {})) {

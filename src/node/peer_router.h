@@ -11,6 +11,7 @@
 #include "node/body_inbox.h"
 #include "node/body_recovery.h"
 #include "node/hosted_groups.h"
+#include "node/peer_detours.h"
 #include "node/peer_watcher.h"
 
 namespace picket {
@@ -23,9 +24,12 @@ class PeerRouter {
         groups_(groups),
         watcher_(watcher),
         recovery_(recovery),
-        inbox_(context.runtime, context.store, context.peers) {}
+        inbox_(context.runtime, context.store, context.peers),
+        detours_(context, groups, watcher) {}
 
   void on_message(NodeId sender, const proto::PeerMessage& message, std::span<const Buffer> bodies);
+  void on_detour_message(NodeId sender, const proto::PeerMessage& message,
+                         std::span<const Buffer> bodies);
   // Call after every new map and local split, and periodically.
   void retry_messages();
 
@@ -54,6 +58,7 @@ class PeerRouter {
   PeerWatcher& watcher_;
   BodyRecovery& recovery_;
   BodyInbox inbox_;
+  PeerDetours detours_;
   std::deque<HeldMessage> held_;
   size_t held_bytes_ = 0;
 };

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT
+from harness import EXIT_UNAVAILABLE, SHORT_TIMEOUT, wait_until
 
 pytestmark = pytest.mark.fault
 
@@ -53,3 +53,19 @@ def test_client_that_cannot_reach_a_primary_goes_through_a_backup(cluster):
     cluster.run("delete", "photos/key", *source)
     cluster.run("bucket", "delete", "photos", *source)
     cluster.inject_fault("heal", "all")
+
+
+def test_members_without_a_link_commit_while_the_third_disk_hangs(start_cluster):
+    cluster = start_cluster(nodes=3, groups=4, gateways=0)
+    cluster.run("bucket", "create", "photos")
+    cluster.wait_until_healthy()
+    host = cluster.get_status()["nodes"][1]["address"].rpartition(":")[0]
+    cluster.inject_fault("partition", "node:0", peers=host)
+    cluster.inject_fault("slow_disk", "node:2", fsync_delay_ms=3_600_000)
+    bodies = {f"photos/{index}": bytes([index]) * (3_000_000 if index % 2 else 100)
+              for index in range(40)}
+    for path, body in bodies.items():
+        wait_until(lambda: cluster.put(path, body, expected_code=None).returncode == 0,
+                   f"{path} is stored")
+    assert {path: cluster.get(path) for path in bodies} == bodies
+    cluster.inject_fault("kill", "all")

@@ -182,11 +182,62 @@ TEST_F(CombinedFaults, HungPrimaryWithoutMonitorLinksServesReadsBesideAHungBacku
   put_large_objects();
 }
 
-TEST_F(CombinedFaults, KnownIssuePutCommitsBesideACutLinkAndAHungBackup) {
+TEST_F(CombinedFaults, PutCommitsBesideACutLinkAndAHungBackup) {
   cut_link(*p, *b);
   c->get_disk().set_hung(true);
   run_for(15s);
-  const bool is_stored = client->put("first").is_ok() || client->put("second").is_ok();
+  EXPECT_TRUE(client->put("first").is_ok());
+  put_large_objects();
+  run_for(1min);
+  expect_values(put_objects("later", 100));
+}
+
+TEST_F(CombinedFaults, HungPrimaryYieldsToBackupsWithoutALink) {
+  cut_link(*b, *c);
+  p->get_disk().set_hung(true);
+  ASSERT_TRUE(wait_for_other_primary());
+  put_large_objects();
+  expect_values(put_objects("later", 100));
+}
+
+TEST_F(CombinedFaults, DetourEndsWhenTheLinkReturns) {
+  cut_link(*p, *b);
+  c->get_disk().set_hung(true);
+  run_for(15s);
+  get_network().heal();
+  run_for(2s);
+  const size_t& detour_count = count_messages({.condition = [](const MessageView& message) {
+    return message.envelope.peer().has_detour();
+  }});
+  put_large_objects();
+  EXPECT_EQ(detour_count, 0);
+}
+
+class ConnectedPair : public CombinedFaults {
+ protected:
+  // Only the clients still reach both.
+  void isolate_pair(NodeServer& first, NodeServer& second) {
+    for (NodeServer* node : {&first, &second}) {
+      cut_monitor_links(*node);
+      for (NodeServer& other : cluster->get_nodes()) {
+        if (&other != &first && &other != &second) cut_link(*node, other);
+      }
+    }
+    wait_until([&] { return !is_up(first) && !is_up(second); });
+    run_for(10s);
+  }
+};
+
+TEST_F(ConnectedPair, ServesWithThePrimaryAlthoughBothAreMarkedDown) {
+  isolate_pair(*p, *b);
+  expect_values(put_objects("new", 10));
+  EXPECT_TRUE(cluster->add_client().put("other").is_ok());
+}
+
+// A failover needs the monitors, and neither backup can get their map.
+TEST_F(ConnectedPair, KnownIssueServesWithoutThePrimary) {
+  isolate_pair(*b, *c);
+  const bool is_stored = client->put("new").is_ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
 }
 
