@@ -1,4 +1,4 @@
-# Three limits of recovery that stay
+# Two limits of recovery that stay
 
 - **Found by:** The project's own records of release 0.5.0.
 
@@ -14,17 +14,3 @@ The model's case `two_silent_rollbacks` shows the loss.
 
 Both are given when the newest copy cannot be read. Without them, the rebuild and the start refuse. What can be saved later is:
 a newer copy that appears is kept, and [a late disk brings its buckets](forced-rebuild-omits-buckets.md).
-
-## A rebuild needs `--force` although every node has called
-
-If the power fails while a group's newest activation entry is on one disk, the rebuild refuses. `--force` then loses nothing.
-
-The same disks can mean that the group has left them: three members were each replaced while down, and the rest then moved to nodes that
-the backup lacks. Two ways to tell the cases apart were considered, and neither holds:
-
-- The lone disk's peers have all called. But a disk stores one list of peers for all of its groups, and the stale copies' peers have called too.
-- The lone entry directly follows the other copies' last one. That also holds for a new member that went down just after its move.
-
-Storing the members with each activation entry would decide it, at the cost of a format change. A refusal is safe, so this waits.
-
-- **Test:** `Rebuild.KnownIssueNeedsNoForceIfAnActivationEntryIsOnOneDisk`.

@@ -8,8 +8,7 @@ became active.
 **Cause.** A node leaves its stop record with the monitors, up to 5 s after the signal. They had exited by then.
 
 **Fix.** A stopping node sends a notice to every monitor each 100 ms. A stopping monitor serves until 1 s after its own
-signal and after the last notice, for at most 20 s. A node whose record nobody confirmed logs a warning. If the monitors
-have stopped earlier, no fix is possible: the record must lie outside the disk that it vouches for.
+signal and after the last notice, for at most 20 s. A node whose record nobody confirmed logs a warning.
 
 **Tests.** `OrderlyStop.MonitorsThatStopWithTheNodesStoreTheirRecords` and `tests/cluster/test_orderly_stop.py`.
 
@@ -19,6 +18,4 @@ have stopped earlier, no fix is possible: the record must lie outside the disk t
 failed: a replica that restarted during its rebuild met the verdict's entry again, and was rebuilt twice. An installed
 snapshot now settles the verdicts of earlier intervals.
 
-**Still open.** Monitors leave no stop record of their own, so a monitor's orderly reboot counts as a power loss.
-A tester also met the case without a fix: when hosts with a node and a monitor each stop in turn, the last nodes find no quorum.
-`OrderlyStop.KnownIssue*` shows it.
+**Later fixes.** [A monitor's orderly reboot](monitor-orderly-reboot.md), and [a node that stops after the monitors](node-stops-after-the-monitors.md).

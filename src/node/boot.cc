@@ -36,7 +36,9 @@ Boot::Boot(Runtime& runtime, Store& store, MonitorClient& monitors, HostMarker& 
       nonce_(runtime.get_random()),
       start_token_(marker.get_or_set_start_token(nonce_)),
       bucket_lister_(store, recovered_.groups),
-      listing_start_time_(runtime.get_time() + kBucketListingDelay) {}
+      listing_start_time_(runtime.get_time() + kBucketListingDelay) {
+  if (!stored_details_.ParseFromString(recovered_.boot_details)) stored_details_.Clear();
+}
 
 // The monitors may be lost after their reply and before its map, and a rebuild needs the request.
 void Boot::send_request() {
@@ -67,6 +69,7 @@ void Boot::send_request() {
   request.set_last_boot_id(to_number(recovered_.boot.boot_id));
   request.set_last_map_epoch(to_number(recovered_.map_epoch));
   for (const NodeId peer : recovered_.peers) request.add_peers(to_number(peer));
+  request.set_node_bitmap(stored_details_.node_bitmap());
   for (const RecoveredGroup& group : recovered_.groups) {
     proto::ReplicaPosition& position = *request.add_replicas();
     position.set_group(to_number(group.group));
@@ -176,9 +179,24 @@ bool Boot::is_marker_current(const proto::BootReply& reply) const {
          marker->boot.boot_id == BootId{reply.previous_boot_id()};
 }
 
+// The disk's own record is as good as the monitors' if they know that no later boot has served.
+// Rebuilt monitors may have forgotten such a boot.
+const proto::StopRecord& Boot::get_stop_record(const proto::BootReply& reply) const {
+  const proto::StopRecord& stored = stored_details_.stop_record();
+  const bool is_last_boot =
+      stored.boot_id() == reply.previous_boot_id() || PICKET_WEAKENED("trust_any_stored_stop");
+  const bool has_same_monitors = reply.boot_id() < stored.boot_id() + kRebuildEpochGap / 2 ||
+                                 PICKET_WEAKENED("trust_stored_stop_after_rebuild");
+  if (!stored_details_.has_stop_record() || !is_last_boot || !has_same_monitors) {
+    return reply.stop_record();
+  }
+  PICKET_COVER("stop_record_read_from_disk");
+  return stored;
+}
+
 // Whether the previous process left `group` verified, on this disk as it is now.
 bool Boot::was_verified(const proto::BootReply& reply, GroupId group) const {
-  const proto::StopRecord& stop = reply.stop_record();
+  const proto::StopRecord& stop = get_stop_record(reply);
   if (is_disk_of_boot(reply, BootId{stop.boot_id()}) &&
       stop.store_position() <= recovered_.position &&
       std::ranges::binary_search(stop.verified_groups(), to_number(group))) {
@@ -205,8 +223,8 @@ void Boot::record_boot(const proto::BootReply& reply) {
   log(LogLevel::kInfo, "node {} boots as incarnation {} in epoch {}: {} replicas, {} verified",
       to_number(identity_.id), boot_.incarnation, reply.boot_id(), recovered_.groups.size(),
       verified_groups_.size());
-  boot_position_ =
-      store_.write_boot_record(boot_, recovered_.peers, 0, monitors_.get_map().feature_version);
+  boot_position_ = store_.write_boot_record(
+      boot_, recovered_.peers, 0, monitors_.get_map().feature_version, recovered_.boot_details);
 }
 
 // A group that the map assigns to this node, but that the disk lacks, may have been lost whole.

@@ -34,6 +34,7 @@ class Boot {
   [[nodiscard]] bool is_disk_behind(const proto::BootReply& reply) const;
   [[nodiscard]] bool is_disk_of_boot(const proto::BootReply& reply, BootId boot_id) const;
   [[nodiscard]] bool is_marker_current(const proto::BootReply& reply) const;
+  [[nodiscard]] const proto::StopRecord& get_stop_record(const proto::BootReply& reply) const;
   [[nodiscard]] bool was_verified(const proto::BootReply& reply, GroupId group) const;
   [[nodiscard]] std::optional<HostMarker::Contents> read_own_marker() const;
   [[nodiscard]] bool is_reply_of_lost_monitors(const proto::BootReply& reply) const;
@@ -48,6 +49,7 @@ class Boot {
   HostMarker& marker_;
   const NodeIdentity& identity_;
   RecoveredState recovered_;
+  proto::BootDetails stored_details_;
   uint64_t nonce_;
   uint64_t start_token_;
   BucketLister bucket_lister_;

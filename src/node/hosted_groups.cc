@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "map/node_bitmap.h"
 
 namespace picket {
 namespace {
@@ -186,16 +187,34 @@ void HostedGroups::store_peers(const std::vector<GroupId>& held_groups) {
   const ClusterMap& map = context_.map;
   const bool has_splits = map.split_count != 0 || map.split_target != 0;
   const uint32_t group_count = has_splits ? map.get_layout().initial_count : 0;
-  if (peers == stored_peers_ && group_count == stored_group_count_ &&
+  // A new node matters only once it joins a group of this one, which changes a list that is not
+  // full.
+  std::string node_bitmap = make_node_bitmap(map);
+  const std::string& stored_bitmap = stored_details_.node_bitmap();
+  const bool is_bitmap_outdated = peers.size() == kMaxStoredPeerCount
+                                      ? node_bitmap != stored_bitmap
+                                      : !includes_nodes(node_bitmap, stored_bitmap);
+  if (!is_bitmap_outdated && peers == stored_peers_ && group_count == stored_group_count_ &&
       map.feature_version == stored_feature_version_) {
     return;
   }
   stored_feature_version_ = map.feature_version;
   stored_group_count_ = group_count;
   stored_peers_ = std::move(peers);
+  stored_details_.set_node_bitmap(std::move(node_bitmap));
+  write_boot_record();
+}
+
+void HostedGroups::store_stop_record(const proto::StopRecord& stop) {
+  *stored_details_.mutable_stop_record() = stop;
+  write_boot_record();
+}
+
+void HostedGroups::write_boot_record() {
   context_.store.write_boot_record(
       {context_.map.cluster_id, context_.self.node, context_.self.incarnation, context_.boot_id},
-      stored_peers_, group_count, map.feature_version);
+      stored_peers_, stored_group_count_, stored_feature_version_,
+      stored_details_.SerializeAsString());
 }
 
 // S17: three members were complete in the released interval. That is not enough if one has failed

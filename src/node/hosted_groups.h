@@ -55,6 +55,8 @@ class HostedGroups {
   void on_tick();
   // Starts no more groups. Returns the verified ones, sorted.
   std::vector<GroupId> shut_down();
+  // S14: for a stop that no monitor has confirmed.
+  void store_stop_record(const proto::StopRecord& stop);
   void erase_stray_groups(const proto::ReplicaRelease& release);
 
   // The caller may change the group, so an idle group that is returned gets the next tick.
@@ -102,6 +104,7 @@ class HostedGroups {
   [[nodiscard]] std::optional<GroupId> find_group_to_split(uint32_t min_id) const;
   void prepare_split();
   void store_peers(const std::vector<GroupId>& held_groups);
+  void write_boot_record();
   [[nodiscard]] bool can_erase_group(GroupId id, Epoch released_interval_epoch) const;
 
   NodeContext& context_;
@@ -123,6 +126,7 @@ class HostedGroups {
   std::vector<NodeId> stored_peers_;
   uint32_t stored_group_count_ = 0;
   uint32_t stored_feature_version_ = 0;
+  proto::BootDetails stored_details_;
   std::optional<GroupId> prepared_group_;  // Its copy in advance is complete.
   bool has_report_change_ = true;
 };

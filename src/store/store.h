@@ -98,6 +98,7 @@ struct RecoveredState {
   Epoch map_epoch{};                          // Of the last durable set_map_epoch().
   uint32_t initial_group_count = 0;           // As stored with `boot`.
   uint32_t feature_version = 0;               // Likewise.
+  std::string boot_details;                   // Likewise.
   uint64_t body_cluster_id = 0;  // Of the body directory, which may have outlived `boot`.
 };
 
@@ -265,14 +266,15 @@ class Store {
   [[nodiscard]] virtual StorePosition get_durable_position(GroupId group) const = 0;
   // No call with a higher position is durable.
   [[nodiscard]] virtual StorePosition get_highest_durable_position() const = 0;
-  // `peers`, at most kMaxStoredPeerCount, and `feature_version` are only stored with it.
+  // `peers`, at most kMaxStoredPeerCount, `feature_version` and `details` are only stored with it.
   // `initial_group_count` (S20a) is needed before any split and any use of a child. 0 keeps the
   // stored one.
   virtual StorePosition write_boot_record(const BootRecord& boot, const std::vector<NodeId>& peers,
-                                          uint32_t initial_group_count,
-                                          uint32_t feature_version) = 0;
-  StorePosition write_boot_record(const BootRecord& boot) {
-    return write_boot_record(boot, {}, 0, 0);
+                                          uint32_t initial_group_count, uint32_t feature_version,
+                                          std::string details) = 0;
+  StorePosition write_boot_record(const BootRecord& boot, const std::vector<NodeId>& peers = {},
+                                  uint32_t initial_group_count = 0, uint32_t feature_version = 0) {
+    return write_boot_record(boot, peers, initial_group_count, feature_version, {});
   }
 
   // The log. A group is created by its first use.

@@ -109,6 +109,7 @@ StateFile& StoreParts::update_state_file() {
   state.clear_durable_summary();
   if (const auto& summary = log.get_durable_summary()) *state.mutable_durable_summary() = *summary;
   *state.mutable_boot() = groups.get_checkpoint().boot();
+  state.mutable_boot()->clear_boot_details();  // It can exceed the file's slot.
   state.mutable_group_bitmap()->assign(kGroupBitmapBytes, '\0');
   for (const auto& [table, group] : groups.get_table_groups())
     set_group_bit(*state.mutable_group_bitmap(), group);

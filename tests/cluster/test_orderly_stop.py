@@ -4,7 +4,6 @@ import os
 import signal
 
 from harness import wait_until
-from known_issues import check_promise, mark_known_issue
 
 
 def test_groups_serve_after_all_servers_stop_at_once_and_one_node_stays_away(start_cluster):
@@ -22,12 +21,24 @@ def test_groups_serve_after_all_servers_stop_at_once_and_one_node_stays_away(sta
     assert cluster.get("photos/key") == b"body"
 
 
+def test_groups_serve_after_the_monitors_stop_first_and_one_node_stays_away(start_cluster):
+    cluster = start_cluster(nodes=3, groups=4, gateways=0)
+    cluster.run("bucket", "create", "photos")
+    cluster.put("photos/key", b"body")
+    cluster.wait_until_healthy()
+    for target in ("monitor:0", "monitor:1", "monitor:2", "node:0", "node:1", "node:2"):
+        cluster.inject_fault("kill", target, graceful=True)
+    for target in ("monitor:0", "monitor:1", "monitor:2", "node:0", "node:1"):
+        cluster.inject_fault("restart", target, power_loss=True)
+    cluster.wait_until_active()
+    assert cluster.get("photos/key") == b"body"
+
+
 def is_running(process):
     """The link is gone once the process has exited, also while it is a zombie."""
     return os.path.exists(f"/proc/{process['pid']}/exe")
 
 
-@mark_known_issue("monitors leave no record of an orderly stop")
 def test_monitor_votes_after_an_orderly_reboot_while_another_is_down(start_cluster):
     cluster = start_cluster(nodes=3, groups=4, gateways=0)
     cluster.wait_until_healthy()
@@ -35,5 +46,4 @@ def test_monitor_votes_after_an_orderly_reboot_while_another_is_down(start_clust
     cluster.run("bucket", "create", "photos")
     cluster.inject_fault("kill", "monitor:1", graceful=True)
     cluster.inject_fault("restart", "monitor:1", power_loss=True)
-    result = cluster.run("bucket", "create", "videos", expected_code=None)
-    check_promise(result.returncode == 0, result.stderr)
+    cluster.run("bucket", "create", "videos")

@@ -9,6 +9,7 @@
 #include "base/test_hooks.h"
 #include "map/losses.h"
 #include "map/members.h"
+#include "map/node_bitmap.h"
 #include "map/split_record.h"
 #include "monitor/cluster_view.h"
 #include "monitor/placement/membership_change.h"
@@ -130,22 +131,38 @@ bool RebuildEvidence::is_map_confirmed() const {
                              [this](const auto& entry) { return is_running(entry.first); });
 }
 
+// A group moves to a node only once most of its members have stored a map's nodes with that one. So
+// if all that the disks have stored have called, no group is on any other.
+bool RebuildEvidence::has_every_stored_node() const {
+  std::string present_nodes;
+  for (const auto& [node, epoch] : contacts_.running) {
+    if (is_running(node)) add_node(present_nodes, node);
+  }
+  for (const auto& [node, request] : contacts_.booting) add_node(present_nodes, node);
+  return std::ranges::all_of(contacts_.booting | std::views::values, [&](const auto& request) {
+    return request.cluster_id() == map_.cluster_id && !request.node_bitmap().empty() &&
+           (includes_nodes(present_nodes, request.node_bitmap()) ||
+            PICKET_WEAKENED("rebuild_ignores_stored_nodes"));
+  });
+}
+
 // A group that moved to nodes which the map lacks has left fewer than three copies behind, or fewer
-// than two in its newest interval.
-bool RebuildEvidence::has_every_copy(size_t group) const {
+// than two in its newest interval. A power loss during an activation leaves the latter too.
+bool RebuildEvidence::has_every_copy(size_t group, bool has_every_node) const {
   const std::vector<Copy>& copies = copies_[group];
   if (copies.size() + count_running_members(map_.groups[group]) < kReplicaCount) return false;
-  return !has_newer_log(group) ||
+  return has_every_node || !has_newer_log(group) ||
          (copies.size() > 1 && copies[1].last_version.epoch == copies[0].last_version.epoch);
 }
 
 Status RebuildEvidence::check_completeness() const {
   bool is_map_current = true;
+  const bool has_every_node = has_every_stored_node();
   std::vector<size_t> incomplete_groups;
   for (size_t group = 0; group < map_.groups.size(); ++group) {
     if (is_record_current(group)) continue;
     is_map_current = false;
-    if (!has_every_copy(group)) {
+    if (!has_every_copy(group, has_every_node)) {
       incomplete_groups.push_back(to_number(map_.get_layout().get_id(group)));
     }
   }

@@ -56,7 +56,8 @@ class RebuildEvidence {
   [[nodiscard]] size_t count_running_members(const GroupRecord& record) const;
   [[nodiscard]] bool is_record_current(size_t group) const;
   [[nodiscard]] bool has_newer_log(size_t group) const;
-  [[nodiscard]] bool has_every_copy(size_t group) const;
+  [[nodiscard]] bool has_every_copy(size_t group, bool has_every_node) const;
+  [[nodiscard]] bool has_every_stored_node() const;
 
   // The functions above take a group's index in this map, which has split as far as the disks have.
   ClusterMap map_;

@@ -43,7 +43,8 @@ class SegmentStore final : public Store {
   }
 
   StorePosition write_boot_record(const BootRecord& boot, const std::vector<NodeId>& peers,
-                                  uint32_t initial_group_count, uint32_t feature_version) override {
+                                  uint32_t initial_group_count, uint32_t feature_version,
+                                  std::string details) override {
     disk_format::Record record = make_record(disk_format::RECORD_BOOT, {});
     record.mutable_boot()->set_cluster_id(boot.cluster_id);
     record.mutable_boot()->set_node(to_number(boot.node));
@@ -51,6 +52,7 @@ class SegmentStore final : public Store {
     record.mutable_boot()->set_boot_id(to_number(boot.boot_id));
     record.mutable_boot()->set_initial_group_count(initial_group_count);
     record.mutable_boot()->set_feature_version(feature_version);
+    record.mutable_boot()->set_boot_details(std::move(details));
     for (const NodeId peer : peers) record.mutable_boot()->add_peers(to_number(peer));
     return parts_->sequencer.append_record(std::move(record), {});
   }

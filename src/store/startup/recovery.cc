@@ -199,6 +199,7 @@ RecoveredState describe_state(const StoreParts& parts, std::map<GroupId, GroupIm
       parts.groups.describe_groups()};
   state.initial_group_count = boot.initial_group_count();
   state.feature_version = boot.feature_version();
+  state.boot_details = boot.boot_details();
   if (parts.body_directory) state.body_cluster_id = parts.body_directory->get_cluster_id();
   for (const uint32_t peer : boot.peers()) state.peers.push_back(NodeId{peer});
   for (const disk_format::RetainedTable& retained : checkpoint.retained_tables()) {

@@ -1,8 +1,6 @@
 // S17: what works after a rebuild of the monitors.
 #include "simulation/cluster/rebuild.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/erasure_scenario.h"
 #include "unit/client/version_calls.h"
 
@@ -145,8 +143,8 @@ TEST_F(Rebuild, GroupWithADivergedMemberContinuesAfterAnAcceptedLoss) {
   cluster.reset();  // No third node is left.
 }
 
-// The disks look as if the group had moved on to nodes that the backup lacks.
-TEST_F(Rebuild, KnownIssueNeedsNoForceIfAnActivationEntryIsOnOneDisk) {
+// The copies look as if the group had moved on to nodes that the backup lacks.
+TEST_F(Rebuild, NeedsNoForceIfAnActivationEntryIsOnOneDisk) {
   start_cluster();
   values = put_objects("key", 3);
   take_backup();
@@ -160,9 +158,7 @@ TEST_F(Rebuild, KnownIssueNeedsNoForceIfAnActivationEntryIsOnOneDisk) {
   replace_monitors(*cluster);
   for (NodeServer* node : {p, b, c}) node->start();
   run_for(15s);
-  const bool is_accepted = run_command(make_rebuild_command(backup, /*force=*/false)).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_accepted), "is_accepted");
-  ASSERT_TRUE(run_command(make_rebuild_command(backup, /*force=*/true)).ok());
+  ASSERT_TRUE(run_command(make_rebuild_command(backup, /*force=*/false)).ok());
   expect_values(values);
 }
 

@@ -1,6 +1,5 @@
 // Peering after restarts (S14, S15).
-#include <gtest/gtest-spi.h>
-
+#include "simulation/cluster/rebuild.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace picket::sim {
@@ -87,6 +86,29 @@ class OrderlyStop : public Restarts {
     wait_until([&] { return std::ranges::none_of(nodes, &NodeServer::is_running); });
     for (NodeServer* node : nodes) node->cut_power();
   }
+
+  void stop_after_the_monitors(NodeServer& node) {
+    for (MonitorServer& monitor : cluster->get_monitors()) monitor.shut_down();
+    run_for(3s);
+    stop_and_power_off({&node});
+    for (MonitorServer& monitor : cluster->get_monitors()) monitor.start();
+  }
+
+  // Starts B, which must be verified, and lets it acknowledge a write that C lacks. The monitors
+  // learn no position of that boot. Then B and P lose power.
+  Value write_and_cut_power() {
+    drop_messages({.from = b, .condition = [](const MessageView& message) {
+                     return message.envelope.monitor().has_node_report();
+                   }});
+    b->start();
+    wait_until_booted(*b);
+    EXPECT_TRUE(get_replica(*b).verified);
+    stop_replication_to(*c);
+    const Value value = put_object("key");
+    for (NodeServer* node : {p, b}) node->cut_power();
+    clear_message_rules();
+    return value;
+  }
 };
 
 TEST_F(OrderlyStop, GroupActivatesAtOnceAfterEveryHostRebootsAndOneNeverReturns) {
@@ -118,18 +140,90 @@ TEST_F(OrderlyStop, MonitorsThatStopWithTheNodesStoreTheirRecords) {
   change_node(*p, proto::NODE_MARK_OUT);
 }
 
-TEST_F(OrderlyStop, KnownIssueNodeThatStopsAfterTheMonitorsBootsUnverified) {
+TEST_F(OrderlyStop, NodeThatStopsAfterTheMonitorsBootsVerified) {
   start_cluster();
-  for (MonitorServer& monitor : cluster->get_monitors()) monitor.shut_down();
-  run_for(3s);
-  stop_and_power_off({b});
+  stop_after_the_monitors(*b);
   stop_replication_to(*b);
-  for (MonitorServer& monitor : cluster->get_monitors()) monitor.start();
+  interrupt_start(*b);
   b->start();
   wait_until_booted(*b);
-  const bool is_verified = get_replica(*b).verified;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_verified), "is_verified");
+  EXPECT_TRUE(get_replica(*b).verified);
   clear_message_rules();
+}
+
+TEST_F(OrderlyStop, GroupActivatesWithoutAThirdNodeAlthoughTheMonitorsStoppedFirst) {
+  start_cluster({.node_racks = {0, 1, 2, 3}});
+  const std::map<std::string, Value> values = put_objects("key", 10);
+  for (MonitorServer& monitor : cluster->get_monitors()) monitor.shut_down();
+  run_for(3s);
+  stop_and_power_off({p, b, c, d});
+  convergence.absent_servers = {p->get_endpoint()};
+  end_faults(*cluster, convergence);
+  wait_until_active(15s);
+  expect_values(values);
+  change_node(*p, proto::NODE_MARK_OUT);
+}
+
+TEST_F(OrderlyStop, RecordOnAnOldDiskVerifiesNoLaterBoot) {
+  start_cluster();
+  stop_after_the_monitors(*b);
+  const ServerImage image = b->save_image();
+  const Value value = write_and_cut_power();
+  b->restore_image(image);
+  b->start();
+  wait_until_booted(*b);
+  EXPECT_FALSE(get_replica(*b).verified);
+  EXPECT_FALSE(wait_for_activation(1min));
+  p->start();
+  wait_until_active();
+  EXPECT_EQ(read_value("key"), value);
+}
+
+TEST_F(OrderlyStop, RecordOnADiskVerifiesNoBootAfterARebuildOfTheMonitors) {
+  start_cluster();
+  const std::string backup = *fetch_monitor_backup(*cluster);
+  stop_after_the_monitors(*b);
+  const ServerImage image = b->save_image();
+  const Value value = write_and_cut_power();
+  c->kill();
+  b->restore_image(image);
+  replace_monitors(*cluster);
+  stop_replication_to(*b);
+  for (NodeServer* node : {p, b, c}) node->start();
+  run_for(15s);
+  ASSERT_TRUE(cluster->get_admin().run_command(make_rebuild_command(backup, false)).ok());
+  wait_until_booted(*b);
+  EXPECT_FALSE(get_replica(*b).verified);
+  clear_message_rules();
+  EXPECT_EQ(read_value("key"), value);
+}
+
+TEST_F(OrderlyStop, MonitorsRebootInTurnWhileTheThirdIsDown) {
+  start_cluster();
+  auto& monitors = cluster->get_monitors();
+  monitors[2].cut_power();
+  for (const size_t index : {0, 1, 1, 0}) {
+    run_for(5s);
+    monitors[index].shut_down();
+    wait_until([&] { return !monitors[index].is_running(); }, 3s);
+    monitors[index].cut_power();
+    run_for(10s);
+    monitors[index].start();
+    wait_until([&] { return cluster->find_leader() != nullptr; }, 3s);
+  }
+}
+
+TEST_F(OrderlyStop, AnyTwoMonitorsStartAfterTheWholeClusterHasStoppedInTurn) {
+  start_cluster();
+  run_for(10s);
+  for (NodeServer& node : cluster->get_nodes()) node.shut_down();
+  auto& monitors = cluster->get_monitors();
+  for (MonitorServer& monitor : monitors) {
+    monitor.shut_down();
+    wait_until([&] { return !monitor.is_running(); });
+  }
+  for (const size_t index : {0, 1}) monitors[index].start();
+  wait_until([&] { return cluster->find_leader() != nullptr; }, 3s);
 }
 
 TEST_F(OrderlyStop, RecordOutlastsCrashesDuringTheNextStart) {

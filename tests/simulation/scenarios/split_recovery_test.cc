@@ -41,12 +41,7 @@ class SplitRecovery : public Scenario {
     proto::AdminRequest request;
     request.mutable_rebuild()->set_backup(backup);
     request.mutable_rebuild()->set_force(force);
-    Status status = run_command(request);
-    // The power may have failed while a child's activation entry was on one disk.
-    if (status.message().find("or force it if all that still exist") != std::string::npos) {
-      request.mutable_rebuild()->set_force(true);
-      status = run_command(request);
-    }
+    const Status status = run_command(request);
     ASSERT_TRUE(status.ok()) << status.message();
   }
 

@@ -1,4 +1,6 @@
 // S17: what a rebuild learns from the disks, and what it does not trust in a backup.
+#include <gtest/gtest-spi.h>
+
 #include "base/bucket_id.h"
 #include "monitor/recovery/backup_file.h"
 #include "rebuild_fixture.h"
@@ -288,6 +290,28 @@ INSTANTIATE_TEST_SUITE_P(Disks, UpgradeBackupTest,
                                disk.add_bucket_ids(to_number(
                                    *make_bucket_id("photos", {}, 1, /*partition_depth=*/1)));
                              }));
+
+// The disks are those of release 0.5.0, and hold nothing that needs its feature version. They look
+// the same as in a cluster whose absent node still runs release 0.4.0.
+class OldReleaseBackupTest : public OutdatedBackupTest {
+ protected:
+  void SetUp() override {
+    settings.max_feature_version = kMinFeatureVersion;
+    OutdatedBackupTest::SetUp();
+  }
+};
+
+TEST_F(OldReleaseBackupTest, KnownIssueRebuildKeepsTheFeatureVersionWhileANodeIsAbsent) {
+  const std::string backup = get_backup();
+  settings.max_feature_version = kVersioningFeatureVersion;
+  ASSERT_TRUE(wait_until([&] { return map.feature_version == kVersioningFeatureVersion; }, 30s));
+  rebuild_after_power_loss(backup, 1);
+  world.run_for(30s);
+  const bool has_version = map.feature_version == kVersioningFeatureVersion;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_version), "has_version");
+  start_nodes(0, 1);
+  EXPECT_TRUE(wait_until([&] { return map.feature_version == kVersioningFeatureVersion; }, 30s));
+}
 
 TEST_F(OutdatedBackupTest, MonitorRefusesARebuildAboveItsFeatureVersion) {
   const std::string backup = get_backup();

@@ -1,4 +1,6 @@
 // S17 for `picket monitor rebuild`.
+#include <gtest/gtest-spi.h>
+
 #include "base/feature_version.h"
 #include "base/test_hooks.h"
 #include "map/losses.h"
@@ -81,6 +83,42 @@ TEST_F(RebuildTest, WaitsForANodeThatOnlyADiskNames) {
   EXPECT_THAT(rebuild(backup).message(), HasSubstr("have not supplied their state yet (7)"));
   test_hooks.weakened_rule = "rebuild_without_named_peers";
   EXPECT_TRUE(rebuild(backup).ok());
+}
+
+// One copy of group 0 is in a later interval than the other two.
+class LoneNewestCopyTest : public RebuildTest {
+ protected:
+  void SetUp() override {
+    RebuildTest::SetUp();
+    backup = get_backup();
+    lose_power_and_monitors();
+    for (ScriptedNode& node : nodes) node.boot_request.set_node_bitmap("\x3f");
+    ScriptedNode& node = nodes[to_number(map.groups[0].primary)];
+    node.boot_request.mutable_replicas(0)->set_epoch(to_number(map.epoch) + 1);
+  }
+
+  std::string backup;
+};
+
+TEST_F(LoneNewestCopyTest, NeedsNoForceIfEveryNodeThatADiskKnowsHasCalled) {
+  start_nodes(0, 6);
+  EXPECT_TRUE(rebuild(backup).ok());
+}
+
+TEST_F(LoneNewestCopyTest, WaitsIfADiskKnowsANodeThatHasNotCalled) {
+  nodes[5].boot_request.set_node_bitmap("\x3f\x02");
+  start_nodes(0, 6);
+  EXPECT_THAT(rebuild(backup).message(), HasSubstr("1 groups may have a newer copy"));
+  test_hooks.weakened_rule = "rebuild_ignores_stored_nodes";
+  EXPECT_TRUE(rebuild(backup).ok());
+}
+
+// Such a disk may have known a node that has not called.
+TEST_F(LoneNewestCopyTest, KnownIssueNeedsNoForceIfADiskHasStoredNoNodes) {
+  nodes[5].boot_request.clear_node_bitmap();
+  start_nodes(0, 6);
+  const Status status = rebuild(backup);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status.message(), "may have a newer copy");
 }
 
 TEST_F(RebuildTest, AnEmptyLogIsNoCopy) {
