@@ -20,7 +20,7 @@ Earlier reviews by models found these, and a model examined them again. Each has
 
 | Bug | Fix | Test |
 | --- | --- | --- |
-| A parent's copy hides `a/b` at MinIO. | If the source's parent is gone after its copy, list the source and enqueue a child, which then stays pending. That must survive a crash between the two, or else each delete asks every node. | `CopyOfADeletedParentHidesNoKey` |
+| The delayed copy of an empty `a` hides `a/b` at MinIO. | Send it as an upload, [which the child can abort](marker-hides-nested-keys.md). That would change the ETag of empty objects. | `CopyOfADeletedEmptyParentHidesNoKey` |
 | A full backlog needs a sync. | Start it automatically. A sync deletes and reads everything at both sites, so an operator starts it today. | `DestinationCatchesUpWithoutAnOperator` |
 | The destination's own losses go unnoticed. | A periodic sync, which is a feature. | `LossAtTheDestinationIsRepairedOrReported` |
 | A later rule counts from an equal object's first upload. | Send every older copy again. Each return would then send the whole bucket. | `RuleThatFollowsASyncCountsFromTheLastUpload` |

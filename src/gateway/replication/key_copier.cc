@@ -130,6 +130,11 @@ Task<> KeyCopier::require_no_remote_parent(const std::string& key) {
   if (PICKET_WEAKENED("replica_hidden_by_marker")) co_return;
   const std::vector<std::string> parent_keys = list_parent_keys(key);
   for (const std::string& parent_key : parent_keys) {
+    // The source no longer has the parent, but its copy may be in flight. An upload that starts
+    // after this sees `key` (upload_copy).
+    if (!PICKET_WEAKENED("replica_hidden_by_late_parent")) {
+      co_await remote_.abort_all_uploads(parent_key);
+    }
     const KeyPresence presence = co_await remote_.find_key(parent_key);
     if (presence == KeyPresence::kPresent) throw_nesting_error(parent_key);
     if (presence == KeyPresence::kAbsent) continue;
@@ -331,6 +336,10 @@ Task<bool> KeyCopier::upload_copy(KeyCopy& copy, SourceObject& source, const Sou
   upload.id = co_await remote_.create_upload(copy.key, headers);
   std::exception_ptr failure;
   try {
+    // A child that arrives later aborts this upload (require_no_remote_parent).
+    if ((copy.limits & kNestedKeyLimit) != 0 && !PICKET_WEAKENED("replica_upload_ignores_child")) {
+      co_await require_no_child(copy.key);
+    }
     std::vector<Task<>> tasks;
     while (tasks.size() < kPartConcurrency) tasks.push_back(upload_parts(upload));
     co_await wait_for_all(tasks);

@@ -159,6 +159,33 @@ class Sites {
     add_gateway();
   }
 
+  // Puts the key, and returns once a request for it with the query parameter `parameter` is in
+  // flight. The first such request takes `latency`.
+  void start_slow_copy(const std::string& key, const std::string& body,
+                       const std::string& parameter, Duration latency) {
+    const auto is_sent = std::make_shared<bool>(false);
+    store.get_latency = [=](const HttpRequest& request) -> Duration {
+      const bool is_slow = request.head.encoded_path == "/copies/" + key &&
+                           request.head.query.contains(parameter) && !std::exchange(*is_sent, true);
+      return is_slow ? latency : 20ms;
+    };
+    put(key, body);
+    EXPECT_TRUE(world.run_until([&] { return *is_sent; }, 1min));
+  }
+
+  // While that request for "album" is in flight, the source deletes it, and gets "album/photo".
+  bool lists_child_of_slow_parent(const std::string& body, const std::string& parameter) {
+    store.hides_nested_keys = true;
+    create_replication();
+    EXPECT_TRUE(wait_until_delivered());
+    start_slow_copy("album", body, parameter, 5s);
+    EXPECT_TRUE(calls->remove("album").ok());
+    put("album/photo", "body");
+    EXPECT_TRUE(wait_until_delivered());
+    EXPECT_EQ(store.bodies, (Bodies{{"album/photo", "body"}}));
+    return !store.delete_markers.contains("album");
+  }
+
   void set_store_down(bool is_down) {
     store.choose_fate = [is_down](const auto&) { return is_down ? Fate::kRefused : Fate::kServed; };
   }

@@ -14,23 +14,6 @@ class ReplicationKnownIssue : public testing::Test, protected Sites {
     create_replication();
     EXPECT_TRUE(wait_until_delivered());
   }
-
-  // Each part of `key` takes `latency`. Returns once the first is in flight.
-  void start_slow_copy(const std::string& key, Duration latency) {
-    store.get_latency = [this, key, latency](const HttpRequest& request) -> Duration {
-      if (request.head.encoded_path != "/copies/" + key ||
-          !request.head.query.contains("partNumber")) {
-        return 20ms;
-      }
-      has_sent_part_ = true;
-      return latency;
-    };
-    put(key, "body");
-    EXPECT_TRUE(world.run_until([&] { return has_sent_part_; }, 1min));
-  }
-
- private:
-  bool has_sent_part_ = false;
 };
 
 TEST_F(ReplicationKnownIssue, CompletionFromASiteThatIsDownReplacesNoNewerObject) {
@@ -61,15 +44,9 @@ TEST_F(ReplicationKnownIssue, DeleteThatTheStoreHasDelayedRemovesNoNewerCopy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(store.bodies.contains("key")), "contains");
 }
 
-TEST_F(ReplicationKnownIssue, CopyOfADeletedParentHidesNoKey) {
-  store.hides_nested_keys = true;
-  start_replication();
-  start_slow_copy("album", 5s);
-  ASSERT_TRUE(calls->remove("album").ok());
-  put("album/photo", "body");
-  ASSERT_TRUE(wait_until_delivered());
-  ASSERT_EQ(store.bodies, (Bodies{{"album/photo", "body"}}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(store.delete_markers.contains("album")), "delete_markers");
+// An empty object is sent in one request, which nothing can abort.
+TEST_F(ReplicationKnownIssue, CopyOfADeletedEmptyParentHidesNoKey) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lists_child_of_slow_parent("", "X-Amz-Expires")), "lists_");
 }
 
 TEST_F(ReplicationKnownIssue, LossAtTheDestinationIsRepairedOrReported) {
@@ -109,7 +86,7 @@ TEST_F(ReplicationKnownIssue, RuleThatFollowsASyncCountsFromTheLastUpload) {
 // `replication remove` waits 120 s for the pending events.
 TEST_F(ReplicationKnownIssue, RemovalEndsBesideASlowPart) {
   start_replication();
-  start_slow_copy("key", 10min);
+  start_slow_copy("key", "body", "partNumber", 10min);
   proto::AdminRequest request;
   proto::ReplicationState& state = *request.mutable_change_replication() = get_state();
   state.set_phase(proto::SYNC_NONE);
