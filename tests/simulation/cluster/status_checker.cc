@@ -347,12 +347,20 @@ std::vector<std::string> check_status_during_faults(Cluster& cluster) {
 }
 
 std::vector<std::string> check_converged_status(Cluster& cluster) {
-  std::optional<RowCounts> counts;
-  return find_lasting_differences(
-      cluster, [&] { counts = count_rows(cluster); },
-      [&](const proto::ClusterStatus& status, Differences& differences) {
-        if (counts) compare_row_counts(*counts, status, differences);
-      });
+  // The reclaimers may still delete chunks, and the status gets its full time after the last one.
+  while (true) {
+    const std::optional<RowCounts> initial_counts = count_rows(cluster);
+    std::optional<RowCounts> counts;
+    std::vector<std::string> violations = find_lasting_differences(
+        cluster, [&] { counts = count_rows(cluster); },
+        [&](const proto::ClusterStatus& status, Differences& differences) {
+          if (counts) compare_row_counts(*counts, status, differences);
+        });
+    if (violations.empty() || !initial_counts || !counts ||
+        counts->coded_count >= initial_counts->coded_count) {
+      return violations;
+    }
+  }
 }
 
 }  // namespace picket::sim
