@@ -220,8 +220,8 @@ size_t BodyRecovery::get_rank(GroupId id) const {
   const size_t complete_count = group.get_backup() != nullptr
                                     ? group.get_backup()->count_complete_replicas()
                                     : group.get_primary()->count_complete_replicas();
-  return complete_count == 0 && stalled_groups_.contains(id) ? kReplicaCount
-                                                             : std::min(up_count, complete_count);
+  const size_t copy_count = std::min(up_count, complete_count);
+  return copy_count == 0 && stalled_groups_.contains(id) ? kReplicaCount : copy_count;
 }
 
 // The pass over a large group takes many minutes. It ends after its current batch, and later
@@ -419,6 +419,7 @@ proto::BodyRequest& BodyRecovery::add_request(const Fetch& fetch) {
 void BodyRecovery::send_request(Fetch& fetch) {
   const std::vector<NodeId> sources = list_sources(fetch.group);
   if (fetch.attempt_count >= sources.size()) {
+    fetch.has_missed_bodies = true;
     for (const proto::ObjectRecord& record : fetch.records) {
       if (fetch.lost_bodies) fetch.lost_bodies->add_record(record);
     }

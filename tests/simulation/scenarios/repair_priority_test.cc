@@ -71,5 +71,33 @@ TEST_F(RepairPriority, PlannedMoveFetchesNoBodyDuringTheRepair) {
   finish_copying();
 }
 
+// Node 0 is in every group, and loses its disk. Some of its groups then lose both other members.
+TEST_F(RepairPriority, GroupWithoutASourceDoesNotPreemptOthers) {
+  options = {.node_racks = {0, 1, 2, 1, 2},
+             .group_count = 12,
+             .settings = {{"recovery_slots", "1"},
+                          {"recovery_mode", "fixed"},
+                          {"recovery_rate_bytes", "500000"},
+                          {"recovery_snapshot_cost_bytes", "0"}}};
+  start_cluster(options);
+  put_objects("key", 1500, 100'000);
+  receiver = &get_node(0);
+  receiver->wipe_disk();
+  receiver->start();
+  wait_until_booted(*receiver);
+  const auto measure_recovered_bytes = [&] {
+    run_for(30s);
+    const double start_bytes = receiver->get_metric("node_recovered_bytes_total");
+    run_for(40s);
+    return receiver->get_metric("node_recovered_bytes_total") - start_bytes;
+  };
+  const double usual_bytes = measure_recovered_bytes();
+  ASSERT_GT(usual_bytes, 0);
+  for (const uint32_t id : {1, 2}) stop_node(get_node(id));
+  EXPECT_GT(measure_recovered_bytes(), 0.8 * usual_bytes);
+  for (const uint32_t id : {1, 2}) get_node(id).start();
+  finish_copying();
+}
+
 }  // namespace
 }  // namespace picket::sim
