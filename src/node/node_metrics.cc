@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "map/members.h"
 #include "node/booted_node.h"
 
 namespace picket {
@@ -87,8 +88,14 @@ void BootedNode::collect_metrics(MetricSink& sink) const {
             groups_.get_splitter().list_stopped_groups().size());
   add_gauge("node_active_primaries", "Groups served as primary.",
             std::ranges::count(statuses, true, &ReplicaStatus::is_active_primary));
-  add_gauge("node_unverified_replicas", "Replicas that have not caught up since the boot.",
-            std::ranges::count(statuses, false, &ReplicaStatus::verified));
+  // A stray or a kept copy that its group has left never catches up.
+  const auto is_unverified = [this](const ReplicaStatus& status) {
+    return !status.verified &&
+           contains_member(list_replicas(context_.map.get_group(status.group)), context_.self);
+  };
+  add_gauge("node_unverified_replicas",
+            "Replicas of members and learners that have not caught up since the boot.",
+            std::ranges::count_if(statuses, is_unverified));
   add_gauge("node_missing_bodies", "Bodies still to fetch.", recovery_.get_missing_count());
   add_gauge("node_held_requests", "Requests that wait for a map or for peering.",
             request_router_.get_held_count());

@@ -560,11 +560,10 @@ void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status) {
   });
   if (kept_count != 0) {
     status.add_problems(fmt::format(
-        "{} kept copies hold writes that their groups went on without (such as {}), and their "
-        "nodes hold no current replica of those groups: save the writes with `picket read-copy "
-        "DATA_DIR --all` on each such node, then run `picket discard-copies --all`. With "
-        "--dry-run, "
-        "that lists the copies",
+        "{} kept copies may hold writes that their groups went on without (such as {}), and their "
+        "nodes hold no current replica of those groups: save any such writes with `picket "
+        "read-copy DATA_DIR --all` on each such node, then run `picket discard-copies --all`. With "
+        "--dry-run, that lists the copies",
         kept_count, example));
   }
 }

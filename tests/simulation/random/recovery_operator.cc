@@ -83,7 +83,9 @@ bool has_group_without_survivor(const ClusterMap& map, const std::set<NodeId>& l
 }
 
 // A cluster can be clean while a node that is out has kept copies. They block its return.
-bool has_kept_copies(Cluster& cluster) { return has_problem(cluster, "kept copies hold writes"); }
+bool has_kept_copies(Cluster& cluster) {
+  return has_problem(cluster, "kept copies may hold writes");
+}
 
 }  // namespace
 

@@ -120,7 +120,7 @@ TEST_F(KeptFragments, StayWhileAReplacedDiskMayReturn) {
   node.kill();
   node.restore_image(old_disk);
   node.start();
-  wait_until([&] { return get_problems().find("kept copies hold") != std::string::npos; });
+  wait_until([&] { return get_problems().find("kept copies may hold") != std::string::npos; });
   cluster.reset();
 }
 
@@ -154,7 +154,7 @@ TEST_F(KeptFragments, OfAnAbsentCopyOutlastTheDiscardOfALaterLoss) {
   later.start();
   run_for(30s);
   ASSERT_EQ(count_held_fragments(), kFragmentCount);
-  ASSERT_THAT(get_problems(), HasSubstr("kept copies hold"));
+  ASSERT_THAT(get_problems(), HasSubstr("kept copies may hold"));
   ASSERT_TRUE(discard_copies(*cluster).ok());
   run_for(2min);
   EXPECT_EQ(count_held_fragments(), kFragmentCount);
