@@ -55,9 +55,16 @@ Result<VersionPosition> scan_history(IndexReader& snapshot, TableId table,
   VersionPosition position{.is_newest = record.is_current() || !current,
                            .is_only_version = record.is_current() || !current};
   if (current && !record.is_current()) position.newest_attributes = current->row.attributes();
-  history_key.remove_suffix(kHistorySuffixBytes - 1);
+  RowRange range =
+      make_row_range(RowKind::kObject, table, {},
+                     history_key.substr(0, history_key.size() - (kHistorySuffixBytes - 1)));
+  // No row is newer than the current one, but each removed version has left a tombstone there.
+  if (current) {
+    range.begin = make_row_key(RowKind::kObject, table,
+                               make_history_key(history_key, get_version(current->row)));
+  }
   Status status = scan_rows<ObjectRow>(
-      snapshot, make_row_range(RowKind::kObject, table, {}, history_key),
+      snapshot, range,
       [&](std::string_view, const ObjectRow& row) {
         const bool is_object = !row.version_state().is_delete_marker();
         if (get_version(row) == version) return position.is_newest;
