@@ -139,6 +139,27 @@ def test_https_verifies_the_issuer_and_the_name(start_cluster, start_receiver, t
     assert "PRIVATE KEY" not in json.dumps(list_destinations(cluster))
 
 
+def test_ca_file_may_have_only_an_intermediate_certificate(start_cluster, start_receiver, tmp_path):
+    def issue_certificate(name, *options):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes",
+                        "-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem",
+                        *options], cwd=tmp_path, check=True, capture_output=True)
+
+    issue_certificate("root")
+    for name in ("issuer", "sibling"):
+        issue_certificate(name, "-CA", "root.pem", "-CAkey", "root.key")
+    issue_certificate("server", "-CA", "issuer.pem", "-CAkey", "issuer.key",
+                      "-addext", "subjectAltName=IP:127.0.0.1")
+    cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
+    receiver = start_receiver(certificate=tmp_path / "server.pem", key=tmp_path / "server.key")
+    for name in ("issuer", "sibling"):
+        subscribe_bucket(cluster, gateway, name, receiver.url,
+                         "--ca-file", tmp_path / f"{name}.pem")
+        put_objects(gateway, name, name)
+    wait_for_error(cluster, "sibling", "is not trusted")
+    receiver.wait_for_keys("issuer")
+
+
 def test_unusual_responses(start_cluster, receiver):
     cluster, gateway = start_small_cluster(start_cluster, **SETTINGS)
     success = b"HTTP/1.1 200 OK\r\n"

@@ -195,6 +195,11 @@ Result<std::unique_ptr<HttpClient>> BeastContext::create_client(
     tls_context = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_client);
     SSL_CTX_set_min_proto_version(tls_context->native_handle(), TLS1_2_VERSION);
     tls_context->set_verify_mode(asio::ssl::verify_peer);
+    // A certificate that the operator has named is trusted even if it is not self-signed.
+    if (!ca_certificates.empty()) {
+      X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(tls_context->native_handle()),
+                                  X509_V_FLAG_PARTIAL_CHAIN);
+    }
     boost::system::error_code error;
     std::ignore = ca_certificates.empty() ? tls_context->set_default_verify_paths(error)
                                           : tls_context->add_certificate_authority(
