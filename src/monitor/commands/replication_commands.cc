@@ -88,12 +88,15 @@ uint64_t choose_protection_epoch(const proto::ReplicationState& old,
 }  // namespace
 
 CommandResult get_replication(const Draft& draft, SubscriptionId id) {
-  const auto subscriptions = list_subscriptions(draft.get_map());
-  const auto subscription = subscriptions.find(id);
-  if (subscription == subscriptions.end()) return make_removal_error();
-  proto::AdminResult result;
-  *result.mutable_replication() = describe_state(draft, subscription->second);
-  return result;
+  // Each gateway asks for each replication once a second, so this copies no other subscription.
+  for (const auto& [bucket_id, bucket] : draft.get_map().buckets) {
+    const auto subscription = std::ranges::find(bucket.subscriptions, id, &Subscription::id);
+    if (subscription == bucket.subscriptions.end()) continue;
+    proto::AdminResult result;
+    *result.mutable_replication() = describe_state(draft, *subscription);
+    return result;
+  }
+  return make_removal_error();
 }
 
 CommandResult change_replication(Draft& draft, proto::ReplicationState state) {
