@@ -63,3 +63,22 @@ A model that had not changed them ran their earlier setups on the later code.
 
 Clients no longer pace such a host at first, so under 30% of its requests count as held back for much of the time, as at some healthy nodes. No fix was tried.
 `KnownSaturatedMember.LosesItsRolesIfItIsWeakFromTheStart` has the earlier setup as an expected failure, which shows in 6 of 10 seeds.
+
+## K91 to K99
+
+A model that had written none of these changes read each one.
+
+| Id | Change | Verdict |
+| --- | --- | --- |
+| K91 | Sanitized servers get a paced closed loop. | **Weaker with sanitizers only**, since a closed loop sends less during an outage. The release build runs the same tests with the open loop and every assertion. Unchanged. |
+| K92 | The hot key's p99 is judged in two periods. | **Weaker.** The original limit of 100 ms over 6 s gives 98, 95 and 105 ms in seeds 1 to 3. It is back as the expected failure `KnownIssuePopularKey`. No fix was tried. |
+| K93 | The thumbnails' test runs alone. | As strict: its load and limits are the same, and other tests were never part of its load. Its limits still omit sanitized builds (K51). |
+| K94 | A test is near its premise of 95% utilization. | As strict: the premise stayed and the load rose. The utilization is now 99%. |
+| K95 | `known_misses.txt` could excuse seeds 1 to 16. | **Restored.** Those seeds run without the list, and its build target skips them. The list is empty. |
+| K96 | The overload test tries four loads. | Was weaker: a gateway that queued twice its capacity passed by refusing a higher rate. **Now** a load without refusals must have a median below 1 s, unless the generator itself was over 1 s late. Three runs all had refusals at the first load, so that assertion has not run. The reflink test stays as under K50. |
+| K97 | `PicketDataDirAlmostFull` is accepted below 15% free. | As strict: the alert is accepted only while it is true, and another test checks its threshold. |
+| K98 | The erasure benchmark waits for clean groups. | No test. The tool slows a disk itself, so the warning is right. A node may still be demoted when the next measurement starts. |
+| K99 | `FeedWorkload::is_drained` dropped the applied log. | Was weaker: a group that logged for ever passed. **Restored** unchanged, and seeds 1 to 2,800 pass. |
+| K99 | A wait of 5 s more in `change_roles_of_last_bodies` | Stricter: the scenario did not detect its weakened rule without it. |
+| K99 | The old client's timeout is the default, instead of 3 s. | As strict: the test now also waits for that client's failure. |
+| K99 | A later mark-out in `recopy.toml` | No test. The measurement separates the failure from the re-copy. |

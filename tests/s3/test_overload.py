@@ -23,6 +23,9 @@ def test_only_an_open_loop_is_refused(start_cluster):
         assert report["wrong_result_count"] == 0
         if report["error_count"] > 0:
             break
+        # Without refusals, twice the capacity delays the median request by 2 s. So a higher rate
+        # follows only if the gateway has kept up, or if the load generator has not.
+        assert report["get"]["p50_ms"] < 1000 or report["max_send_delay_ms"] > 1000, report["get"]
     assert report["completed_count"] > report["error_count"] / 10 > 0
     wait_until(lambda: read_metrics(process)["picket_gateway_overload_refusals_total"] > 0,
                "the refusals are counted")

@@ -1,6 +1,7 @@
 // One object takes a large share of the reads, on hosts with a limited message rate.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -59,6 +60,23 @@ TEST(LargeClusterRelays, SaturateNoHost) {
   EXPECT_EQ(summary.all_calls.error_count, 0);
   EXPECT_LE(summary.max_utilization, 0.95);
   EXPECT_LE(get_p99(summary, CallKind::kHotRead), 100ms);
+}
+
+// With that step included, the p99 depends on the seed.
+TEST(KnownIssuePopularKey, KeepsItsLatencyAcrossAStepOfItsRate) {
+  Duration max_p99{};
+  for (uint64_t seed = 1; seed <= 20 && max_p99 <= 100ms; ++seed) {
+    CapacityCluster cluster(
+        {.seed = seed, .nodes_per_rack = 6, .groups_per_node = 40, .hot_key_count = 1});
+    ASSERT_TRUE(cluster.start().ok());
+    cluster.set_load({.factor = 1.55, .hot_read_fraction = 0.5, .hot_writes_per_s = 20});
+    const DurationRange period = cluster.run_for(6s);
+    EXPECT_THAT(cluster.finish(), IsEmpty());
+    const PeriodSummary summary = cluster.summarize(period);
+    fmt::print("seed {}: {}\n", seed, format_summary(summary));
+    max_p99 = std::max(max_p99, get_p99(summary, CallKind::kHotRead));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_p99, 100ms), "max_p99");
 }
 
 // The parameter is the number of clients. Each of 500 sends as few reads as one of 10,000 does in a

@@ -250,7 +250,10 @@ bool FeedWorkload::is_drained() {
     return false;
   }
   return std::ranges::all_of(cluster_.get_map().get_group_ids(), [this](GroupId group) {
-    return cluster_.get_primary(group).get_store().get_outbox_totals(group).empty();
+    const NodeServer& primary = cluster_.get_primary(group);
+    const ReplicaStatus replica = primary.find_replica(group).value();
+    return replica.applied_sequence == replica.last_version.sequence &&
+           primary.get_store().get_outbox_totals(group).empty();
   });
 }
 

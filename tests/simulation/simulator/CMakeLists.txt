@@ -26,12 +26,14 @@ foreach(rule ${rules})
 endforeach()
 
 # Which seeds miss a limit changes with the code. The target update_known_misses rewrites the list.
-set(capacity_seed_count 40)
-set(capacity_command picket_simulator --capacity
-    --known-misses ${PROJECT_SOURCE_DIR}/tests/simulation/capacity/known_misses.txt)
-foreach(first_seed RANGE 1 ${capacity_seed_count} 5)
-  add_test(NAME capacity_seeds_from_${first_seed}
-           COMMAND ${capacity_command} --seed ${first_seed} --seeds 5 --jobs 1)
+# The list cannot excuse seeds 1 to 16.
+set(misses_option --known-misses ${PROJECT_SOURCE_DIR}/tests/simulation/capacity/known_misses.txt)
+foreach(first_seed RANGE 1 40 4)
+  set(command picket_simulator --capacity --seed ${first_seed} --seeds 4 --jobs 1)
+  if(first_seed GREATER 16)
+    list(APPEND command ${misses_option})
+  endif()
+  add_test(NAME capacity_seeds_from_${first_seed} COMMAND ${command})
 endforeach()
 # Each search ends at the first seed that detects the rule. Few surges need refusals to drain in time.
 foreach(rule unlimited_node_window never_refuse)
@@ -39,4 +41,5 @@ foreach(rule unlimited_node_window never_refuse)
            COMMAND picket_simulator --capacity --seeds 2000 --jobs 4 --detect ${rule})
 endforeach()
 add_custom_target(update_known_misses USES_TERMINAL
-                  COMMAND ${capacity_command} --seeds ${capacity_seed_count} --update-misses)
+                  COMMAND picket_simulator --capacity --seed 17 --seeds 24 ${misses_option}
+                          --update-misses)
