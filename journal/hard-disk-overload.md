@@ -83,7 +83,7 @@ and the p99 was 11 s for over 3 s after the end. Later chunks [starved there](bu
 ## What remains
 
 - **An overload of uploads.** At three times the capacity, the disks take about 43 puts of 3 MB a second, as before. But puts wait up to 7.5 s, and are normal only 12 s after the end.
-  By reading, the client's write window takes bodies that wait for disks for a fault, and refuses nothing. A likely fix counts a transfer as stalled only if the others are much faster.
+  By reading, the client's write window takes bodies that wait for disks for a fault, and refuses nothing. Counting the node's other deliveries as a transfer's progress changed nothing in `KnownIssuesOfHardDisks` (a median of 5.5 s after the overload), so that may not be the cause.
 - **The calls of a pause** are served in order, because they look like one burst. After 10 s at 60% busy, latency is normal 11 s later.
 - **A refusal takes 0.4 s** in the median, and the p99 of admitted reads is up to 1.5 s. T6 asks for 300 ms. The evidence against a closed loop needs that long.
 - **Coded reads** are normal within 3 s, not 1 s. In a closed loop whose mean wait is 60% of the timeout, [some time out](bugs/coded-closed-loop-times-out.md).
