@@ -52,3 +52,27 @@ They stayed until their space was needed, which on a large disk is never. Removi
 erase the last copy of a body, if all three indexes were lost together. They now go once every group on the node
 is whole, and no earlier than an eighth of `store_erase_time_ms` after that, so that `accept-loss` erases
 nothing at once.
+
+## Space levels
+
+K51 to K58 all arise because the index needs space that the store does not own. While another program takes every freed byte, the journal only
+grows, and no segment is recycled once it has overflowed. Deletes then used up the log, and after a restart no group could activate.
+
+| Option | Verdict |
+| --- | --- |
+| RocksDB on a file system of the store's own, in allocated files | Not built. It would replace the journal and the overlay, but is a new format with its own crash safety, and released directories still need both. |
+| Give dead or spare segments to the journal | Not built. A dead segment is released only by the checkpoint that does not fit. One spare would add 4 MiB to each file, which only moves the limit. |
+| Store an uncommitted entry's cancellation (K51) | Not built, as above. |
+| Each store reports a level, and the primaries and monitors act on it | Chosen. Every reserve is finite, so deletes stop while reads and restarts still have space. |
+
+The levels reuse the refusal at the primary, the handover from a hung disk and the mark-out of a full node. A refusal needs a quorum at that level, so
+one full member delays nothing. It can then overflow and fall behind, as if it were down.
+
+What the tests corrected:
+
+- The level follows the index's batches, which lagged by up to 1 s. The log could fill in that time. On a full file system, a batch now covers at most an eighth of a segment.
+- The levels alone do not end K58. One batch can add 2,048 reclaim records of 6 KB, and removing them can take more log than there is. The records had to shrink.
+- With one reusable file, the first checkpoint came when the head was closed, and its failure left no log at all. One is now taken when half of that file is left.
+
+The simulator's index models the journal's size with the production estimate. Seeds with small disks end with `check_full_disk_recovery`. It found
+[two more ways to lose the last spare](bugs/compaction-fills-last-spare.md), in 5 of the first 1,500 seeds.

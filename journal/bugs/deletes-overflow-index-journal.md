@@ -15,21 +15,20 @@ the dead rows. RocksDB now compacts once deletions outnumber the remaining keys.
 
 **Cost.** A start from such a journal scans the whole index.
 
-## Still open
+## What still overflowed it (K53, K55, K58)
 
-- Unflushed changes also stay in memory, so checkpoints wait beyond 170 MiB. With keys of 1,000 bytes, that took
-  about 150,000 deletes. A disk-based overlay would need the space that is lacking. In one run with only one full node, deletes timed out for the 30 s that
-  they ran, because it kept its primaries. A real run needs 260,000 objects, and one to three minutes.
-  So the expected failure, `KnownIssues.DeletesPassAPrimaryWhoseIndexJournalIsFull`, starts with a simulated journal that is already full.
-- Each delete also keeps its request id for 35 s. A tester (a model) overflowed the journal with about 90,000 in that time, and the
-  deletes waited. That depends on the rate, so it has no deterministic test. A fix would delay deletes at the primary, by each member's journal space.
-- The reclaim record of a chunked object copies all its attributes. A tester (a model) deleted 700 multipart objects with 6,000 bytes of metadata
-  each, and further deletes then filled the log. Only the reclaimer removes those rows, and it needs the log, so no group was active 130 s later.
-  `StoreTest.KnownIssueDeleteOfAChunkedObjectFitsInTheJournal` shows the row's size. No fix was built. A row without the metadata changes
-  the table's checksum, so all replicas must switch at the same entry. Log space for the reclaimer does not help behind a waiting delete, because
-  the log is one queue.
-- A snapshot stages every row of its group, and can exceed the journal (`test_node_on_a_full_disk_installs_snapshots`). A fix
-  would stage only the rows that differ, which changes how a table is replaced atomically. It was not tried.
+Testers (models) found these too. [Space levels](../full-disks.md#space-levels) are their common fix.
+
+| Trigger | It showed as | Fix | Test |
+| --- | --- | --- | --- |
+| About 150,000 deletes with keys of 1,000 bytes exceed 170 MiB of memory. | Deletes timed out although the peers had space, and gets did after a restart. | The node hands over its primary roles. If a quorum is in that state, deletes are refused, and the log's end stays for activations. | `FullJournal.DeletesPassAPrimaryWhoseIndexJournalIsFull`, a former expected failure. `ReadsSurviveRestartsIfNoCheckpointFits` and `ReclaimerLeavesTheEndOfTheLog` fail with their weakened rules. |
+| 700 multipart objects with 6,000 bytes of metadata each are deleted. | Their reclaim records filled the journal, and the reclaimer had no log. | From feature version 6, an entry flag makes the record omit the metadata. The reclaimer's deletes pass a full journal. | `StoreTest.DeleteOfAChunkedObjectFitsInTheJournal`, a former expected failure. `FullJournal.DeletesOfChunkedObjectsWaitForTheReclaimer` runs the whole case. |
+| A snapshot stages every row of its group. | No checkpoint fitted, for any group of the node. | Staging pauses at five eighths of the journal, and the node is marked out after 10 minutes. It still does not rejoin. | `FullJournal.SnapshotThatExceedsTheJournalWaitsForSpace`. `test_node_on_a_full_disk_installs_snapshots` remains an expected failure. |
+
+**Cost.** Two bytes in each delete's entry. A snapshot that would just have fitted now waits for space.
+
+Still open: with two members on full disks, the deletes that free no segment are finite, and then refused until space is freed (`FullJournal.KnownIssueDeletesContinueBeyondTheJournal`).
+A second way to install a snapshot, which writes only the rows that differ, was not built. A member needs a snapshot after 250,000 missed writes, whose rows exceed the journal too.
 
 ## Not reproduced: a node stayed down after space was freed
 

@@ -8,4 +8,4 @@
 - **Fix:** While the journal is short of space, entries leave 256 KiB of the log to other records. In the tester's case, gets and
   deletes then worked 37 s after the restart.
 - **Test:** `StoreTest.DeletesLeaveSpaceForBootRecordsWhileNoCheckpointFits` failed without the reserve.
-- **Cost:** Deletes stall up to 256 KiB of log earlier. The stall itself remains ([deletes-overflow-index-journal.md](deletes-overflow-index-journal.md)).
+- **Cost:** Deletes stall up to 256 KiB of log earlier. [Space levels](../full-disks.md#space-levels) now stop them before that.

@@ -12,5 +12,8 @@ deletes. The stopped replicas take no deletes, so nothing frees space. A store t
 | Remove the parent's rows while copying | Without a flush, removals take journal space too. |
 | Let the children share the parent's table | It needs no space, but every count, checksum and scan would have to filter by range. Not built. |
 
-The status now names the full node, and advises `node lost` for no group that has a member with an unsplit replica.
+Such a node is now marked out after `mark_out_delay_ms`, if other nodes can take its groups (`FullJournal.MemberThatCannotSplitIsReplaced`). It keeps the parent's
+replica until it has space. With three nodes nothing can replace it.
+
+The status names the full node, and advises `node lost` for no group that has a member with an unsplit replica.
 `KnownIssues.MemberThatMissedASplitRejoinsOnAFullFileSystem` checks that, and has the expected failure.

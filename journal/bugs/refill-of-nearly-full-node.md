@@ -1,16 +1,12 @@
-# A nearly full node is not refilled after it loses its index (open)
+# A nearly full node was not refilled after it lost its index (K60)
 
-Found by a tester (a model).
-
+- **Found by:** A tester (a model).
 - **How it showed:** Disks of 150 MiB were filled with keys of 900 bytes, and one node lost its index. Its groups stayed
-  degraded, with 58% of its file system free. The other two members had every object.
-- **Cause:** A snapshot stores each key twice: in its object's row, and in the row of its missing body. The store reserves
-  up to three times the index's size, so no space is left for the bodies, and the second rows stay. With 10,000 such keys,
-  the index and its reserve took 122 MB instead of 86 MB.
-- **Attempt:** The reserve's factor fell from 3 to 1 with the share of missing bodies, so that the index and its reserve keep their
-  sum. The test's node then stopped with 5,392 of 10,000 bodies missing. Together with the
-  [early compaction](removed-rows-keep-a-node-full.md) of a full store's index, it was refilled within 60 s, in one run.
-- **Why that was not kept:** By calculation it covers only an index below about 90 MiB. A larger one has a reserve of 256 MiB and a quarter of its size, which
-  soon cannot hold a second copy of the keys. It also gives puts the space that RocksDB needs, on every node that lacks bodies.
-  A whole fix needs rows of missing bodies without their keys, which is a new format.
-- **Test:** `test_nearly_full_node_is_refilled_after_it_loses_its_index`, an expected failure.
+  degraded, with 58% of its file system free.
+- **Causes:** A snapshot stores each key twice: in its object's row, and in the row of its missing body. The store reserved up to three times that.
+  The journal also kept the size of the snapshot, 2 × 23 MiB beside 19 MiB of tables, and counted in that reserve. The checkpoint that would have shrunk it needed half of the reserve to be free.
+- **Fix:** The rows of missing bodies get no reserve. A full store takes that checkpoint whatever is free, and every second while it lacks bodies.
+- **Attempts:** The first half alone left 7,888 to 10,000 of 10,000 bodies missing. With a checkpoint every 5 s, the refill took 39 s.
+- **Test:** `test_nearly_full_node_is_refilled_after_it_loses_its_index` was an expected failure. It now waits for the refill, where it gave up 3 s after the first lack of space.
+- **Cost:** Such a refill pauses for each checkpoint. It was run only with an index of 9 MiB. The second rows still take their own space, so a disk that cannot hold
+  the index twice is not refilled.

@@ -27,8 +27,9 @@ class Gauges {
   [[nodiscard]] virtual uint64_t get_available_bytes(NodeId node) const = 0;
   // The part of it below kMaxFill.
   [[nodiscard]] virtual uint64_t get_headroom_bytes(NodeId node) const = 0;
-  [[nodiscard]] virtual bool has_index_headroom() const = 0;    // As in Store.
-  [[nodiscard]] virtual bool is_index_space_short() const = 0;  // As in Store.
+  [[nodiscard]] virtual bool has_index_headroom() const = 0;  // As in Store.
+  // That of this node, or what a peer last reported.
+  [[nodiscard]] virtual proto::SpaceLevel get_space_level(NodeId node) const = 0;
   // The bytes on this node that count towards feed_max_bytes.
   [[nodiscard]] virtual uint64_t get_outbox_bytes(SubscriptionId subscription) const = 0;
   // Whether the heartbeats of `node` are missing, so that its available bytes are outdated.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "group/write_admission.h"
 #include "proto/attributes.pb.h"
 #include "store/version_entries.h"
 
@@ -97,7 +98,7 @@ bool FeedWriter::is_webhook_full(const proto::WriteRequest& request) const {
 
 bool FeedWriter::lacks_index_space(const proto::WriteRequest& request) const {
   return has_matching_webhook(
-      request, [this](const Subscription&) { return environment_.gauges.is_index_space_short(); });
+      request, [this](const Subscription&) { return is_index_space_short(replica_); });
 }
 
 void FeedWriter::add_events(const proto::WriteRequest& request, proto::LogEntry& entry) const {
@@ -120,7 +121,7 @@ void FeedWriter::add_events(const proto::WriteRequest& request, proto::LogEntry&
         continue;
       }
       if (!subscription.is_replication() ||
-          !(is_full(subscription.id) || environment_.gauges.is_index_space_short())) {
+          !(is_full(subscription.id) || is_index_space_short(replica_))) {
         entry.mutable_feed()->add_subscriptions(to_number(subscription.id));
       } else if (!PICKET_WEAKENED("feed_drops_without_gap")) {
         PICKET_COVER("feed_gap_logged");

@@ -31,7 +31,43 @@ bool has_space(const Replica& replica, uint64_t size_bytes) {
           std::ranges::count_if(voters, is_unreachable) == 1 && voters.size() >= kReplicaCount);
 }
 
+// Whether the members that are up and below `level` are too few to commit. Any other member falls
+// behind once it has no space, as if it were down.
+bool lacks_quorum_below(const Replica& replica, proto::SpaceLevel level) {
+  const Environment& environment = replica.get_environment();
+  const auto has_reached_level = [&](Member member) {
+    return environment.gauges.get_space_level(member.node) >= level;
+  };
+  const auto is_up = [&](Member member) { return environment.is_up(member); };
+  const GroupRecord& record = replica.get_record();
+  return !has_quorum(record, [&](Member member) {
+    return is_up(member) && !has_reached_level(member);
+  }) && has_quorum(record, is_up);
+}
+
+// S34: a quorum keeps the space to boot and to activate, and so to serve reads.
+proto::ReplyStatus check_store_space(const Replica& replica, const proto::WriteRequest& request) {
+  if (!lacks_quorum_below(replica, proto::SPACE_JOURNAL_FULL) ||
+      PICKET_WEAKENED("deletes_ignore_space_level")) {
+    return proto::REPLY_OK;
+  }
+  if (!request.is_delete() || lacks_quorum_below(replica, proto::SPACE_LOG_FULL)) {
+    return proto::REPLY_NO_SPACE;
+  }
+  // The journal shrinks as the reclaimer removes its records, and as request ids expire.
+  const KeySpace key_space = get_key_space(request.object().key());
+  if (key_space == KeySpace::kPart || key_space == KeySpace::kReclaim) return proto::REPLY_OK;
+  PICKET_COVER("delete_waits_for_journal");
+  return proto::REPLY_OVERLOADED;
+}
+
 }  // namespace
+
+bool is_index_space_short(const Replica& replica) {
+  const Environment& environment = replica.get_environment();
+  return environment.gauges.get_space_level(environment.self.node) >= proto::SPACE_JOURNAL_SHORT ||
+         lacks_quorum_below(replica, proto::SPACE_JOURNAL_SHORT);
+}
 
 proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest& request,
                                size_t pending_count, uint64_t pending_bytes) {
@@ -77,6 +113,10 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
           get_unapplied_limit(environment.settings)) {
     return proto::REPLY_OVERLOADED;
   }
+  if (const proto::ReplyStatus status = check_store_space(replica, request);
+      status != proto::REPLY_OK) {
+    return status;
+  }
   // An age row has no bucket and no body. Full disks admit it, since expiry frees their space.
   if (is_age_key(request.object().key()) && request.object().size() == 0) return proto::REPLY_OK;
   // The lifecycle rule behind this delete may have been removed. The reply has this map's epoch.
@@ -110,8 +150,7 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
     }
     // V8: a marker frees nothing. That of an expiry lets a rule for noncurrent versions do so.
     const bool is_full = request.access_key_version() == 0 && !has_space(replica, 0);
-    return is_full || environment.gauges.is_index_space_short() ? proto::REPLY_NO_SPACE
-                                                                : proto::REPLY_OK;
+    return is_full || is_index_space_short(replica) ? proto::REPLY_NO_SPACE : proto::REPLY_OK;
   }
   if (!has_space(replica, request.object().size())) return proto::REPLY_NO_SPACE;
   const uint64_t queue_bytes = environment.settings.write_queue_bytes;

@@ -10,6 +10,9 @@ namespace picket {
 proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest& request,
                                size_t pending_count, uint64_t pending_bytes);
 
+// Whether the primary, or a member that the commit needs, keeps its index's journal for deletes.
+bool is_index_space_short(const Replica& replica);
+
 // How many entries may wait for the primary's own disk.
 inline uint64_t get_unapplied_limit(const GroupSettings& settings) {
   return 8 * settings.replication_window_entries;

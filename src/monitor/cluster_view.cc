@@ -171,9 +171,11 @@ bool ClusterView::accept_report(const proto::NodeReport& report) {
                 [&](const auto& item) { return item.second <= Epoch{report.map_epoch()}; });
   node.recovered_body_count = report.recovered_body_count();
   node.recovered_bytes = report.recovered_bytes();
-  node.full_time = report.lacks_space_for_bodies() && report.missing_body_count() != 0
-                       ? node.full_time.value_or(time_)
-                       : std::optional<TimePoint>();
+  // With a short journal, it can neither split a replica nor install a large snapshot.
+  const bool is_full = (report.lacks_space_for_bodies() && report.missing_body_count() != 0) ||
+                       report.disk().space_level() != proto::SPACE_NORMAL;
+  node.full_time = is_full ? node.full_time.value_or(time_) : std::optional<TimePoint>();
+  if (node.disk.space_level() != report.disk().space_level()) mark_groups_dirty(id);
   node.disk = report.disk();
   update_hang_time(id);
   node.map_epoch = Epoch{report.map_epoch()};

@@ -180,6 +180,11 @@ void GroupDriver::record_commit_latency(Duration latency) {
 
 uint64_t GroupDriver::get_queued_bytes() const { return groups_.get_queued_bytes(); }
 
+proto::SpaceLevel GroupDriver::get_space_level(NodeId node) const {
+  return node == context_.self.node ? context_.store.get_space_level()
+                                    : watcher_.get_space_level(node);
+}
+
 uint64_t GroupDriver::get_available_bytes(NodeId node) const {
   return node == context_.self.node ? context_.store.get_available_bytes()
                                     : watcher_.get_available_bytes(node);

@@ -72,9 +72,7 @@ class GroupDriver final : public Output, public Gauges {
   [[nodiscard]] bool has_index_headroom() const override {
     return context_.store.has_index_headroom();
   }
-  [[nodiscard]] bool is_index_space_short() const override {
-    return context_.store.is_index_space_short();
-  }
+  [[nodiscard]] proto::SpaceLevel get_space_level(NodeId node) const override;
   [[nodiscard]] uint64_t get_outbox_bytes(SubscriptionId subscription) const override;
   [[nodiscard]] bool is_suspect(NodeId node) const override;
   [[nodiscard]] uint64_t get_missing_body_count(GroupId group) const override;

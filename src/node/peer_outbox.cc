@@ -147,6 +147,7 @@ void PeerOutbox::send_envelope(const Peer& peer, Lane lane, proto::Envelope& env
   message.set_available_bytes(store_.get_available_bytes());
   message.set_reserved_bytes(
       subtract_saturating(message.available_bytes(), store_.get_headroom_bytes()));
+  message.set_space_level(store_.get_space_level());
   message.set_has_hung_disk(has_hung_disk_);
   const auto forwarder = forwarders_.find(peer.node);
   // The control lane also shows when the link works again.

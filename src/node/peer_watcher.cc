@@ -99,6 +99,11 @@ uint64_t PeerWatcher::get_headroom_bytes(NodeId node) const {
   return found == peers_.end() ? UINT64_MAX : found->second.headroom_bytes;
 }
 
+proto::SpaceLevel PeerWatcher::get_space_level(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found == peers_.end() ? proto::SPACE_NORMAL : found->second.space_level;
+}
+
 bool PeerWatcher::is_suspect(NodeId node) const {
   const auto found = peers_.find(node);
   return found != peers_.end() && found->second.is_suspect;
@@ -114,6 +119,7 @@ void PeerWatcher::on_message(NodeId sender, const proto::PeerMessage& message, T
   peer->was_ever_heard = true;
   peer->available_bytes = message.available_bytes();
   peer->headroom_bytes = subtract_saturating(message.available_bytes(), message.reserved_bytes());
+  peer->space_level = message.space_level();
   peer->has_hung_disk = message.has_hung_disk();
   set_flag(peer->is_suspect, false);
 }

@@ -33,6 +33,7 @@ class PeerWatcher {
   [[nodiscard]] std::vector<NodeId> list_responsive_peers() const;
   [[nodiscard]] uint64_t get_available_bytes(NodeId node) const;
   [[nodiscard]] uint64_t get_headroom_bytes(NodeId node) const;
+  [[nodiscard]] proto::SpaceLevel get_space_level(NodeId node) const;
   [[nodiscard]] bool is_suspect(NodeId node) const;
   [[nodiscard]] uint64_t get_probe_count() const { return probe_count_; }
 
@@ -64,6 +65,7 @@ class PeerWatcher {
     bool is_suspect = false;
     bool is_stalled = false;
     bool has_hung_disk = false;
+    proto::SpaceLevel space_level = proto::SPACE_NORMAL;
     uint64_t available_bytes = UINT64_MAX;
     uint64_t headroom_bytes = UINT64_MAX;
     std::optional<TimePoint> hedge_time;  // Of a hedged read that no message has followed.

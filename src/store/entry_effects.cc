@@ -1,9 +1,13 @@
 #include "store/entry_effects.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
 #include "base/checksum.h"
 #include "base/removal_trace.h"
 #include "base/storage_key.h"
 #include "base/test_hooks.h"
+#include "proto/attributes.pb.h"
 #include "store/index/index_rows.h"
 #include "store/version_entries.h"
 
@@ -20,11 +24,32 @@ ObjectRow make_empty_row(Version version) {
   return row;
 }
 
+// It copies the other fields as they are, so that builds with different fields agree.
+std::string remove_metadata(const std::string& attributes) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(attributes.data()),
+                                               static_cast<int>(attributes.size()));
+  std::string result;
+  for (size_t offset = 0; offset < attributes.size();) {
+    const uint32_t tag = input.ReadTag();
+    if (!WireFormatLite::SkipField(&input, tag)) return attributes;
+    const size_t start = std::exchange(offset, static_cast<size_t>(input.CurrentPosition()));
+    const int field = WireFormatLite::GetTagFieldNumber(tag);
+    if (field != proto::Attributes::kMetadataFieldNumber &&
+        field != proto::Attributes::kEtagFieldNumber) {
+      result.append(attributes, start, offset - start);
+    }
+  }
+  return result;
+}
+
 // V7: only a row that is removed permanently gives up its chunks.
-void reclaim_chunks(std::string_view storage_key, const ObjectRow& removed, RowEditor& rows) {
+void reclaim_chunks(std::string_view storage_key, const ObjectRow& removed, bool omits_metadata,
+                    RowEditor& rows) {
   if (!removed.needs_reclaim() || !is_valid_storage_key(storage_key)) return;
   ObjectRow record = make_empty_row(get_version(removed));
-  record.set_attributes(removed.attributes());
+  record.set_attributes(omits_metadata ? remove_metadata(removed.attributes())
+                                       : removed.attributes());
   rows.set_row(make_reclaim_key(storage_key, get_version(removed)), std::move(record));
 }
 
@@ -54,9 +79,10 @@ RowEditor::Row take_history_row(std::string_view key, Version version, RowEditor
   return row;
 }
 
-void remove_history_row(std::string_view key, Version version, RowEditor& rows) {
+void remove_history_row(std::string_view key, Version version, bool omits_metadata,
+                        RowEditor& rows) {
   if (const RowEditor::Row row = take_history_row(key, version, rows)) {
-    reclaim_chunks(key, *row, rows);
+    reclaim_chunks(key, *row, omits_metadata, rows);
   }
 }
 
@@ -95,9 +121,10 @@ RowWrites list_row_writes(const proto::LogEntry& entry) {
   const bool is_put = entry.type() == proto::ENTRY_PUT;
   if (!is_put && entry.type() != proto::ENTRY_DELETE) return {};
   const proto::ObjectRecord& object = entry.object();
-  RowWrites writes{{object.key(),
-                    is_put ? &object : nullptr,
-                    {true, get_versioning(entry), get_version(object)}}};
+  RowWrites writes{
+      {object.key(),
+       is_put ? &object : nullptr,
+       {true, get_versioning(entry), get_version(object), entry.omits_reclaim_metadata()}}};
   if (object.version_state().is_delete_marker()) {
     writes.front().derivation.entry = std::make_shared<proto::LogEntry>(entry);
   }
@@ -112,7 +139,8 @@ void derive_rows(const Derivation& derivation, std::string_view storage_key,
                  RowEditor::Row replaced, RowEditor& rows) {
   if (derivation.versioning == Versioning::kSuspended && !PICKET_WEAKENED("keep_null_version")) {
     if (const RowEditor::Row& pointer = rows.get_row(make_null_pointer_key(storage_key))) {
-      remove_history_row(storage_key, get_version(*pointer), rows);
+      remove_history_row(storage_key, get_version(*pointer), derivation.omits_reclaim_metadata,
+                         rows);
     }
   }
   if (replaced &&
@@ -120,7 +148,7 @@ void derive_rows(const Derivation& derivation, std::string_view storage_key,
     set_move_version(*replaced, derivation.version);
     add_history_row(storage_key, std::move(*replaced), rows);
   } else if (replaced && derivation.creates_reclaim_record) {
-    reclaim_chunks(storage_key, *replaced, rows);
+    reclaim_chunks(storage_key, *replaced, derivation.omits_reclaim_metadata, rows);
   }
   if (derivation.entry) {
     add_history_row(storage_key, make_object_row(derivation.entry->object(), {}), rows);
@@ -139,10 +167,10 @@ void change_version(const proto::LogEntry& entry, RowEditor& rows) {
   }
   if (change.has_trace()) update_trace_row(entry, rows);
   if (is_current) {
-    reclaim_chunks(key, *current, rows);
+    reclaim_chunks(key, *current, entry.omits_reclaim_metadata(), rows);
     rows.set_row(key, std::nullopt);
   } else {
-    remove_history_row(key, version, rows);
+    remove_history_row(key, version, entry.omits_reclaim_metadata(), rows);
   }
   const std::optional<Version> promoted_version = get_current_version_after(entry);
   if (!promoted_version || current) return;

@@ -34,6 +34,7 @@ struct Derivation {
   bool creates_reclaim_record = false;
   Versioning versioning = Versioning::kOff;
   Version version;  // Of the entry.
+  bool omits_reclaim_metadata = false;
   // Only for a delete that adds a marker, and for a change of a version or of a coding.
   std::shared_ptr<const proto::LogEntry> entry;
 };

@@ -11,7 +11,8 @@
 namespace picket {
 namespace {
 
-constexpr int kMaxRequestsPerRow = 4096;
+// A row is trimmed as a whole, and a group always keeps its last one.
+constexpr int kMaxRequestsPerRow = 64;
 
 uint64_t get_live_bytes(const disk_format::EntryRow& row) {
   return picket::get_live_bytes(row.entry().object().key().size(), row.entry().object().size());
@@ -312,6 +313,7 @@ bool GroupTable::apply_entry(GroupId id, const proto::LogEntry& entry, const Buf
   if (entry.client_id() != 0) {
     add_request(group.new_requests, entry, get_version(object),
                 entry.type() == proto::ENTRY_CONDITION_FAILED, make_version_result(entry));
+    if (group.new_requests.sequences_size() == kMaxRequestsPerRow) write_requests(group);
   }
   if (group.row.has_archive_start()) archive_entry(group, group.row.base().epoch(), entry);
   set_version(*group.row.mutable_base(), get_version(object));

@@ -6,6 +6,9 @@
 namespace picket {
 namespace {
 
+// Leaves room for the pages in flight, and for deletes.
+constexpr double kMaxStagingJournalFill = 0.625;
+
 struct SnapshotPage {
   RecordPage page;
   IndexChecksum checksum;  // Of the rows up to the page's end.
@@ -169,7 +172,22 @@ void SnapshotManager::stage_records(GroupId group, const std::vector<proto::Obje
     writer_.add_operation({.row_key = make_row_key(RowKind::kObject, table, record.key()),
                            .row = make_object_row(record, {})});
   }
-  writer_.wait_until_written(std::move(done));
+  writer_.wait_until_written(
+      [this, group, table, done = std::move(done)] { wait_for_journal_space(group, table, done); });
+}
+
+// Further rows would end the checkpoints that the node's other groups need, and then its memory.
+void SnapshotManager::wait_for_journal_space(GroupId group, TableId table,
+                                             std::function<void()> done) {
+  const auto staged = staging_tables_.find(group);
+  const bool has_space = !writer_.has_failed_checkpoint() &&
+                         context_.index->get_journal_fill() < kMaxStagingJournalFill;
+  if (has_space || staged == staging_tables_.end() || staged->second != table) {
+    return done();
+  }
+  context_.runtime.start_timer(
+      context_.settings.probe_interval,
+      [this, group, table, done = std::move(done)] { wait_for_journal_space(group, table, done); });
 }
 
 void SnapshotManager::install_snapshot(GroupId group, const proto::LogBase& base,

@@ -64,6 +64,7 @@ class SnapshotManager {
   void finish_scan(SnapshotId id, CheckedScan scan);
   void correct_totals(GroupId group, TotalsCorrection correction);
   TableId get_staging_table(GroupId group);
+  void wait_for_journal_space(GroupId group, TableId table, std::function<void()> done);
   void link_bodies(const std::shared_ptr<Install>& install, TableId table, TableId key_table,
                    std::string start_after);
   void switch_table(const std::shared_ptr<Install>& install);

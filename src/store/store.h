@@ -36,6 +36,7 @@
 #include "picket/result.h"
 #include "proto/object.pb.h"
 #include "proto/report.pb.h"
+#include "proto/space.pb.h"
 #include "store/body_device/read_ticket.h"
 #include "store/index/index_checksum.h"
 #include "store/segments/body_location.h"
@@ -362,6 +363,7 @@ class Store {
   virtual void close_snapshot(SnapshotId snapshot) = 0;
   // Discards what was staged for the group. Staged records are invisible, and lost in a crash.
   virtual void reset_staging(GroupId group) = 0;
+  // While the index's journal is nearly full, `done` waits for space or for reset_staging().
   virtual void stage_records(GroupId group, std::vector<proto::ObjectRecord> records,
                              std::function<void()> done) = 0;
   // Atomically replaces the group's index, request table and whole log with the staged records,
@@ -438,6 +440,7 @@ class Store {
   [[nodiscard]] virtual bool has_index_headroom() const = 0;
   // Whether the file system is full, and the index needs the rest of its journal for deletes.
   [[nodiscard]] virtual bool is_index_space_short() const = 0;
+  [[nodiscard]] virtual proto::SpaceLevel get_space_level() const = 0;
   // Within this time, the store erases the bytes of a deleted body.
   [[nodiscard]] virtual Duration get_erase_time() const = 0;
   // Sets the rate that compaction may use while space is not short.

@@ -42,6 +42,9 @@ struct StoreContext {
   bool is_started = false;  // Until then, nothing asynchronous begins.
   // S33: whether the body directory may yet supply a missing body of that table.
   std::function<bool(uint64_t table)> may_find_bodies = [](uint64_t /*table*/) { return false; };
+  // Of all tables. The index has a second row for each missing body.
+  uint64_t object_row_count = 0;
+  uint64_t missing_row_count = 0;
   bool has_failed = false;  // From then on, nothing is confirmed.
 
   // Whether a body of this size gets an extent.

@@ -17,6 +17,8 @@ constexpr uint64_t kOrphanDivisor = 8;
 // that follows the previous one by more than kMaxIndexErrorInterval starts a new series.
 constexpr Duration kIndexErrorTimeout = std::chrono::seconds(5);
 constexpr Duration kMaxIndexErrorInterval = std::chrono::minutes(10);
+// Of a segment: the end of a log that cannot be recycled, which is kept for activations and boots.
+constexpr uint64_t kLogReserveDivisor = 4;
 
 uint64_t count_milliseconds(Duration duration) { return duration / std::chrono::milliseconds(1); }
 
@@ -50,7 +52,8 @@ StoreParts::StoreParts(Runtime& runtime, Disk& disk, Disk* body_disk,
                  if (listener.on_durable) listener.on_durable();
                },
            .is_paused = [this] { return writer.is_overloaded(); },
-           .on_no_space = [this](uint32_t group) { return sequencer.stall_group(group); }}),
+           .on_no_space = [this](uint32_t group) { return sequencer.stall_group(group); },
+           .on_copies_dropped = [this] { compactor.abandon_passes(); }}),
       allocator(context, body_directory ? body_directory->get_files() : files, pool,
                 [this] { resume_writes(); }),
       extents(context, pool, allocator),
@@ -154,6 +157,23 @@ void StoreParts::maintain_body_directory() {
     set_version(*record.mutable_entry()->mutable_object(), version);
     log.append_record(SegmentLog::kRestore, std::move(record), {}, {});
   }
+}
+
+bool StoreParts::is_recycling_blocked() const {
+  if (writer.has_failed_checkpoint() || context.index->get_journal_fill() > 1) return true;
+  return !pool.has_recyclable_segment() && !writer.is_checkpoint_running() &&
+         !compactor.is_running();
+}
+
+proto::SpaceLevel StoreParts::get_space_level() const {
+  if (pool.is_file_system_full() && is_recycling_blocked() &&
+      pool.get_writable_bytes() <
+          log.get_queued_bytes() + (pool.get_segment_size() / kLogReserveDivisor) &&
+      !PICKET_WEAKENED("store_no_log_reserve")) {
+    return proto::SPACE_LOG_FULL;
+  }
+  if (writer.is_journal_full()) return proto::SPACE_JOURNAL_FULL;
+  return context.index->is_space_short() ? proto::SPACE_JOURNAL_SHORT : proto::SPACE_NORMAL;
 }
 
 bool StoreParts::has_rolled_back_group() const {

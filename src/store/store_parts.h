@@ -32,6 +32,7 @@ struct StoreParts {
   // The log soon records that `object` is committed, if its body is in the body directory.
   void note_commit(GroupId group, const proto::ObjectRecord& object);
   void set_orphan_release(proto::OrphanRelease release);
+  [[nodiscard]] proto::SpaceLevel get_space_level() const;
 
   Store::Listener listener;
   StoreContext context;
@@ -61,6 +62,8 @@ struct StoreParts {
   void on_tick();
   void maintain_body_directory();
   void resume_writes();
+  // Whether the log ends with the space that it has now, unless the file system gets some.
+  [[nodiscard]] bool is_recycling_blocked() const;
   [[nodiscard]] bool has_rolled_back_group() const;
   [[nodiscard]] bool has_every_body() const;
   void update_orphan_protection();

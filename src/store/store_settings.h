@@ -33,6 +33,8 @@ struct StoreSettings {
   Duration probe_interval = std::chrono::milliseconds(500);
   Duration erase_time = std::chrono::days(30);
   Duration read_error_timeout = std::chrono::minutes(10);
+  // Not registered. The most changes of the index that wait in memory for a full file system.
+  uint64_t max_unflushed_index_bytes = uint64_t{512} << 20;
   // Not registered. A tool that only reads turns off expiry, erasure and compaction.
   bool runs_maintenance = true;
   // Not registered. If false, an unreadable block that may hold data fails open_store() with

@@ -10,6 +10,8 @@ from harness import wait_until
 from known_issues import check_promise, mark_known_issue
 from s3_harness import Gateway, make_bytes
 
+SHORT_SPACE_LEVELS = ("SPACE_JOURNAL_SHORT", "SPACE_JOURNAL_FULL")
+
 
 def has_journal_overflowed(cluster, node):
     return "no checkpoint is possible" in Path(cluster.get_process("node", node)["log"]).read_text()
@@ -63,13 +65,17 @@ def test_node_on_a_full_disk_installs_snapshots(mount_file_system, start_cluster
 
     def has_finished():
         allocate_all_space(directory)
-        return has_journal_overflowed(cluster, 0) or cluster.get_status()["groups"]["clean"] == 1
+        status = cluster.get_status()
+        disk = status["nodes"][0].get("disk") or {}
+        return status["groups"]["clean"] == 1 or disk.get("space_level") in SHORT_SPACE_LEVELS
 
-    wait_until(has_finished, "the snapshot is installed")
-    has_overflowed = has_journal_overflowed(cluster, 0)
+    wait_until(has_finished, "the snapshot is installed, or the journal is short")
+    time.sleep(10)
+    has_rejoined = cluster.get_status()["groups"]["clean"] == 1
+    assert not has_journal_overflowed(cluster, 0)
     (directory / "filler").unlink()
     cluster.wait_until_clean()
-    check_promise(not has_overflowed, "node 0 rejoined its group only once space was freed")
+    check_promise(has_rejoined, "node 0 rejoined its group only once space was freed")
 
 
 def test_checkpoints_continue_after_many_deletes_on_a_full_disk(mount_file_system, start_cluster):
@@ -96,7 +102,6 @@ def test_checkpoints_continue_after_many_deletes_on_a_full_disk(mount_file_syste
     assert (report["object_count"], report["mismatch_count"]) == (100, 0)
 
 
-@mark_known_issue("the rows of missing bodies double the index and its reserve")
 def test_nearly_full_node_is_refilled_after_it_loses_its_index(mount_file_system, start_cluster):
     object_count = 10_000
     cluster = start_cluster(nodes=3, monitors=1, groups=1, settings={
@@ -114,17 +119,10 @@ def test_nearly_full_node_is_refilled_after_it_loses_its_index(mount_file_system
     cluster.wait_until_down(0)
     shutil.rmtree(directory / "index")
     cluster.inject_fault("restart", "node:0")
-
-    def has_finished(status):
-        disk = status["nodes"][0].get("disk") or {}
-        return status["groups"]["clean"] == 1 or (
-            disk.get("object_count") == object_count and disk["free_bytes"] == 0
-            and disk["live_bytes"] < 900 * object_count)
-
-    cluster.wait_for_status(has_finished, "node 0 is refilled or full")
-    time.sleep(3)
-    status = cluster.get_status()
-    check_promise(status["groups"]["clean"] == 1, status["problems"])
+    cluster.wait_for_status(
+        lambda status: (status["nodes"][0].get("disk") or {}).get("object_count") == object_count,
+        "node 0 has the index")
+    cluster.wait_until_clean()
 
 
 def test_puts_resume_after_deletes_on_a_disk_that_the_index_filled(mount_file_system,

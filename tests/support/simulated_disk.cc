@@ -172,7 +172,7 @@ uint64_t SimulatedDisk::get_used_bytes() const {
 }
 
 Status SimulatedDisk::check_space(const std::string& name, uint64_t size) const {
-  if (get_used_bytes() + size > conditions.capacity_bytes) {
+  if (conditions.is_kept_full || get_used_bytes() + size > conditions.capacity_bytes) {
     return {StatusCode::kNoSpace, "no space for " + name};
   }
   return {};
@@ -325,7 +325,8 @@ void SimulatedDisk::query_space(std::function<void(Result<DiskSpace>)> done) {
   submit(conditions.read_latency, [this, done = std::move(done)](Outcome outcome) mutable {
     if (outcome == Outcome::kCompleted) {
       const uint64_t capacity = conditions.capacity_bytes;
-      const DiskSpace space{capacity, capacity - std::min(capacity, get_used_bytes())};
+      const DiskSpace space{
+          capacity, conditions.is_kept_full ? 0 : capacity - std::min(capacity, get_used_bytes())};
       post([done = std::move(done), space] { done(space); });
     }
   });

@@ -37,6 +37,7 @@ struct DiskConditions {
   double write_failure_probability = 0;
   double read_failure_probability = 0;
   uint64_t capacity_bytes = uint64_t{64} << 30;
+  bool is_kept_full = false;  // Another program takes all free space at once.
   // If not 0, it serves one operation at a time, each after a seek and at 200 MB/s.
   Duration seek_time{};
   bool can_punch_holes = true;  // Otherwise erase_ranges() fails.

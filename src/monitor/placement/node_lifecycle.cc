@@ -159,7 +159,8 @@ void mark_out_full_nodes(ClusterView& view) {
   }
   for (const NodeId id : full_nodes) {
     mark_node_out(view, id, proto::OUT_FULL,
-                  fmt::format("it has lacked the space for missing bodies for {} s", delay / 1s));
+                  fmt::format("it has lacked the space for missing bodies or its index for {} s",
+                              delay / 1s));
   }
 }
 

@@ -46,6 +46,7 @@ PrimaryPolicy::Fitness PrimaryPolicy::get_fitness(NodeId id) const {
   const NodeObservation& node = view_.get_node(id);
   const proto::NodeDetails& details = view_.get_draft().get_details(id);
   if (node.is_stopping) return Fitness::kStopping;
+  if (node.disk.space_level() == proto::SPACE_LOG_FULL) return Fitness::kHung;
   const TimePoint report_time = view_.has_relayed_hang(id) ? view_.get_time() : node.heard_time;
   if (node.hang_time && report_time - *node.hang_time >= kMinHangReportDuration &&
       view_.get_settings().demote_slow_disks) {

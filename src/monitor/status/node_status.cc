@@ -102,6 +102,9 @@ void add_node_problems(const ClusterView& view, proto::ClusterStatus& status) {
       [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_SLOW; });
   add("out because of a full disk",
       [&](NodeId id) { return view.get_draft().get_details(id).out_reason() == proto::OUT_FULL; });
+  add("out of journal or log space for deletes, on a full file system", [&](NodeId id) {
+    return !is_down(view, id) && view.get_node(id).disk.space_level() >= proto::SPACE_JOURNAL_FULL;
+  });
   add("refusing every read, with max_pending_reads unanswered ones", [&](NodeId id) {
     return !is_down(view, id) && view.get_node(id).load.is_refusing_all_reads();
   });

@@ -105,7 +105,8 @@ void CompactionPass::start_step() {
     unwritten_row_bytes_ = 0;
     return writer_.wait_until_written([this] { start_step(); });
   }
-  if (!listener_.has_space() && !PICKET_WEAKENED("store_compact_without_space")) {
+  if (is_abandoned_ ||
+      (!listener_.has_space() && !PICKET_WEAKENED("store_compact_without_space"))) {
     // An unfinished pass frees nothing, and would take the last space from deletes.
     PICKET_COVER("store_compaction_ran_out_of_space");
     is_conclusive_ = false;

@@ -44,6 +44,11 @@ class CompactionPass {
   // With `scans_index`, it finds the bodies by a scan of the index, and not in the cache or the
   // segment's frames.
   void start(uint64_t segment_id, bool scans_index);
+  // Ends the pass before its next step.
+  void abandon() {
+    is_abandoned_ = true;
+    is_conclusive_ = false;
+  }
   // An upper bound of what the pass has yet to write.
   [[nodiscard]] uint64_t get_remaining_bytes() const;
   [[nodiscard]] bool has_unreadable_bodies() const { return !unreadable_bodies_.empty(); }
@@ -85,6 +90,7 @@ class CompactionPass {
   TimePoint next_step_time_;
   size_t running_move_count_ = 0;
   bool is_conclusive_ = false;
+  bool is_abandoned_ = false;
   BodySizes unreadable_bodies_;
   uint64_t unreadable_live_bytes_ = 0;
   uint64_t initial_live_bytes_ = 0;

@@ -13,6 +13,8 @@ namespace {
 // A pass reads, looks up and writes in turn, so it takes several to keep up with a busy disk.
 constexpr size_t kMaxRunningPasses = 4;
 constexpr uint32_t kMaxDeadTicks = 10;
+// A nearly full store that lacks bodies regains space for more of them with each checkpoint.
+constexpr uint32_t kMaxRefillTicks = 2;
 // Copies have padding too. If that is all the garbage, further passes gain nothing.
 constexpr uint32_t kMaxFutilePasses = 16;
 constexpr uint32_t kFutilePauseTicks = 1200;
@@ -61,18 +63,28 @@ void Compactor::on_tick() {
   dead_tick_count_ = pool_.has_dead_segments() ? dead_tick_count_ + 1 : 0;
   shrink_index();
   update();
+  if (passes_.empty() && has_index_space() && !writer_.is_checkpoint_running() &&
+      log_.get_queued_bytes() == 0 && pool_.retire_dead_head()) {
+    close_head();
+  }
   continue_erasure();
 }
 
+// A segment is closed by a durable frame in the next one. This record changes nothing else.
+void Compactor::close_head() {
+  log_.append_record(SegmentLog::kCompaction, make_body_record(0, {}), {}, {});
+}
+
 // The store reserves a multiple of the index's size, so removed rows can keep it full. RocksDB
-// needs free space to compact them.
+// needs free space to compact them. A checkpoint needs little, and shrinks the journal.
 void Compactor::shrink_index() {
-  const bool is_needed = pool_.get_available_bytes() < kMaxBodyBytes &&
-                         !pool_.is_file_system_full() &&
-                         files_.get_free_bytes() >= files_.get_index_reserve() / 2;
-  context_.index->set_early_compaction(is_needed);
+  const bool is_needed =
+      pool_.get_available_bytes() < kMaxBodyBytes && !pool_.is_file_system_full();
+  context_.index->set_early_compaction(is_needed &&
+                                       files_.get_free_bytes() >= files_.get_index_reserve() / 2);
   full_tick_count_ = is_needed ? full_tick_count_ + 1 : 0;
-  if (full_tick_count_ >= kMaxDeadTicks && context_.index->may_shrink_by_flush()) {
+  const uint32_t max_tick_count = context_.missing_row_count == 0 ? kMaxDeadTicks : kMaxRefillTicks;
+  if (full_tick_count_ >= max_tick_count && context_.index->may_shrink_by_flush()) {
     full_tick_count_ = 0;
     writer_.request_checkpoint({});
   }
@@ -84,16 +96,13 @@ void Compactor::continue_erasure() {
     checkpoint_time_ = now;
     writer_.request_checkpoint({});
   }
-  // A segment is closed by a durable frame in the next one. This record changes nothing else.
-  if (log_.get_queued_bytes() == 0 && pool_.retire_expired_head()) {
-    log_.append_record(SegmentLog::kCompaction, make_body_record(0, {}), {}, {});
-  }
+  if (log_.get_queued_bytes() == 0 && pool_.retire_expired_head()) close_head();
   if (erased_id_ != 0 || (is_urgent() && !passes_.empty())) return;
   if (const std::optional<uint64_t> id = selector_.select_for_erasure(get_limits())) {
     PICKET_COVER("store_erased_segment");
     erased_id_ = *id;
     start_pass(*id);
-    log_.set_compaction_needs(get_reserved_bytes(), is_behind());
+    announce_needs();
   }
 }
 
@@ -105,8 +114,13 @@ void Compactor::update() {
     dead_tick_count_ = 0;
     writer_.request_checkpoint({});
   }
+  // S34: this shows whether a checkpoint fits, before the log needs one to continue.
+  const bool is_log_ending =
+      pool_.is_file_system_full() && pool_.get_writable_bytes() < pool_.get_segment_size() / 2;
+  if (!std::exchange(is_log_ending_, is_log_ending) && is_log_ending)
+    writer_.request_checkpoint({});
   start_space_passes();
-  log_.set_compaction_needs(get_reserved_bytes(), is_behind());
+  announce_needs();
 }
 
 void Compactor::start_space_passes() {
@@ -185,6 +199,17 @@ uint64_t Compactor::get_reserved_bytes() const {
   uint64_t bytes = replacement_bytes_;
   for (const auto& [id, pass] : passes_) bytes += pass.get_remaining_bytes();
   return bytes;
+}
+
+// Deletes wait for a pass rather than push its copies into the last file, which would end it.
+void Compactor::announce_needs() {
+  uint64_t bytes = get_reserved_bytes();
+  if (bytes != 0 && !passes_.empty()) bytes += pool_.get_delete_reserve(passes_.begin()->first);
+  log_.set_compaction_needs(bytes, is_behind());
+}
+
+void Compactor::abandon_passes() {
+  for (auto& [id, pass] : passes_) pass.abandon();
 }
 
 bool Compactor::needs_another_pass() const {

@@ -30,6 +30,8 @@ class Compactor {
   void on_tick();
   // Starts the passes that are needed, and a checkpoint if enough dead segments wait for one.
   void update();
+  [[nodiscard]] bool is_running() const { return !passes_.empty(); }
+  void abandon_passes();
   // See Store.
   [[nodiscard]] bool can_release_segment(uint64_t id) const;
   void replace_unreadable_body(uint64_t id, GroupId group, const proto::ObjectRecord& record,
@@ -47,8 +49,10 @@ class Compactor {
   [[nodiscard]] bool needs_another_pass() const;
   [[nodiscard]] double get_pass_rate(uint64_t id) const;
   [[nodiscard]] SegmentSelector::Limits get_limits() const;
+  void announce_needs();
   void start_space_passes();
   void continue_erasure();
+  void close_head();
   void shrink_index();
   void start_pass(uint64_t id);
   void erase_remainder(uint64_t id, bool is_conclusive);
@@ -84,6 +88,7 @@ class Compactor {
   uint32_t dead_tick_count_ = 0;
   uint64_t idle_tick_count_ = 0;  // Until the next pass for space may start.
   bool is_search_scheduled_ = false;
+  bool is_log_ending_ = false;
 };
 
 }  // namespace picket

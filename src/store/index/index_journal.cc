@@ -7,6 +7,7 @@
 #include <unordered_set>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/log.h"
 #include "io/descriptor.h"
 #include "store/index/rocksdb_files.h"
@@ -18,6 +19,9 @@ namespace {
 constexpr uint64_t kStepBytes = uint64_t{1} << 20;
 // Clients choose the keys, so the hash must resist a search for collisions.
 constexpr size_t kKeyHashBytes = 12;
+// The tags and lengths of a row, and the fields of the whole message.
+constexpr uint64_t kRowOverheadBytes = 12;
+constexpr uint64_t kMessageOverheadBytes = 32;
 
 std::string hash_key(std::string_view key) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -84,6 +88,15 @@ Status resolve_removed_keys(IndexReader& database, JournalContent& content) {
     if (hashes.contains(hash_key(key))) content.changes.try_emplace(std::string(key));
     return true;
   });
+}
+
+void JournalSize::add_change(std::string_view key, std::optional<std::string_view> value) {
+  const uint64_t bytes = value ? kRowOverheadBytes + key.size() + value->size() : kKeyHashBytes;
+  total_bytes_ += bytes - std::exchange(change_bytes_[compute_checksum(key)], bytes);
+}
+
+uint64_t JournalSize::get_bytes() const {
+  return kSealBytes + kMessageOverheadBytes + total_bytes_;
 }
 
 Result<JournalContent> IndexJournal::read_content() {

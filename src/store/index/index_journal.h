@@ -8,6 +8,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <unordered_map>
 
 #include "store/index/index_overlay.h"
 
@@ -24,6 +25,18 @@ struct JournalContent {
 // Adds the keys of `database` that have one of the removed_key_hashes to the changes. If there are
 // any such hashes, it scans all of `database`.
 Status resolve_removed_keys(IndexReader& database, JournalContent& content);
+
+// An upper bound of the bytes that a series of changes needs in a journal file.
+class JournalSize {
+ public:
+  // `value` is empty for a removal.
+  void add_change(std::string_view key, std::optional<std::string_view> value);
+  [[nodiscard]] uint64_t get_bytes() const;
+
+ private:
+  std::unordered_map<uint64_t, uint64_t> change_bytes_;  // By the checksum of the key.
+  uint64_t total_bytes_ = 0;
+};
 
 class IndexJournal {
  public:

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kMaxBacklogBatches = 32;
 // Recovery waits for the count of missing bodies.
 constexpr Duration kMaxUncountedTime = std::chrono::milliseconds(50);
+// Of a segment: the most log that one batch covers on a full file system.
+constexpr uint64_t kFullDiskBatchDivisor = 8;
 constexpr Duration kFlushRetryDelay = std::chrono::seconds(1);
 
 bool is_uncounted_put(const ObjectOperation& operation) {
@@ -183,6 +185,8 @@ void IndexWriter::apply_totals(const IndexTotals& totals, std::vector<TableId>& 
   for (const auto& [segment, bytes] : totals.segment_bytes) pool_.set_indexed_bytes(segment, bytes);
   for (const auto& [table, table_totals] : totals.tables) {
     const TableTotals old_totals = std::exchange(table_totals_[table], table_totals);
+    context_.object_row_count += table_totals.object_count - old_totals.object_count;
+    context_.missing_row_count += table_totals.missing_count - old_totals.missing_count;
     if (old_totals.missing_count != table_totals.missing_count) changed_tables.push_back(table);
     if (table_totals.object_count != 0) continue;
     table_totals_.erase(table);
@@ -269,6 +273,12 @@ void IndexWriter::recount_after_checkpoint(TableId table) {
 void IndexWriter::count_replay(uint64_t bytes, uint64_t record_count) {
   replay_bytes_ += bytes;
   replay_record_count_ += record_count;
+  open_batch_.log_bytes += bytes;
+  // Only a batch shows that the journal is full, which must happen before the log is.
+  if (pool_.is_file_system_full() &&
+      open_batch_.log_bytes >= pool_.get_segment_size() / kFullDiskBatchDivisor) {
+    request_batch();
+  }
   if (context_.is_started && (replay_bytes_ >= context_.settings.checkpoint_bytes ||
                               replay_record_count_ >= context_.settings.checkpoint_entries)) {
     request_checkpoint({});

@@ -78,6 +78,13 @@ class IndexWriter {
     return unscannable_tables_;
   }
   [[nodiscard]] bool is_checkpoint_running() const { return is_checkpoint_running_; }
+  // Whether the running checkpoint waits for space.
+  [[nodiscard]] bool has_failed_checkpoint() const { return lacks_space_; }
+  // Whether further rows may keep the next checkpoint from fitting on a full file system.
+  [[nodiscard]] bool is_journal_full() const {
+    constexpr double kMaxJournalFill = 0.875;
+    return lacks_space_ || context_.index->get_journal_fill() >= kMaxJournalFill;
+  }
   [[nodiscard]] uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 
  private:
@@ -86,6 +93,7 @@ class IndexWriter {
     std::vector<IndexChange> changes;
     std::vector<std::function<void()>> callbacks;
     uint64_t frame_number = 0;
+    uint64_t log_bytes = 0;
     bool has_uncounted_put = false;
   };
 

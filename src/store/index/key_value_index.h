@@ -79,6 +79,9 @@ class KeyValueIndex : public IndexReader {
   // Whether the index uses the space that it keeps for deletes on a full file system.
   // Does not block.
   [[nodiscard]] virtual bool is_space_short() const { return false; }
+  // While is_space_short(), the share of that space that a flush needs, and otherwise 0. Above 1,
+  // a flush may fail with kNoSpace. Does not block.
+  [[nodiscard]] virtual double get_journal_fill() const { return 0; }
   // While this is set, a flush starts a compaction after far fewer removals. Does not block.
   virtual void set_early_compaction(bool /*is_enabled*/) {}
   // Whether a flush could lower get_disk_bytes(). Does not block.

@@ -10,6 +10,8 @@ namespace {
 
 using Entries = MemoryIndexState::Entries;
 
+constexpr double kShortJournalFill = 0.25;
+
 Status check_integrity(const MemoryIndexState& state) {
   return state.is_corrupt ? Status(StatusCode::kCorruption, "the memory index is corrupt")
                           : Status();
@@ -68,6 +70,7 @@ class MemoryIndex final : public KeyValueIndex {
 
   Status open() override {
     entries_ = std::make_shared<Entries>(state_.entries);
+    journal_size_ = state_.journal_size;
     return check_integrity(state_);
   }
 
@@ -90,11 +93,23 @@ class MemoryIndex final : public KeyValueIndex {
     if (entries_.use_count() > 1) entries_ = std::make_shared<Entries>(*entries_);
     apply_changes(changes, *entries_);
     unflushed_changes_.insert(unflushed_changes_.end(), changes.begin(), changes.end());
+    if (state_.journal_capacity_bytes == 0) {
+      journal_size_ = {};
+      return {};
+    }
+    for (const IndexChange& change : changes) {
+      const bool is_put = change.type == IndexChange::Type::kPut;
+      journal_size_.add_change(
+          change.key, is_put ? std::optional<std::string_view>(change.value) : std::nullopt);
+    }
     return {};
   }
 
   Status flush() override {
-    if (state_.is_journal_full) return {StatusCode::kNoSpace, "the journal is full"};
+    if (state_.is_journal_full || get_journal_fill() > 1) {
+      return {StatusCode::kNoSpace, "the journal is full"};
+    }
+    state_.journal_size = journal_size_;
     apply_changes(unflushed_changes_, state_.entries);
     unflushed_changes_.clear();
     return {};
@@ -109,12 +124,21 @@ class MemoryIndex final : public KeyValueIndex {
   }
 
   [[nodiscard]] uint64_t get_disk_bytes() const override { return state_.disk_bytes; }
-  [[nodiscard]] bool is_space_short() const override { return state_.is_space_short; }
+  [[nodiscard]] bool is_space_short() const override {
+    return state_.is_space_short || get_journal_fill() > kShortJournalFill;
+  }
+
+  [[nodiscard]] double get_journal_fill() const override {
+    if (state_.journal_capacity_bytes == 0) return 0;
+    return static_cast<double>(journal_size_.get_bytes()) /
+           static_cast<double>(state_.journal_capacity_bytes);
+  }
 
  private:
   MemoryIndexState& state_;
   std::shared_ptr<Entries> entries_;
   std::vector<IndexChange> unflushed_changes_;
+  JournalSize journal_size_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "store/index/index_journal.h"
 #include "store/index/key_value_index.h"
 
 namespace picket {
@@ -23,6 +24,9 @@ struct MemoryIndexState {
   bool is_space_short = false;       // The result of KeyValueIndex::is_space_short().
   bool is_journal_full = false;      // Makes flush() fail with kNoSpace.
   uint64_t disk_bytes = 0;           // The result of KeyValueIndex::get_disk_bytes().
+  // Unless this is 0, the file system is full, and all later changes must fit in this many bytes.
+  uint64_t journal_capacity_bytes = 0;
+  JournalSize journal_size;  // Of the flushed ones.
 };
 
 // flush() updates `durable_state`, which must outlive the index. Other writes are lost with it.

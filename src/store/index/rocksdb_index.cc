@@ -20,34 +20,46 @@
 namespace picket {
 namespace {
 
-// Limits of the unflushed changes. Above the first, a write waits for a flush that makes progress.
-// Above the second, it fails.
+// Above this many unflushed bytes, a write waits for a flush that makes progress.
 constexpr uint64_t kWriteStallBytes = 3 * kMemtableBytes;
-constexpr uint64_t kMaxUnflushedBytes = uint64_t{512} << 20;
+// Of max_unflushed_index_bytes. Without checkpoints, deletes stop before they reach that limit.
+constexpr uint64_t kJournalMemoryDivisor = 3;
 // The journal's space beyond the unflushed changes, for the deletes on a full file system.
 constexpr uint64_t kMinJournalHeadroomBytes = uint64_t{3} << 19;
 constexpr uint64_t kMaxJournalHeadroomBytes = uint64_t{32} << 20;
 // Each write stores its number here, which shows whether the journal continues the database.
 constexpr std::string_view kWriteNumberKey = "write-number";
 
-Status add_to_overlay(const rocksdb::WriteBatch& batch, IndexOverlay& overlay) {
+// The value is empty for a removal.
+using ChangeVisitor = std::function<void(std::string_view, std::optional<std::string_view>)>;
+
+Status visit_changes(const rocksdb::WriteBatch& batch, ChangeVisitor visit) {
   struct Handler final : rocksdb::WriteBatch::Handler {
     void Put(const rocksdb::Slice& key, const rocksdb::Slice& value) override {
-      (*target)[key.ToString()] = value.ToString();
+      visit(key.ToStringView(), value.ToStringView());
     }
-    void Delete(const rocksdb::Slice& key) override { (*target)[key.ToString()] = std::nullopt; }
-    IndexOverlay* target = nullptr;
+    void Delete(const rocksdb::Slice& key) override { visit(key.ToStringView(), std::nullopt); }
+    ChangeVisitor visit;
   } handler;
-  handler.target = &overlay;
+  handler.visit = std::move(visit);
   return convert_status(batch.Iterate(&handler));
+}
+
+Status add_to_overlay(const rocksdb::WriteBatch& batch, IndexOverlay& overlay) {
+  return visit_changes(batch, [&](std::string_view key, std::optional<std::string_view> value) {
+    overlay[std::string(key)] = value;
+  });
 }
 
 // No call waits for space. While RocksDB does, flush() writes the unflushed changes to the journal.
 // If RocksDB cannot even open for writing, they are an overlay on a read-only database.
 class RocksDbIndex final : public KeyValueIndex {
  public:
-  RocksDbIndex(const std::filesystem::path& directory, uint64_t cache_bytes)
-      : path_(directory / "index"), cache_bytes_(cache_bytes), journal_(path_) {}
+  RocksDbIndex(const std::filesystem::path& directory, const StoreSettings& settings)
+      : path_(directory / "index"),
+        cache_bytes_(settings.index_cache_bytes),
+        max_unflushed_bytes_(settings.max_unflushed_index_bytes),
+        journal_(path_) {}
   RocksDbIndex(const RocksDbIndex&) = delete;
   RocksDbIndex& operator=(const RocksDbIndex&) = delete;
   ~RocksDbIndex() override {
@@ -135,7 +147,7 @@ class RocksDbIndex final : public KeyValueIndex {
     if (status.ok())
       status = overlay_ ? write_to_overlay(*batch) : write_to_database(*database_, batch);
     reserve_journal_space();
-    return status;
+    return status.ok() ? update_journal_fill() : status;
   }
 
   Status flush() override {
@@ -156,7 +168,7 @@ class RocksDbIndex final : public KeyValueIndex {
     if (flushed_number_ < target_number) return write_journal(lock);
     if (unflushed_bytes_ == 0) journal_.release_space(get_journal_target());
     reserve_journal_space();
-    return status;
+    return update_journal_fill();
   }
 
   Result<VerifiedIndexFile> verify_next_file(const std::string& previous_name) override {
@@ -201,6 +213,8 @@ class RocksDbIndex final : public KeyValueIndex {
            bytes + (get_journal_headroom() / 4) < get_journal_target();
   }
 
+  [[nodiscard]] double get_journal_fill() const override { return journal_fill_; }
+
   void set_early_compaction(bool is_enabled) override {
     background_state_->compacts_early = is_enabled;
   }
@@ -212,6 +226,13 @@ class RocksDbIndex final : public KeyValueIndex {
     uint64_t number = 0;
     uint64_t last_sequence = 0;  // RocksDB's sequence number.
     std::shared_ptr<const rocksdb::WriteBatch> batch;
+  };
+
+  // Of the writes after `base_number`, up to `last_number`.
+  struct CountedWrites {
+    uint64_t base_number = 0;
+    uint64_t last_number = 0;
+    JournalSize size;
   };
 
   // Also true if the directory cannot be listed.
@@ -238,6 +259,8 @@ class RocksDbIndex final : public KeyValueIndex {
     database_.reset();
     overlay_.reset();
     unflushed_writes_.clear();
+    journal_size_ = {};
+    journal_fill_ = 0;
     unflushed_bytes_ = write_number_ = flushed_number_ = requested_sequence_ = 0;
     progress_.update_state([](auto& state) { state = {}; });
     environment_ =
@@ -331,15 +354,18 @@ class RocksDbIndex final : public KeyValueIndex {
   }
 
   Status limit_unflushed_bytes() {
-    if (unflushed_bytes_ > kMaxUnflushedBytes) {
-      return {StatusCode::kNoSpace,
-              fmt::format("{} has no space for {} bytes of changes, and memory may hold only {}",
-                          path_.string(), unflushed_bytes_.load(), kMaxUnflushedBytes)};
+    // The first flush may have been requested before the write that exceeded the limit.
+    for (uint64_t limit = std::min(kWriteStallBytes, max_unflushed_bytes_);
+         !overlay_ && unflushed_bytes_ > limit; limit = max_unflushed_bytes_) {
+      if (Status status = request_flush(); !status.ok()) return status;
+      const bool is_flushed = wait_for_flush(requested_sequence_);
+      if (Status status = poll_progress(); !status.ok()) return status;
+      if (!is_flushed) break;
     }
-    if (overlay_ || unflushed_bytes_ <= kWriteStallBytes) return {};
-    Status status = request_flush();
-    if (status.ok()) wait_for_flush(requested_sequence_);
-    return status;
+    if (unflushed_bytes_ <= max_unflushed_bytes_) return {};
+    return {StatusCode::kNoSpace,
+            fmt::format("{} has no space for {} bytes of changes, and memory may hold only {}",
+                        path_.string(), unflushed_bytes_.load(), max_unflushed_bytes_)};
   }
 
   Status write_to_database(rocksdb::DB& database,
@@ -388,8 +414,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
   // Releases `lock`, which holds write_mutex_.
   Status write_journal(std::unique_lock<std::mutex>& lock) {
-    // Without checkpoints, deletes wait before they reach kMaxUnflushedBytes.
-    if (unflushed_bytes_ > kMaxUnflushedBytes / 3) {
+    if (unflushed_bytes_ > max_unflushed_bytes_ / kJournalMemoryDivisor) {
       return {StatusCode::kNoSpace, fmt::format("{} has no space for {} bytes of changes",
                                                 path_.string(), unflushed_bytes_.load())};
     }
@@ -411,6 +436,33 @@ class RocksDbIndex final : public KeyValueIndex {
     has_failed_reservation_ = journal_.get_reserved_bytes() < target_bytes;
   }
 
+  Status update_journal_fill() {
+    if (!is_space_short() || overlay_ || journal_size_.base_number != flushed_number_) {
+      journal_size_ = {.base_number = flushed_number_};
+    }
+    if (!is_space_short()) {
+      journal_fill_ = 0;
+      return {};
+    }
+    const auto add_change = std::bind_front(&JournalSize::add_change, &journal_size_.size);
+    if (overlay_) {
+      for (const auto& [key, value] : *overlay_) add_change(key, value);
+    }
+    for (auto unflushed = std::ranges::upper_bound(unflushed_writes_, journal_size_.last_number, {},
+                                                   &UnflushedWrite::number);
+         unflushed != unflushed_writes_.end(); ++unflushed) {
+      if (Status status = visit_changes(*unflushed->batch, add_change); !status.ok()) return status;
+      journal_size_.last_number = unflushed->number;
+    }
+    const auto divide = [](uint64_t bytes, uint64_t limit) {
+      return static_cast<double>(bytes) / static_cast<double>(limit);
+    };
+    journal_fill_ =
+        std::max(divide(journal_size_.size.get_bytes(), journal_.get_reserved_bytes()),
+                 divide(unflushed_bytes_, max_unflushed_bytes_ / kJournalMemoryDivisor));
+    return {};
+  }
+
   [[nodiscard]] uint64_t get_journal_target() const {
     return unflushed_bytes_ + (unflushed_bytes_ / 8) + get_journal_headroom();
   }
@@ -422,6 +474,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
   std::filesystem::path path_;
   uint64_t cache_bytes_;
+  uint64_t max_unflushed_bytes_;
   IndexJournal journal_;
   std::shared_ptr<BackgroundState> background_state_ = std::make_shared<BackgroundState>();
   RocksDbProgress& progress_ = background_state_->progress;
@@ -437,6 +490,8 @@ class RocksDbIndex final : public KeyValueIndex {
   std::future<Result<std::shared_ptr<rocksdb::DB>>> opened_database_;
   std::deque<UnflushedWrite> unflushed_writes_;
   std::atomic<uint64_t> unflushed_bytes_ = 0;  // Of unflushed_writes_ or overlay_.
+  CountedWrites journal_size_;                 // Empty unless is_space_short().
+  std::atomic<double> journal_fill_ = 0;
   uint64_t write_number_ = 0;
   uint64_t flushed_number_ = 0;  // The last write that RocksDB's files hold.
   uint64_t requested_sequence_ = 0;
@@ -446,7 +501,7 @@ class RocksDbIndex final : public KeyValueIndex {
 
 std::unique_ptr<KeyValueIndex> create_rocksdb_index(const std::string& data_directory,
                                                     const StoreSettings& settings) {
-  return std::make_unique<RocksDbIndex>(data_directory, settings.index_cache_bytes);
+  return std::make_unique<RocksDbIndex>(data_directory, settings);
 }
 
 }  // namespace picket

@@ -96,7 +96,7 @@ void SegmentFiles::create_file(CreateMethod method, uint64_t id, uint64_t size, 
   auto on_created = [this, segment, done = std::move(done)](const Status& status) {
     if (status.code() == StatusCode::kNoSpace) {
       PICKET_COVER("store_segment_creation_found_no_space");
-      disk_space_.free_bytes = 0;
+      queried_free_bytes_ = disk_space_.free_bytes = 0;
       // The id is used again, so no partial file may keep it.
       return unlink_file(segment.file_name, 0, [done] { done(std::nullopt); });
     }
@@ -183,7 +183,7 @@ void SegmentFiles::grow_reserve_file(uint64_t size, std::function<void()> done) 
   auto on_created = [this, size, done = std::move(done)](const Status& status) {
     is_changing_reserve_file_ = false;
     if (status.code() == StatusCode::kNoSpace) {
-      disk_space_.free_bytes = 0;
+      queried_free_bytes_ = disk_space_.free_bytes = 0;
     } else if (status.ok()) {
       const uint64_t added_bytes = size - std::exchange(reserve_file_bytes_, size);
       disk_space_.free_bytes = subtract_saturating(disk_space_.free_bytes, added_bytes);
@@ -246,8 +246,12 @@ uint64_t SegmentFiles::get_capacity_bytes() const {
   return limit == 0 ? disk_space_.capacity_bytes : std::min(limit, disk_space_.capacity_bytes);
 }
 
+// The rows of missing bodies get no reserve, which would take the space that those bodies need.
 uint64_t SegmentFiles::get_index_reserve() const {
-  const uint64_t index_bytes = get_index_bytes();
+  uint64_t index_bytes = get_index_bytes();
+  if (const uint64_t missing_count = context_.missing_row_count) {
+    index_bytes -= index_bytes / (context_.object_row_count + missing_count) * missing_count;
+  }
   return std::min(3 * index_bytes, (uint64_t{256} << 20) + (index_bytes / 4));
 }
 

@@ -9,8 +9,9 @@ namespace {
 // for the write in flight, unless they are many or it is slow.
 constexpr Duration kSlowWriteTime = std::chrono::milliseconds(1);
 constexpr uint64_t kLargeWriteBytes = uint64_t{128} << 10;
-// Entries leave this much for boot records while a checkpoint may not fit in the index's journal.
-// Only a booted node applies entries and expires request ids, after which the checkpoint can fit.
+// Entries leave this much for boot records on a full file system, where the log may be unable to
+// recycle a segment. Only a booted node applies entries and expires request ids, after which the
+// checkpoint can fit.
 constexpr uint64_t kMaxBootReserveBytes = uint64_t{256} << 10;
 // A full disk may have only one segment to reuse, most of which must stay usable for deletes.
 constexpr uint64_t kBootReserveDivisor = 16;
@@ -95,8 +96,10 @@ uint64_t SegmentLog::get_reserved_bytes(Queue queue, const QueuedRecord& queued,
 }
 
 uint64_t SegmentLog::get_boot_reserve(const QueuedRecord& queued) const {
-  if (queued.record.type() != disk_format::RECORD_ENTRY || !context_.index->is_space_short())
+  if (queued.record.type() != disk_format::RECORD_ENTRY ||
+      (!context_.index->is_space_short() && !pool_.is_file_system_full())) {
     return 0;
+  }
   return std::min(kMaxBootReserveBytes,
                   round_down_to_block(pool_.get_smallest_writable_size() / kBootReserveDivisor));
 }
@@ -125,6 +128,7 @@ bool SegmentLog::start_write() {
           (frame_bytes >= context_.settings.max_write_bytes || bytes > pool_.get_head_space())) {
         break;
       }
+      if (queue == kCompaction && !queued.body.empty() && must_hold_copy(bytes)) break;
       const bool is_within_limit =
           bytes + get_reserved_bytes(queue, queued, compaction_reserve) <= writable_bytes;
       const bool fits = is_within_limit && (!is_first || pool_.ensure_head_space(bytes));
@@ -154,9 +158,40 @@ bool SegmentLog::start_write() {
   return true;
 }
 
+// S34. Compaction's estimate cannot ensure this, because it omits padding, the ends of segments and
+// concurrent deletes. Returns true if the first copy, in a frame of `bytes`, waits or is dropped.
+bool SegmentLog::must_hold_copy(uint64_t bytes) {
+  if (!pool_.needs_last_recyclable_file(bytes) || PICKET_WEAKENED("store_compact_without_space")) {
+    return false;
+  }
+  // Only the creation of the next spare shows whether the file system is full by now.
+  if (pool_.is_preparing_spare()) return true;
+  if (!pool_.may_be_file_system_full()) return false;
+  drop_copies();
+  return true;
+}
+
+void SegmentLog::drop_copies() {
+  PICKET_COVER("store_dropped_copy");
+  std::deque<QueuedRecord>& records = queues_.at(kCompaction);
+  pool_.leave_head_to_deletes();
+  is_compaction_blocked_ = false;
+  for (QueuedRecord& queued : std::exchange(records, {})) {
+    if (queued.body.empty()) {
+      records.push_back(std::move(queued));
+      continue;
+    }
+    queued_bytes_ -= queued.bytes;
+    if (queued.done) context_.runtime.defer(std::move(queued.done));
+  }
+  listener_.on_copies_dropped();
+  context_.runtime.defer([this] { schedule_writes(); });
+}
+
 // Returns whether `queued` has left the queue.
 bool SegmentLog::report_no_space(const QueuedRecord& queued, bool waits_for_spare) {
-  if (queued.body.empty() && writes_.empty()) {
+  // Without a checkpoint, the rest of a closed head would be lost.
+  if (queued.body.empty() && writes_.empty() && context_.index->get_journal_fill() <= 1) {
     if (const std::optional<uint64_t> head_id = pool_.close_dead_head(get_boot_reserve(queued))) {
       tail_.set_segment(*head_id);
       tail_.set_offset(0);

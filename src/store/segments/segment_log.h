@@ -28,6 +28,8 @@ class SegmentLog {
     // The first record of kOrdered, which is of `group`, has a body and no space for it. Returns
     // whether the listener has called take_records().
     std::function<bool(uint32_t group)> on_no_space;
+    // The queued copies would have taken the last file that deletes can reuse. Their callbacks run.
+    std::function<void()> on_copies_dropped;
   };
   struct QueuedRecord {
     disk_format::Record record;
@@ -83,6 +85,8 @@ class SegmentLog {
                                             uint64_t compaction_reserve) const;
   [[nodiscard]] uint64_t get_boot_reserve(const QueuedRecord& queued) const;
   bool start_write();
+  bool must_hold_copy(uint64_t bytes);
+  void drop_copies();
   bool report_no_space(const QueuedRecord& queued, bool waits_for_spare);
   void submit_write(Write& write, std::vector<Buffer> bodies);
   void report_durable_writes();

@@ -181,8 +181,20 @@ void SegmentPool::advance_head(uint64_t bytes) {
 
 bool SegmentPool::retire_expired_head() {
   const Segment* head = find_segment(head_id_);
-  if (head == nullptr || !files_.needs_erasure(*head) ||
+  if (head == nullptr || !files_.needs_erasure(*head) || !files_.has_queried_space() ||
+      may_be_file_system_full() ||
       get_writable_bytes() < get_head_space() + (2 * get_compaction_reserve())) {
+    return false;
+  }
+  head_offset_ += get_head_space();
+  return true;
+}
+
+bool SegmentPool::retire_dead_head() {
+  constexpr uint64_t kMinUsedDivisor = 32;
+  if (!is_file_system_full() || !has_dead_head() || get_spare_bytes() == 0 ||
+      get_garbage_bytes() < get_head().size ||
+      head_offset_ <= std::max<uint64_t>(get_head().size / kMinUsedDivisor, kDiskBlockBytes)) {
     return false;
   }
   head_offset_ += get_head_space();

@@ -70,6 +70,8 @@ class SegmentPool {
   bool ensure_head_space(uint64_t bytes);
   // After that has failed: whether a file operation is running, which may provide the spare.
   [[nodiscard]] bool is_preparing_spare() const;
+  // Whether a body in a frame of `bytes` would leave no allocated file without live bodies.
+  [[nodiscard]] bool needs_last_recyclable_file(uint64_t bytes) const;
   void cancel_spare_request() { required_bytes_ = 0; }
   // Grows the reserve file ahead of the `queued_bytes` of bodies that have no space yet.
   void reserve_space(uint64_t queued_bytes);
@@ -77,8 +79,13 @@ class SegmentPool {
   [[nodiscard]] const Segment& get_head() const { return segments_.at(head_id_); }
   [[nodiscard]] uint64_t get_head_offset() const { return head_offset_; }
   void advance_head(uint64_t bytes);
+  // The head could not take a copy, so get_delete_reserve() includes the rest of it.
+  void leave_head_to_deletes() { reserved_head_id_ = head_id_; }
   // If the head holds dead bodies that must be erased, the next frame goes to a new segment.
   bool retire_expired_head();
+  // Likewise on a full file system, if the head holds no live body and compaction could use the
+  // space that recycling it regains.
+  bool retire_dead_head();
   // If the head is the last segment of a full file system and holds no live body, closes it, so
   // that it is recycled as the next head. Returns that head's id. No write may be in flight.
   // Up to `reserved_bytes` outside the head do not count as space.
@@ -130,12 +137,14 @@ class SegmentPool {
   [[nodiscard]] uint64_t get_compaction_reserve() const {
     return get_extent_segment_size() * 5 / 4;
   }
-  // The writable bytes that a compaction of segment `id` leaves for deletes to reuse. A log segment
-  // becomes a spare itself, but another program may take the space of an extent segment.
+  // The writable bytes that a compaction of segment `id` leaves for deletes to reuse.
   [[nodiscard]] uint64_t get_delete_reserve(uint64_t id) const;
+  // Whether the log has, or after a checkpoint gets, a file that deletes can reuse without end.
+  [[nodiscard]] bool has_recyclable_segment() const;
   [[nodiscard]] uint64_t get_available_bytes() const;
   [[nodiscard]] DeviceSpace get_device_space() const;
   [[nodiscard]] bool is_file_system_full() const;
+  [[nodiscard]] bool may_be_file_system_full() const;
   [[nodiscard]] bool is_space_short() const;
   [[nodiscard]] uint64_t get_segment_size() const;
   // Of the head, the spares and a new segment.
@@ -160,6 +169,7 @@ class SegmentPool {
   Segment take_segment(uint64_t id);
   void on_closed(const Segment& segment);
   [[nodiscard]] SegmentMap::const_iterator find_spare(uint64_t previous_id, uint64_t bytes) const;
+  [[nodiscard]] bool has_dead_head() const;
   void count_write(uint64_t bytes);
   void add_live_bytes(const Segment& segment, uint64_t delta);
   // What the segment takes of the data directory.
@@ -192,6 +202,7 @@ class SegmentPool {
   std::deque<Segment> released_files_;
   uint64_t head_id_ = 1;
   uint64_t head_offset_ = 0;
+  uint64_t reserved_head_id_ = 0;
   uint64_t copy_id_ = 0;  // 0: there is no copy segment.
   uint64_t copy_offset_ = 0;
   uint64_t first_open_id_ = 0;  // 0 during recovery.

@@ -59,18 +59,41 @@ bool SegmentPool::is_file_system_full() const {
   return files_.get_free_bytes() < get_segment_size();
 }
 
+// Another program may take the space of a removed file before the next query.
+bool SegmentPool::may_be_file_system_full() const {
+  return is_file_system_full() || files_.get_queried_free_bytes() < get_segment_size();
+}
+
+bool SegmentPool::has_dead_head() const {
+  const Segment* head = find_segment(head_id_);
+  return head != nullptr && head->get_live_bytes() == 0;
+}
+
+bool SegmentPool::needs_last_recyclable_file(uint64_t bytes) const {
+  const bool has_reserve_file = files_.get_reserve_file_bytes() != 0;
+  if (bytes <= get_head_space())
+    return !has_reserve_file && get_spare_bytes() == 0 && has_dead_head();
+  const auto spare = find_spare(head_id_, bytes);
+  return spare == segments_.end() || (!has_reserve_file && std::next(spare) == segments_.end());
+}
+
 // That is the last file that the log can move to, or else the rest of the head.
 uint64_t SegmentPool::get_delete_reserve(uint64_t id) const {
-  // Another program may take the space of a removed file before the next query.
-  const bool may_be_full =
-      is_file_system_full() || files_.get_queried_free_bytes() < get_segment_size();
-  if (!is_extent_segment(id) || lost_ids_.contains(id) || !may_be_full) return 0;
+  if (lost_ids_.contains(id) || !may_be_file_system_full()) return 0;
   const uint64_t unconfirmed_bytes = is_file_system_full() ? 0 : files_.get_unallocated_bytes(0);
-  const uint64_t reserve_file_bytes = files_.get_reserve_file_bytes();
-  if (reserve_file_bytes != 0)
-    return unconfirmed_bytes + std::min(reserve_file_bytes, get_segment_size());
-  return unconfirmed_bytes +
-         (get_spare_bytes() == 0 ? get_head_space() : segments_.rbegin()->second.size);
+  uint64_t last_file_bytes = files_.get_reserve_file_bytes();
+  if (last_file_bytes == 0 && get_spare_bytes() != 0) {
+    last_file_bytes = segments_.rbegin()->second.size;
+  }
+  // A head with live bodies is never recycled, but the log segment that is copied into it is.
+  const bool keeps_head = reserved_head_id_ == head_id_ ||
+                          (last_file_bytes == 0 && (is_extent_segment(id) || has_dead_head()));
+  return unconfirmed_bytes + last_file_bytes + (keeps_head ? get_head_space() : 0);
+}
+
+bool SegmentPool::has_recyclable_segment() const {
+  return has_dead_head() || get_writable_bytes() > get_head_space() || has_dead_segments() ||
+         !released_files_.empty() || is_preparing_spare();
 }
 
 uint64_t SegmentPool::get_available_bytes() const {

@@ -71,7 +71,7 @@ uint64_t SegmentPool::get_spare_limit() const {
 bool SegmentPool::has_surplus_spare() const {
   if (get_spare_bytes() == 0) return false;
   if (get_spare_bytes() - segments_.rbegin()->second.size >= get_spare_limit()) return true;
-  return files_.get_unallocated_bytes(0) >= get_segment_size() &&
+  return !may_be_file_system_full() && files_.get_unallocated_bytes(0) >= get_segment_size() &&
          std::any_of(segments_.upper_bound(head_id_), segments_.end(),
                      [this](const auto& item) { return files_.needs_erasure(item.second); });
 }
@@ -95,7 +95,7 @@ void SegmentPool::maintain_files() {
 void SegmentPool::dispose_of_file(const Segment& file) {
   const uint64_t size = get_segment_size();
   // Another program could take the space of a file that is removed from a full file system.
-  const bool is_disk_full = is_file_system_full();
+  const bool is_disk_full = may_be_file_system_full();
   const bool has_useful_size =
       (file.size >= size / 2 && file.size <= size * 2) ||
       (is_disk_full && get_spare_bytes() == 0) ||
@@ -145,7 +145,7 @@ void SegmentPool::create_spare() {
 bool SegmentPool::use_reserve_file() {
   if (files_.is_changing_reserve_file()) return true;
   if (files_.get_reserve_file_bytes() == 0) return false;
-  if (!is_file_system_full()) {
+  if (!may_be_file_system_full()) {
     is_busy_ = true;
     files_.remove_reserve_file([this] { finish_operation({}); });
   } else if (required_bytes_ != 0) {

@@ -318,6 +318,10 @@ class SegmentStore final : public Store {
     return parts_->context.index->is_space_short();
   }
 
+  [[nodiscard]] proto::SpaceLevel get_space_level() const override {
+    return parts_->get_space_level();
+  }
+
   [[nodiscard]] Duration get_erase_time() const override {
     return parts_->context.settings.erase_time;
   }
@@ -344,6 +348,7 @@ class SegmentStore final : public Store {
     report.set_index_bytes(parts_->context.index->get_disk_bytes() +
                            parts_->files.get_index_reserve());
     report.set_garbage_bytes(parts_->pool.get_garbage_bytes());
+    report.set_space_level(get_space_level());
     report.set_is_hard_disk(parts_->context.disk.is_hard_disk());
     if (parts_->body_eraser) add_body_report(report);
     return report;

@@ -284,6 +284,7 @@ void end_faults(Cluster& cluster, const ConvergenceOptions& options) {
       disk->conditions = {};
       disk->set_hung(false);
     }
+    server->get_index().journal_capacity_bytes = 0;
     server->resume();
     if (server->is_running()) {
       server->get_host().get_process()->background_latency = kDefaultBackgroundLatency;

@@ -40,7 +40,9 @@ class SelfFlushingIndex final : public KeyValueIndex {
     if (!status.ok()) return status;
     if (context_.on_index_write) context_.on_index_write(changes);
     for (const IndexChange& change : changes) unflushed_values_.push_back(change.value);
-    return random_.draw_bool(flush_probability_) ? flush() : status;
+    if (random_.draw_bool(flush_probability_)) status = flush();
+    // RocksDB's own flush waits for space in the background.
+    return status.code() == StatusCode::kNoSpace ? Status() : status;
   }
   Status open() override {
     unflushed_values_.clear();
@@ -51,10 +53,11 @@ class SelfFlushingIndex final : public KeyValueIndex {
     return index_->reset();
   }
   Status flush() override {
+    if (Status status = index_->flush(); !status.ok()) return status;
     for (const std::string& value : std::exchange(unflushed_values_, {})) {
       if (on_written_) on_written_(value);
     }
-    return index_->flush();
+    return {};
   }
   Result<Values> get_values(std::span<const std::string_view> keys) override {
     return index_->get_values(keys);
@@ -68,6 +71,7 @@ class SelfFlushingIndex final : public KeyValueIndex {
   }
   [[nodiscard]] uint64_t get_disk_bytes() const override { return index_->get_disk_bytes(); }
   [[nodiscard]] bool is_space_short() const override { return index_->is_space_short(); }
+  [[nodiscard]] double get_journal_fill() const override { return index_->get_journal_fill(); }
 
  private:
   std::unique_ptr<KeyValueIndex> index_;

@@ -11,6 +11,7 @@
 #include "simulation/cluster/status_checker.h"
 #include "simulation/random/fault_injector.h"
 #include "simulation/random/feed_workload.h"
+#include "simulation/random/full_disk_faults.h"
 #include "simulation/random/overload_faults.h"
 #include "simulation/random/version_workload.h"
 #include "simulation/random/workload.h"
@@ -19,16 +20,6 @@ namespace picket::sim {
 namespace {
 
 using namespace std::chrono_literals;
-
-void start_reclaimers(Cluster& cluster) {
-  for (const NodeServer& node : cluster.get_nodes()) {
-    Process& process = cluster.get_world()
-                           .add_host(fmt::format("reclaimer{}", to_number(node.get_id())))
-                           .start_process({Role::kClient});
-    process.adopt(Reclaimer::start(process, cluster.get_settings().client,
-                                   cluster.get_monitor_addresses(), node.get_id()));
-  }
-}
 
 void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
   log(LogLevel::kInfo, "racks {} settings {} clients {}", plan.cluster.node_racks,
@@ -110,6 +101,9 @@ void run_plan(Cluster& cluster, const SeedPlan& plan, SeedResult& result) {
     result.violations = check_overload_recovery(cluster);
   }
   if (result.violations.empty()) result.violations = check_converged_status(cluster);
+  if (plan.has_small_disks && !plan.has_feed && result.violations.empty()) {
+    result.violations = check_full_disk_recovery(cluster, convergence);
+  }
   result.operation_count = workload.get_operation_count();
   result.fault_count = injector.get_fault_count();
 }
@@ -130,6 +124,16 @@ SeedResult run_in_new_cluster(SeedPlan plan, TranscriptLevel transcript_level) {
 }
 
 }  // namespace
+
+void start_reclaimers(Cluster& cluster) {
+  for (const NodeServer& node : cluster.get_nodes()) {
+    Process& process = cluster.get_world()
+                           .add_host(fmt::format("reclaimer{}", to_number(node.get_id())))
+                           .start_process({Role::kClient});
+    process.adopt(Reclaimer::start(process, cluster.get_settings().client,
+                                   cluster.get_monitor_addresses(), node.get_id()));
+  }
+}
 
 SeedResult run_fault_seed(uint64_t seed, TranscriptLevel transcript_level) {
   return run_in_new_cluster(draw_seed_plan(seed, /*forces_coding=*/false), transcript_level);

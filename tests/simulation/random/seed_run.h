@@ -10,6 +10,11 @@
 
 namespace picket::sim {
 
+class Cluster;
+
+// Starts one reclaimer for each node.
+void start_reclaimers(Cluster& cluster);
+
 struct SeedResult {
   std::vector<std::string> violations;
   uint64_t operation_count = 0;

@@ -53,30 +53,6 @@ TEST_F(KnownIssues, MemberThatMissedASplitRejoinsOnAFullFileSystem) {
   remove_object("old");
 }
 
-// The node can write no checkpoint, so it releases no segment. It remains the primary.
-TEST_F(KnownIssues, DeletesPassAPrimaryWhoseIndexJournalIsFull) {
-  constexpr size_t kMaxDeleteCount = 40'000;
-  start_cluster({.settings = {{"store_min_segment_bytes", "1048576"},
-                              {"store_max_segment_bytes", "1048576"}}});
-  run_for(3s);
-  NodeServer& node = *p;
-  fill_disk(node);
-  node.get_index().is_space_short = node.get_index().is_journal_full = true;
-  const auto delete_key = [&](size_t index) {
-    fill_disk(node);
-    return client->remove(std::to_string(index) + std::string(990, 'k')).is_ok();
-  };
-  size_t delete_count = 0;
-  while (delete_count < kMaxDeleteCount && delete_key(delete_count)) ++delete_count;
-  run_for(10s);
-  const bool is_deleted = delete_key(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
-
-  node.get_disk().conditions = {};
-  node.get_index().is_space_short = node.get_index().is_journal_full = false;
-  remove_object("absent");
-}
-
 using HeavyPuts = Scenario;
 
 // A closed loop of 16 puts saturates the links throughout.

@@ -1,4 +1,6 @@
 // S32: nodes that start with an empty data directory beside an intact body directory.
+#include <gtest/gtest-spi.h>
+
 #include "map/members.h"
 #include "simulation/scenarios/erasure_scenario.h"
 
@@ -155,6 +157,33 @@ TEST_P(EmptyDataDirectories, LoseNoFragmentIfTheyAreMarkedOutAfterTheirBoot) {
 TEST_P(EmptyDataDirectories, OneReplicaIsRefilled) {
   start_with_photos({0, 1, 2}, 2, 150);
   expect_refill({{c, empty_data_directory(*c)}});
+}
+
+// The old files of C cannot hold the lost body, and the new bodies need space.
+TEST_P(EmptyDataDirectories, KnownIssueOneLostBodyStopsNoRefill) {
+  start_with_photos({0, 1, 2}, 2, 150);
+  for (int index = 0; index < 75; ++index) remove_object("photo" + std::to_string(index));
+  empty_data_directory(*c);
+  put_objects("new", 10, kPhotoBytes);
+  run_for(2s);
+  const std::map<NodeServer*, DiskImage> images{{p, p->get_body_disk().get_image()},
+                                                {b, b->get_body_disk().get_image()}};
+  put_object("lost", kPhotoBytes);
+  run_for(2s);
+  for (const auto& [node, image] : images) {
+    node->kill();
+    node->get_body_disk().restore_image(image);
+  }
+  for (NodeServer* node : {p, b, c}) node->start();
+  run_for(3min);
+  const uint64_t missing_count = c->get_store().get_missing_body_count(kGroup) +
+                                 c->get_store().get_missing_body_count(GroupId{1});
+  if (GetParam() == Pressure::kSpace) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 1), "missing_count");
+  } else {
+    EXPECT_EQ(missing_count, 1);
+  }
+  remove_object("lost");
 }
 
 TEST_P(EmptyDataDirectories, TwoReplicasAreRefilledAfterAnAcceptedLoss) {

@@ -1,5 +1,4 @@
 // The bounds on a node's queues, index space and idle work.
-#include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.h"
 #include "simulation/scenarios/feed_scenario.h"
@@ -67,7 +66,7 @@ TEST_F(ResourceBounds, ArchiveEndsAtTheFillLimitWhilePutsAreAccepted) {
 }
 
 // V8: a promotion writes a whole row, and the journal's remaining space is for deletes.
-TEST_F(ResourceBounds, KnownIssuePromotionIsRefusedWhileTheBackupsJournalsAreShort) {
+TEST_F(ResourceBounds, PromotionIsRefusedWhileTheBackupsJournalsAreShort) {
   start_with_bucket();
   ASSERT_TRUE(calls->set_versioning(Versioning::kEnabled).ok());
   calls->put_version("key", "older");
@@ -75,7 +74,7 @@ TEST_F(ResourceBounds, KnownIssuePromotionIsRefusedWhileTheBackupsJournalsAreSho
   for (NodeServer* node : {b, c}) node->get_index().is_space_short = true;
   run_for(5s);
   const StatusCode code = calls->remove_version("key", newest_id).status().code();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, StatusCode::kNoSpace), "code");
+  EXPECT_EQ(code, StatusCode::kNoSpace);
   for (NodeServer* node : {b, c}) node->get_index().is_space_short = false;
 }
 

@@ -96,7 +96,9 @@ class RecordingNode final : public Output, public Gauges {
   [[nodiscard]] uint64_t get_available_bytes(NodeId /*node*/) const override { return UINT64_MAX; }
   [[nodiscard]] uint64_t get_headroom_bytes(NodeId /*node*/) const override { return UINT64_MAX; }
   [[nodiscard]] bool has_index_headroom() const override { return true; }
-  [[nodiscard]] bool is_index_space_short() const override { return false; }
+  [[nodiscard]] proto::SpaceLevel get_space_level(NodeId /*node*/) const override {
+    return proto::SPACE_NORMAL;
+  }
   [[nodiscard]] uint64_t get_outbox_bytes(SubscriptionId /*id*/) const override { return 0; }
   [[nodiscard]] bool is_suspect(NodeId /*node*/) const override { return false; }
   [[nodiscard]] uint64_t get_missing_body_count(GroupId /*id*/) const override { return 0; }

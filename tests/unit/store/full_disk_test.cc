@@ -1,8 +1,8 @@
 // Bodies that were admitted before another program filled the file system.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/test_hooks.h"
+#include "proto/attributes.pb.h"
 #include "unit/store/store_fixture.h"
 
 namespace picket::test {
@@ -347,9 +347,33 @@ TEST_F(PermanentlyFullDiskTest, CompactionLeavesASpareBesideAReserveFile) {
   EXPECT_TRUE(delete_after_compaction(4 * uint64_t{kSegmentBytes}));
 }
 
-TEST_F(PermanentlyFullDiskTest, KnownIssueCompactionLeavesASpareIfBodiesDoNotFillASegment) {
-  const bool can_delete = delete_after_compaction(6 * uint64_t{kSegmentBytes}, 560'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_delete), "can_delete");
+TEST_F(PermanentlyFullDiskTest, CompactionLeavesASpareIfBodiesDoNotFillASegment) {
+  EXPECT_TRUE(delete_after_compaction(6 * uint64_t{kSegmentBytes}, 560'000));
+}
+
+class BodyAndSegmentSizeTest : public PermanentlyFullDiskTest,
+                               public testing::WithParamInterface<std::tuple<uint64_t, uint32_t>> {
+};
+
+INSTANTIATE_TEST_SUITE_P(Sizes, BodyAndSegmentSizeTest,
+                         testing::Combine(testing::Values(3, 5, 8),
+                                          testing::Values(130'000, 270'000, 450'000, 700'000)));
+
+TEST_P(BodyAndSegmentSizeTest, CompactionLeavesASpare) {
+  const auto [segment_factor, body_bytes] = GetParam();
+  EXPECT_TRUE(delete_after_compaction(segment_factor * kSegmentBytes, body_bytes));
+}
+
+TEST_F(PermanentlyFullDiskTest, ScatteredDeletesOfSmallBodiesFreeSpace) {
+  settings.min_segment_bytes = settings.max_segment_bytes = kSegmentBytes;
+  for (int index = 0; index < 2000; ++index) put_object(kGroup, std::to_string(index), 10'000);
+  world.run_for(30s);
+  disk.conditions.capacity_bytes = disk.get_used_bytes();
+  world.run_for(2s);
+  for (int count = 0; count < 500; ++count) delete_object("absent");
+  for (int index = 0; index < 2000; index += 2) delete_object(std::to_string(index));
+  world.run_for(60s);
+  EXPECT_GT(store->get_available_bytes(), 1 << 20);
 }
 
 // The store's queries then see the freed space.
@@ -359,11 +383,15 @@ TEST_F(PermanentlyFullDiskTest, CompactionLeavesASpareIfTheSpaceIsTakenLater) {
 }
 
 // The index's journal may have room for only a quarter of the rows' size.
-TEST_F(StoreTest, KnownIssueDeleteOfAChunkedObjectFitsInTheJournal) {
+TEST_F(StoreTest, DeleteOfAChunkedObjectFitsInTheJournal) {
   constexpr size_t kAttributeBytes = 6000;
   proto::LogEntry put = make_entry(proto::ENTRY_PUT, make_key("a"), {Epoch{1}, 1}, 100);
   put.mutable_object()->set_needs_reclaim(true);
-  put.mutable_object()->set_attributes(std::string(kAttributeBytes, 'm'));
+  proto::Attributes attributes;
+  attributes.mutable_upload()->set_upload_id("upload");
+  const std::string reclaim_attributes = attributes.SerializeAsString();
+  attributes.add_metadata()->set_value(std::string(kAttributeBytes, 'm'));
+  put.mutable_object()->set_attributes(attributes.SerializeAsString());
   const auto commit_entry = [this](const proto::LogEntry& entry) {
     const uint64_t sequence = entry.object().sequence();
     wait_for_position(store->append(kGroup, entry, make_entry_body(entry), sequence - 1));
@@ -372,12 +400,16 @@ TEST_F(StoreTest, KnownIssueDeleteOfAChunkedObjectFitsInTheJournal) {
   };
   commit_entry(put);
   const MemoryIndexState::Entries old_rows = index_state.entries;
-  commit_entry(make_entry(proto::ENTRY_DELETE, make_key("a"), {Epoch{1}, 2}));
+  proto::LogEntry removal = make_entry(proto::ENTRY_DELETE, make_key("a"), {Epoch{1}, 2});
+  removal.set_omits_reclaim_metadata(true);
+  commit_entry(removal);
   size_t added_bytes = 0;
   for (const auto& [key, value] : index_state.entries) {
     if (!old_rows.contains(key)) added_bytes += key.size() + value.size();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(added_bytes, kAttributeBytes / 4), "added_bytes");
+  EXPECT_LE(added_bytes, kAttributeBytes / 4);
+  const ReadResult result = read_object(kGroup, make_reclaim_key(make_key("a"), {Epoch{1}, 1}));
+  EXPECT_EQ(result.record.value().attributes(), reclaim_attributes);
 }
 
 }  // namespace

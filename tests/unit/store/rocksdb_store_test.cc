@@ -305,5 +305,16 @@ TEST_F(RocksDbStoreTest, AFewSmallFlushesStartNoCompaction) {
             kFlushCount);
 }
 
+TEST_F(RocksDbStoreTest, BatchAboveTheMemoryLimitIsFlushed) {
+  settings.max_unflushed_index_bytes = 1 << 20;
+  std::filesystem::create_directories(directory);
+  const std::unique_ptr<KeyValueIndex> index = create_rocksdb_index(directory, settings);
+  ASSERT_TRUE(index->open().ok());
+  for (const char* key : {"a", "b", "c"}) {
+    const IndexChange change{.key = key, .value = std::string(2 << 20, 'v')};
+    EXPECT_TRUE(index->write({&change, 1}).ok()) << key;
+  }
+}
+
 }  // namespace
 }  // namespace picket::test

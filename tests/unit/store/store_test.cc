@@ -1,7 +1,6 @@
 // Scripted scenarios for the store: damage, full and slow disks, compaction and scans.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include "store/index/index_rows.h"
@@ -571,7 +570,7 @@ TEST_F(StoreTest, DigestDependsOnRecordsButNotOnBodies) {
 }
 
 // A restarted node applies its whole log at once.
-TEST_F(StoreTest, KnownIssueMostRequestsOfOneLargeBatchCanBeTrimmed) {
+TEST_F(StoreTest, MostRequestsOfOneLargeBatchCanBeTrimmed) {
   constexpr uint64_t kEntryCount = 5000;
   std::vector<proto::LogEntry> entries;
   for (uint64_t count = 0; count < kEntryCount; ++count) {
@@ -582,7 +581,7 @@ TEST_F(StoreTest, KnownIssueMostRequestsOfOneLargeBatchCanBeTrimmed) {
   store->trim_requests(kGroup, kEntryCount - 1);
   write_checkpoint();
   const size_t request_count = restart().groups.at(0).requests.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(request_count, kEntryCount / 2), "request_count");
+  EXPECT_LE(request_count, 64);
 }
 
 TEST_F(StoreTest, TrimmedRequestsLeaveTheIndex) {
