@@ -35,4 +35,6 @@ A model that listed its promises found 12 more between the pages.
 | No request takes effect after `replication remove` | That holds at Picket, and at another store [once `remove` has succeeded](late-completion-after-remove.md), unless that store itself delays one. The rest is a known issue. |
 | Only recoveries lose events | [A new `Id`](new-id-discards-events.md) no longer does. Removing a destination's last configuration does, and events.md says so. |
 | The default replicas of a node | 100 to 200. |
-| Deletes and expiries on full disks (two), and the delay by one slow disk | The product broke the stronger statement, so these are bugs. |
+| Deletes in a versioned bucket on full disks | [Fixed](markers-on-full-disks.md) for a key with a current object. |
+| Expiries on full disks | They pause only in a versioned bucket, while the index's journal is short on a shared full disk. s3-lifecycle.md and versions.md say so. |
+| The delay by one slow disk | [Open](version-writes-wait-for-the-primary.md), with two expected failures. architecture.md names the exception. |

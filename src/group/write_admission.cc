@@ -148,9 +148,7 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
         !PICKET_WEAKENED("expiry_ignores_tag_version")) {
       return proto::REPLY_UNAVAILABLE;
     }
-    // V8: a marker frees nothing. That of an expiry lets a rule for noncurrent versions do so.
-    const bool is_full = request.access_key_version() == 0 && !has_space(replica, 0);
-    return is_full || is_index_space_short(replica) ? proto::REPLY_NO_SPACE : proto::REPLY_OK;
+    return is_index_space_short(replica) ? proto::REPLY_NO_SPACE : proto::REPLY_OK;
   }
   if (!has_space(replica, request.object().size())) return proto::REPLY_NO_SPACE;
   const uint64_t queue_bytes = environment.settings.write_queue_bytes;
@@ -161,6 +159,14 @@ proto::ReplyStatus check_write(const Replica& replica, const proto::WriteRequest
     return proto::REPLY_OVERLOADED;
   }
   return proto::REPLY_OK;
+}
+
+bool needs_current_object(const Replica& replica, const proto::WriteRequest& request) {
+  const std::string& key = request.object().key();
+  return request.is_delete() && get_key_space(key) == KeySpace::kObject &&
+         replica.get_environment().map.buckets.at(get_bucket_id(key)).versioning !=
+             Versioning::kOff &&
+         !has_space(replica, 0);
 }
 
 }  // namespace picket

@@ -18,4 +18,8 @@ inline uint64_t get_unapplied_limit(const GroupSettings& settings) {
   return 8 * settings.replication_window_entries;
 }
 
+// V8: whether `request`, which check_write() admits, adds a marker on full disks. It must then hide
+// an object, which bounds the number of such markers.
+bool needs_current_object(const Replica& replica, const proto::WriteRequest& request);
+
 }  // namespace picket

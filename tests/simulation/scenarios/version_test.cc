@@ -1,5 +1,6 @@
 // Versions through faults (V2 to V8).
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/storage_key.h"
 #include "client/records/dispatcher.h"
@@ -304,7 +305,7 @@ TEST_F(Versions, CompactionMovesNoncurrentBodiesAndErasesRemovedOnes) {
   expect_all_versions();
 }
 
-TEST_F(Versions, FullDisksRefuseMarkersAndAdmitRemovals) {
+TEST_F(Versions, FullDisksAdmitRemovalsAndOneMarkerForEachObject) {
   start_with_versioning(
       {.settings = {{"store_capacity_bytes", "8388608"}, {"store_reserve_bytes", "524288"}}});
   std::vector<std::string> version_ids;
@@ -319,7 +320,12 @@ TEST_F(Versions, FullDisksRefuseMarkersAndAdmitRemovals) {
   for (NodeServer* node : {p, b, c})
     node->get_disk().conditions.capacity_bytes = node->get_disk().get_used_bytes();
   wait_until([&] { return p->get_store().get_available_bytes() == 0; });
+  const Result<WriteInfo> marker = calls->remove_current("a");
+  ASSERT_TRUE(marker.ok()) << marker.status().message();
+  EXPECT_EQ(calls->get("a").status().code(), StatusCode::kNotFound);
   EXPECT_EQ(calls->remove("a").code(), StatusCode::kNoSpace);
+  EXPECT_EQ(calls->remove("absent").code(), StatusCode::kNoSpace);
+  version_ids.push_back(marker->version_id);
   for (const std::string& version_id : version_ids) remove_version("a", version_id);
   wait_until([&] { return p->get_store().get_available_bytes() > 1'000'000; }, 2min);
 }
@@ -350,6 +356,40 @@ TEST_F(Versions, IndexThatIsShortOfSpaceAdmitsOnlyPlainRemovals) {
   remove_version("a", second);
   p->get_index().is_space_short = false;
   EXPECT_EQ(expire_object(), StatusCode::kOk);
+}
+
+// The primary's disk needs 1 s for a write. The key has an entry that only the backups have stored.
+class KnownIssueSlowPrimaryDisk : public Versions {
+ protected:
+  void SetUp() override {
+    start_with_versioning();
+    first_version_id = put_version("a");
+    p->get_disk().conditions.write_latency = {1s, 1s};
+    ASSERT_LT(measure_latency([&] { put_version("a"); }), kMaxLatency);
+  }
+
+  Duration measure_latency(const std::function<void()>& run_request) {
+    const Duration start_time = get_time();
+    run_request();
+    return get_time() - start_time;
+  }
+
+  static constexpr Duration kMaxLatency = 100ms;
+  std::string first_version_id;
+};
+
+TEST_F(KnownIssueSlowPrimaryDisk, DoesNotDelayTagging) {
+  const Duration latency =
+      measure_latency([&] { ASSERT_TRUE(calls->set_tags("a", "", {{"k", "v"}}).ok()); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, kMaxLatency), "latency");
+}
+
+TEST_F(KnownIssueSlowPrimaryDisk, DoesNotDelayAPutBehindTheRemovalOfAVersion) {
+  const auto removal = calls->start_remove_version("a", first_version_id);
+  run_for(10ms);
+  const Duration latency = measure_latency([&] { put_version("a"); });
+  EXPECT_TRUE(finish_call(cluster->get_world(), removal).ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, kMaxLatency), "latency");
 }
 
 TEST_F(Versions, ScrubRebuildsAReplicaWithOtherTags) {
