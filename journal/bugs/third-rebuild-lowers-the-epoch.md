@@ -7,5 +7,7 @@
   rebuilds. No disk held that epoch, because no node had booted and no interval had begun since.
 - **Fix:** A node writes the epoch of its map to its state file, twice a second, and sends it in its boot request.
 - **Test:** `test_rebuild_from_restarted_nodes_passes_the_epochs_of_earlier_rebuilds` failed before.
-- **Cost:** One field on the disk and one in a message, which older releases ignore. It does not help if every node crashes within
-  half a second of such a rebuild, and the monitors are lost again.
+- **Cost:** One field on the disk and one in a message, which older releases ignore.
+- **Second fix:** That did not help if every node crashed within half a second of such a rebuild, and the monitors were lost again. A random seed did that, and two rebuilds issued the same epoch.
+  Ahead of the clock, a rebuild now also adds the clock modulo the gap. The later epoch can still be the lower one if that wraps in between, once in 49 days.
+  Test: `OutdatedBackupTest.RebuildsFromTheSameDisksRepeatNoEpoch`.

@@ -73,6 +73,7 @@ void Rebuilder::on_map_update(std::span<const Buffer> bodies) {
 }
 
 // The wall clock covers a second rebuild from the same backup, whose first epochs no node kept.
+// It does so too if earlier rebuilds have put the epochs ahead of it.
 Epoch Rebuilder::choose_next_epoch(const ClusterMap& map) const {
   uint64_t highest = to_number(map.epoch);
   for (const auto& [id, epoch] : contacts_.running) highest = std::max(highest, to_number(epoch));
@@ -82,7 +83,10 @@ Epoch Rebuilder::choose_next_epoch(const ClusterMap& map) const {
     for (const auto& replica : request.replicas()) highest = std::max(highest, replica.epoch());
   }
   const int64_t wall_time_ms = view_.get_runtime().get_wall_time().time_since_epoch() / 1ms;
-  return Epoch{std::max<uint64_t>(highest + kRebuildEpochGap, std::max<int64_t>(wall_time_ms, 0))};
+  const auto clock_epoch = static_cast<uint64_t>(std::max<int64_t>(wall_time_ms, 0));
+  const uint64_t min_epoch = highest + kRebuildEpochGap;
+  return Epoch{clock_epoch >= min_epoch ? clock_epoch
+                                        : min_epoch + (clock_epoch % kRebuildEpochGap)};
 }
 
 // The lost monitors may have created buckets that `map` still lacks, whose objects must not appear

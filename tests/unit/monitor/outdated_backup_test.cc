@@ -106,6 +106,27 @@ TEST_F(OutdatedBackupTest, DetectsADownloadWithoutItsCheck) {
   EXPECT_EQ(load_backup(*download_across_leaders(), state).code(), StatusCode::kCorruption);
 }
 
+// The disks have the epoch of a rebuild that was ahead of the clock, and store no later one.
+TEST_F(OutdatedBackupTest, RebuildsFromTheSameDisksRepeatNoEpoch) {
+  const std::string backup = get_backup();
+  std::map<uint32_t, proto::BootRequest> disks;
+  const auto rebuild_from_same_disks = [&] {
+    lose_power_and_monitors();
+    for (ScriptedNode& node : nodes) {
+      node.boot_request =
+          disks.try_emplace(node.boot_request.node(), node.boot_request).first->second;
+      node.boot_request.set_last_map_epoch(uint64_t{1} << 42);
+    }
+    admin = &add_client(true);
+    start_nodes(0, 6);
+    EXPECT_TRUE(rebuild(backup, /*force=*/false).ok());
+    world.run_for(5s);
+    return to_number(map.epoch);
+  };
+  const uint64_t first_epoch = rebuild_from_same_disks();
+  EXPECT_GT(rebuild_from_same_disks(), first_epoch + 1000);
+}
+
 TEST_F(OutdatedBackupTest, NoIncarnationIsIssuedTwice) { EXPECT_TRUE(retires_returned_disk()); }
 
 TEST_F(OutdatedBackupTest, DetectsARepeatedIncarnation) {
