@@ -110,7 +110,8 @@ Result<std::vector<proto::ObjectRecord>> read_all_rows(Cluster& cluster) {
   return records;
 }
 
-Result<Fragments> read_fragments(Cluster& cluster, NodeServer& node) {
+Result<Fragments> read_fragments(Cluster& cluster, NodeServer& node,
+                                 const FragmentFilter& is_ignored) {
   Fragments fragments;
   for (const auto& [table, state] : std::map(node.get_store().get_fragments().get_tables())) {
     const GroupId group = get_store_group(table);
@@ -118,6 +119,9 @@ Result<Fragments> read_fragments(Cluster& cluster, NodeServer& node) {
     if (!rows.ok()) return rows.status();
     for (const proto::ObjectRecord& row : *rows) {
       if (!is_fragment_key(row.key())) continue;
+      const FragmentId id{get_fragment_hash(row.key()), get_version(row), row.checksum(),
+                          row.size()};
+      if (is_ignored && is_ignored(table, id)) continue;
       const Result<ReadResult> read = call_store<ReadResult>(
           cluster, node, [&](Store& store, auto done) { store.read_once(group, row.key(), done); });
       if (read.ok() && !read->record) continue;  // It has just been erased.
@@ -126,8 +130,7 @@ Result<Fragments> read_fragments(Cluster& cluster, NodeServer& node) {
                                          node.get_name(), table.index, row.epoch(),
                                          row.sequence()));
       }
-      fragments.insert(
-          {table, {get_fragment_hash(row.key()), get_version(row), row.checksum(), row.size()}});
+      fragments.emplace(table, id);
     }
   }
   return fragments;
@@ -154,12 +157,13 @@ Status check_coding(Cluster& cluster, bool allows_kept) {
       if (expected[node.get_id()].empty()) continue;
       return make_mismatch(fmt::format("{} is a holder, and is not running", node.get_name()));
     }
-    Result<Fragments> stored = read_fragments(cluster, node);
+    // A kept fragment may have lost its bytes: it is repaired only from feature version 6.
+    const auto is_kept = [&](FragmentTableId table, const FragmentId& id) {
+      return allows_kept && precedes_loss(map, id) &&
+             !expected[node.get_id()].contains({table, id});
+    };
+    const Result<Fragments> stored = read_fragments(cluster, node, is_kept);
     if (!stored.ok()) return stored.status();
-    std::erase_if(*stored, [&](const auto& item) {
-      return allows_kept && precedes_loss(map, item.second) &&
-             !expected[node.get_id()].contains(item);
-    });
     const Status status = compare_fragments(node, expected[node.get_id()], *stored);
     if (!status.ok()) return status;
   }

@@ -9,6 +9,8 @@
 
 namespace picket::sim {
 
+using FragmentFilter = std::function<bool(FragmentTableId, const FragmentId&)>;
+
 // With these, every body that is not empty is due for coding at once.
 inline const SettingValues kCodeEveryBody{{"erasure_min_age_ms", "0"},
                                           {"erasure_min_body_bytes", "1"}};
@@ -25,8 +27,8 @@ Result<std::vector<proto::ObjectRecord>> read_rows(Cluster& cluster, NodeServer&
 // The rows of all groups, from their primaries.
 Result<std::vector<proto::ObjectRecord>> read_all_rows(Cluster& cluster);
 // The node's fragments that can be read and match their checksums. Rows without one are an error.
-Result<std::set<std::pair<FragmentTableId, FragmentId>>> read_fragments(Cluster& cluster,
-                                                                        NodeServer& node);
+Result<std::set<std::pair<FragmentTableId, FragmentId>>> read_fragments(
+    Cluster& cluster, NodeServer& node, const FragmentFilter& is_ignored = {});
 
 // Succeeds if every row is in the state that the map's mode asks for, and the running nodes have
 // exactly the fragments that the rows and the sets call for.

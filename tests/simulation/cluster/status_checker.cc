@@ -300,6 +300,12 @@ std::optional<RowCounts> count_rows(Cluster& cluster) {
   return counts;
 }
 
+uint64_t count_objects(const RowCounts& counts) {
+  uint64_t total = 0;
+  for (const auto& [node, count] : counts.object_counts) total += count;
+  return total;
+}
+
 void compare_row_counts(const RowCounts& counts, const proto::ClusterStatus& status,
                         Differences& differences) {
   for (const proto::NodeStatus& node : status.nodes()) {
@@ -357,7 +363,7 @@ std::vector<std::string> check_converged_status(Cluster& cluster) {
           if (counts) compare_row_counts(*counts, status, differences);
         });
     if (violations.empty() || !initial_counts || !counts ||
-        counts->coded_count >= initial_counts->coded_count) {
+        count_objects(*counts) >= count_objects(*initial_counts)) {
       return violations;
     }
   }
