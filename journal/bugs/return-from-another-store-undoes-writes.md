@@ -9,3 +9,6 @@
   has whole seconds of a clock that no site shares. Without a conditional delete, it could also remove a concurrent upload.
 - **Cost:** An option of `picket-backup`. The mirror exits with 1 while it keeps a key.
 - **Tests:** `test_manual_fails_over_to_minio_and_returns`, `test_return_from_minio_keeps_the_objects_that_it_has_refused`.
+- **A bug of this fix:** After a loss at the first site, the manual treated every differing key as unsent, so the new replication destroyed the store's only copies. A model tester showed it with MinIO.
+  The file now says whether the source may have lost writes. The mirror then refuses it, and the manual takes every key from the store, which versioning makes reversible.
+  Test: `test_return_from_minio_keeps_what_the_first_site_has_lost`.

@@ -317,7 +317,7 @@ std::string CopyReader::format_condition(const proto::ObjectRecord& record, bool
                                          bool is_tagged) const {
   const bool may_lack_row = is_in_copy && may_be_lost(get_group(record), get_version(record));
   if (!may_lack_row && !is_tagged) {
-    return is_current_object(record) ? format_version_condition(get_version(record))
+    return is_current_object(record) ? format_current_condition(record, map_.feature_version)
                                      : kSupersededCondition;
   }
   if (!history_) return "unknown";
@@ -342,7 +342,8 @@ void CopyReader::add_lost_delete(const proto::ObjectRecord& record, Version last
   // The id "null" could name a newer version by the time of its removal.
   const std::string version_id =
       is_destroyed ? format_version_id(get_version(record)) : make_write_info(record).version_id;
-  const std::string condition = is_destroyed ? "-" : format_version_condition(get_version(record));
+  const std::string condition =
+      is_destroyed ? "-" : format_current_condition(record, map_.feature_version);
   const bool is_unknown =
       may_lack_rows_ ||
       may_have_skipped_entry(get_group(record), get_version(record), last_version);

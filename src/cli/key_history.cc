@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/empty_key_version.h"
 #include "base/feature_version.h"
 #include "base/version_state.h"
 #include "cli/arguments.h"
@@ -14,8 +15,18 @@ Version get_tag_version(const proto::ObjectRecord& record) {
   return {Epoch{record.version_state().tag_epoch()}, record.version_state().tag_sequence()};
 }
 
+namespace {
+
 std::string format_version_condition(Version version) {
   return "--if-version=" + format_version(version);
+}
+
+}  // namespace
+
+std::string format_current_condition(const proto::ObjectRecord& record, uint32_t feature_version) {
+  return feature_version >= kRestoreConditionFeatureVersion
+             ? "--if-change=" + format_version(get_change_version(record))
+             : format_version_condition(get_version(record));
 }
 
 void KeyHistory::add_record(const proto::ObjectRecord& record) {
@@ -68,8 +79,10 @@ std::string KeyHistory::format_condition(const proto::ObjectRecord& record,
       record.version_state().is_versioned() ? "--if-versioned-change=" : "--if-change=";
   if (current == rows.end()) {
     if (is_delete_marker) return "-";
-    if (rows.empty() || !has_change_conditions) return "--if-absent";
-    return option + format_version(std::ranges::max(rows, {}, &Row::version).change_version);
+    if (!has_change_conditions) return "--if-absent";
+    return option + format_version(rows.empty()
+                                       ? kEmptyKeyVersion
+                                       : std::ranges::max(rows, {}, &Row::version).change_version);
   }
   if (current->version != version && current->change_version > version) return kRetaggedCondition;
   return has_change_conditions ? option + format_version(current->change_version)

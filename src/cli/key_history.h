@@ -24,7 +24,8 @@ inline constexpr const char* kRemovedCondition = "removed";
 inline constexpr const char* kSuspendedCondition = "suspended";
 
 Version get_tag_version(const proto::ObjectRecord& record);
-std::string format_version_condition(Version version);
+// Returns the option that holds while the cluster's `record` is current and unchanged.
+std::string format_current_condition(const proto::ObjectRecord& record, uint32_t feature_version);
 
 class KeyHistory {
  public:

@@ -391,6 +391,10 @@ std::shared_ptr<ThreadedClient> connect_to_destination(Session& session,
       cluster_id, expected_id);
 }
 
+bool may_source_lack_writes(const proto::ReplicationState& state) {
+  return state.has_source_loss() || state.protection_epoch() != 0 || state.error() == kRebuildError;
+}
+
 void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   Failover failover = parse_failover(arguments);
   const SubscriptionId id = find_replication(session, arguments);
@@ -402,8 +406,7 @@ void apply_deletes(Session& session, const ReplicationArguments& arguments) {
   options.source_expiry = fetch_expiry_history(
       session.get_threaded_client(), require_bucket_id(session.fetch_map(), arguments.bucket));
   options.copies_missing_objects = arguments.copies_missing_objects;
-  options.may_source_lack_writes =
-      state.has_source_loss() || state.protection_epoch() != 0 || state.error() == kRebuildError;
+  options.may_source_lack_writes = may_source_lack_writes(state);
   UnsentChanges changes({session.get_threaded_client(), session.get_client(), arguments.bucket},
                         {*remote_client, BlockingClient(remote_client), remote_bucket},
                         std::move(options));
@@ -446,8 +449,12 @@ void list_pending_keys(Session& session, const ReplicationArguments& arguments) 
   visit_pending_keys(session, id, [&](const auto& keys) {
     std::ranges::for_each(keys, print_key, &CandidateKey::key);
   });
-  const std::string reason = fetch_status(session, id).get_gap_reason();
-  if (session.is_json()) fmt::print("], \"is_complete\": {}}}\n", reason.empty());
+  const ReplicationStatus status = fetch_status(session, id);
+  const std::string reason = status.get_gap_reason();
+  if (session.is_json()) {
+    fmt::print("], \"is_complete\": {}, \"has_source_loss\": {}}}\n", reason.empty(),
+               may_source_lack_writes(status.state));
+  }
   if (reason.empty()) return;
   fmt::print(stderr, "warning: other keys may differ too, because {}\n", escape_text(reason));
 }

@@ -256,6 +256,21 @@ def test_suspension_after_the_listing_fails_the_repeated_writes(accident):
     assert accident.repeat_writes(rows) == {f"photos/{key}": 0 for key in keys}
 
 
+def test_changes_after_the_listing_fail_a_repeated_creation_and_delete(accident):
+    cluster = accident.cluster
+    cluster.put("photos/deleted", b"old")
+    with accident.lose_writes():
+        cluster.run("delete", "photos/deleted")
+        cluster.put("photos/created", b"lost")
+    rows = accident.save_copy()
+    send_request(Gateway.from_cluster(cluster), "PUT", "/photos/deleted?tagging",
+                 b"<Tagging><TagSet><Tag><Key>a</Key><Value>1</Value></Tag></TagSet></Tagging>")
+    cluster.run("bucket", "versioning", "photos", "enable")
+    cluster.run("delete", "photos/created")
+    assert accident.repeat_writes(rows) == {"photos/created": EXIT_CONDITION_FAILED,
+                                            "photos/deleted": EXIT_CONDITION_FAILED}
+
+
 def test_row_that_the_copy_has_lost_is_no_lost_delete(accident):
     cluster = accident.cluster
     cluster.run("bucket", "versioning", "photos", "enable")

@@ -7,8 +7,8 @@ from dataclasses import replace
 import pytest
 
 from backup_harness import BackupPair
-from harness import PICKET, REPOSITORY
-from replication_harness import SOURCE_SETTINGS, list_keys, run_minio
+from harness import PICKET, REPOSITORY, wait_until
+from replication_harness import SOURCE_SETTINGS, accept_losses, list_keys, run_minio
 from s3_harness import Gateway
 
 OTHER_STORE_TITLE = "Fail over to another store, and return"
@@ -184,6 +184,30 @@ def test_return_from_minio_keeps_the_objects_that_it_has_refused(east, minio, tm
     named_keys = list_named_keys(pair, script)
     assert pair.read_objects() == expected
     assert named_keys == {"a//b", "deleted/", "replaced"}
+
+
+def test_return_from_minio_keeps_what_the_first_site_has_lost(east, minio, tmp_path):
+    pair = BackupPair(east, minio.gateway, "photos", tmp_path)
+    pair.remote.create_bucket(Bucket="photos")
+    east.put("photos/replaced", b"1")
+    create_minio_replication(pair, minio)
+    east.scrub()
+    east.inject_fault("kill", "node:0", graceful=True)
+    for key in ("created", "replaced"):
+        east.put(f"photos/{key}", b"2")
+    pair.run_script(read_block("Fail over", 0))
+    for node in (1, 2):
+        east.inject_fault("wipe_disk", f"node:{node}")
+    for node in range(3):
+        east.inject_fault("restart", f"node:{node}")
+    wait_until(lambda: accept_losses(east), "the loss is accepted")
+    east.wait_until_clean()
+    script = read_block(OTHER_STORE_TITLE, 0) + read_block(OTHER_STORE_TITLE, 1)
+    assert "may have lost writes" in pair.run_script(script, expected_code=2)
+    pair.run_script(read_block(OTHER_STORE_TITLE, 3))
+    create_minio_replication(pair, minio, "--overwrite")
+    for s3 in (pair.s3, pair.remote):
+        assert read_bodies(s3).items() >= {("created", b"2"), ("replaced", b"2")}
 
 
 @pytest.mark.parametrize("text, cause", [
