@@ -22,6 +22,11 @@ constexpr Duration kMinResendDelay = std::chrono::milliseconds(500);
 constexpr Duration kMaxResendDelay = std::chrono::seconds(1);
 // A relay reports a failure after 2 s.
 constexpr Duration kSilenceTimeout = std::chrono::seconds(4);
+// Members that the map marks down are probed at this interval while reads are late.
+constexpr Duration kProbeInterval = std::chrono::seconds(4);
+constexpr Duration kProbeCheckInterval = std::chrono::milliseconds(100);
+// A member that has returned is normally marked up within this time.
+constexpr Duration kMarkUpDelay = std::chrono::seconds(1);
 // Each validation earns this part of a hedge.
 constexpr double kHedgeFraction = 0.05;
 
@@ -51,6 +56,12 @@ class RelayedReads::Queue final : public Operation {
   }
 
   [[nodiscard]] bool is_in_outage() const { return outage_end_ == TimePoint::max(); }
+
+  // Whether two members keep answering this client during the outage. They may be cut off from the
+  // monitors and the relays, and still serve.
+  [[nodiscard]] bool is_group_reachable() const {
+    return reachable_time_ && *reachable_time_ + kMarkUpDelay <= dispatcher_.get_time();
+  }
 
   void add_read(ReadSpec spec, const RelayRoute& route, TimePoint deadline, Callback<Record> done,
                 Backlog::Entry backlog_entry) {
@@ -90,13 +101,37 @@ class RelayedReads::Queue final : public Operation {
     update_outage();
   }
 
+  [[nodiscard]] std::span<const Member> get_group_members() const {
+    const ClusterMap& map = dispatcher_.get_map();
+    return get_members(map.get_group(map.find_group(get_placement_hash(spec_.key))));
+  }
+
   void update_outage() {
     const ClusterMap& map = dispatcher_.get_map();
     if (map.groups.empty()) return;
-    const auto up_count =
-        std::ranges::count_if(map.get_group(map.find_group(get_placement_hash(spec_.key))).members,
-                              [&](Member member) { return is_member_up(map, member); });
+    const auto up_count = std::ranges::count_if(
+        get_group_members(), [&](Member member) { return is_member_up(map, member); });
     outage_end_ = up_count < 2 ? TimePoint::max() : std::min(outage_end_, dispatcher_.get_time());
+    if (!is_in_outage()) probe_time_ = reachable_time_ = std::nullopt;
+  }
+
+  // Evaluates the previous probes, and sends new ones after kProbeInterval.
+  void probe_members(TimePoint now) {
+    const ClusterMap& map = dispatcher_.get_map();
+    const auto is_reachable = [&](Member member) {
+      return is_member_up(map, member) ||
+             (probe_time_ && !map.is_retired(member) &&
+              dispatcher_.get_node_state(member.node).last_reply_time >= probe_time_);
+    };
+    const bool has_quorum = std::ranges::count_if(get_group_members(), is_reachable) >= 2;
+    if (has_quorum && !reachable_time_) reachable_time_ = now;
+    if (probe_time_ && now < *probe_time_ + kProbeInterval) return;
+    if (!has_quorum) reachable_time_.reset();
+    probe_time_ = now;
+    for (const Member member : get_group_members()) {
+      if (!map.is_retired(member) && !is_member_up(map, member))
+        dispatcher_.send_probe(member.node);
+    }
   }
 
   void on_map() override {
@@ -179,6 +214,13 @@ class RelayedReads::Queue final : public Operation {
   void on_timer() override {
     timer_time_ = TimePoint::max();
     const TimePoint now = dispatcher_.get_time();
+    // Before reads are overdue: a burst of fallbacks would give the key a second tier.
+    const bool has_late_read =
+        !waiters_.empty() && now >= waiters_.front().arrival_time + kBypassDelay;
+    if (is_in_outage() && has_late_read && !route_.self &&
+        !PICKET_WEAKENED("outage_without_probes")) {
+      probe_members(now);
+    }
     if (now >= next_fallback_time_) check_waiters(now);
     if (!waiters_.empty() || is_fetching_ || now < get_next_send_time()) return advance();
     owner_.queues_.erase(id_);
@@ -188,17 +230,21 @@ class RelayedReads::Queue final : public Operation {
   // The members can take the readers of one tier for a while, but not those of more. So those
   // readers keep waiting for relays that answer, even with failures. So do the reads that have met
   // an outage of the group: all clients would ask its members as they return, and starve the
-  // relays.
+  // relays. An outage that is only in the map does not count.
   void check_waiters(TimePoint now) {
     const bool do_relays_answer = now < reply_time_ + kSilenceTimeout;
+    // It is rounded, so that one pass covers all overdue reads.
+    const TimePoint recheck_time =
+        now + kProbeCheckInterval - now.time_since_epoch() % kProbeCheckInterval;
     next_fallback_time_ = TimePoint::max();
     for (Waiter& waiter : std::exchange(waiters_, {})) {
       const bool awaits_body = is_fetching_ && waiter.is_among_first(fetched_count_);
-      const bool has_met_outage =
-          waiter.arrival_time < outage_end_ && !PICKET_WEAKENED("fall_back_in_outage");
+      const bool has_met_outage = waiter.arrival_time < outage_end_ && !is_group_reachable() &&
+                                  !PICKET_WEAKENED("fall_back_in_outage");
       const bool keeps_waiting = do_relays_answer && (get_depth(route_.tier) > 1 || has_met_outage);
       if (waiter.fallback_time <= now && (keeps_waiting || awaits_body)) {
         waiter.fallback_time = waiter.deadline;
+        if (is_in_outage()) waiter.fallback_time = std::min(waiter.deadline, recheck_time);
       }
       if (waiter.fallback_time <= now) {
         dispatcher_.release_request();
@@ -354,6 +400,9 @@ class RelayedReads::Queue final : public Operation {
   TimePoint reply_time_ = TimePoint::min();  // Of the latest reply.
   // Until then, the map had under two members of the key's group up.
   TimePoint outage_end_ = TimePoint::min();
+  std::optional<TimePoint> probe_time_;  // Of the latest probes in this outage.
+  std::optional<TimePoint>
+      reachable_time_;  // Since then, two members have been up or answered them.
   TimePoint timer_time_ = TimePoint::max();
   TimePoint next_fallback_time_ = TimePoint::max();  // At most that of any waiter.
 };
@@ -376,7 +425,8 @@ void RelayedReads::read(ReadSpec spec, uint64_t key_hash, const RelayRoute& rout
     return callbacks_.read_shared(std::move(spec), deadline, std::move(done));
   }
   // No primary can renew the hint now, and the relays are needed most when the group returns.
-  if (found->second->is_in_outage() && !PICKET_WEAKENED("hint_expires_in_outage")) {
+  if (found->second->is_in_outage() && !found->second->is_group_reachable() &&
+      !PICKET_WEAKENED("hint_expires_in_outage")) {
     dispatcher_.get_hot_keys().renew_hint(key_hash, dispatcher_.get_time());
   }
   found->second->add_read(std::move(spec), route, deadline, std::move(done),
