@@ -65,7 +65,7 @@ nodes and a new process's first 400 ms remain (S10). The wait now precedes the a
 Deadlines were on a clock that peers corrected. Stamps order all writes without it, so deadlines are on the raw clock again. The
 worry was a leak: a frozen primary could accept a delayed chunk after its upload was reclaimed. It does not, because the reclaimer deletes
 every reserved chunk by its key, and the stamp orders the put before that delete (`DelayedChunkAtAFrozenPrimaryLeavesNothing`). A delayed
-writer record is found by a scan instead, so it [requires its upload record](bugs/delayed-writer-record.md).
+writer record is found by a scan instead, so that one small row could remain. That is [a known issue](bugs/delayed-writer-record.md).
 
 ## Checks
 

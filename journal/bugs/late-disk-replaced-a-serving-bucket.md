@@ -5,5 +5,6 @@
 - **Cause:** The rename assumed that the earlier bucket is empty, which holds only during the rebuild itself.
 - **Fix:** Such a bucket becomes `recovered-ID` too. `restore-bucket` refuses while both exist, and then gives the name to the one that is left. Only an empty bucket can be deleted.
 - **First attempt:** A prefix of its own. Another tester showed that its objects then answered "not found" once the other bucket was deleted, and that the health was silent.
+- **Second attempt:** It refused only for a bucket that the rebuild had known. A third tester brought two late disks, and the first one's bucket was replaced (`SecondLateDiskReplacesNoBucketOfTheFirst`).
 - **Rejected:** Renaming nothing. The earlier bucket would then keep answering "not found" for the other's objects.
 - **Tests:** `OutdatedBackupTest.BucketThatHasServedRegainsItsNameFromALateDisk`. `LateDiskTakesANameOnlyFromAnEarlierBucket` now expects the refusal first.

@@ -60,3 +60,11 @@ So at each stop, M must choose. With its marker, it can join either monitor, but
 - **A token that expires.** The marker could then regain its trust after that time. But the holder's clock may be frozen.
 - **The nodes as a third party.** M could use its marker once most nodes know that its token is void, and the holder would ask most nodes before it confirms.
   That removes the new wait, but makes elections depend on the nodes' processes.
+
+## Open: further waits
+
+A model tester found three on real processes, with one monitor down throughout. None has an expected failure.
+
+- The stopped monitor starts, and is killed while its holder stores the token's use. That is new: the use is bound to one process. Binding it to a token in the host's marker, as nodes do, was not tried.
+- Both remaining monitors stop in order and reboot.
+- All nodes stop first, and then a monitor reboots. In these two, the monitor keeps its marker, as the table above says.

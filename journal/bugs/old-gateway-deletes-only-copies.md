@@ -18,3 +18,4 @@
 - **Cost:** In those states an old gateway holds each event that it takes for 10 s, and then fails it. A loss raises `access_key_version`.
 - **Limit:** An old gateway that starts while a retired webhook exists lists it in the bucket's configuration. It delivers its events correctly.
 - **Tests:** tests/s3/test_old_gateway.py, and the rule `old_gateway_replicates_after_loss`.
+- **Open:** A model tester measured that cost. With one old and one upgraded gateway, 19 of 120 objects were still pending after 99 s. Granting the old one no lease would end it, and was not tried.

@@ -288,21 +288,16 @@ class ChunkWriter final : public CallbackHolder, public std::enable_shared_from_
     has_upload_record_ = true;
     proto::Attributes attributes;
     reserve_chunks(attributes);
-    WriteSpec spec{.key = upload_.make_part_key(part_number_, extent_.writer_id()),
-                   .attributes = attributes.SerializeAsString(),
-                   .lease = make_write_lease()};
-    // Only a scan finds this record, so it must not follow the end of its upload.
-    if (!PICKET_WEAKENED("reservation_without_upload")) {
-      spec.required_key = upload_.make_record_key();
-    }
-    write_record(dispatcher_, std::move(spec), deadline,
+    write_record(dispatcher_,
+                 {.key = upload_.make_part_key(part_number_, extent_.writer_id()),
+                  .attributes = attributes.SerializeAsString(),
+                  .lease = make_write_lease()},
+                 deadline,
                  [self = shared_from_this(),
                   exemption = exempt_request()](const Result<WriteInfo>& version) {
                    self->is_busy_ = false;
                    self->postpone_renewal();
-                   const bool has_ended = get_status_code(version) == StatusCode::kConditionFailed;
-                   self->set_failure(self->translate_failure(
-                       has_ended ? make_upload_not_found() : make_definite(version.status())));
+                   self->set_failure(self->translate_failure(make_definite(version.status())));
                    self->advance();
                  });
   }

@@ -145,6 +145,16 @@ Status check_unlisted_copies(const ClusterView& view, NodeId node) {
     return {};
   }
   for (const GroupId group : view.get_map().get_group_ids()) {
+    const auto follows_boot = [&](const GroupLoss& loss) {
+      return !loss.is_discarded &&
+             to_number(loss.epoch) > to_number(view.get_map().get_node(node).boot_id);
+    };
+    if (std::ranges::any_of(view.get_map().get_group(group).losses, follows_boot)) {
+      return {StatusCode::kConditionFailed,
+              fmt::format("node {} may have a copy with the lost writes of group {}: start the "
+                          "node, or declare it lost",
+                          to_number(node), to_number(group))};
+    }
     if (has_every_body(view, group)) continue;
     return {StatusCode::kConditionFailed,
             fmt::format("cannot tell whether node {} has the last copies of bodies of group {}, "

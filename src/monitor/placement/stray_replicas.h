@@ -24,7 +24,8 @@ bool should_avoid_stray(const ClusterView& view, GroupId group, NodeId node);
 // Whether `node` is up, and has a stray that a group which lacks bodies has yet to ask for them.
 bool has_unasked_stray(const ClusterView& view, NodeId node);
 
-// For a node that is down. Fails if it may have a stray with the last copies of bodies.
+// For a node that is down. Fails if it may have a stray with the last copies of bodies, or lost
+// writes.
 Status check_unlisted_copies(const ClusterView& view, NodeId node);
 
 // Returns the strays that `node` has reported and may erase. A stray of a group that lacks

@@ -123,12 +123,12 @@ CommandResult restore_bucket_name(ClusterView& view, const std::string& name) {
   };
   const bool is_name_used = map.bucket_ids.contains(name);
   std::vector<BucketId> ids = list_candidates(kRecoveredPrefix);
-  // A bucket that the rebuild knew may have got objects before a late disk brought its successor.
+  // An earlier bucket may have got objects before a late disk brought its successor.
   const std::optional<proto::ForcedRebuild>& rebuild = draft.get_tables().forced_rebuild;
   const auto is_late = [&](BucketId id) {
     return rebuild && to_number(id) > rebuild->last_bucket_id();
   };
-  if (!ids.empty() && !is_late(ids.front()) && is_late(ids.back())) {
+  if (ids.size() > 1 && is_late(ids.back())) {
     return Status(
         StatusCode::kAlreadyExists,
         fmt::format("{} may have had the name {:?} since the rebuild, and {} had it before: save "

@@ -157,13 +157,15 @@ Status check_coding(Cluster& cluster, bool allows_kept) {
       if (expected[node.get_id()].empty()) continue;
       return make_mismatch(fmt::format("{} is a holder, and is not running", node.get_name()));
     }
-    // A kept fragment may have lost its bytes: it is repaired only from feature version 6.
     const auto is_kept = [&](FragmentTableId table, const FragmentId& id) {
       return allows_kept && precedes_loss(map, id) &&
              !expected[node.get_id()].contains({table, id});
     };
-    const Result<Fragments> stored = read_fragments(cluster, node, is_kept);
+    // A kept fragment that has lost its bytes is repaired only from feature version 6.
+    Result<Fragments> stored =
+        read_fragments(cluster, node, map.feature_version < 6 ? is_kept : FragmentFilter());
     if (!stored.ok()) return stored.status();
+    std::erase_if(*stored, [&](const auto& item) { return is_kept(item.first, item.second); });
     const Status status = compare_fragments(node, expected[node.get_id()], *stored);
     if (!status.ok()) return status;
   }

@@ -109,6 +109,17 @@ TEST_F(KeptFragments, StayAfterADiscardWhileTheirCopyIsAbsent) {
   cluster.reset();  // The history has lost writes.
 }
 
+TEST_F(KeptFragments, NodeThatMayHaveTheirCopyIsRemovedOnlyOnceItIsDeclaredLost) {
+  const NodeServer& absent = lose_coded_writes();
+  const auto remove_node = [&] {
+    return client->run_command(make_node_command(absent.get_id(), proto::NODE_REMOVE)).status();
+  };
+  EXPECT_THAT(remove_node().message(), HasSubstr("may have a copy"));
+  declare_lost(*cluster, absent);
+  EXPECT_TRUE(remove_node().ok());
+  cluster.reset();
+}
+
 TEST_F(KeptFragments, StayWhileAReplacedDiskMayReturn) {
   NodeServer& node = lose_coded_writes();
   const ServerImage old_disk = node.save_image();

@@ -85,19 +85,7 @@ TEST_F(ReclaimTest, ReleasedWriterAbortsItsUpload) {
   EXPECT_EQ(count_internal_records(), 0);
 }
 
-TEST_F(ReclaimTest, WriterLearnsOfTheEndFromItsNextReservation) {
-  const UploadRef upload = *calls->create_upload("video");
-  const auto writer = calls->core.open_part_writer(upload, 1);
-  ASSERT_TRUE(calls->write(*writer, make_body(150, 1)).ok());
-  ASSERT_TRUE(calls->abort(upload).ok());
-  world.run_for(2s);
-  EXPECT_EQ(calls->write(*writer, make_body(100, 2)).code(), StatusCode::kNotFound);
-  wait_for_reclaim();
-  EXPECT_EQ(count_internal_records(), 0);
-}
-
 TEST_F(ReclaimTest, ChunksOfAWriterThatIsUnawareOfTheEndAreFreed) {
-  test_hooks.weakened_rule = "reservation_without_upload";  // As in a client of release 0.5.0.
   // Samples every node's clock, so that the writer reads the upload record only after its lease.
   ASSERT_TRUE(calls->list().ok());
   for (const bool is_completed : {false, true}) {

@@ -226,6 +226,20 @@ TEST_F(OutdatedBackupTest, BucketThatHasServedRegainsItsNameFromALateDisk) {
   EXPECT_EQ(map.bucket_ids.at("photos"), served_id);
 }
 
+TEST_F(OutdatedBackupTest, SecondLateDiskReplacesNoBucketOfTheFirst) {
+  const std::string backup = get_backup();
+  const BucketId first_id = create_stored_bucket("photos");
+  ASSERT_TRUE(remove_bucket(mark_bucket("photos")).ok());
+  ASSERT_TRUE(create_bucket("photos").ok());
+  nodes[1].boot_request.add_bucket_ids(to_number(map.bucket_ids.at("photos")));
+  rebuild_after_power_loss(backup, 2);
+  start_nodes(0, 1);
+  ASSERT_TRUE(restore_bucket_name("photos").ok());
+  ASSERT_EQ(map.bucket_ids.at("photos"), first_id);
+  start_nodes(1, 2);
+  EXPECT_THAT(restore_bucket_name("photos").message(), HasSubstr("since the rebuild"));
+}
+
 TEST_F(OutdatedBackupTest, LateDiskThatCannotListItsBucketsBoots) {
   rebuild_after_power_loss(get_backup(), 1);
   nodes[0].boot_request.set_is_listing_buckets(true);
