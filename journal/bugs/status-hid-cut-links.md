@@ -10,4 +10,5 @@
 - **Cost:** One cut link now makes the health `warning`.
 - **Tests:** `LinkStatus.*`.
 - **The comparison's own errors:** It first counted refusals by a full feed and timeouts under random loss as blocked groups. It also expected a falling count of missing bodies,
-  and the log behind a delayed link, to be current.
+  and the log behind a delayed link, to be current. After convergence, it compared counts while chunks were still being reclaimed, and required no repair while sets still moved in turn.
+  It now starts again after such a change, for up to five minutes.

@@ -353,19 +353,24 @@ std::vector<std::string> check_status_during_faults(Cluster& cluster) {
 }
 
 std::vector<std::string> check_converged_status(Cluster& cluster) {
-  // The reclaimers may still delete chunks, and the status gets its full time after the last one.
+  // Reclaimers may still delete chunks, and sets may still move in turn to balance the holders. The
+  // status gets its full time after the last such change, which must come within five minutes.
+  const Duration deadline = cluster.get_world().get_time() + 5min;
   while (true) {
     const std::optional<RowCounts> initial_counts = count_rows(cluster);
+    const Epoch initial_epoch = cluster.get_map().epoch;
     std::optional<RowCounts> counts;
     std::vector<std::string> violations = find_lasting_differences(
         cluster, [&] { counts = count_rows(cluster); },
         [&](const proto::ClusterStatus& status, Differences& differences) {
           if (counts) compare_row_counts(*counts, status, differences);
         });
-    if (violations.empty() || !initial_counts || !counts ||
-        count_objects(*counts) >= count_objects(*initial_counts)) {
+    const auto has_moved = [&](const SetRecord& set) { return set.epoch > initial_epoch; };
+    const bool has_changed =
+        std::ranges::any_of(cluster.get_map().sets, has_moved) ||
+        (initial_counts && counts && count_objects(*counts) < count_objects(*initial_counts));
+    if (violations.empty() || !has_changed || cluster.get_world().get_time() >= deadline)
       return violations;
-    }
   }
 }
 
