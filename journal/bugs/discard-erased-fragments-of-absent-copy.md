@@ -16,7 +16,7 @@ If that is later than the version that a group continued from, the disk counts a
 A rebuild counts every node whose incarnation differs from the backup's. The cost is one more option after most losses. A restored image keeps its incarnation, so the monitors cannot know of a newer image.
 
 **A removed node.** A model tester removed the absent node without declaring it lost, and the discard then erased its fragments. `node remove` now refuses a node that has not started since an undiscarded loss,
-unless it is drained or declared lost (`NodeThatMayHaveTheirCopyIsRemovedOnlyOnceItIsDeclaredLost`). It is still open that a removal forgets a node's replaced disk.
+unless it is drained or declared lost (`NodeThatMayHaveTheirCopyIsRemovedOnlyOnceItIsDeclaredLost`). A node whose replaced disk may have such a copy must be declared lost too (`NodeWhoseReplacedDiskMayReturnIsNotRemoved`).
 
 **An earlier loss.** A model that read the code found a third way. The discard of a copy released every mark up to its version, also those of an earlier loss whose copy was still absent.
 While a disk is absent, such a group's holders now get no discard. The raised loss still releases the discarded copy's own fragments, at the next list.

@@ -63,7 +63,7 @@ So at each stop, M must choose. With its marker, it can join either monitor, but
 
 ## Open: further waits
 
-A model tester found three on real processes, with one monitor down throughout. None has an expected failure.
+A model tester found three on real processes, with one monitor down throughout. Only the first has an expected failure, `KnownIssueOutlastsACrashDuringItsUse`.
 
 - The stopped monitor starts, and is killed while its holder stores the token's use. That is new: the use is bound to one process. Binding it to a token in the host's marker, as nodes do, was not tried.
 - Both remaining monitors stop in order and reboot.

@@ -1,7 +1,6 @@
 #include "store/entry_effects.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
+#include <google/protobuf/unknown_field_set.h>
 
 #include "base/checksum.h"
 #include "base/removal_trace.h"
@@ -26,20 +25,12 @@ ObjectRow make_empty_row(Version version) {
 
 // It copies the other fields as they are, so that builds with different fields agree.
 std::string remove_metadata(const std::string& attributes) {
-  using google::protobuf::internal::WireFormatLite;
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(attributes.data()),
-                                               static_cast<int>(attributes.size()));
+  google::protobuf::UnknownFieldSet fields;
+  if (!fields.ParseFromString(attributes)) return attributes;
+  fields.DeleteByNumber(proto::Attributes::kMetadataFieldNumber);
+  fields.DeleteByNumber(proto::Attributes::kEtagFieldNumber);
   std::string result;
-  for (size_t offset = 0; offset < attributes.size();) {
-    const uint32_t tag = input.ReadTag();
-    if (!WireFormatLite::SkipField(&input, tag)) return attributes;
-    const size_t start = std::exchange(offset, static_cast<size_t>(input.CurrentPosition()));
-    const int field = WireFormatLite::GetTagFieldNumber(tag);
-    if (field != proto::Attributes::kMetadataFieldNumber &&
-        field != proto::Attributes::kEtagFieldNumber) {
-      result.append(attributes, start, offset - start);
-    }
-  }
+  fields.SerializeToString(&result);
   return result;
 }
 

@@ -58,6 +58,7 @@ Status validate_removal(const ClusterView& view, std::span<const NodeId> nodes) 
               fmt::format("node {} is still up; stop it first", to_number(id))};
     }
     if (Status status = check_unlisted_copies(view, id); !status.ok()) return status;
+    if (Status status = check_replaced_disk(view, id); !status.ok()) return status;
   }
   return {};
 }

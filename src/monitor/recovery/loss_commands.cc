@@ -455,6 +455,19 @@ CommandResult preview_discard(const ClusterView& view, const proto::GroupSelecto
 }
 
 // Raising a loss's version releases this copy, and still protects a newer one on an absent disk.
+Status check_replaced_disk(const ClusterView& view, NodeId node) {
+  proto::GroupSelector selector;
+  selector.set_all(true);
+  if (is_declared_lost(view, node) ||
+      std::ranges::count(list_nodes_with_replaced_disks(view, selector), to_number(node)) == 0) {
+    return {};
+  }
+  return {StatusCode::kConditionFailed,
+          fmt::format("a replaced disk of node {} may have a copy with lost writes: once that disk "
+                      "is saved or gone for good, declare the node lost",
+                      to_number(node))};
+}
+
 CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector& selector) {
   std::vector<std::pair<GroupId, Version>> copies;
   const CommandResult preview = preview_discard(view, selector);

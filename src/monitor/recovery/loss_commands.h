@@ -18,6 +18,8 @@ CommandResult accept_loss(ClusterView& view, const proto::GroupSelector& selecto
 CommandResult preview_loss(const ClusterView& view, const proto::GroupSelector& selector);
 CommandResult preview_discard(const ClusterView& view, const proto::GroupSelector& selector);
 CommandResult discard_kept_copies(ClusterView& view, const proto::GroupSelector& selector);
+// Fails if the removal of `node` would forget a replaced disk that may hold lost writes.
+Status check_replaced_disk(const ClusterView& view, NodeId node);
 
 // Adds the blocked groups and the kept copies, each with the command that resolves it.
 void add_loss_problems(const ClusterView& view, proto::ClusterStatus& status);

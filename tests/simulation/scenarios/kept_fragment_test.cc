@@ -120,6 +120,20 @@ TEST_F(KeptFragments, NodeThatMayHaveTheirCopyIsRemovedOnlyOnceItIsDeclaredLost)
   cluster.reset();
 }
 
+TEST_F(KeptFragments, NodeWhoseReplacedDiskMayReturnIsNotRemoved) {
+  NodeServer& node = lose_coded_writes();
+  replace_disk(node);
+  node.kill();
+  wait_until([&] { return !is_up(node); });
+  const auto remove_node = [&] {
+    return client->run_command(make_node_command(node.get_id(), proto::NODE_REMOVE)).status();
+  };
+  EXPECT_THAT(remove_node().message(), HasSubstr("replaced disk"));
+  declare_lost(*cluster, node);
+  EXPECT_TRUE(remove_node().ok());
+  cluster.reset();
+}
+
 TEST_F(KeptFragments, StayWhileAReplacedDiskMayReturn) {
   NodeServer& node = lose_coded_writes();
   const ServerImage old_disk = node.save_image();

@@ -226,6 +226,20 @@ TEST(StopToken, KnownIssueRestartedMonitorFormsAQuorumWithoutItsHolder) {
   EXPECT_TRUE(cluster.elects_leader());
 }
 
+TEST(StopToken, KnownIssueOutlastsACrashDuringItsUse) {
+  DegradedCluster cluster;
+  cluster.stop_in_order(1);
+  cluster.get_disk(0).set_hung(true);
+  cluster.start(1);
+  cluster.world.run_for(500ms);
+  cluster.kill(1);
+  cluster.get_disk(0).set_hung(false);
+  cluster.world.run_for(500ms);
+  cluster.start(1);
+  const bool has_leader = cluster.elects_leader();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+}
+
 TEST(StopToken, KnownIssueMonitorFormsAQuorumIfAnotherFailsDuringItsReboot) {
   TestCluster cluster(3);
   cluster.start_all();
