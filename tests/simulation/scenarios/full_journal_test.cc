@@ -82,6 +82,23 @@ TEST_F(FullJournal, KnownIssueDeletesContinueBeyondTheJournal) {
   expect_reads_after_restarts();
 }
 
+// The removal of each request row that predates the full disk stays in the journal.
+TEST_F(FullJournal, KnownIssueExpiredRequestIdsLeaveSpaceForDeletes) {
+  ClusterOptions options;
+  options.settings["store_checkpoint_entries"] = "2";  // Each checkpoint writes a request row.
+  start_with_object(options);
+  for (int index = 0; index < 2000; ++index) {
+    remove_object("absent");
+    run_for(10ms);
+  }
+  run_for(3s);
+  for (NodeServer* node : {p, b, c}) fill_file_system(*node, kJournalBytes / 16);
+  run_for(2min);
+  const bool is_deleted = client->remove("absent").is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+  expect_reads_after_restarts();
+}
+
 // The chunks' deletes pass a full journal, and must stop before the end of the log.
 TEST_F(FullJournal, ReclaimerLeavesTheEndOfTheLog) {
   start_with_object();
