@@ -28,6 +28,7 @@ os.environ.setdefault("UBSAN_OPTIONS", "print_stacktrace=1")
 # No test measures speed: this only ends a wait for something that will never happen.
 TIMEOUT_S = 180
 THINK_TIME_S = 0.1
+MAX_SMALL_PORT_COUNT = 10
 
 EXIT_FAILED = 1
 EXIT_USAGE = 2
@@ -66,9 +67,13 @@ def find_free_ports(count):
     """Returns the first of `count` consecutive free ports, below the ephemeral range.
 
     A byte-range lock keeps parallel test processes from choosing them before a server binds them.
+    The locks last until the process exits and fragment their range, so a large `count` has its own.
     """
+    port_range = (20000, 32000) if count <= MAX_SMALL_PORT_COUNT else (12000, 19000)
+    deadline = time.monotonic() + TIMEOUT_S
     while True:
-        first_port = random.SystemRandom().randrange(20000, 32000)
+        assert time.monotonic() < deadline, f"no {count} consecutive free ports in {port_range}"
+        first_port = random.SystemRandom().randrange(*port_range)
         try:
             fcntl.lockf(open_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, count, first_port)
             for port in range(first_port, first_port + count):
