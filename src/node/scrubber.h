@@ -6,6 +6,7 @@
 // moves can last for weeks.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -71,7 +72,8 @@ class Scrubber {
   HostedGroups& groups_;
   BackgroundBudget& budget_;
   ComparisonRunner runner_;
-  uint64_t requested_id_ = context_.map.scrub_id;
+  // The first map can be newer than the boot, and the monitors await a scrub that started between.
+  uint64_t requested_id_ = std::min(context_.map.scrub_id, to_number(context_.boot_id));
   std::vector<GroupId> requested_groups_;
   Phase phase_ = Phase::kIdle;
   bool is_periodic_ = false;

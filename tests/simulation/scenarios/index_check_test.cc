@@ -342,6 +342,21 @@ TEST_F(CheckedIndex, ScrubReportsARepairAfterItsPrimaryRestarts) {
   EXPECT_EQ(count_scrub_mismatches(), 0);
 }
 
+TEST_F(CheckedIndex, ScrubEndsIfItStartsBetweenABootAndTheFirstMap) {
+  start_with_objects();
+  const auto get_boot_id = [&] { return cluster->get_map().get_node(c->get_id()).boot_id; };
+  const BootId previous_boot_id = get_boot_id();
+  c->kill();
+  drop_messages({.to = c, .condition = [&](const MessageView& message) {
+                   return message.envelope.has_monitor() && get_boot_id() != previous_boot_id;
+                 }});
+  c->start();
+  wait_until([&] { return get_boot_id() != previous_boot_id; });
+  start_scrub();
+  clear_message_rules();
+  EXPECT_EQ(wait_for_scrub().finished_node_count(), 3);
+}
+
 // The parameter is recovery_rate_bytes. At the lower rate, a scrub outlasts each process.
 class ScrubOfRestartingNodes : public CheckedIndex,
                                public testing::WithParamInterface<const char*> {};
